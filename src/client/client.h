@@ -1,0 +1,106 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "client/client_status.h"
+#include "client/operation.h"
+#include "model/key.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+struct ClientOptions {
+  std::vector<std::string> server_addresses;  // One reachable server is enough.
+  std::string client_name;
+  std::string site_name;                 // Selects the edges. Empty for none.
+  std::optional<ShardId> home_shard_id;  // By default the servers choose.
+  SessionId previous_session_id = 0;     // Of a predecessor that did not shut down, or 0.
+
+  // Budget for cached metadata, cached data and the backlog together.
+  uint64_t memory_limit_bytes = 768 * kMiB;
+  // File for data evicted from memory. It is created with mode 0600 and unlinked. Empty for none.
+  std::string disk_cache_path;
+  uint64_t disk_cache_bytes = 8 * kGiB;
+
+  // How long epochs wait to be folded if nothing needs them in the datacenter.
+  Duration fold_duration = std::chrono::seconds(5);
+  // An epoch is sealed at this size, if no save, recall or timeout seals it earlier.
+  uint64_t epoch_bytes = 4 * kMiB;
+  Duration epoch_duration = std::chrono::milliseconds(500);
+  // Exclusive leases are downgraded after this long without a mutation.
+  Duration exclusive_idle_timeout = std::chrono::seconds(30);
+};
+
+// A cache above the client, such as the kernel's. No method may call the client before it returns.
+class UpperCache {
+ public:
+  virtual ~UpperCache() = default;
+
+  // Drops everything derived from the keys in `ranges`: attributes (access and status keys), file
+  // data (status key), listings (any entry key) and present or absent names (their entry keys).
+  // The client has stopped serving them, and releases the lease after `on_done`, which must run as
+  // a later task. When a session ends, the range is kAllKeys.
+  virtual void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) = 0;
+
+  // Passes any data that it has modified within `ranges` to the client, then runs `on_done` as a
+  // later task. Called before the client gives up exclusive leases, which it keeps using meanwhile.
+  // Returns false, without running `on_done`, if it can hold no such data.
+  virtual bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) = 0;
+};
+
+// The file system client. It opens a session at once, and a new one whenever a session ends. All
+// methods follow the threading rule of its Runtime. An attempt may call only the const methods and
+// add_reference.
+class Client {
+ public:
+  using OperationId = uint64_t;
+  using Attempt = std::function<void(Operation&)>;
+
+  virtual ~Client() = default;
+
+  // Runs `attempt` now. While a call in it fails with kWouldBlock, fetches what that call lacks and
+  // runs the attempt again. Returns 0 if the first attempt completed, and otherwise an identifier.
+  virtual OperationId run_operation(Attempt attempt) = 0;
+  // Destroys the attempt of a waiting operation. Returns false if it has already completed.
+  virtual bool cancel_operation(OperationId operation_id) = 0;
+
+  // An object with references stays usable after its last entry is removed, by any client.
+  virtual void add_reference(InodeId inode_id) = 0;
+  virtual void drop_references(InodeId inode_id, uint64_t count) = 0;
+
+  // How long an UpperCache may keep an answer that it receives now.
+  [[nodiscard]] virtual Duration get_remaining_lease_duration() const = 0;
+  // Increases whenever epochs are discarded. Descriptors opened before that must fail with EIO.
+  [[nodiscard]] virtual uint64_t get_discard_count() const = 0;
+  // Returns the discarded epochs, if any, and accepts mutations again.
+  virtual std::optional<DiscardedEpochs> acknowledge_discarded_epochs() = 0;
+
+  [[nodiscard]] virtual ClientStatus get_status() const = 0;
+  // Fails if the coordinator does not answer within a few seconds.
+  virtual void get_cluster_status(
+      std::function<void(Result<proto::ClusterStatusReply>)> on_reply) = 0;
+
+  // Flushes, then ends the session, which frees its leases. Fails if epochs were discarded.
+  virtual void shut_down(std::function<void(Result<void>)> on_done) = 0;
+};
+
+struct ClientCallbacks {
+  UpperCache* upper_cache = nullptr;  // Optional. Must outlive the client.
+  std::function<void(SessionId)> on_session_opened;
+  // The servers refused to open a session, for example for an unknown site. The client retries.
+  std::function<void(const Error&)> on_session_refused;
+};
+
+// `runtime` must outlive the result. Fails if the disk cache cannot be created.
+[[nodiscard]] Result<std::unique_ptr<Client>> make_client(Runtime& runtime, ClientOptions options,
+                                                          ClientCallbacks callbacks);
+
+}  // namespace epochfs

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/identifiers.h"
+#include "model/space.h"
+#include "proto/session.pb.h"
+
+namespace epochfs {
+
+// Mutations that were accepted locally and will never be visible.
+struct DiscardedEpochs {
+  SessionId session_id = 0;
+  Sequence first_sequence = 0;
+  Sequence last_sequence = 0;
+  uint64_t epoch_count = 0;
+  std::string reason;
+  // Relative to the root, any bytes. A prefix that is no longer cached appears as "<inode N>".
+  std::vector<std::string> paths;
+  uint64_t omitted_path_count = 0;
+};
+
+struct ClientStatus {
+  SessionId session_id = 0;  // 0 between sessions.
+  bool is_lease_valid = false;
+  std::string connection_error;  // Empty while the coordinator answers.
+
+  // Watermarks of the current session. accepted >= saved >= committed.
+  Sequence accepted_sequence = 0;
+  Sequence saved_sequence = 0;
+  Sequence committed_sequence = 0;
+  uint64_t backlog_epoch_count = 0;
+  uint64_t backlog_bytes = 0;
+
+  uint64_t edge_count = 0;
+  uint64_t connected_edge_count = 0;
+  bool is_attached_to_edges = false;
+
+  uint64_t shared_lease_count = 0;
+  uint64_t exclusive_lease_count = 0;
+  uint64_t blocked_operation_count = 0;
+  Space unused_grant;
+  uint64_t cached_object_count = 0;
+  uint64_t memory_bytes = 0;
+
+  // Totals since the client started.
+  uint64_t lease_request_count = 0;
+  uint64_t recall_count = 0;
+  uint64_t block_request_count = 0;
+  uint64_t wan_sent_bytes = 0;
+  uint64_t wan_received_bytes = 0;
+
+  std::optional<DiscardedEpochs> discarded;
+  // The outcome of ClientOptions::previous_session_id, once it has ended.
+  std::optional<proto::SessionState> previous_session;
+};
+
+}  // namespace epochfs

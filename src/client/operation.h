@@ -1,0 +1,127 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "model/identifiers.h"
+#include "model/space.h"
+#include "proto/model.pb.h"
+
+namespace epochfs {
+
+// The error of a call that must wait. Such a call has changed nothing.
+inline constexpr std::errc kWouldBlock = std::errc::operation_would_block;
+
+// Points into the cache. Valid until the next mutation or the end of the attempt.
+struct InodeView {
+  InodeId inode_id = 0;
+  const proto::Access* access = nullptr;
+  const proto::Status* status = nullptr;
+
+  [[nodiscard]] uint64_t get_link_count() const;
+  // For a symlink, the length of its target.
+  [[nodiscard]] uint64_t get_size_bytes() const;
+};
+
+struct EntryView {
+  std::string_view name;
+  InodeId child_id = 0;
+  proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
+  uint64_t position = 0;  // At least kFirstEntryPosition, and a function of the name alone.
+};
+
+struct CreateOptions {
+  proto::FileType type = proto::FILE_TYPE_REGULAR;
+  uint32_t mode = 0644;  // With the umask applied.
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;  // A set-group-id parent overrides it.
+  std::string_view symlink_target;
+  uint64_t device_number = 0;
+  std::vector<proto::ExtendedAttribute> extended_attributes;  // Ascending by name.
+};
+
+// As a time in AttributeChanges, selects the time of the mutation.
+inline constexpr int64_t kCurrentTime = INT64_MIN;
+
+struct ExtendedAttributeChange {
+  std::string_view name;
+  std::optional<std::string_view> value;  // Absent to remove the attribute.
+};
+
+struct AttributeChanges {
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> user_id;
+  std::optional<uint32_t> group_id;
+  // Also sets the modification time, unless that is given.
+  std::optional<uint64_t> size_bytes;
+  std::optional<int64_t> access_time_ns;
+  std::optional<int64_t> modification_time_ns;
+  std::optional<ExtendedAttributeChange> extended_attribute;
+};
+
+enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+struct WriteOptions {
+  bool is_append = false;           // Write at the end of the file instead of at `offset`.
+  uint32_t mode_bits_to_clear = 0;  // Set-id bits that the write removes.
+};
+
+struct SpaceUsage {
+  Space capacity;
+  Space used;
+};
+
+// The file system calls available to one attempt; see Client::run_operation. Calls never block, and
+// all calls of one attempt see one state. They check no permissions. Errors are those of the
+// corresponding system calls, and ESTALE for an inode id that no longer exists.
+class Operation {
+ public:
+  // Returns whether the listing continues.
+  using EntryVisitor = std::function<bool(const EntryView&)>;
+
+  virtual ~Operation() = default;
+
+  // Whether an earlier attempt of this operation had to wait.
+  [[nodiscard]] virtual bool has_waited() const = 0;
+
+  virtual Result<InodeView> get_attributes(InodeId inode_id) = 0;
+  virtual Result<InodeView> look_up_entry(InodeId parent_id, std::string_view name) = 0;
+  // Visits entries whose position is at least `first_position`, ascending, without "." and "..".
+  // It may stop early, but visits none only at the end of the directory. The visitor may call
+  // peek_attributes.
+  virtual Result<void> list_entries(InodeId directory_id, uint64_t first_position,
+                                    const EntryVisitor& visitor) = 0;
+  // Returns the attributes if they are cached. Never makes the operation wait.
+  virtual std::optional<InodeView> peek_attributes(InodeId inode_id) = 0;
+  // Returns fewer than `size_bytes` only at the end of the file.
+  virtual Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) = 0;
+  virtual Result<SpaceUsage> get_space_usage() = 0;
+
+  // Each mutation is atomic. An attempt must not make another call that can wait after one.
+  virtual Result<InodeView> create_object(InodeId parent_id, std::string_view name,
+                                          const CreateOptions& options) = 0;
+  virtual Result<InodeView> link_object(InodeId inode_id, InodeId parent_id,
+                                        std::string_view name) = 0;
+  virtual Result<void> unlink_file(InodeId parent_id, std::string_view name) = 0;
+  virtual Result<void> remove_directory(InodeId parent_id, std::string_view name) = 0;
+  virtual Result<void> rename_entry(InodeId source_parent_id, std::string_view source_name,
+                                    InodeId target_parent_id, std::string_view target_name,
+                                    RenameMode mode) = 0;
+  virtual Result<InodeView> set_attributes(InodeId inode_id, const AttributeChanges& changes) = 0;
+  // Writes all of `data`, at most 4 MiB, or nothing. Returns the offset of its first byte.
+  virtual Result<uint64_t> write_data(InodeId inode_id, uint64_t offset, std::string_view data,
+                                      const WriteOptions& options) = 0;
+
+  // Succeeds once every mutation before the operation's first such call is saved: synced on a
+  // majority of edges, or committed. Fails with EIO while discarded epochs are unacknowledged.
+  virtual Result<void> save_mutations() = 0;
+  // The same, but waits for the commit in the datacenter.
+  virtual Result<void> flush_mutations() = 0;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,1 @@
+epochfs_add_library(model epochfs_base epochfs_proto absl::btree absl::flat_hash_map PkgConfig::xxhash)

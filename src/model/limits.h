@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "base/units.h"
+
+namespace epochfs {
+
+// File data is stored, fetched and cached in aligned blocks of this size.
+inline constexpr uint64_t kBlockBytes = 64 * kKiB;
+// A file up to this size is stored with its attributes and arrives with its lease.
+inline constexpr uint64_t kMaxInlineDataBytes = kKiB;
+
+inline constexpr uint64_t kMaxNameBytes = 255;
+inline constexpr uint64_t kMaxSymlinkTargetBytes = 4095;
+inline constexpr uint64_t kMaxLinkCount = 65000;
+inline constexpr uint64_t kMaxFileBytes = std::numeric_limits<int64_t>::max();
+// Sum of the names and values on one object.
+inline constexpr uint64_t kMaxExtendedAttributeBytes = 128 * kKiB;
+inline constexpr uint32_t kModeMask = 07777;
+
+inline constexpr uint64_t kMaxChangeSetBytes = 48 * kMiB;
+// Limit on the stored data that one ReadBlocksRequest may cover; a larger request fails.
+inline constexpr uint64_t kMaxReadBytes = 16 * kMiB;
+// Limit on the objects and entries in one grant.
+inline constexpr uint32_t kMaxGrantRecordCount = 65536;
+inline constexpr uint32_t kMaxFreshInodeCount = 1U << 20U;
+
+}  // namespace epochfs

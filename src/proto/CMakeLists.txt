@@ -1,0 +1,17 @@
+file(GLOB definitions CONFIGURE_DEPENDS *.proto)
+set(output_root ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${output_root})
+set(sources)
+foreach(definition ${definitions})
+  cmake_path(GET definition STEM name)
+  set(outputs ${output_root}/proto/${name}.pb.cc ${output_root}/proto/${name}.pb.h)
+  add_custom_command(
+    OUTPUT ${outputs}
+    COMMAND protobuf::protoc --cpp_out=${output_root} -I${PROJECT_SOURCE_DIR}/src ${definition}
+    DEPENDS ${definitions})
+  list(APPEND sources ${outputs})
+endforeach()
+
+add_library(epochfs_proto STATIC ${sources})
+target_include_directories(epochfs_proto SYSTEM PUBLIC ${output_root})
+target_link_libraries(epochfs_proto PUBLIC protobuf::libprotobuf)

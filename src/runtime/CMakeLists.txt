@@ -1,0 +1,1 @@
+epochfs_add_library(runtime epochfs_base epochfs_proto)

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "proto/message.pb.h"
+
+namespace epochfs {
+
+// Limit on a serialized message. A larger one closes the connection.
+inline constexpr uint64_t kMaxMessageBytes = 64 * kMiB;
+
+struct ConnectOptions {
+  std::string address;      // HOST:PORT.
+  uint32_t service_id = 0;  // The shard id on a server, and 0 on an edge.
+  proto::Role peer_role = proto::ROLE_SERVER;
+  // Both ends encode, encrypt and decode off their runtime's thread, at some cost in latency.
+  bool is_bulk = false;
+  bool is_compressed = false;  // In both directions.
+  // Both ends send keepalives, and close the connection after this long without receiving a byte.
+  Duration idle_timeout = std::chrono::seconds(3);
+};
+
+// A reliable, ordered, mutually authenticated message stream. Destroying it closes it, may drop
+// unsent messages, and suppresses all further callbacks. A callback may destroy it.
+class Connection {
+ public:
+  struct Handlers {
+    std::function<void(proto::Message)> on_message;
+    // Called once, also when connecting fails. Later messages are dropped.
+    std::function<void(const Error&)> on_closed;
+  };
+
+  virtual ~Connection() = default;
+
+  // Must be called in the task that obtains the connection.
+  virtual void set_handlers(Handlers handlers) = 0;
+
+  // Never blocks. The sender bounds the amount that it queues.
+  virtual void send_shared_message(std::shared_ptr<const proto::Message> message) = 0;
+  void send_message(proto::Message message) {
+    send_shared_message(std::make_shared<const proto::Message>(std::move(message)));
+  }
+
+  // Valid on an accepted connection, and on any connection that has delivered a message.
+  [[nodiscard]] virtual const proto::Credential& get_peer_credential() const = 0;
+  // Bytes written to and read from the network, after compression.
+  [[nodiscard]] virtual uint64_t get_sent_bytes() const = 0;
+  [[nodiscard]] virtual uint64_t get_received_bytes() const = 0;
+};
+
+}  // namespace epochfs

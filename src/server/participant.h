@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "model/identifiers.h"
+#include "proto/peer.pb.h"
+#include "server/shard_context.h"
+#include "server/space_ledger.h"
+
+namespace epochfs {
+
+// The objects of one shard and the leases on them. On the root shard it creates the root directory.
+// proto/peer.proto and proto/shard.proto specify the requests.
+class Participant {
+ public:
+  virtual ~Participant() = default;
+
+  // Handles every ShardRequest, and passes space requests to the ledger. A repeated request
+  // replaces the responder of the waiting one.
+  virtual void handle_relayed_request(const proto::RelayedRequest& request,
+                                      PeerResponder responder) = 0;
+
+  // Checks the form of `change_set`, which belongs to this shard, and its versions, leases, charge
+  // and tree invariants. Changes no object.
+  [[nodiscard]] virtual proto::ValidateReply validate_part(SessionId session_id,
+                                                           const proto::ChangeSet& change_set,
+                                                           const proto::Credential& credential,
+                                                           bool is_recovery) = 0;
+  // Applies a validated part, unless the session's watermark on this shard already covers it.
+  virtual void apply_part(SessionId session_id, proto::ChangeSet change_set) = 0;
+
+  virtual void revoke_leases(const proto::RevokeRequest& request) = 0;
+  // Frees the session's leases, waiters and grant.
+  virtual void end_session(SessionId session_id) = 0;
+
+  [[nodiscard]] virtual std::vector<proto::Blocker> list_blockers() const = 0;
+};
+
+// `context` and `ledger` must outlive the result.
+[[nodiscard]] std::unique_ptr<Participant> make_participant(ShardContext& context,
+                                                            SpaceLedger& ledger);
+
+}  // namespace epochfs

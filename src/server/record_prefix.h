@@ -1,0 +1,20 @@
+#pragma once
+
+namespace epochfs {
+
+// The first byte of each record key. Part of the stored format.
+enum class RecordPrefix : char {
+  kShardState = 'c',   // Counters of the participant.
+  kObject = 'o',       // Attributes, inline data and entries.
+  kBlock = 'b',        // File data.
+  kOrphan = 'n',       // Objects without a parent.
+  kLease = 'l',        // Leases, by session.
+  kParticipant = 'p',  // Watermarks of the sessions that use the shard.
+  kSession = 's',      // Sessions whose home is the shard.
+  kOutbox = 'x',       // Committed parts that another shard has yet to apply.
+  kCoordinator = 'k',  // Counters of the coordinator.
+  kSpace = 'g',        // Usage, allowance and grants.
+  kSpacePool = 'a',    // Allowances of all shards. Only on the root shard.
+};
+
+}  // namespace epochfs

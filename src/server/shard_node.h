@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/units.h"
+#include "model/identifiers.h"
+#include "proto/cluster.pb.h"
+#include "runtime/runtime.h"
+#include "storage/append_log.h"
+#include "storage/key_value_store.h"
+
+namespace epochfs {
+
+struct ShardNodeOptions {
+  proto::ClusterMap cluster_map;
+  ServerId server_id = 0;
+  ShardId shard_id = 0;
+  // What this server can store for all its shards together, after the reserve for logs and
+  // compaction.
+  uint64_t server_capacity_bytes = 0;
+  uint64_t cache_bytes = 128 * kMiB;
+};
+
+// One server's replica of one shard. It serves the connections of its runtime, whose service id is
+// the shard id, until it is destroyed.
+class ShardNode {
+ public:
+  virtual ~ShardNode() = default;
+
+  [[nodiscard]] virtual bool is_leader() const = 0;
+};
+
+// `runtime`, `log` and `store` must outlive the result.
+[[nodiscard]] std::unique_ptr<ShardNode> make_shard_node(Runtime& runtime, AppendLog& log,
+                                                         KeyValueStore& store,
+                                                         ShardNodeOptions options);
+
+}  // namespace epochfs

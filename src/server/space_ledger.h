@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "model/identifiers.h"
+#include "model/space.h"
+#include "proto/peer.pb.h"
+#include "server/shard_context.h"
+
+namespace epochfs {
+
+// Accounts for the space of one shard, so that used plus granted space never exceeds the allowance
+// that the shard has borrowed from the cluster's pool.
+class SpaceLedger {
+ public:
+  virtual ~SpaceLedger() = default;
+
+  virtual void handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
+                                    PeerResponder responder) = 0;
+
+  // The total granted to the session minus the total of its applied charges.
+  [[nodiscard]] virtual Space get_unused_grant(SessionId session_id) const = 0;
+  virtual void consume_grant(SessionId session_id, const Space& charge) = 0;
+  // Records that objects, entries and blocks that cost `added` replaced ones that cost `removed`.
+  virtual void update_usage(const Space& added, const Space& removed) = 0;
+  virtual void end_session(SessionId session_id) = 0;
+
+  [[nodiscard]] virtual Space get_used_space() const = 0;
+  [[nodiscard]] virtual Space get_granted_space() const = 0;
+};
+
+}  // namespace epochfs
