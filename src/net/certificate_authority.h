@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "proto/cluster.pb.h"
+
+namespace epochfs {
+
+struct PemBundle;
+
+// Issues the credentials of one cluster. Its directory holds the key and certificate, and a copy of
+// every issued certificate. Thread-safe, and several processes may use one directory.
+class CertificateAuthority {
+ public:
+  // Creates `directory` if necessary. Fails with errc::file_exists if it holds an authority.
+  [[nodiscard]] static Result<CertificateAuthority> create(const std::filesystem::path& directory);
+  // Fails with errc::no_such_file_or_directory if `directory` holds no authority.
+  [[nodiscard]] static Result<CertificateAuthority> open(const std::filesystem::path& directory);
+
+  // Assigns `credential` a new credential_id, and returns it. Writes a private key, its certificate
+  // and the authority's certificate to `output_path`, atomically and with mode 0600. Fails with
+  // errc::file_exists if `output_path` exists.
+  [[nodiscard]] Result<proto::Credential> issue_credential(
+      proto::Credential credential, const std::filesystem::path& output_path) const;
+
+  // Returns the issued credentials, ordered by name and credential_id.
+  [[nodiscard]] Result<std::vector<proto::Credential>> list_credentials() const;
+
+ private:
+  CertificateAuthority(std::filesystem::path directory, std::shared_ptr<const PemBundle> bundle);
+
+  std::filesystem::path directory_;
+  std::shared_ptr<const PemBundle> bundle_;
+};
+
+// Returns the credential in a file that CertificateAuthority::issue_credential wrote.
+[[nodiscard]] Result<proto::Credential> read_credential(const std::filesystem::path& path);
+
+}  // namespace epochfs
