@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/runtime.h"
+#include "storage/append_log.h"
+#include "storage/key_value_store.h"
+
+namespace epochfs {
+
+struct StorageDirectoryOptions {
+  std::filesystem::path path;
+  // True for a shard replica. An edge has only a log.
+  bool has_store = true;
+  // Bounds the store's block cache and write buffers together.
+  uint64_t store_memory_bytes = 128 * kMiB;
+  // The log writes and syncs on the runtime's own thread, after the events that are already
+  // pending. This saves two thread wake-ups per sync, and blocks the runtime meanwhile. Meant for
+  // an edge, whose only job is to sync.
+  bool is_sync_inline = false;
+};
+
+// The files of one replica or edge, locked against other processes until destruction.
+class StorageDirectory {
+ public:
+  virtual ~StorageDirectory() = default;
+
+  [[nodiscard]] virtual AppendLog& get_log() = 0;
+  // Only with `has_store`.
+  [[nodiscard]] virtual KeyValueStore& get_store() = 0;
+};
+
+// Opens `options.path`, creating it and its parents if necessary, with mode 0700.
+//
+// If the log or the store is damaged, or an earlier process flagged damage, both move to the
+// subdirectory "damaged" and the result is empty, so that the node is rebuilt from its peers. A
+// locked directory, an unknown format version and other errors fail and change nothing.
+//
+// Calls no method of `runtime`, so any thread may open. `runtime` must outlive the result.
+[[nodiscard]] Result<std::unique_ptr<StorageDirectory>> open_storage_directory(
+    Runtime& runtime, const StorageDirectoryOptions& options);
+
+}  // namespace epochfs

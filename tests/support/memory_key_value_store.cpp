@@ -1,0 +1,100 @@
+#include "support/memory_key_value_store.h"
+
+#include <random>
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+std::optional<std::string> find_value(const MemoryRecords& records, std::string_view key) {
+  const auto record = records.find(key);
+  return record == records.end() ? std::nullopt : std::optional(*record->second);
+}
+
+void scan_records(const MemoryRecords& records, std::string_view begin, std::string_view end,
+                  const KeyValueVisitor& visitor) {
+  for (auto record = records.lower_bound(begin); record != records.end(); ++record) {
+    if ((!end.empty() && record->first >= end) || !visitor(record->first, *record->second)) {
+      return;
+    }
+  }
+}
+
+class MemorySnapshot final : public KeyValueReader {
+ public:
+  explicit MemorySnapshot(MemoryRecords records) : records_(std::move(records)) {}
+
+  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
+    return find_value(records_, key);
+  }
+  void scan_range(std::string_view begin, std::string_view end,
+                  const KeyValueVisitor& visitor) const override {
+    scan_records(records_, begin, end, visitor);
+  }
+
+ private:
+  MemoryRecords records_;
+};
+
+}  // namespace
+
+void MemoryStoreDisk::simulate_power_loss(uint64_t seed) {
+  unflushed_changes_.resize(std::mt19937_64(seed)() % (unflushed_changes_.size() + 1));
+}
+
+void MemoryStoreDisk::apply_change(const Change& change, MemoryRecords& records) {
+  if (change.erases_all) {
+    records.clear();
+  }
+  for (const auto& [key, value] : change.writes) {
+    if (value) {
+      records.insert_or_assign(key, value);
+    } else {
+      records.erase(key);
+    }
+  }
+}
+
+void MemoryStoreDisk::flush_changes() {
+  for (const Change& change : std::exchange(unflushed_changes_, {})) {
+    apply_change(change, flushed_records_);
+  }
+}
+
+MemoryKeyValueStore::MemoryKeyValueStore(MemoryStoreDisk& disk) : disk_(disk) {
+  disk_.flush_changes();
+  records_ = disk_.flushed_records_;
+}
+
+std::optional<std::string> MemoryKeyValueStore::get_value(std::string_view key) const {
+  return find_value(records_, key);
+}
+
+void MemoryKeyValueStore::scan_range(std::string_view begin, std::string_view end,
+                                     const KeyValueVisitor& visitor) const {
+  scan_records(records_, begin, end, visitor);
+}
+
+void MemoryKeyValueStore::apply_batch(const proto::WriteBatch& batch) {
+  MemoryStoreDisk::Change change;
+  for (const proto::KeyValueWrite& write : batch.writes()) {
+    change.writes[write.key()] =
+        write.has_value() ? std::make_shared<const std::string>(write.value()) : nullptr;
+  }
+  record_change(std::move(change));
+}
+
+void MemoryKeyValueStore::flush_batches() { disk_.flush_changes(); }
+
+std::shared_ptr<const KeyValueReader> MemoryKeyValueStore::create_snapshot() {
+  return std::make_shared<MemorySnapshot>(records_);
+}
+
+void MemoryKeyValueStore::erase_all() { record_change({.erases_all = true}); }
+
+void MemoryKeyValueStore::record_change(MemoryStoreDisk::Change change) {
+  MemoryStoreDisk::apply_change(change, records_);
+  disk_.unflushed_changes_.push_back(std::move(change));
+}
+
+}  // namespace epochfs
