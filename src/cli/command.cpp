@@ -1,0 +1,47 @@
+#include "cli/command.h"
+
+#include <utility>
+
+#include "config/quantity.h"
+
+namespace epochfs {
+namespace {
+
+template <typename Value>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& variable,
+                               Result<Value> (*parse_value)(std::string_view),
+                               const std::string& description) {
+  const auto assign_value = [name, &variable, parse_value](const std::string& text) {
+    const Result<Value> value = parse_value(text);
+    if (!value) {
+      throw CLI::ValidationError(name, value.error().message);
+    }
+    variable = *value;
+  };
+  return command.add_option_function<std::string>(name, assign_value, description);
+}
+
+}  // namespace
+
+void set_command_action(CLI::App& command, std::function<Result<void>()> action) {
+  command.callback([action = std::move(action)] {
+    if (const Result<void> result = action(); !result) {
+      fmt::print(stderr, "epochfs: {}\n", result.error().message);
+      throw CLI::RuntimeError(EXIT_FAILURE);
+    }
+  });
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size_bytes,
+                             const std::string& description) {
+  return add_parsed_option(command, name, size_bytes, parse_size_bytes, description)
+      ->type_name("SIZE");
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, duration, parse_duration, description)
+      ->type_name("DURATION");
+}
+
+}  // namespace epochfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace epochfs {
+
+// Each subcommand has one file, NAME_command.cpp, that defines its function below. The function
+// adds the subcommand to `parent`, binds the options to variables that the action shares, and calls
+// set_command_action.
+void add_cluster_command(CLI::App& parent);
+void add_credential_command(CLI::App& parent);
+void add_edge_command(CLI::App& parent);
+void add_flush_command(CLI::App& parent);
+void add_fsck_command(CLI::App& parent);
+void add_mount_command(CLI::App& parent);
+void add_recover_command(CLI::App& parent);
+void add_server_command(CLI::App& parent);
+void add_status_command(CLI::App& parent);
+
+// Runs `action` if `command` is selected, once the whole command line is parsed. If it fails, the
+// program prints the error message as one line and exits with status 1.
+void set_command_action(CLI::App& command, std::function<Result<void>()> action);
+
+// Each adds an option whose value has a unit (see config/quantity.h). The variable must outlive the
+// parsing, and keeps its value if the option is absent.
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size_bytes,
+                             const std::string& description);
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
+                                 const std::string& description);
+
+}  // namespace epochfs

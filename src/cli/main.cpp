@@ -1,0 +1,62 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <exception>
+#include <string>
+
+#include "cli/command.h"
+
+namespace epochfs {
+namespace {
+
+constexpr int kUsageErrorStatus = 2;
+
+void configure_logging(CLI::App& app) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("epochfs"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  const auto set_level = [](const std::string& level) {
+    spdlog::set_level(spdlog::level::from_str(level));
+  };
+  app.add_option_function<std::string>("--log-level", set_level, "Lowest severity that is logged")
+      ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error"}))
+      ->default_str("info")
+      ->envname("EPOCHFS_LOG_LEVEL");
+}
+
+void add_commands([[maybe_unused]] CLI::App& app) {}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app("A write-back network file system for builds far from their servers.", "epochfs");
+  app.set_version_flag("--version", "epochfs " EPOCHFS_VERSION);
+  app.require_subcommand(0, 1);
+  app.fallthrough();  // Accepts --log-level after the subcommand too.
+  app.failure_message([](const CLI::App* /*app*/, const CLI::Error& error) {
+    return fmt::format("epochfs: {} (see --help)\n", error.what());
+  });
+  configure_logging(app);
+  add_commands(app);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageErrorStatus;
+  }
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return kUsageErrorStatus;
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace epochfs
+
+int main(int argument_count, char** arguments) {
+  try {
+    return epochfs::run_program(argument_count, arguments);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "epochfs: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}
