@@ -1,0 +1,1 @@
+epochfs_add_library(test_support epochfs_runtime)
