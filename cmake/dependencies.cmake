@@ -6,6 +6,7 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
+unset(zstd_INCLUDE_DIRS CACHE) # RocksDB rejects the empty value that pkg-config caches below.
 find_package(RocksDB REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tl-expected REQUIRED)
