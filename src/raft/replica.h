@@ -9,24 +9,19 @@
 #include "model/identifiers.h"
 #include "proto/raft.pb.h"
 #include "proto/storage.pb.h"
+#include "raft/replica_options.h"
 #include "runtime/runtime.h"
 #include "storage/append_log.h"
 #include "storage/key_value_store.h"
 
 namespace epochfs {
 
-struct ReplicaOptions {
-  ShardId shard_id = 0;
-  ServerId server_id = 0;
-  std::vector<ServerId> member_ids;  // The first is the preferred leader.
-};
-
 // Keeps one KeyValueStore identical on all members of a shard, by applying the write batches of a
 // Raft log. It stores its own state under keys that start with byte 0. Empty storage is valid: the
 // replica founds the group with the other members, or catches up from them.
 class Replica {
  public:
-  // No callback runs inside a call of propose_batch.
+  // No callback runs inside make_replica or propose_batch, and none may destroy the replica.
   struct Callbacks {
     // Delivery may lose, repeat and reorder messages.
     std::function<void(ServerId destination, proto::RaftMessage)> send_message;

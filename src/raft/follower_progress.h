@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "raft/raft_context.h"
+
+namespace epochfs {
+
+// A leader's side of log replication, for one follower. It probes with empty requests for the last
+// matching entry, and then streams entries within ReplicaOptions::window_bytes. A heartbeat names
+// the last entry sent, so a lost request causes a rejection and needs no timer.
+class FollowerProgress {
+ public:
+  FollowerProgress(RaftContext& context, ServerId follower_id);
+
+  void advance_tick();
+  // Forgets what an earlier process of the follower acknowledged: its disk may have changed.
+  void record_process_id(uint64_t process_id);
+  void receive_reply(const proto::RaftAppendReply& reply);
+  // Queues the requests that are due. A responsive follower receives every new `round` at once.
+  void send_requests(uint64_t round);
+
+  // While the follower waits for a snapshot: the lowest index that the snapshot may have.
+  [[nodiscard]] std::optional<uint64_t> get_minimum_snapshot_index() const;
+  void finish_snapshot(uint64_t snapshot_index);
+
+  [[nodiscard]] uint64_t get_durable_index() const { return durable_index_; }
+  [[nodiscard]] uint64_t get_acknowledged_round() const { return acknowledged_round_; }
+  [[nodiscard]] uint64_t get_silent_tick_count() const { return silent_tick_count_; }
+  [[nodiscard]] bool is_responsive() const;
+  // Whether the follower answers, is verified, and has applied the entry at `index`.
+  [[nodiscard]] bool has_caught_up_to(uint64_t index) const;
+
+ private:
+  enum class State : uint8_t { kProbing, kStreaming, kAwaitingSnapshot };
+
+  void start_probing(uint64_t previous_index);
+  void receive_rejection(const proto::RaftAppendRejection& rejection);
+  [[nodiscard]] bool may_send_entry() const;
+  proto::RaftAppendRequest& add_request(uint64_t round);
+
+  RaftContext& context_;
+  const ServerId follower_id_;
+  std::optional<uint64_t> process_id_;
+  State state_ = State::kProbing;
+  uint64_t attempt_id_ = 0;
+  uint64_t sent_index_ = 0;  // The previous index of the next request.
+  uint64_t durable_index_ = 0;
+  uint64_t applied_index_ = 0;
+  uint64_t minimum_snapshot_index_ = 0;
+  uint64_t sent_round_ = 0;
+  uint64_t acknowledged_round_ = 0;
+  uint64_t silent_tick_count_ = 0;
+  bool is_verified_ = false;
+  bool is_heartbeat_due_ = false;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,40 @@
+#include "raft/log_compactor.h"
+
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+
+void LogCompactor::compact_log(const Leadership* leadership) {
+  if (!context_.has_usable_store()) {
+    return;
+  }
+  start_flush_if_due();
+  RaftLog& log = context_.get_log();
+  if (discardable_position_.index <= log.get_base_position().index) {
+    return;
+  }
+  if (leadership != nullptr &&
+      leadership->is_entry_needed_by_follower(discardable_position_.index) &&
+      log.get_range_bytes(0, log.get_last_index()) < context_.get_options().max_log_bytes) {
+    return;
+  }
+  PROBE("raft.log_compacted");
+  log.set_base_position(discardable_position_);
+}
+
+void LogCompactor::start_flush_if_due() {
+  const LogPosition position = context_.get_applied_position();
+  if (is_flushing_ || context_.get_log().get_range_bytes(flushed_position_.index, position.index) <
+                          context_.get_options().flush_interval_bytes) {
+    return;
+  }
+  is_flushing_ = true;
+  store_.flush_in_background([this, position] {
+    is_flushing_ = false;
+    discardable_position_ = std::exchange(flushed_position_, position);
+  });
+}
+
+}  // namespace epochfs

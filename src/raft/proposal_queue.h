@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "proto/storage.pb.h"
+#include "raft/leadership.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+// The unfinished proposals of one leader, in order. An empty batch takes no log entry: it waits for
+// the proposals before it and for one round of heartbeats.
+class ProposalQueue {
+ public:
+  void add_proposal(proto::WriteBatch batch, Task on_applied);
+  // Hands the new proposals to `leadership`, unless it is being transferred.
+  void submit_proposals(Leadership& leadership);
+  // Returns the proposed batch that ends at `index`, which saves parsing it from the log.
+  [[nodiscard]] std::optional<proto::WriteBatch> take_batch(uint64_t index);
+  // Runs the callbacks of the finished proposals. They may add proposals.
+  void finish_proposals(uint64_t applied_index, uint64_t confirmed_round);
+
+ private:
+  struct Proposal {
+    proto::WriteBatch batch;
+    Task on_applied;
+    uint64_t index = 0;  // 0 for an empty batch.
+    uint64_t round = 0;  // 0 for any other.
+  };
+
+  std::deque<Proposal> new_proposals_;
+  std::deque<Proposal> submitted_proposals_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,219 @@
+#include "raft/raft_core.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kMinElectionTimeoutTicks = 10;
+constexpr uint64_t kElectionJitterTicks = 5;
+constexpr uint64_t kMaxElectionTimeoutFactor = 5;
+// A follower refuses pre-votes for this long after a message of its leader.
+constexpr uint64_t kLeaderStickinessTicks = 8;
+// After a start without a leader, the preferred leader campaigns this much earlier than the others.
+constexpr uint64_t kFirstCampaignDelayTicks = 5;
+
+}  // namespace
+
+RaftCore::RaftCore(RaftContext& context) : context_(context), recovery_(context) {
+  schedule_first_campaign();
+}
+
+void RaftCore::advance_tick() {
+  if (context_.is_halted()) {
+    clear_role();
+    return;
+  }
+  if (leadership_) {
+    leadership_->advance_tick();
+    if (!leadership_->has_responsive_majority()) {
+      PROBE("raft.quorum_lost");
+      clear_role();
+    }
+    return;
+  }
+  const bool was_participating = recovery_.may_participate();
+  recovery_.advance_tick();
+  if (!was_participating) {
+    schedule_first_campaign();
+  } else if (++elapsed_ticks_ >= timeout_ticks_) {
+    start_campaign(proto::RAFT_VOTE_PHASE_PRE_VOTE);
+  } else if (campaign_) {
+    campaign_->send_requests();
+  }
+}
+
+std::optional<proto::RaftMessage> RaftCore::receive_message(proto::RaftMessage message) {
+  const ServerId sender_id = message.sender_id();
+  if (context_.is_halted() || std::ranges::count(context_.get_peer_ids(), sender_id) == 0) {
+    return std::nullopt;
+  }
+  recovery_.record_incarnation(sender_id, message.incarnation());
+  if (leadership_) {
+    leadership_->get_follower(sender_id).record_process_id(message.process_id());
+  }
+  if (message.has_status_request()) {
+    recovery_.answer_request(sender_id, message.status_request(), leadership_.has_value());
+  } else if (message.has_status_reply()) {
+    receive_status_reply(message);
+  } else if (recovery_.may_participate() && synchronize_term(message) &&
+             dispatch_message(message)) {
+    return message;
+  }
+  return std::nullopt;
+}
+
+void RaftCore::send_messages() {
+  if (context_.is_halted()) {
+    return;
+  }
+  recovery_.check_log();
+  if (leadership_) {
+    leadership_->send_requests();
+  } else if (following_) {
+    following_->send_reply(recovery_.is_verified());
+  }
+}
+
+std::optional<ServerId> RaftCore::get_leader_id() const {
+  if (leadership_) {
+    return context_.get_server_id();
+  }
+  return following_ ? std::optional(following_->get_leader_id()) : std::nullopt;
+}
+
+bool RaftCore::synchronize_term(const proto::RaftMessage& message) {
+  if (message.term() > context_.get_term()) {
+    context_.get_log().set_term_and_vote(message.term(), std::nullopt);
+    ++leaderless_term_count_;
+    clear_role();
+  } else if (message.term() < context_.get_term() &&
+             (message.has_append_request() || message.has_vote_request())) {
+    context_.add_message(message.sender_id());
+  }
+  return message.term() == context_.get_term();
+}
+
+bool RaftCore::dispatch_message(proto::RaftMessage& message) {
+  const ServerId sender_id = message.sender_id();
+  if (message.has_vote_request()) {
+    answer_vote_request(sender_id, message.vote_request());
+  } else if (message.has_vote_reply() && campaign_) {
+    const bool was_pre_vote = campaign_->is_pre_vote();
+    campaign_->receive_reply(message);
+    if (was_pre_vote && !campaign_->is_pre_vote()) {
+      ++leaderless_term_count_;
+      restart_election_timer();
+    }
+    check_campaign();
+  } else if (message.has_append_request()) {
+    if (Following* following = follow_leader(sender_id)) {
+      following->receive_request(std::move(*message.mutable_append_request()));
+    }
+  } else if (message.has_append_reply() && leadership_) {
+    leadership_->get_follower(sender_id).receive_reply(message.append_reply());
+  } else if (message.has_transfer_request() && following_) {
+    PROBE("raft.leadership_transfer");
+    start_campaign(proto::RAFT_VOTE_PHASE_VOTE);
+  } else if (message.has_snapshot_chunk()) {
+    return follow_leader(sender_id) != nullptr;
+  }
+  return message.has_snapshot_reply() && leadership_;
+}
+
+void RaftCore::receive_status_reply(const proto::RaftMessage& message) {
+  const bool was_participating = recovery_.may_participate();
+  recovery_.receive_reply(message.sender_id(), message.term(), message.status_reply());
+  if (!was_participating) {
+    schedule_first_campaign();
+  }
+}
+
+void RaftCore::answer_vote_request(ServerId candidate_id, const proto::RaftVoteRequest& request) {
+  const bool is_granted = decide_vote(candidate_id, request);
+  proto::RaftMessage& message = request.phase() == proto::RAFT_VOTE_PHASE_VOTE
+                                    ? context_.add_message_after_sync(candidate_id)
+                                    : context_.add_message(candidate_id);
+  proto::RaftVoteReply& reply = *message.mutable_vote_reply();
+  reply.set_campaign_id(request.campaign_id());
+  reply.set_phase(request.phase());
+  reply.set_is_granted(is_granted);
+}
+
+bool RaftCore::decide_vote(ServerId candidate_id, const proto::RaftVoteRequest& request) {
+  if (!recovery_.may_vote_for(decode_log_position(request.last_position()))) {
+    return false;
+  }
+  if (request.phase() == proto::RAFT_VOTE_PHASE_PRE_VOTE) {
+    return !leadership_ && !(following_ && elapsed_ticks_ < kLeaderStickinessTicks);
+  }
+  RaftLog& log = context_.get_log();
+  if (request.phase() == proto::RAFT_VOTE_PHASE_VOTE && !log.get_hard_state().has_voted_for()) {
+    log.set_term_and_vote(context_.get_term(), candidate_id);
+    campaign_.reset();
+    restart_election_timer();
+  }
+  return log.get_hard_state().has_voted_for() && log.get_hard_state().voted_for() == candidate_id;
+}
+
+Following* RaftCore::follow_leader(ServerId leader_id) {
+  if (leadership_) {
+    return nullptr;
+  }
+  if (!following_) {
+    campaign_.reset();
+    following_.emplace(context_, leader_id);
+    leaderless_term_count_ = 0;
+    restart_election_timer();
+  }
+  elapsed_ticks_ = 0;
+  return &*following_;
+}
+
+void RaftCore::clear_role() {
+  following_.reset();
+  campaign_.reset();
+  leadership_.reset();
+  restart_election_timer();
+}
+
+void RaftCore::restart_election_timer() {
+  const uint64_t factor =
+      std::clamp<uint64_t>(leaderless_term_count_, 1, kMaxElectionTimeoutFactor);
+  elapsed_ticks_ = 0;
+  timeout_ticks_ = (factor * kMinElectionTimeoutTicks) +
+                   (context_.generate_random_number() % (factor * kElectionJitterTicks));
+}
+
+void RaftCore::schedule_first_campaign() {
+  if (!recovery_.may_participate()) {
+    return;
+  }
+  if (context_.get_server_id() == context_.get_preferred_leader_id()) {
+    start_campaign(proto::RAFT_VOTE_PHASE_PRE_VOTE);
+  } else {
+    restart_election_timer();
+    elapsed_ticks_ = kMinElectionTimeoutTicks - kFirstCampaignDelayTicks;
+  }
+}
+
+void RaftCore::start_campaign(proto::RaftVotePhase first_phase) {
+  clear_role();
+  if (recovery_.is_verified() && context_.has_usable_store()) {
+    campaign_.emplace(context_, first_phase);
+    check_campaign();
+  }
+}
+
+void RaftCore::check_campaign() {
+  if (campaign_ && campaign_->is_won()) {
+    campaign_.reset();
+    leaderless_term_count_ = 0;
+    leadership_.emplace(context_);
+  }
+}
+
+}  // namespace epochfs

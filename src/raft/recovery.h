@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "raft/raft_context.h"
+
+namespace epochfs {
+
+// Restores, after every start, the promises that this member may have forgotten: a disk that was
+// restored from a copy cannot be told from a current one without asking the peers.
+//
+// The member ignores the rest of the protocol until the replies of one round bound its earlier
+// votes and acknowledgements. That is the case when
+//  1. every peer has replied, which is also how empty members found a group; or
+//  2. the verified peers that replied intersect every majority even without this member, and the
+//     leader of the highest reported term has replied; or
+//  3. a majority of complete members, this one included, has kept replying while all the others
+//     were silent for absent_member_timeout.
+// It then adopts the highest reported term, and the highest reported log position as its required
+// position. It votes for no log below that position. Once its own log reaches it, the member is
+// verified and may campaign. A member that is known to have lost data does not vote before then,
+// unless the complete members are no majority and every member has replied.
+//
+// No committed entry is lost while the members with an empty or old disk, together with those that
+// rule 3 gave up on, are a minority.
+class Recovery {
+ public:
+  explicit Recovery(RaftContext& context);
+
+  void advance_tick();
+  // Call these for every message from a peer, and after the log has grown, respectively.
+  void record_incarnation(ServerId peer_id, uint64_t incarnation);
+  void check_log();
+
+  void answer_request(ServerId peer_id, const proto::RaftStatusRequest& request, bool is_leader);
+  void receive_reply(ServerId peer_id, uint64_t term, const proto::RaftStatusReply& reply);
+
+  [[nodiscard]] bool may_participate() const { return required_position_.has_value(); }
+  [[nodiscard]] bool may_vote_for(LogPosition candidate_position) const;
+  [[nodiscard]] bool is_verified() const { return is_verified_; }
+
+ private:
+  struct PeerStatus {
+    uint64_t term = 0;
+    LogPosition last_position;
+    bool is_leader = false;
+    bool is_verified = false;
+    bool is_complete = false;
+  };
+
+  void start_round();
+  void send_requests();
+  void finish_round();
+  void evaluate_replies();
+  void proceed_without_absent_members();
+  void adopt_evidence(uint64_t term, LogPosition position);
+  void mark_disk_old(ServerId peer_id);
+
+  [[nodiscard]] uint64_t get_peer_incarnation(ServerId peer_id) const;
+  [[nodiscard]] uint64_t get_highest_term() const;
+  [[nodiscard]] size_t count_replies(bool PeerStatus::* flag) const;
+  [[nodiscard]] bool has_current_leader_replied() const;
+  [[nodiscard]] bool has_complete_majority() const;
+
+  RaftContext& context_;
+  uint64_t round_id_ = 0;
+  uint64_t round_tick_count_ = 0;
+  std::map<ServerId, PeerStatus> replies_;  // Of the current round.
+  // Consecutive rounds in which a complete majority replied and the peer did not.
+  std::map<ServerId, int64_t> silent_round_counts_;
+  uint64_t highest_own_incarnation_ = 0;
+  std::optional<LogPosition> required_position_;
+  bool is_vote_indispensable_ = false;
+  bool is_verified_ = false;
+};
+
+}  // namespace epochfs

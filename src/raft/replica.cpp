@@ -1,0 +1,196 @@
+#include "raft/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/lifetime.h"
+#include "raft/log_compactor.h"
+#include "raft/proposal_queue.h"
+#include "raft/raft_core.h"
+#include "raft/replicated_store.h"
+#include "raft/snapshot_receiver.h"
+#include "raft/snapshot_sender.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+namespace {
+
+// One task applies about this many fragments' worth of batches, so that heartbeats can interleave.
+constexpr uint64_t kFragmentsPerApplyTask = 2;
+
+// Connects the protocol to the runtime. Inputs only change state and schedule process_changes, so
+// all that arrive together share their messages and their sync.
+class RaftReplica final : public Replica {
+ public:
+  RaftReplica(Runtime& runtime, AppendLog& records, KeyValueStore& store, ReplicaOptions options,
+              Callbacks callbacks)
+      : runtime_(runtime),
+        records_(records),
+        callbacks_(std::move(callbacks)),
+        log_(records, options.entry_cache_bytes),
+        context_(std::move(options), log_, runtime.generate_random_number()),
+        store_(runtime, context_, store),
+        core_(context_),
+        compactor_(context_, store_),
+        snapshot_sender_(context_, store_),
+        snapshot_receiver_(context_, store_, [this] { schedule_processing(); }),
+        tick_timer_(runtime) {
+    schedule_tick();
+    schedule_processing();
+  }
+
+  void receive_message(proto::RaftMessage message) override {
+    const std::optional<proto::RaftMessage> transfer = core_.receive_message(std::move(message));
+    report_lost_leadership();
+    if (transfer && transfer->has_snapshot_chunk()) {
+      snapshot_receiver_.receive_chunk(transfer->sender_id(), transfer->snapshot_chunk());
+    } else if (transfer) {
+      snapshot_sender_.receive_reply(*core_.get_leadership(), transfer->sender_id(),
+                                     transfer->snapshot_reply());
+    }
+    schedule_processing();
+  }
+
+  void propose_batch(proto::WriteBatch batch, Task on_applied) override {
+    CHECK(is_serving_, "propose_batch requires the leadership");
+    proposals_.add_proposal(std::move(batch), std::move(on_applied));
+    schedule_processing();
+  }
+
+  [[nodiscard]] std::optional<ServerId> get_leader_id() const override {
+    return core_.get_leader_id();
+  }
+
+  [[nodiscard]] std::vector<ServerId> get_healthy_member_ids() const override {
+    const Leadership* leadership = core_.get_leadership();
+    return leadership != nullptr ? leadership->get_healthy_member_ids() : std::vector<ServerId>();
+  }
+
+ private:
+  // The jitter of 10% keeps members that started together from campaigning together.
+  void schedule_tick() {
+    const auto percent = static_cast<int64_t>(90 + (context_.generate_random_number() % 21));
+    tick_timer_.start_once(kRaftTickInterval * percent / 100, [this] {
+      schedule_tick();
+      core_.advance_tick();
+      snapshot_sender_.advance_tick();
+      report_lost_leadership();
+      process_changes();
+    });
+  }
+
+  void schedule_processing() {
+    if (!std::exchange(is_processing_scheduled_, true)) {
+      runtime_.post_task(lifetime_.guard_callback([this] {
+        is_processing_scheduled_ = false;
+        process_changes();
+      }));
+    }
+  }
+
+  // Messages and the sync start before the store is written, and run in parallel with it.
+  void process_changes() {
+    Leadership* leadership = core_.get_leadership();
+    if (leadership != nullptr) {
+      proposals_.submit_proposals(*leadership);
+    }
+    core_.send_messages();
+    snapshot_sender_.update_transfers(leadership);
+    compactor_.compact_log(leadership);
+    perform_effects();
+    apply_batches();
+  }
+
+  void perform_effects() {
+    RaftEffects effects = context_.take_effects();
+    if (log_.needs_sync() || (!log_.is_synced() && !effects.messages_after_sync.empty())) {
+      log_.begin_sync();
+      records_.sync_records(lifetime_.guard_callback(
+          [this, messages = std::exchange(effects.messages_after_sync, {})]() mutable {
+            log_.finish_sync();
+            send_messages(messages);
+            schedule_processing();
+          }));
+    }
+    send_messages(effects.messages);
+    send_messages(effects.messages_after_sync);
+  }
+
+  void send_messages(std::vector<OutgoingRaftMessage>& messages) {
+    for (OutgoingRaftMessage& outgoing : messages) {
+      context_.set_sender_fields(outgoing.message);
+      callbacks_.send_message(outgoing.destination, std::move(outgoing.message));
+    }
+  }
+
+  void apply_batches() {
+    const uint64_t start_index = context_.get_applied_position().index;
+    const uint64_t limit_bytes = kFragmentsPerApplyTask * context_.get_options().fragment_bytes;
+    report_progress();
+    while (const std::optional<uint64_t> index = store_.find_committed_batch_end()) {
+      if (log_.get_range_bytes(start_index, context_.get_applied_position().index) >= limit_bytes) {
+        schedule_processing();
+        return;
+      }
+      std::optional<proto::WriteBatch> batch = proposals_.take_batch(*index);
+      if (!batch) {
+        batch = store_.read_batch(*index);
+      }
+      if (batch) {
+        store_.apply_batch(std::move(*batch), log_.get_position(*index));
+        report_progress();
+      }
+    }
+  }
+
+  void report_progress() {
+    const Leadership* leadership = core_.get_leadership();
+    const LogPosition applied = context_.get_applied_position();
+    if (leadership == nullptr || applied.term != context_.get_term()) {
+      return;
+    }
+    if (!std::exchange(is_serving_, true)) {
+      spdlog::info("shard_id={} server_id={}: leading term={}", context_.get_options().shard_id,
+                   context_.get_server_id(), applied.term);
+      callbacks_.on_leadership_acquired(applied.term);
+    }
+    proposals_.finish_proposals(applied.index, leadership->get_confirmed_round());
+  }
+
+  // Runs after every input of the core. No single input both ends and begins a leadership.
+  void report_lost_leadership() {
+    if (is_serving_ && core_.get_leadership() == nullptr) {
+      is_serving_ = false;
+      proposals_ = {};
+      callbacks_.on_leadership_lost();
+    }
+  }
+
+  Runtime& runtime_;
+  AppendLog& records_;
+  Callbacks callbacks_;
+  RaftLog log_;
+  RaftContext context_;
+  ReplicatedStore store_;
+  RaftCore core_;
+  LogCompactor compactor_;
+  SnapshotSender snapshot_sender_;
+  SnapshotReceiver snapshot_receiver_;
+  ProposalQueue proposals_;
+  bool is_serving_ = false;  // Between on_leadership_acquired and on_leadership_lost.
+  bool is_processing_scheduled_ = false;
+  Timer tick_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Replica> make_replica(Runtime& runtime, AppendLog& log, KeyValueStore& store,
+                                      ReplicaOptions options, Replica::Callbacks callbacks) {
+  return std::make_unique<RaftReplica>(runtime, log, store, std::move(options),
+                                       std::move(callbacks));
+}
+
+}  // namespace epochfs

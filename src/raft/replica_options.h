@@ -1,0 +1,36 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <vector>
+
+#include "base/units.h"
+#include "model/identifiers.h"
+
+namespace epochfs {
+
+// The mean interval between heartbeats. Timeouts count ticks instead of reading the clock, so a
+// process that was paused or starved does not mistake its own delay for a failure of its peers.
+inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(100);
+
+struct ReplicaOptions {
+  ShardId shard_id = 0;
+  ServerId server_id = 0;
+  std::vector<ServerId> member_ids;  // The first is the preferred leader.
+
+  // How long a restarted member waits for unreachable members that might prove its disk to be old.
+  // It applies only when the group has no majority without the restarted members. See Recovery.
+  Duration absent_member_timeout = std::chrono::seconds(15);
+
+  // Size of a log entry, and approximate size of a message. Larger batches are split.
+  uint64_t fragment_bytes = 1 * kMiB;
+  // Entries sent to one follower and not yet synced by it.
+  uint64_t window_bytes = 16 * kMiB;
+  uint64_t entry_cache_bytes = 32 * kMiB;
+  // The store is flushed after this much log. The log keeps between one and two such intervals.
+  uint64_t flush_interval_bytes = 64 * kMiB;
+  // A leader postpones compaction for a follower that is catching up, until the log has this size.
+  uint64_t max_log_bytes = 512 * kMiB;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,77 @@
+#include "raft/snapshot_receiver.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+bool is_well_formed(const proto::RaftSnapshotChunk& chunk, uint64_t term) {
+  return chunk.position().term() <= term &&
+         std::ranges::all_of(chunk.batch().writes(), [](const proto::KeyValueWrite& write) {
+           return write.key() >= kFirstReplicatedKey;
+         });
+}
+
+}  // namespace
+
+void SnapshotReceiver::receive_chunk(ServerId leader_id, const proto::RaftSnapshotChunk& chunk) {
+  const TransferKey key(context_.get_term(), chunk.transfer_id());
+  if (state_ == State::kFlushing || key < transfer_key_ ||
+      !is_well_formed(chunk, context_.get_term())) {
+    return;
+  }
+  if (key > transfer_key_) {
+    transfer_key_ = key;
+    begin_transfer(chunk);
+  }
+  if (state_ == State::kReceiving && chunk.sequence() == next_sequence_) {
+    if (chunk.batch().writes().empty()) {
+      finish_transfer(leader_id);
+      return;
+    }
+    store_.apply_snapshot_chunk(chunk.batch());
+    ++next_sequence_;
+  }
+  send_reply(leader_id);
+}
+
+void SnapshotReceiver::begin_transfer(const proto::RaftSnapshotChunk& chunk) {
+  const RaftLog& log = context_.get_log();
+  position_ = decode_log_position(chunk.position());
+  next_sequence_ = 0;
+  const uint64_t base_index = log.get_base_position().index;
+  // Installing a snapshot that the log does not contain discards the log.
+  const bool is_useful = log.contains_position(position_)
+                             ? !context_.has_usable_store()
+                             : position_.index > std::max(base_index, context_.get_commit_index());
+  // A transfer that an earlier process of this member began cannot be resumed.
+  if (chunk.sequence() != 0 || !is_useful) {
+    state_ = State::kFinished;
+    return;
+  }
+  state_ = State::kReceiving;
+  store_.begin_snapshot();
+}
+
+void SnapshotReceiver::finish_transfer(ServerId leader_id) {
+  state_ = State::kFlushing;
+  store_.finish_snapshot(position_, [this, leader_id] {
+    PROBE("raft.snapshot_installed");
+    state_ = State::kFinished;
+    if (transfer_key_.first == context_.get_term()) {
+      send_reply(leader_id);
+    }
+    on_installed_();
+  });
+}
+
+void SnapshotReceiver::send_reply(ServerId leader_id) {
+  proto::RaftSnapshotReply& reply = *context_.add_message(leader_id).mutable_snapshot_reply();
+  reply.set_transfer_id(transfer_key_.second);
+  reply.set_next_sequence(next_sequence_);
+  reply.set_is_finished(state_ == State::kFinished);
+}
+
+}  // namespace epochfs

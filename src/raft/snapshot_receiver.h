@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "raft/raft_context.h"
+#include "raft/replicated_store.h"
+
+namespace epochfs {
+
+// Replaces a follower's store with the snapshot that its leader streams.
+class SnapshotReceiver {
+ public:
+  // `on_installed` runs when the store has become usable again.
+  SnapshotReceiver(RaftContext& context, ReplicatedStore& store, Task on_installed)
+      : context_(context), store_(store), on_installed_(std::move(on_installed)) {}
+
+  // `leader_id` leads the current term.
+  void receive_chunk(ServerId leader_id, const proto::RaftSnapshotChunk& chunk);
+
+ private:
+  enum class State : uint8_t { kFinished, kReceiving, kFlushing };
+  using TransferKey = std::pair<uint64_t, uint64_t>;  // Term and transfer id.
+
+  void begin_transfer(const proto::RaftSnapshotChunk& chunk);
+  void finish_transfer(ServerId leader_id);
+  void send_reply(ServerId leader_id);
+
+  RaftContext& context_;
+  ReplicatedStore& store_;
+  Task on_installed_;
+  State state_ = State::kFinished;
+  TransferKey transfer_key_;
+  LogPosition position_;
+  uint64_t next_sequence_ = 0;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "raft/leadership.h"
+#include "raft/raft_context.h"
+#include "raft/replicated_store.h"
+
+namespace epochfs {
+
+// Streams a leader's store to the followers that wait for a snapshot, one chunk at a time.
+class SnapshotSender {
+ public:
+  SnapshotSender(RaftContext& context, ReplicatedStore& store) : context_(context), store_(store) {}
+
+  void advance_tick();
+  // Starts, repeats and cancels transfers as the followers need. `leadership` is null on a
+  // follower.
+  void update_transfers(Leadership* leadership);
+  void receive_reply(Leadership& leadership, ServerId follower_id,
+                     const proto::RaftSnapshotReply& reply);
+
+ private:
+  struct Transfer {
+    uint64_t transfer_id = 0;
+    LogPosition position;
+    std::shared_ptr<const KeyValueReader> snapshot;
+    // Of the unacknowledged chunk.
+    uint64_t sequence = 0;
+    std::string begin_key;
+    std::string end_key;
+    uint64_t elapsed_ticks = 0;
+  };
+
+  void update_transfer(ServerId follower_id, const FollowerProgress& follower);
+  void send_chunk(ServerId follower_id, Transfer& transfer);
+
+  RaftContext& context_;
+  ReplicatedStore& store_;
+  std::map<ServerId, Transfer> transfers_;
+  uint64_t transfer_count_ = 0;
+};
+
+}  // namespace epochfs
