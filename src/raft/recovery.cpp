@@ -77,6 +77,10 @@ void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& 
   reply.set_is_complete(log.get_hard_state().is_complete());
   reply.set_sender_incarnation(log.get_hard_state().incarnation());
   reply.set_requester_incarnation(get_peer_incarnation(peer_id));
+  // The peer has just started, so this member's last request probably did not reach it.
+  if (!may_participate() && !replies_.contains(peer_id)) {
+    send_request(peer_id);
+  }
 }
 
 void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftStatusReply& reply) {
@@ -116,9 +120,13 @@ void Recovery::send_requests() {
   for (const ServerId peer_id : context_.get_peer_ids()) {
     // Until the evidence suffices, a peer that has replied may still become verified or leader.
     if (!may_participate() || !replies_.contains(peer_id)) {
-      context_.add_message(peer_id).mutable_status_request()->set_round_id(round_id_);
+      send_request(peer_id);
     }
   }
+}
+
+void Recovery::send_request(ServerId peer_id) {
+  context_.add_message(peer_id).mutable_status_request()->set_round_id(round_id_);
 }
 
 void Recovery::finish_round() {

@@ -52,6 +52,7 @@ class Recovery {
 
   void start_round();
   void send_requests();
+  void send_request(ServerId peer_id);
   void finish_round();
   void evaluate_replies();
   void proceed_without_absent_members();

@@ -1,0 +1,1 @@
+epochfs_add_test(raft epochfs_raft epochfs_test_support)

@@ -1,0 +1,248 @@
+// EPOCHFS_RAFT_FIRST_SEED and EPOCHFS_RAFT_SEED_COUNT select other seeds than the default ones.
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "base/probe.h"
+#include "raft/replica_group.h"
+
+namespace epochfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kFaultCount = 60;
+// A replaced disk counts as damaged for this long after its member has reported being verified.
+constexpr Duration kRepairMargin = 2s;
+
+uint64_t get_environment_number(const char* name, uint64_t default_value) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? default_value : std::stoull(value);
+}
+
+// An old disk is safe only if nobody gives up on absent members. Odd seeds therefore restore old
+// disks and never give up, and even seeds only wipe disks and give up quickly.
+bool restores_old_disks(uint64_t seed) { return seed % 2 == 1; }
+
+ReplicaGroupOptions draw_group_options(uint64_t seed) {
+  SeededRandom random(~seed);
+  constexpr std::array<uint32_t, 9> kMemberCounts = {1, 2, 3, 3, 3, 4, 5, 5, 5};
+  ReplicaGroupOptions options{.seed = seed, .replica = make_small_replica_options()};
+  options.member_count = random.draw_element(kMemberCounts);
+  options.replica.absent_member_timeout = restores_old_disks(seed) ? 1000h : Duration(2s);
+  options.replica.flush_interval_bytes <<= random.draw_below(4);
+  options.log.max_sync_latency = random.draw_chance(50) ? 2ms : 200ms;
+  options.max_background_delay = random.draw_chance(50) ? 2ms : 300ms;
+  return options;
+}
+
+class FaultSchedule {
+ public:
+  explicit FaultSchedule(const ReplicaGroupOptions& options)
+      : member_count_(options.member_count),
+        restores_old_disks_(restores_old_disks(options.seed)),
+        group_(options),
+        random_(group_.get_world().get_random()) {
+    group_.set_message_filter(std::bind_front(&FaultSchedule::filter_message, this));
+  }
+
+  void run_schedule() {
+    ASSERT_TRUE(group_.wait_for_convergence());
+    group_.get_world().run_for(1s);
+    for (int fault_index = 0; fault_index < kFaultCount; ++fault_index) {
+      inject_fault();
+      run_workload(random_.draw_duration({}, random_.draw_chance(40) ? 50ms : 3s));
+      ASSERT_FALSE(::testing::Test::HasFailure());
+    }
+    end_faults();
+    check_progress();
+    if (!restores_old_disks_) {
+      group_.get_world().run_for(1s);
+      group_.crash_all_members();
+      const ServerId first_id = draw_member_id();
+      for (ServerId offset = 0; offset <= member_count_ / 2; ++offset) {
+        group_.start_member((first_id + offset) % member_count_);
+      }
+      check_progress();
+    }
+  }
+
+ private:
+  void check_progress() {
+    ASSERT_TRUE(group_.commit_batches(1));
+    ASSERT_TRUE(group_.wait_for_convergence());
+  }
+
+  void run_workload(Duration duration) {
+    const Duration end_time = group_.get_world().get_elapsed_time() + duration;
+    while (group_.get_world().get_elapsed_time() < end_time) {
+      for (ServerId member_id = 0; member_id < member_count_; ++member_id) {
+        while (group_.is_serving(member_id) && random_.draw_chance(50)) {
+          if (random_.draw_chance(30)) {
+            group_.propose_barrier(member_id);
+          } else {
+            group_.propose_batch(member_id, random_.draw_chance(10) ? 1500 : 20);
+          }
+        }
+      }
+      group_.get_world().run_for(
+          random_.draw_duration(1us, std::min<Duration>(duration, 150ms) + 1us));
+    }
+  }
+
+  void inject_fault() {
+    const ServerId member_id =
+        random_.draw_chance(30) ? group_.find_leader().value_or(0) : draw_member_id();
+    switch (random_.draw_below(14)) {
+      case 0:
+        crash_member(member_id);
+        break;
+      case 1:
+        crash_member(member_id);
+        group_.start_member(member_id);
+        break;
+      case 2:
+        restart_several_members();
+        break;
+      case 3:
+      case 4:
+        replace_disk(member_id);
+        break;
+      case 5:
+        backups_[member_id].push_back(group_.copy_disk(member_id));
+        break;
+      case 6:
+      case 7:
+        cut_links(member_id);
+        break;
+      case 8:
+        group_.set_network_faults({.loss_percent = random_.draw_below(25),
+                                   .duplicate_percent = random_.draw_below(20),
+                                   .delay_percent = random_.draw_below(40),
+                                   .max_delay = random_.draw_chance(50) ? 20ms : 4s});
+        break;
+      case 9:
+        if (group_.is_running(member_id)) {
+          group_.get_process(member_id).pause_process();
+        }
+        break;
+      case 10:
+        cut_links_.clear();
+        break;
+      case 11:
+        resume_members();
+        break;
+      default:
+        end_faults();
+    }
+  }
+
+  void crash_member(ServerId member_id) {
+    group_.crash_member(member_id);
+    if (is_damaged(member_id)) {
+      repair_times_[member_id] = Duration::max();
+    }
+  }
+
+  void restart_several_members() {
+    for (ServerId member_id = 0; member_id < member_count_; ++member_id) {
+      if (random_.draw_chance(70)) {
+        crash_member(member_id);
+        group_.start_member(member_id);
+      }
+    }
+  }
+
+  void replace_disk(ServerId member_id) {
+    uint32_t damaged_count = 1;
+    for (ServerId other_id = 0; other_id < member_count_; ++other_id) {
+      damaged_count += other_id != member_id && is_damaged(other_id) ? 1 : 0;
+    }
+    if (2 * damaged_count >= member_count_) {
+      return;
+    }
+    group_.crash_member(member_id);
+    repair_times_[member_id] = Duration::max();
+    std::vector<ReplicaDisk>& backups = backups_[member_id];
+    const bool is_restored = restores_old_disks_ && !backups.empty() && random_.draw_chance(80);
+    group_.replace_disk(member_id, is_restored ? random_.draw_element(backups) : ReplicaDisk());
+    group_.start_member(member_id);
+  }
+
+  // Cuts a few members off in both directions, or random links in one.
+  void cut_links(ServerId member_id) {
+    const std::set<ServerId> side = {member_id, draw_member_id()};
+    const bool is_partition = random_.draw_chance(70);
+    cut_links_.clear();
+    for (ServerId source = 0; source < member_count_; ++source) {
+      for (ServerId destination = 0; destination < member_count_; ++destination) {
+        if (is_partition ? side.contains(source) != side.contains(destination)
+                         : random_.draw_chance(25)) {
+          cut_links_.emplace(source, destination);
+        }
+      }
+    }
+  }
+
+  void resume_members() {
+    for (ServerId member_id = 0; member_id < member_count_; ++member_id) {
+      if (group_.is_running(member_id)) {
+        group_.get_process(member_id).resume_process();
+      } else {
+        group_.start_member(member_id);
+      }
+    }
+  }
+
+  void end_faults() {
+    cut_links_.clear();
+    group_.set_network_faults({});
+    resume_members();
+  }
+
+  bool filter_message(ServerId destination, proto::RaftMessage& message) {
+    const auto damaged = repair_times_.find(message.sender_id());
+    const proto::RaftAppendReply& reply = message.append_reply();
+    if (damaged != repair_times_.end() && reply.is_verified() &&
+        reply.durable_index() == reply.matched_index()) {
+      damaged->second =
+          std::min(damaged->second, group_.get_world().get_elapsed_time() + kRepairMargin);
+    }
+    return !cut_links_.contains({message.sender_id(), destination});
+  }
+
+  bool is_damaged(ServerId member_id) {
+    const auto found = repair_times_.find(member_id);
+    return found != repair_times_.end() && found->second > group_.get_world().get_elapsed_time();
+  }
+
+  ServerId draw_member_id() { return static_cast<ServerId>(random_.draw_below(member_count_)); }
+
+  const uint32_t member_count_;
+  const bool restores_old_disks_;
+  ReplicaGroup group_;
+  SeededRandom& random_;
+  std::set<std::pair<ServerId, ServerId>> cut_links_;
+  std::map<ServerId, std::vector<ReplicaDisk>> backups_;
+  std::map<ServerId, Duration> repair_times_;
+};
+
+TEST(RaftRandomFaults, MembersAgreeAndKeepEveryAppliedBatch) {
+  const uint64_t first_seed = get_environment_number("EPOCHFS_RAFT_FIRST_SEED", 0);
+  const uint64_t seed_count = get_environment_number("EPOCHFS_RAFT_SEED_COUNT", 100);
+  const uint64_t halt_count = get_probe_counter("raft.member_halted");
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    FaultSchedule(draw_group_options(seed)).run_schedule();
+    EXPECT_EQ(get_probe_counter("raft.member_halted"), halt_count);
+    ASSERT_FALSE(HasFailure()) << "seed=" << seed;
+  }
+  for (const auto& [name, count] : get_probe_counts()) {
+    fmt::print("{}={}\n", name, count);
+  }
+}
+
+}  // namespace
+}  // namespace epochfs

@@ -1,0 +1,194 @@
+#include <gtest/gtest.h>
+
+#include "base/probe.h"
+#include "raft/replica_group.h"
+
+namespace epochfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAbsentMemberTimeout = std::chrono::seconds(15);
+
+// Commits three batches on members 0 and 1 only, crashes all, and starts 1 on `disk`, and 2.
+void lose_second_copy(ReplicaGroup& group, ReplicaDisk disk) {
+  group.crash_member(2);
+  ASSERT_TRUE(group.commit_batches(3));
+  group.crash_all_members();
+  group.replace_disk(1, std::move(disk));
+  group.start_member(1);
+  group.start_member(2);
+}
+
+void expect_recovery_by_member_zero(ReplicaGroup& group) {
+  EXPECT_EQ(group.find_leader(), std::nullopt);
+  group.start_member(0);
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(1), 3);
+}
+
+TEST(RaftRecovery, EmptyMajorityDoesNotFoundGroup) {
+  ReplicaGroup group({});
+  group.crash_member(2);
+  EXPECT_EQ(group.wait_for_leader(), std::nullopt);
+  group.start_member(2);
+  EXPECT_TRUE(group.commit_batches(1));
+}
+
+TEST(RaftRecovery, EmptyMemberNeverElectsLaggingMember) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  lose_second_copy(group, {});
+  group.get_world().run_for(10 * kAbsentMemberTimeout);
+  expect_recovery_by_member_zero(group);
+}
+
+TEST(RaftRecovery, OldMemberWaitsForAbsentMember) {
+  ReplicaGroup group({.replica = {.absent_member_timeout = kAbsentMemberTimeout}});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  lose_second_copy(group, group.copy_disk(1));
+  group.get_world().run_for(kAbsentMemberTimeout * 3 / 4);
+  expect_recovery_by_member_zero(group);
+}
+
+TEST(RaftRecovery, MemberThatIsProvablyOldWaitsWithoutTimeout) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  group.crash_member(1);
+  const ReplicaDisk copy = group.copy_disk(1);
+  group.start_member(1);
+  group.get_world().run_for(1s);
+  lose_second_copy(group, copy);
+  group.get_world().run_for(10 * kAbsentMemberTimeout);
+  expect_recovery_by_member_zero(group);
+}
+
+TEST(RaftRecovery, TimeoutDoesNotRunWhileMemberIsAlone) {
+  ReplicaGroup group({.replica = {.absent_member_timeout = kAbsentMemberTimeout}});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  lose_second_copy(group, group.copy_disk(1));
+  group.isolate_members({1});
+  group.get_world().run_for(10 * kAbsentMemberTimeout);
+  group.isolate_members({});
+  group.get_world().run_for(kAbsentMemberTimeout / 2);
+  expect_recovery_by_member_zero(group);
+}
+
+TEST(RaftRecovery, EmptyMemberDoesNotHelpDeposedLeaderCommit) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_process(0).pause_process();
+  group.isolate_members({0});
+  ASSERT_TRUE(group.get_world().run_until([&] { return group.find_leader() != 0; }));
+  ASSERT_TRUE(group.commit_batches(3));
+  group.crash_member(1);
+  group.replace_disk(1, {});
+  group.start_member(1);
+  group.isolate_members({2});
+  group.get_process(0).resume_process();
+  group.propose_batch(0, 10, [] { ADD_FAILURE() << "the deposed leader committed"; });
+  group.get_world().run_for(60s);
+  group.isolate_members({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 3);
+}
+
+TEST(RaftRecovery, EmptyMemberDoesNotVoteBeforeItHasCaughtUp) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.commit_batches(3));
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(1);
+  group.replace_disk(1, {});
+  group.set_message_filter([](ServerId destination, proto::RaftMessage& message) {
+    EXPECT_FALSE(message.sender_id() == 1 && message.vote_reply().is_granted());
+    return destination != 1 || !message.has_append_request();
+  });
+  group.start_member(1);
+  group.get_world().run_for(1s);
+  group.crash_member(0);
+  EXPECT_EQ(group.wait_for_leader(), std::nullopt);
+}
+
+TEST(RaftRecovery, TwoOfFiveDisksMayBeReplacedDuringRestartOfAll) {
+  ReplicaGroup group({.member_count = 5, .replica = make_small_replica_options()});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  const ReplicaDisk copy = group.copy_disk(0);
+  group.isolate_members({3, 4});
+  ASSERT_TRUE(group.commit_batches(300));
+  group.crash_all_members();
+  group.isolate_members({});
+  group.replace_disk(0, copy);
+  group.replace_disk(1, {});
+  for (ServerId member_id = 0; member_id < 5; ++member_id) {
+    group.start_member(member_id);
+  }
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 300);
+}
+
+TEST(RaftRecovery, EmptyMemberOfTwoIsRebuilt) {
+  ReplicaGroup group({.member_count = 2, .replica = make_small_replica_options()});
+  ASSERT_TRUE(group.commit_batches(100));
+  group.crash_all_members();
+  group.replace_disk(0, {});
+  group.start_member(0);
+  group.start_member(1);
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(0), 100);
+}
+
+TEST(RaftRecovery, RestartOfAllSucceedsWithOneMemberGoneAndOneEmpty) {
+  ReplicaGroup group({.member_count = 5});
+  ASSERT_TRUE(group.wait_for_convergence());
+  ASSERT_TRUE(group.commit_batches(3));
+  group.get_world().run_for(1s);
+  group.crash_all_members();
+  group.replace_disk(1, {});
+  for (ServerId member_id = 1; member_id < 5; ++member_id) {
+    group.start_member(member_id);
+  }
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(1), 3);
+}
+
+TEST(RaftRecovery, RestartedMemberNeedsNoTimeoutWhileVerifiedMajorityRuns) {
+  ReplicaGroup group({.member_count = 5, .replica = {.absent_member_timeout = 1000h}});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(4);
+  group.crash_member(3);
+  ASSERT_TRUE(group.commit_batches(3));
+  group.start_member(3);
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(0);
+  EXPECT_TRUE(group.commit_batches(1));
+}
+
+// One old disk and one member absent beyond the timeout are a majority of three.
+TEST(RaftRecovery, MemberWhoseCommittedBatchesTheGroupLostStopsAndKeepsThem) {
+  ReplicaGroup group({.replica = make_small_replica_options()});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  const ReplicaDisk copy = group.copy_disk(1);
+  group.crash_member(2);
+  ASSERT_TRUE(group.commit_batches(3));
+  group.get_process(0).pause_process();
+  group.crash_member(1);
+  group.replace_disk(1, copy);
+  group.start_member(1);
+  group.start_member(2);
+  ASSERT_TRUE(group.get_world().run_until([&] { return group.find_leader() != 0; }));
+
+  const uint64_t halt_count = get_probe_counter("raft.member_halted");
+  group.get_process(0).resume_process();
+  group.get_world().run_for(10s);
+  EXPECT_EQ(get_probe_counter("raft.member_halted"), halt_count + 1);
+  EXPECT_FALSE(group.is_serving(0));
+  EXPECT_EQ(group.get_batch_number(0), 3);
+}
+
+}  // namespace
+}  // namespace epochfs
