@@ -17,6 +17,9 @@ struct EdgeNodeOptions {
   uint64_t log_slack_bytes = 64 * kMiB;
   // An EdgeRecoverReply with more than one epoch carries at most this much.
   uint64_t recover_reply_bytes = 8 * kMiB;
+  // Beyond this many logs, the edge may forget those of ended or disconnected sessions that hold no
+  // epoch. The client of an ended session has no valid lease, so it cannot save without the fence.
+  uint64_t retained_log_count = 100'000;
 };
 
 // An edge: the durable logs of an office's sessions, as specified in proto/edge.proto. It serves

@@ -1,0 +1,1 @@
+epochfs_add_library(edge epochfs_model epochfs_runtime)

@@ -1,0 +1,240 @@
+#include "edge/edge_node.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <map>
+#include <utility>
+
+#include "base/probe.h"
+#include "edge/epoch_store.h"
+#include "model/limits.h"
+
+namespace epochfs {
+namespace edge {
+namespace {
+
+class EdgeService final : public EdgeNode {
+ public:
+  EdgeService(Runtime& runtime, AppendLog& log, EdgeNodeOptions options) : store_(log, options) {
+    runtime.set_accept_handler(lifetime_.guard_callback(
+        [this](std::unique_ptr<Connection> connection) { add_peer(std::move(connection)); }));
+  }
+
+  [[nodiscard]] uint64_t get_stored_bytes() const override { return store_.get_stored_bytes(); }
+
+ private:
+  struct Peer {
+    std::unique_ptr<Connection> connection;
+    SessionLog* attached_log = nullptr;
+    Lifetime lifetime;
+  };
+
+  void add_peer(std::unique_ptr<Connection> connection) {
+    const uint64_t peer_id = next_peer_id_++;
+    Peer& peer = peers_[peer_id];
+    peer.connection = std::move(connection);
+    peer.connection->set_handlers(
+        {.on_message = [this,
+                        peer_id](proto::Message message) { receive_message(peer_id, message); },
+         .on_closed = [this, peer_id](const Error&) { remove_peer(peer_id); }});
+  }
+
+  void remove_peer(uint64_t peer_id) {
+    if (SessionLog* log = peers_.at(peer_id).attached_log) {
+      --log->connection_count;
+    }
+    peers_.erase(peer_id);
+  }
+
+  void receive_message(uint64_t peer_id, proto::Message& message) {
+    Peer& peer = peers_.at(peer_id);
+    if (!is_permitted(peer.connection->get_peer_credential(), message)) {
+      refuse_request(peer, message);
+    } else if (const Result<void> result = handle_request(peer, message); !result) {
+      spdlog::warn("closing the connection of credential name={:?}: {}",
+                   peer.connection->get_peer_credential().name(), result.error().message);
+      remove_peer(peer_id);
+    }
+  }
+
+  static bool is_permitted(const proto::Credential& credential, const proto::Message& message) {
+    const bool is_server = credential.role() == proto::ROLE_SERVER;
+    const bool is_client = credential.role() == proto::ROLE_CLIENT;
+    if (message.has_edge_discard()) {
+      const uint64_t writer_id = message.edge_discard().credential_id();
+      return is_server ||
+             (is_client && (writer_id == 0 || writer_id == credential.credential_id()));
+    }
+    return message.has_edge_recover_request() ? is_server : is_client;
+  }
+
+  static void refuse_request(const Peer& peer, const proto::Message& request) {
+    PROBE("edge.request_refused");
+    proto::Message reply;
+    reply.set_request_id(request.request_id());
+    reply.mutable_failure()->set_error_number(EACCES);
+    reply.mutable_failure()->set_message(fmt::format(
+        "credential_id={} may not send message_type={} to an edge",
+        peer.connection->get_peer_credential().credential_id(), int{request.body_case()}));
+    peer.connection->send_message(std::move(reply));
+  }
+
+  // An error closes the connection.
+  Result<void> handle_request(Peer& peer, proto::Message& message) {
+    switch (message.body_case()) {
+      case proto::Message::kEdgeAttach:
+        RETURN_IF_ERROR(attach_session(peer, message.edge_attach()));
+        send_progress_when_durable(peer, message.request_id());
+        return {};
+      case proto::Message::kEdgeAppend:
+        RETURN_IF_ERROR(append_epochs(peer, *message.mutable_edge_append()));
+        send_progress_when_durable(peer, message.request_id());
+        return {};
+      case proto::Message::kEdgeRecoverRequest:
+        recover_session(peer, message.request_id(), message.edge_recover_request());
+        return {};
+      case proto::Message::kEdgeDiscard:
+        discard_session(peer.connection->get_peer_credential(), message.edge_discard());
+        return {};
+      default:
+        return make_error(std::errc::protocol_error, "unexpected message_type={}",
+                          int{message.body_case()});
+    }
+  }
+
+  Result<void> attach_session(Peer& peer, const proto::EdgeAttachRequest& request) {
+    if (peer.attached_log != nullptr) {
+      return make_error(std::errc::protocol_error, "the connection already has session_id={}",
+                        peer.attached_log->key.session_id);
+    }
+    const SessionLogKey key{request.session_id(),
+                            peer.connection->get_peer_credential().credential_id()};
+    if (store_.find_log(key) == nullptr) {
+      RETURN_IF_ERROR(check_capacity(0));
+    }
+    SessionLog& log = store_.find_or_create_log(key);
+    peer.attached_log = &log;
+    ++log.connection_count;
+    log.sealed_sequence =
+        std::min(log.sealed_sequence.value_or(UINT64_MAX), request.sealed_sequence());
+    store_.advance_watermark(log, request.committed_sequence());
+    return {};
+  }
+
+  Result<void> append_epochs(const Peer& peer, proto::EdgeAppendRequest& request) {
+    if (peer.attached_log == nullptr) {
+      return make_error(std::errc::protocol_error, "append without an attached session");
+    }
+    SessionLog& log = *peer.attached_log;
+    store_.advance_watermark(log, request.committed_sequence());
+    if (log.is_fenced) {
+      PROBE("edge.append_after_fence");
+      return {};
+    }
+    for (proto::EdgeEpoch& epoch : *request.mutable_epochs()) {
+      if (epoch.last_sequence() > log.get_end_sequence()) {
+        RETURN_IF_ERROR(validate_next_epoch(log, epoch));
+        RETURN_IF_ERROR(check_capacity(epoch.change_set().size()));
+        store_.append_epoch(log, std::move(epoch));
+      }
+    }
+    return {};
+  }
+
+  static Result<void> validate_next_epoch(const SessionLog& log, const proto::EdgeEpoch& epoch) {
+    if (epoch.first_sequence() != log.get_end_sequence() + 1) {
+      PROBE("edge.gap");
+      return make_error(std::errc::protocol_error, "first_sequence={} does not follow sequence={}",
+                        epoch.first_sequence(), log.get_end_sequence());
+    }
+    if (epoch.change_set().size() > kMaxChangeSetBytes) {
+      return make_error(std::errc::message_size, "change set of size_bytes={} exceeds limit={}",
+                        epoch.change_set().size(), kMaxChangeSetBytes);
+    }
+    return {};
+  }
+
+  [[nodiscard]] Result<void> check_capacity(uint64_t size_bytes) const {
+    if (!store_.has_capacity(size_bytes)) {
+      PROBE("edge.full");
+      return make_error(std::errc::no_space_on_device,
+                        "no capacity for size_bytes={} with stored_bytes={}", size_bytes,
+                        store_.get_stored_bytes());
+    }
+    return {};
+  }
+
+  void send_progress_when_durable(Peer& peer, uint64_t request_id) {
+    SessionLog& log = *peer.attached_log;
+    const Sequence end_sequence = log.get_end_sequence();
+    const auto send_progress = [&peer, &log, request_id, end_sequence] {
+      log.synced_sequence = std::max(log.synced_sequence, end_sequence);
+      proto::Message reply;
+      reply.set_request_id(request_id);
+      reply.mutable_edge_progress()->set_durable_sequence(log.get_durable_sequence());
+      reply.mutable_edge_progress()->set_is_fenced(log.is_fenced);
+      peer.connection->send_message(std::move(reply));
+    };
+    if (log.get_durable_sequence() == end_sequence) {
+      send_progress();
+    } else {
+      store_.sync_changes(peer.lifetime.guard_callback(send_progress));
+    }
+  }
+
+  void recover_session(Peer& peer, uint64_t request_id, const proto::EdgeRecoverRequest& request) {
+    PROBE("edge.recover");
+    const SessionLogKey key{request.session_id(), request.credential_id()};
+    store_.fence_log(store_.find_or_create_log(key));
+    store_.sync_changes(peer.lifetime.guard_callback(
+        [this, &peer, request_id, key, after_sequence = request.after_sequence()] {
+          proto::Message reply;
+          reply.set_request_id(request_id);
+          *reply.mutable_edge_recover_reply() = make_recover_reply(key, after_sequence);
+          peer.connection->send_message(std::move(reply));
+        }));
+  }
+
+  proto::EdgeRecoverReply make_recover_reply(SessionLogKey key, Sequence after_sequence) {
+    proto::EdgeRecoverReply reply;
+    const SessionLog* log = store_.find_log(key);
+    if (log != nullptr && !log->is_discarded) {
+      for (proto::EdgeEpoch& epoch : store_.read_epochs(*log, after_sequence)) {
+        *reply.add_epochs() = std::move(epoch);
+      }
+      reply.set_is_complete(log->sealed_sequence &&
+                            log->get_end_sequence() >= *log->sealed_sequence);
+    }
+    return reply;
+  }
+
+  // Only a server can create a log here, because this path ignores the capacity.
+  void discard_session(const proto::Credential& sender, const proto::EdgeDiscardRequest& request) {
+    SessionLog* log =
+        sender.role() == proto::ROLE_SERVER
+            ? &store_.find_or_create_log({request.session_id(), request.credential_id()})
+            : store_.find_log({request.session_id(), sender.credential_id()});
+    if (log != nullptr) {
+      store_.discard_log(*log);
+      store_.sync_changes([] {});
+    }
+  }
+
+  EpochStore store_;
+  std::map<uint64_t, Peer> peers_;
+  uint64_t next_peer_id_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+}  // namespace edge
+
+std::unique_ptr<EdgeNode> make_edge_node(Runtime& runtime, AppendLog& log,
+                                         EdgeNodeOptions options) {
+  return std::make_unique<edge::EdgeService>(runtime, log, options);
+}
+
+}  // namespace epochfs

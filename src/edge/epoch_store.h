@@ -1,0 +1,119 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "edge/edge_node.h"
+#include "model/identifiers.h"
+#include "proto/edge.pb.h"
+#include "proto/edge_log.pb.h"
+
+namespace epochfs::edge {
+
+// The credential is part of the key, so that no client can reach the log of another.
+struct SessionLogKey {
+  SessionId session_id = 0;
+  uint64_t credential_id = 0;
+
+  friend auto operator<=>(const SessionLogKey&, const SessionLogKey&) = default;
+};
+
+// The index of one session's epochs, which are consecutive from `committed_sequence`.
+struct SessionLog {
+  struct StoredEpoch {
+    Sequence last_sequence = 0;
+    AppendLog::Position position = 0;
+  };
+
+  // Returns the sequence up to which every epoch is in the log or committed.
+  [[nodiscard]] Sequence get_end_sequence() const;
+  // The same for synced epochs.
+  [[nodiscard]] Sequence get_durable_sequence() const;
+
+  // Stored. Only EpochStore changes these.
+  SessionLogKey key;
+  Sequence committed_sequence = 0;
+  bool is_fenced = false;
+  bool is_discarded = false;
+  std::map<Sequence, StoredEpoch> epochs;  // By first sequence.
+  // The latest record without an epoch.
+  std::optional<AppendLog::Position> state_position;
+
+  // Lost in a restart.
+  Sequence synced_sequence = 0;
+  // The lowest `sealed_sequence` of an attachment.
+  std::optional<Sequence> sealed_sequence;
+  // The store keeps the log while this is positive.
+  uint32_t connection_count = 0;
+};
+
+// Keeps the logs of all sessions in one AppendLog, so that they share syncs. A change is visible at
+// once, and durable after the next sync_changes.
+//
+// The AppendLog can be trimmed only at its front. When most of it is dead, the oldest live records
+// are copied to its end, so no session can hold back the trimming.
+class EpochStore {
+ public:
+  // Replays `log`, which must outlive this object.
+  EpochStore(AppendLog& log, EdgeNodeOptions options);
+
+  // A result stays valid until the next sync completes, or while it has connections.
+  [[nodiscard]] SessionLog* find_log(SessionLogKey key);
+  [[nodiscard]] SessionLog& find_or_create_log(SessionLogKey key);
+
+  [[nodiscard]] uint64_t get_stored_bytes() const { return live_bytes_; }
+  [[nodiscard]] bool has_capacity(uint64_t change_set_bytes) const;
+
+  // `epoch` starts right after the end of `log`.
+  void append_epoch(SessionLog& log, proto::EdgeEpoch epoch);
+  // Drops the epochs up to `committed_sequence`.
+  void advance_watermark(SessionLog& log, Sequence committed_sequence);
+  void fence_log(SessionLog& log);
+  // Fences `log` and drops its epochs.
+  void discard_log(SessionLog& log);
+  void sync_changes(Task on_synced);
+
+  // Returns a run from `after_sequence` + 1, bounded by `recover_reply_bytes`.
+  [[nodiscard]] std::vector<proto::EdgeEpoch> read_epochs(const SessionLog& log,
+                                                          Sequence after_sequence) const;
+
+ private:
+  using Position = AppendLog::Position;
+
+  struct LiveRecord {
+    SessionLog* log = nullptr;
+    uint64_t charged_bytes = 0;
+  };
+
+  void replay_record(Position position, std::string_view bytes);
+  void finish_replay(SessionLog& log);
+  void write_state(SessionLog& log);
+  // Appends the epoch in `record`, if any, with the current state of `log`.
+  void write_record(SessionLog& log, proto::EdgeLogRecord record);
+  void index_record(SessionLog& log, const proto::EdgeLogRecord& record, Position position,
+                    uint64_t size_bytes);
+  [[nodiscard]] proto::EdgeLogRecord read_record(Position position) const;
+  void release_record(Position position);
+  void release_obsolete_epochs(SessionLog& log);
+
+  [[nodiscard]] Position get_first_live_position() const;
+  [[nodiscard]] bool is_mostly_dead_from(Position position) const;
+  void start_compaction_if_needed();
+  void relocate_oldest_records();
+
+  AppendLog& append_log_;
+  const EdgeNodeOptions options_;
+  std::map<SessionLogKey, SessionLog> logs_;
+  std::map<Position, LiveRecord> live_records_;
+  uint64_t live_bytes_ = 0;
+  Position trim_position_ = 0;
+  Position end_position_ = 0;
+  bool is_compacting_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs::edge

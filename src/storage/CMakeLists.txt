@@ -1,0 +1,1 @@
+epochfs_add_library(storage epochfs_runtime absl::cleanup PkgConfig::xxhash RocksDB::rocksdb-shared)

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/check.h"
+#include "base/result.h"
+
+namespace epochfs::storage {
+
+// The code of every error that reports damaged files, as opposed to a failed system call.
+inline constexpr std::errc kDamageErrorCode = std::errc::bad_message;
+
+// An open file or directory. Errors name its path.
+class File {
+ public:
+  // `flags` are those of open(2). A new file gets mode 0600.
+  [[nodiscard]] static Result<File> open_path(const std::filesystem::path& path, int flags);
+
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  [[nodiscard]] Result<uint64_t> get_size() const;
+  // The result is shorter than `size_bytes` only at the end of the file.
+  [[nodiscard]] Result<std::string> read_range(uint64_t offset, uint64_t size_bytes) const;
+  [[nodiscard]] Result<void> write_range(uint64_t offset, std::string_view bytes) const;
+  [[nodiscard]] Result<void> truncate_to(uint64_t size_bytes) const;
+  [[nodiscard]] Result<void> sync_data() const;
+  [[nodiscard]] Result<void> sync_data_and_metadata() const;
+  // Does not wait. The lock lasts until the file is closed.
+  [[nodiscard]] Result<void> lock_exclusively() const;
+
+ private:
+  File(int descriptor, std::filesystem::path path);
+  [[nodiscard]] Result<void> check_call(int64_t return_value, std::string_view call) const;
+
+  int descriptor_;
+  std::filesystem::path path_;
+};
+
+[[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
+
+// Each of these makes its change durable, including the entry in the parent directory.
+[[nodiscard]] Result<void> sync_directory(const std::filesystem::path& path);
+[[nodiscard]] Result<void> write_file_durably(const std::filesystem::path& path,
+                                              std::string_view content);
+// `source` and `destination` have the same parent.
+[[nodiscard]] Result<void> rename_durably(const std::filesystem::path& source,
+                                          const std::filesystem::path& destination);
+// Removes a file or a tree, if it exists.
+[[nodiscard]] Result<void> remove_durably(const std::filesystem::path& path);
+// Creates the missing components of the absolute `path` with mode 0700.
+[[nodiscard]] Result<void> create_directories_durably(const std::filesystem::path& path);
+
+[[nodiscard]] Result<bool> check_existence(const std::filesystem::path& path);
+
+// Returns the value of `result`. Terminates the process on an error, because the content of a file
+// is unknown after a failed write or sync.
+template <typename T>
+T get_or_abort(Result<T> result) {
+  CHECK(result.has_value(), "storage failed: {}", result.error().message);
+  if constexpr (!std::is_void_v<T>) {
+    return std::move(*result);
+  }
+}
+
+}  // namespace epochfs::storage

@@ -1,0 +1,91 @@
+#include "storage/record_page.h"
+
+#include "base/check.h"
+#include "storage/binary_struct.h"
+
+namespace epochfs::storage {
+namespace {
+
+constexpr char kPageVersion = 1;
+// In `value_bytes`: the value is stored outside the page.
+constexpr uint16_t kExternalValue = UINT16_MAX;
+
+struct RecordHeader {
+  uint16_t key_bytes;
+  uint16_t value_bytes;
+};
+
+}  // namespace
+
+RecordPage::RecordPage() : encoding_(1, kPageVersion) {}
+
+RecordPage::RecordPage(std::string_view encoding) : encoding_(encoding) {
+  CHECK(encoding.starts_with(kPageVersion), "page has unknown format version={}, expected {}",
+        int{encoding_[0]}, int{kPageVersion});
+}
+
+std::optional<RecordPage::Record> RecordPage::get_record(size_t offset) const {
+  if (offset >= encoding_.size()) {
+    return std::nullopt;
+  }
+  const std::string_view encoding = encoding_;
+  const auto header = decode_struct<RecordHeader>(encoding.substr(offset));
+  offset += sizeof(header);
+  Record record{.key = encoding.substr(offset, header.key_bytes)};
+  offset += header.key_bytes;
+  if (header.value_bytes != kExternalValue) {
+    record.inline_value = encoding.substr(offset, header.value_bytes);
+    offset += header.value_bytes;
+  }
+  record.end_offset = offset;
+  return record;
+}
+
+size_t RecordPage::find_offset(std::string_view key) const {
+  size_t offset = kFirstOffset;
+  for (auto record = get_record(offset); record && record->key < key; record = get_record(offset)) {
+    offset = record->end_offset;
+  }
+  return offset;
+}
+
+std::optional<RecordPage::Record> RecordPage::match_record(size_t offset,
+                                                           std::string_view key) const {
+  const std::optional<Record> record = get_record(offset);
+  return record && record->key == key ? record : std::nullopt;
+}
+
+void RecordPage::put_record(size_t offset, std::string_view key,
+                            std::optional<std::string_view> inline_value) {
+  const std::string_view value = inline_value.value_or("");
+  CHECK(key.size() <= kMaxFieldBytes && value.size() <= kMaxFieldBytes);
+  const RecordHeader header{static_cast<uint16_t>(key.size()),
+                            inline_value ? static_cast<uint16_t>(value.size()) : kExternalValue};
+  const std::optional<Record> old_record = match_record(offset, key);
+  encoding_.replace(offset, old_record ? old_record->end_offset - offset : 0,
+                    sizeof(header) + key.size() + value.size(), '\0');
+  for (const std::string_view field : {get_struct_bytes(header), key, value}) {
+    offset += field.copy(encoding_.data() + offset, field.size());
+  }
+}
+
+void RecordPage::erase_record(size_t offset, const Record& record) {
+  encoding_.erase(offset, record.end_offset - offset);
+}
+
+std::optional<RecordPage> RecordPage::split_lower_half() {
+  size_t split_offset = kFirstOffset;
+  for (auto record = get_record(split_offset);
+       record && record->end_offset < encoding_.size() && split_offset <= encoding_.size() / 2;
+       record = get_record(split_offset)) {
+    split_offset = record->end_offset;
+  }
+  if (split_offset == kFirstOffset) {
+    return std::nullopt;
+  }
+  RecordPage lower_page(std::string_view(encoding_).substr(0, split_offset));
+  encoding_.erase(kFirstOffset, split_offset - kFirstOffset);
+  return lower_page;
+}
+
+}  // namespace epochfs::storage

@@ -1,0 +1,248 @@
+#include "storage/rocksdb_store.h"
+
+#include <fmt/format.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+#include <utility>
+
+#include "storage/file.h"
+
+namespace epochfs {
+namespace {
+
+constexpr int kWriteBufferCount = 3;
+constexpr uint64_t kMinBlobBytes = 8 * kKiB;
+// Blob garbage is collected only above this share of the blob files. While collection is enabled,
+// compactions copy the live blobs of the oldest files, however little garbage those hold.
+constexpr double kMaxBlobGarbageRatio = 0.25;
+
+rocksdb::BlockBasedTableOptions make_table_options(uint64_t cache_bytes) {
+  rocksdb::BlockBasedTableOptions options;
+  // Debian's build has no hardware CRC32C.
+  options.checksum = rocksdb::kXXH3;
+  options.block_size = 16 * kKiB;
+  options.block_cache = rocksdb::NewLRUCache(cache_bytes, /*num_shard_bits=*/2);
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/10));
+  // Indexes and filters grow with the data, so they are cached in partitions.
+  options.cache_index_and_filter_blocks = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  return options;
+}
+
+rocksdb::Options make_database_options(uint64_t memory_bytes) {
+  rocksdb::Options options;
+  // A quarter of the memory for each write buffer and for the block cache.
+  const uint64_t share_bytes = memory_bytes / (kWriteBufferCount + 1);
+  options.write_buffer_size = share_bytes;
+  options.max_write_buffer_number = kWriteBufferCount;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(share_bytes)));
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.bytes_per_sync = kMiB;
+
+  options.enable_blob_files = true;
+  options.min_blob_size = kMinBlobBytes;
+  options.blob_compression_type = rocksdb::kLZ4Compression;
+  options.blob_garbage_collection_force_threshold = kMaxBlobGarbageRatio;
+
+  // All stores of a process share the thread pools and the limit on file descriptors.
+  options.max_background_jobs =
+      static_cast<int>(std::clamp(std::thread::hardware_concurrency(), 2U, 8U));
+  options.max_open_files = 256;
+  options.max_file_opening_threads = 1;
+  // Preallocation would take tens of megabytes for each empty store.
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = 16 * kMiB;
+  options.max_log_file_size = 4 * kMiB;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+// Other errors, such as a full disk or a lack of file descriptors, leave the files intact.
+bool is_damage(const rocksdb::Status& status) {
+  return status.IsCorruption() || status.IsPathNotFound();
+}
+
+Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& directory,
+                                                   const rocksdb::Options& options) {
+  rocksdb::DB* database = nullptr;
+  const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
+  if (!status.ok()) {
+    return make_error(is_damage(status) ? storage::kDamageErrorCode : std::errc::io_error,
+                      "RocksDB directory={:?}: {}", directory.string(), status.ToString());
+  }
+  return std::unique_ptr<rocksdb::DB>(database);
+}
+
+// The reads and the error handling that a store shares with its snapshots. Thread-safe.
+class Database {
+ public:
+  Database(std::unique_ptr<rocksdb::DB> database, std::function<void()> on_damage)
+      : database_(std::move(database)), on_damage_(std::move(on_damage)) {}
+
+  [[nodiscard]] rocksdb::DB& get_handle() const { return *database_; }
+
+  void abort_on_error(const rocksdb::Status& status) const {
+    if (is_damage(status)) {
+      on_damage_();
+    }
+    CHECK(status.ok(), "RocksDB directory={:?}: {}", database_->GetName(), status.ToString());
+  }
+
+  [[nodiscard]] std::optional<std::string> get_value(const rocksdb::ReadOptions& options,
+                                                     std::string_view key) const {
+    std::string value;
+    const rocksdb::Status status = database_->Get(options, key, &value);
+    if (status.IsNotFound()) {
+      return std::nullopt;
+    }
+    abort_on_error(status);
+    return value;
+  }
+
+  void scan_range(rocksdb::ReadOptions options, std::string_view begin, std::string_view end,
+                  const KeyValueVisitor& visitor) const {
+    const rocksdb::Slice upper_bound(end);
+    if (!end.empty()) {
+      options.iterate_upper_bound = &upper_bound;
+    }
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    iterator->Seek(begin);
+    while (iterator->Valid() &&
+           visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+      iterator->Next();
+    }
+    abort_on_error(iterator->status());
+  }
+
+ private:
+  std::unique_ptr<rocksdb::DB> database_;
+  std::function<void()> on_damage_;
+};
+
+class RocksDbSnapshot final : public KeyValueReader {
+ public:
+  explicit RocksDbSnapshot(std::shared_ptr<const Database> database)
+      : database_(std::move(database)) {
+    options_.snapshot = database_->get_handle().GetSnapshot();
+    options_.fill_cache = false;
+  }
+  ~RocksDbSnapshot() override { database_->get_handle().ReleaseSnapshot(options_.snapshot); }
+
+  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
+    return database_->get_value(options_, key);
+  }
+  void scan_range(std::string_view begin, std::string_view end,
+                  const KeyValueVisitor& visitor) const override {
+    database_->scan_range(options_, begin, end, visitor);
+  }
+
+ private:
+  std::shared_ptr<const Database> database_;
+  rocksdb::ReadOptions options_;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  explicit RocksDbStore(std::shared_ptr<const Database> database)
+      : database_(std::move(database)) {}
+
+  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
+    return database_->get_value({}, key);
+  }
+  void scan_range(std::string_view begin, std::string_view end,
+                  const KeyValueVisitor& visitor) const override {
+    database_->scan_range({}, begin, end, visitor);
+  }
+
+  void apply_batch(const proto::WriteBatch& batch) override {
+    rocksdb::WriteBatch writes(/*reserved_bytes=*/batch.ByteSizeLong() + kKiB);
+    for (const proto::KeyValueWrite& write : batch.writes()) {
+      database_->abort_on_error(write.has_value() ? writes.Put(write.key(), write.value())
+                                                  : writes.Delete(write.key()));
+    }
+    write_without_log(writes);
+  }
+
+  void flush_batches() override {
+    rocksdb::FlushOptions options;
+    // Otherwise the flush waits for compactions, and the replica's log grows meanwhile.
+    options.allow_write_stall = true;
+    database_->abort_on_error(database_->get_handle().Flush(options));
+    update_blob_garbage_collection();
+  }
+
+  [[nodiscard]] std::shared_ptr<const KeyValueReader> create_snapshot() override {
+    return std::make_shared<RocksDbSnapshot>(database_);
+  }
+
+  void erase_all() override {
+    const std::unique_ptr<rocksdb::Iterator> last(database_->get_handle().NewIterator({}));
+    last->SeekToLast();
+    database_->abort_on_error(last->status());
+    if (last->Valid()) {
+      rocksdb::WriteBatch writes;
+      database_->abort_on_error(writes.DeleteRange("", last->key().ToString() + '\0'));
+      write_without_log(writes);
+    }
+  }
+
+ private:
+  void write_without_log(rocksdb::WriteBatch& writes) {
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    database_->abort_on_error(database_->get_handle().Write(options, &writes));
+  }
+
+  void update_blob_garbage_collection() {
+    rocksdb::DB& handle = database_->get_handle();
+    uint64_t total_bytes = 0;
+    uint64_t garbage_bytes = 0;
+    handle.GetIntProperty(rocksdb::DB::Properties::kLiveBlobFileSize, &total_bytes);
+    handle.GetIntProperty(rocksdb::DB::Properties::kLiveBlobFileGarbageSize, &garbage_bytes);
+    const bool is_needed = static_cast<double>(garbage_bytes) >
+                           kMaxBlobGarbageRatio * static_cast<double>(total_bytes);
+    if (is_collecting_blobs_.exchange(is_needed) != is_needed) {
+      database_->abort_on_error(
+          handle.SetOptions({{"enable_blob_garbage_collection", fmt::to_string(is_needed)}}));
+    }
+  }
+
+  std::shared_ptr<const Database> database_;
+  std::atomic<bool> is_collecting_blobs_ = false;
+};
+
+}  // namespace
+
+Result<void> create_rocksdb_store(const std::filesystem::path& directory) {
+  rocksdb::Options options = make_database_options(RocksDbStoreOptions().memory_bytes);
+  options.create_if_missing = true;
+  RETURN_IF_ERROR(storage::create_directories_durably(directory));
+  RETURN_IF_ERROR(open_database(directory, options));
+  return {};
+}
+
+Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::filesystem::path& directory,
+                                                          RocksDbStoreOptions options) {
+  // RocksDB reports this case as an invalid argument.
+  ASSIGN_OR_RETURN(const bool exists, storage::check_existence(directory / "CURRENT"));
+  if (!exists) {
+    return make_error(storage::kDamageErrorCode, "RocksDB directory={:?} has no CURRENT file",
+                      directory.string());
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database,
+                   open_database(directory, make_database_options(options.memory_bytes)));
+  return std::make_unique<RocksDbStore>(
+      std::make_shared<Database>(std::move(database), std::move(options.on_damage)));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,172 @@
+#include "storage/storage_directory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <utility>
+
+#include "base/probe.h"
+#include "storage/file.h"
+#include "storage/file_append_log.h"
+#include "storage/rocksdb_store.h"
+
+namespace epochfs {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr uint32_t kFormatVersion = 1;
+
+// In the storage directory. Renaming a subdirectory creates or retires all files at once.
+constexpr std::string_view kCurrentName = "current";
+constexpr std::string_view kNewName = "new";
+constexpr std::string_view kDamagedName = "damaged";
+// In each of these subdirectories.
+constexpr std::string_view kFormatName = "FORMAT";
+constexpr std::string_view kDamageFlagName = "DAMAGED";
+constexpr std::string_view kLogName = "log";
+constexpr std::string_view kStoreName = "store";
+
+std::string get_format_description(const StorageDirectoryOptions& options) {
+  return fmt::format("epochfs {} version {}", options.has_store ? "replica" : "edge",
+                     kFormatVersion);
+}
+
+// The checksum tells a damaged file from one of another version.
+std::string encode_format_file(std::string_view description) {
+  return fmt::format("{}\n{:016x}\n", description,
+                     XXH3_64bits(description.data(), description.size()));
+}
+
+Result<void> verify_format(const Path& path, std::string_view expected_description) {
+  const Result<std::string> content = storage::read_file(path);
+  if (!content) {
+    const bool is_missing = content.error().code == std::errc::no_such_file_or_directory;
+    return make_error(is_missing ? storage::kDamageErrorCode : content.error().code, "{}",
+                      content.error().message);
+  }
+  const std::string description = content->substr(0, content->find('\n'));
+  if (*content != encode_format_file(description)) {
+    return make_error(storage::kDamageErrorCode, "checksum mismatch in path={:?}", path.string());
+  }
+  if (description != expected_description) {
+    return make_error(std::errc::not_supported, "path={:?} has format={:?}, expected format={:?}",
+                      path.string(), description, expected_description);
+  }
+  return {};
+}
+
+Result<storage::File> lock_directory(const Path& path) {
+  RETURN_IF_ERROR(storage::create_directories_durably(path));
+  ASSIGN_OR_RETURN(storage::File directory, storage::File::open_path(path, O_RDONLY | O_DIRECTORY));
+  if (const Result<void> result = directory.lock_exclusively(); !result) {
+    return make_error(result.error().code, "storage directory is in use by another process: {}",
+                      result.error().message);
+  }
+  if (::chmod(path.c_str(), S_IRWXU) < 0) {
+    return make_system_error(fmt::format("chmod of path={:?}", path.string()));
+  }
+  return directory;
+}
+
+class LockedDirectory final : public StorageDirectory {
+ public:
+  LockedDirectory(Runtime& runtime, StorageDirectoryOptions options, storage::File lock)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        current_path_(options_.path / kCurrentName),
+        lock_(std::move(lock)) {}
+
+  [[nodiscard]] AppendLog& get_log() override { return *log_; }
+  [[nodiscard]] KeyValueStore& get_store() override {
+    CHECK(store_ != nullptr);
+    return *store_;
+  }
+
+  Result<void> open_or_create_files() {
+    ASSIGN_OR_RETURN(const bool exists, storage::check_existence(current_path_));
+    if (exists) {
+      const Result<void> result = open_files();
+      if (result || result.error().code != storage::kDamageErrorCode) {
+        return result;
+      }
+      RETURN_IF_ERROR(retire_damaged_files(result.error()));
+    }
+    RETURN_IF_ERROR(create_files());
+    return open_files();
+  }
+
+ private:
+  Result<void> create_files() {
+    const Path new_path = options_.path / kNewName;
+    RETURN_IF_ERROR(storage::remove_durably(new_path));
+    RETURN_IF_ERROR(create_file_append_log(new_path / kLogName));
+    if (options_.has_store) {
+      RETURN_IF_ERROR(create_rocksdb_store(new_path / kStoreName));
+    }
+    RETURN_IF_ERROR(storage::write_file_durably(
+        new_path / kFormatName, encode_format_file(get_format_description(options_))));
+    return storage::rename_durably(new_path, current_path_);
+  }
+
+  Result<void> open_files() {
+    RETURN_IF_ERROR(verify_format(current_path_ / kFormatName, get_format_description(options_)));
+    const Path flag_path = current_path_ / kDamageFlagName;
+    ASSIGN_OR_RETURN(const bool is_flagged, storage::check_existence(flag_path));
+    if (is_flagged) {
+      return make_error(storage::kDamageErrorCode, "an earlier process found damaged data");
+    }
+    ASSIGN_OR_RETURN(log_, open_file_append_log(runtime_, current_path_ / kLogName,
+                                                {.is_sync_inline = options_.is_sync_inline}));
+    if (options_.has_store) {
+      const auto flag_damage = [flag_path] {
+        if (const Result<void> result = storage::write_file_durably(flag_path, ""); !result) {
+          spdlog::error("cannot flag damaged storage: {}", result.error().message);
+        }
+      };
+      ASSIGN_OR_RETURN(store_, open_rocksdb_store(current_path_ / kStoreName,
+                                                  {options_.store_memory_bytes, flag_damage}));
+    }
+    return {};
+  }
+
+  Result<void> retire_damaged_files(const Error& damage) {
+    PROBE("storage.damaged_directory");
+    log_.reset();
+    const Path damaged_path = options_.path / kDamagedName;
+    spdlog::error("storage is damaged and starts empty; the old files move to path={:?}: {}",
+                  damaged_path.string(), damage.message);
+    RETURN_IF_ERROR(storage::remove_durably(damaged_path));
+    return storage::rename_durably(current_path_, damaged_path);
+  }
+
+  Runtime& runtime_;
+  const StorageDirectoryOptions options_;
+  const Path current_path_;
+  storage::File lock_;  // Released after the log and the store are closed.
+  std::unique_ptr<AppendLog> log_;
+  std::unique_ptr<KeyValueStore> store_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StorageDirectory>> open_storage_directory(
+    Runtime& runtime, const StorageDirectoryOptions& options) {
+  StorageDirectoryOptions absolute_options = options;
+  std::error_code error;
+  absolute_options.path = std::filesystem::absolute(options.path, error);
+  if (error) {
+    return make_error(std::errc::invalid_argument, "storage directory path={:?}: {}",
+                      options.path.string(), error.message());
+  }
+  ASSIGN_OR_RETURN(storage::File lock, lock_directory(absolute_options.path));
+  auto directory =
+      std::make_unique<LockedDirectory>(runtime, std::move(absolute_options), std::move(lock));
+  RETURN_IF_ERROR(directory->open_or_create_files());
+  return directory;
+}
+
+}  // namespace epochfs
