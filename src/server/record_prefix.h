@@ -7,6 +7,8 @@ enum class RecordPrefix : char {
   kShardState = 'c',   // Counters of the participant.
   kObject = 'o',       // Attributes, inline data and entries.
   kBlock = 'b',        // File data.
+  kBlockLength = 'e',  // The length of each block.
+  kGarbage = 'd',      // Destroyed files whose blocks remain.
   kOrphan = 'n',       // Objects without a parent.
   kLease = 'l',        // Leases, by session.
   kParticipant = 'p',  // Watermarks of the sessions that use the shard.

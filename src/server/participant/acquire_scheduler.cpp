@@ -1,0 +1,243 @@
+#include "server/participant/acquire_scheduler.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/probe.h"
+#include "model/limits.h"
+#include "server/participant/grant_planner.h"
+#include "server/participant/request_form.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kPrefetchRecallTimeout = std::chrono::seconds(1);
+// The grants of one pass share kMaxGrantRecordCount, so that many waiters with a large prefetch do
+// not stall the shard. Each may still have this many records.
+constexpr uint64_t kMinGrantRecordLimit = 512;
+
+void claim_required_ranges(SessionId session_id, const proto::AcquireRequest& request,
+                           WaiterClaims& claims) {
+  for (const proto::Lease& lease : request.required()) {
+    claims.add_claim(session_id, get_range(lease), lease.mode());
+  }
+}
+
+}  // namespace
+
+void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
+                                      PeerResponder responder) {
+  const RecallOrigin origin{request.request().acquire().priority(), request.request().session_id()};
+  const auto [element, is_new] = waiters_.try_emplace({origin, request.client_request_id()});
+  Waiter& waiter = element->second;
+  waiter.responder = std::move(responder);
+  if (!is_new) {
+    PROBE("participant.waiting_request_repeated");
+    return;
+  }
+  waiter.origin = origin;
+  waiter.request = request.request().acquire();
+  waiter.start_time = context_.get_runtime().get_time();
+  uint64_t record_budget = kMaxGrantRecordCount;
+  if (is_grantable(waiter, claims_) && serve_waiter(waiter, record_budget)) {
+    waiters_.erase(element);
+    return;
+  }
+  claim_required_ranges(waiter.get_session_id(), waiter.request, claims_);
+  schedule_pass();
+}
+
+void AcquireScheduler::schedule_pass() {
+  if (!waiters_.empty() && !std::exchange(is_pass_scheduled_, true)) {
+    context_.get_runtime().post_task(lifetime_.guard_callback([this] { run_pass(); }));
+  }
+}
+
+void AcquireScheduler::remove_waiters(SessionId session_id) {
+  schedule_pass();
+  std::erase_if(waiters_,
+                [&](const auto& element) { return element.second.get_session_id() == session_id; });
+}
+
+std::vector<proto::Blocker> AcquireScheduler::list_blockers() const {
+  const TimePoint now = context_.get_runtime().get_time();
+  std::vector<proto::Blocker> blockers;
+  for (const auto& [key, waiter] : waiters_) {
+    const auto wait_duration =
+        std::chrono::duration_cast<std::chrono::milliseconds>(now - waiter.start_time);
+    for (const auto& [holder_id, limits] : find_required_conflicts(waiter)) {
+      proto::Blocker& blocker = blockers.emplace_back();
+      blocker.set_waiter_session_id(waiter.get_session_id());
+      blocker.set_holder_session_id(holder_id);
+      blocker.set_wait_duration_ms(static_cast<uint64_t>(wait_duration.count()));
+      limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
+        blocker.set_inode_id(range.begin.inode_id);
+      });
+    }
+  }
+  return blockers;
+}
+
+void AcquireScheduler::run_pass() {
+  is_pass_scheduled_ = false;
+  // Optional ranges avoid the claims of all waiters, and required ranges those of earlier waiters.
+  claims_ = {};
+  for (const auto& [key, waiter] : waiters_) {
+    if (!is_waiting_for_recovery(waiter)) {
+      claim_required_ranges(waiter.get_session_id(), waiter.request, claims_);
+    }
+  }
+  WaiterClaims earlier_claims;
+  uint64_t record_budget = kMaxGrantRecordCount;
+  for (auto element = waiters_.begin(); element != waiters_.end();) {
+    Waiter& waiter = element->second;
+    if (is_waiting_for_recovery(waiter)) {
+      PROBE("participant.waiter_awaits_recovery");
+      ++element;
+    } else if (is_grantable(waiter, earlier_claims) && !is_waiting_for_prefetch(waiter) &&
+               serve_waiter(waiter, record_budget)) {
+      element = waiters_.erase(element);
+    } else {
+      recall_required_ranges(waiter);
+      claim_required_ranges(waiter.get_session_id(), waiter.request, earlier_claims);
+      ++element;
+    }
+  }
+  claims_ = std::move(earlier_claims);
+}
+
+bool AcquireScheduler::is_grantable(const Waiter& waiter, const WaiterClaims& claims) const {
+  const SessionId session_id = waiter.get_session_id();
+  return std::ranges::none_of(waiter.request.required(), [&](const proto::Lease& lease) {
+    const KeyRange range = get_range(lease);
+    return claims.has_conflict(session_id, range, lease.mode()) ||
+           recalls_.overlaps_recall(session_id, range) ||
+           tables_.leases.get_table().has_conflict(session_id, range, lease.mode());
+  });
+}
+
+bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) const {
+  bool is_waiting = false;
+  for (const SessionId holder_id : recalls_.get_stalled_sessions()) {
+    const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(holder_id);
+    for (const proto::Lease& lease : waiter.request.required()) {
+      leases.visit_runs(get_range(lease), [&](const KeyRange&, LeaseMode held_mode) {
+        is_waiting =
+            is_waiting || (survives_expiry(held_mode) && are_conflicting(held_mode, lease.mode()));
+      });
+    }
+  }
+  return is_waiting;
+}
+
+bool AcquireScheduler::is_waiting_for_prefetch(const Waiter& waiter) const {
+  const auto& wait = waiter.prefetch_wait;
+  return wait && wait->timeout.is_pending() &&
+         std::ranges::any_of(wait->holder_ids, [&](SessionId holder_id) {
+           return recalls_.is_release_expected(holder_id, wait->last_generation);
+         });
+}
+
+void AcquireScheduler::collect_conflicts(SessionId session_id, const KeyRange& range,
+                                         LeaseMode mode, LimitsByHolder& conflicts) const {
+  const LeaseMode limit = is_exclusive(mode) ? proto::LEASE_MODE_NONE : proto::LEASE_MODE_SHARED;
+  tables_.leases.get_table().visit_conflicts(session_id, range, mode,
+                                             [&](SessionId holder_id, const KeyRange& run) {
+                                               conflicts[holder_id].add_limit(run, limit);
+                                             });
+}
+
+AcquireScheduler::LimitsByHolder AcquireScheduler::find_required_conflicts(
+    const Waiter& waiter) const {
+  LimitsByHolder conflicts;
+  for (const proto::Lease& lease : waiter.request.required()) {
+    collect_conflicts(waiter.get_session_id(), get_range(lease), lease.mode(), conflicts);
+  }
+  return conflicts;
+}
+
+void AcquireScheduler::recall_required_ranges(const Waiter& waiter) {
+  const TimePoint now = context_.get_runtime().get_time();
+  for (const auto& [holder_id, limits] : find_required_conflicts(waiter)) {
+    if (recalls_.share_or_start_recall(holder_id, limits, waiter.origin)) {
+      limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
+        // The ranges of neighboring objects may have coalesced.
+        for (InodeId inode_id = range.begin.inode_id; Key{inode_id, 0} < range.end; ++inode_id) {
+          contention_.record_conflict(inode_id, waiter.get_session_id(), now);
+        }
+      });
+    }
+  }
+}
+
+bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft) {
+  LimitsByHolder conflicts;
+  draft.get_modes().visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
+    collect_conflicts(waiter.get_session_id(), range, mode, conflicts);
+  });
+  if (conflicts.empty()) {
+    return false;
+  }
+  PROBE("participant.prefetch_recall");
+  PrefetchWait& wait = waiter.prefetch_wait.emplace(context_.get_runtime());
+  for (const auto& [holder_id, limits] : conflicts) {
+    recalls_.share_or_start_recall(holder_id, limits, waiter.origin);
+    wait.holder_ids.push_back(holder_id);
+  }
+  wait.last_generation = recalls_.get_last_generation();
+  wait.timeout.start_once(kPrefetchRecallTimeout, [this] { schedule_pass(); });
+  schedule_pass();  // All of the recalls may be stalled already.
+  return true;
+}
+
+bool AcquireScheduler::serve_waiter(Waiter& waiter, uint64_t& record_budget) {
+  const bool may_recall = waiter.request.prefetch().may_recall() && !waiter.prefetch_wait;
+  GrantDraft draft(tables_.objects);
+  GrantPlanner planner({.tables = tables_,
+                        .recalls = recalls_,
+                        .claims = claims_,
+                        .contention = contention_,
+                        .now = context_.get_runtime().get_time(),
+                        .session_id = waiter.get_session_id(),
+                        .record_limit = std::max(record_budget, kMinGrantRecordLimit),
+                        .ignores_holders = may_recall},
+                       draft);
+  const Result<void> result = planner.plan_grant(waiter.request);
+  record_budget -= std::min(record_budget, draft.get_record_count());
+  if (result && may_recall && recall_prefetched_ranges(waiter, draft)) {
+    return false;
+  }
+  waiter.responder(result ? commit_grant(waiter, draft)
+                          : make_shard_request_failure(result.error()));
+  return true;
+}
+
+proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft& draft) {
+  proto::PeerReply reply;
+  proto::AcquireReply& grant = *reply.mutable_shard()->mutable_acquire();
+  grant.set_generation(recalls_.take_generation());
+  if (waiter.request.fresh_inode_count() != 0) {
+    const KeyRange fresh_range = tables_.inode_ids.allocate_ids(
+        std::min(waiter.request.fresh_inode_count(), kMaxFreshInodeCount));
+    draft.add_vacant_range(fresh_range, proto::LEASE_MODE_EDGE_BACKED);
+    grant.set_first_fresh_inode_id(fresh_range.begin.inode_id);
+    grant.set_fresh_inode_count(
+        static_cast<uint32_t>(fresh_range.end.inode_id - fresh_range.begin.inode_id));
+  }
+  const SessionId session_id = waiter.get_session_id();
+  draft.get_modes().visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
+    if (mode == proto::LEASE_MODE_NONE) {
+      return;
+    }
+    tables_.leases.raise_lease(session_id, range, mode);
+    tables_.leases.get_table()
+        .get_leases(session_id)
+        .visit_runs(range, [&](const KeyRange& run, LeaseMode held_mode) {
+          *grant.add_leases() = make_lease(run, held_mode);
+        });
+  });
+  draft.move_objects(grant);
+  return reply;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "runtime/timer.h"
+#include "server/participant/contention_tracker.h"
+#include "server/participant/grant_draft.h"
+#include "server/participant/recall_dispatcher.h"
+#include "server/participant/shard_tables.h"
+#include "server/participant/waiter_claims.h"
+#include "server/shard_context.h"
+
+namespace epochfs {
+
+// Answers AcquireRequests. One that cannot be granted waits, in order of priority, while the
+// conflicting leases are recalled. A waiter's required ranges are reserved against later requests,
+// unless it waits for the recovery of an expired session, which may take indefinitely long.
+class AcquireScheduler {
+ public:
+  AcquireScheduler(ShardContext& context, ShardTables& tables, RecallDispatcher& recalls)
+      : context_(context), tables_(tables), recalls_(recalls) {}
+
+  // `request` is a well-formed acquire request.
+  void handle_request(const proto::RelayedRequest& request, PeerResponder responder);
+  // Re-evaluates the waiters in a later task. Call it after leases or recalls were removed.
+  void schedule_pass();
+  // Drops the session's waiters without a reply.
+  void remove_waiters(SessionId session_id);
+
+  [[nodiscard]] std::vector<proto::Blocker> list_blockers() const;
+
+ private:
+  // The recalls that a prefetch with `may_recall` has started.
+  struct PrefetchWait {
+    explicit PrefetchWait(Runtime& runtime) : timeout(runtime) {}
+
+    std::vector<SessionId> holder_ids;
+    uint64_t last_generation = 0;
+    Timer timeout;
+  };
+  struct Waiter {
+    [[nodiscard]] SessionId get_session_id() const { return origin.waiter_session_id; }
+
+    RecallOrigin origin;
+    proto::AcquireRequest request;
+    PeerResponder responder;
+    TimePoint start_time;
+    std::optional<PrefetchWait> prefetch_wait;
+  };
+  using LimitsByHolder = std::map<SessionId, LeaseLimits>;
+
+  void run_pass();
+  [[nodiscard]] bool is_grantable(const Waiter& waiter, const WaiterClaims& claims) const;
+  [[nodiscard]] bool is_waiting_for_recovery(const Waiter& waiter) const;
+  [[nodiscard]] bool is_waiting_for_prefetch(const Waiter& waiter) const;
+  void collect_conflicts(SessionId session_id, const KeyRange& range, LeaseMode mode,
+                         LimitsByHolder& conflicts) const;
+  [[nodiscard]] LimitsByHolder find_required_conflicts(const Waiter& waiter) const;
+  void recall_required_ranges(const Waiter& waiter);
+  // Returns whether `draft` conflicts with leases, in which case the waiter awaits their recall.
+  bool recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft);
+
+  // Answers a grantable waiter and returns true, unless it first recalls for its prefetch. Deducts
+  // the records that it read from `record_budget`.
+  bool serve_waiter(Waiter& waiter, uint64_t& record_budget);
+  proto::PeerReply commit_grant(const Waiter& waiter, GrantDraft& draft);
+
+  ShardContext& context_;
+  ShardTables& tables_;
+  RecallDispatcher& recalls_;
+  ContentionTracker contention_;
+  std::map<std::pair<RecallOrigin, uint64_t>, Waiter> waiters_;  // With the client's request id.
+  WaiterClaims claims_;  // May include waiters that left since the last pass.
+  bool is_pass_scheduled_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

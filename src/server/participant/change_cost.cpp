@@ -1,0 +1,27 @@
+#include "server/participant/change_cost.h"
+
+namespace epochfs {
+
+void measure_object_change(const ShardBlockStore& blocks, const proto::Object& record,
+                           const proto::ObjectChange& change, UsageChange& usage) {
+  if (change.has_access()) {
+    usage.added += get_object_cost(change.access());
+    if (change.has_expected_version()) {
+      usage.removed += get_object_cost(record.access());
+    }
+  }
+  for (const proto::EntryChange& entry : change.entries()) {
+    if (entry.expected_child_id() == 0) {
+      usage.added += get_entry_cost(entry.name());
+    } else if (entry.child_id() == 0) {
+      usage.removed += get_entry_cost(entry.name());
+    }
+  }
+  measure_data_change(blocks, record, change, usage);
+}
+
+Space get_part_charge(const proto::ChangeSet& part) {
+  return part.charges().empty() ? Space{} : decode_space(part.charges(0).space());
+}
+
+}  // namespace epochfs

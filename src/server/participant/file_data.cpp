@@ -1,0 +1,183 @@
+#include "server/participant/file_data.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "model/limits.h"
+
+namespace epochfs {
+namespace {
+
+using WriteIterator = google::protobuf::RepeatedPtrField<proto::DataWrite>::iterator;
+
+// Returns the offset from which no old data survives. It is at most the old and the new size.
+uint64_t get_retained_bytes(const proto::Object& record, const proto::ObjectChange& change) {
+  return std::min({record.status().size_bytes(), change.status().size_bytes(),
+                   change.has_truncation_offset() ? change.truncation_offset() : kMaxFileBytes});
+}
+
+// Returns how many bytes of block `block_index` lie before file offset `end_offset`.
+uint64_t count_bytes_before(uint64_t end_offset, uint64_t block_index) {
+  const uint64_t block_offset = block_index * kBlockBytes;
+  return end_offset <= block_offset ? 0 : std::min(end_offset - block_offset, kBlockBytes);
+}
+
+bool has_blocks(const proto::Object& record) {
+  return record.status().size_bytes() > kMaxInlineDataBytes;
+}
+
+uint64_t get_stored_length(const ShardBlockStore& blocks, const proto::Object& record,
+                           InodeId inode_id, uint64_t block_index) {
+  if (has_blocks(record)) {
+    return blocks.get_length(inode_id, block_index);
+  }
+  return block_index == 0 ? record.inline_data().size() : 0;
+}
+
+void patch_block(std::string& block, proto::DataWrite& write) {
+  const size_t offset = write.offset() % kBlockBytes;
+  if (offset == 0 && write.data().size() >= block.size()) {
+    block = std::move(*write.mutable_data());
+    return;
+  }
+  block.resize(std::max(block.size(), offset + write.data().size()));
+  block.replace(offset, write.data().size(), write.data());
+}
+
+void shorten_block(std::string& block, uint64_t length_bytes) {
+  block.resize(std::min<uint64_t>(block.size(), length_bytes));
+}
+
+// Removes the data from `retained_bytes` on, and moves the rest to where the new size keeps it.
+void truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, InodeId inode_id,
+                            uint64_t retained_bytes, bool becomes_inline) {
+  if (!has_blocks(record)) {
+    shorten_block(*record.mutable_inline_data(), retained_bytes);
+    if (!becomes_inline) {
+      if (!record.inline_data().empty()) {
+        blocks.write_block(inode_id, 0, std::move(*record.mutable_inline_data()));
+      }
+      record.clear_inline_data();
+    }
+    return;
+  }
+  if (retained_bytes == record.status().size_bytes()) {
+    return;
+  }
+  const uint64_t boundary_index = retained_bytes / kBlockBytes;
+  std::string boundary_block;
+  if (retained_bytes % kBlockBytes != 0) {
+    boundary_block = blocks.read_block(inode_id, boundary_index);
+    shorten_block(boundary_block, retained_bytes % kBlockBytes);
+  }
+  blocks.erase_blocks(inode_id, boundary_index, UINT64_MAX);
+  if (becomes_inline) {
+    record.set_inline_data(std::move(boundary_block));
+  } else if (!boundary_block.empty()) {
+    blocks.write_block(inode_id, boundary_index, std::move(boundary_block));
+  }
+}
+
+// Applies the writes from `write` on that fall into its block. Returns the first other write.
+WriteIterator apply_block_writes(ShardBlockStore& blocks, InodeId inode_id, uint64_t retained_bytes,
+                                 WriteIterator write, WriteIterator end) {
+  const uint64_t block_index = write->offset() / kBlockBytes;
+  const uint64_t overwritten_bytes = write->offset() % kBlockBytes == 0 ? write->data().size() : 0;
+  std::string block;
+  if (count_bytes_before(retained_bytes, block_index) > overwritten_bytes) {
+    block = blocks.read_block(inode_id, block_index);
+  }
+  for (; write != end && write->offset() / kBlockBytes == block_index; ++write) {
+    patch_block(block, *write);
+  }
+  blocks.write_block(inode_id, block_index, std::move(block));
+  return write;
+}
+
+}  // namespace
+
+void measure_data_change(const ShardBlockStore& blocks, const proto::Object& record,
+                         const proto::ObjectChange& change, UsageChange& usage) {
+  const uint64_t retained_bytes = get_retained_bytes(record, change);
+  const auto replace_length = [&](uint64_t old_length_bytes, uint64_t new_length_bytes) {
+    usage.removed += get_block_cost(old_length_bytes);
+    usage.added += get_block_cost(new_length_bytes);
+  };
+  const auto measure_truncation = [&](uint64_t block_index, uint64_t length_bytes) {
+    replace_length(length_bytes,
+                   std::min(length_bytes, count_bytes_before(retained_bytes, block_index)));
+    return true;
+  };
+  if (!has_blocks(record)) {
+    measure_truncation(0, record.inline_data().size());
+  } else if (retained_bytes < record.status().size_bytes()) {
+    blocks.visit_lengths(change.inode_id(), retained_bytes / kBlockBytes, measure_truncation);
+  }
+
+  for (int index = 0; index < change.writes_size(); ++index) {
+    const proto::DataWrite& write = change.writes(index);
+    const uint64_t block_index = write.offset() / kBlockBytes;
+    if (index + 1 < change.writes_size() &&
+        change.writes(index + 1).offset() / kBlockBytes == block_index) {
+      continue;  // The last write of a block decides its length.
+    }
+    uint64_t length_bytes = count_bytes_before(retained_bytes, block_index);
+    if (length_bytes != 0) {
+      length_bytes =
+          std::min(length_bytes, get_stored_length(blocks, record, change.inode_id(), block_index));
+    }
+    replace_length(length_bytes,
+                   std::max(length_bytes, (write.offset() % kBlockBytes) + write.data().size()));
+  }
+}
+
+void apply_data_change(ShardBlockStore& blocks, proto::Object& record,
+                       proto::ObjectChange& change) {
+  const uint64_t retained_bytes = get_retained_bytes(record, change);
+  const bool becomes_inline = change.status().size_bytes() <= kMaxInlineDataBytes;
+  truncate_and_move_data(blocks, record, change.inode_id(), retained_bytes, becomes_inline);
+
+  auto& writes = *change.mutable_writes();
+  if (becomes_inline) {
+    for (proto::DataWrite& write : writes) {
+      patch_block(*record.mutable_inline_data(), write);
+    }
+    return;
+  }
+  for (auto write = writes.begin(); write != writes.end();) {
+    write = apply_block_writes(blocks, change.inode_id(), retained_bytes, write, writes.end());
+  }
+}
+
+Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object& record,
+                              const proto::BlockRange& range, proto::ReadBlocksReply& reply,
+                              uint64_t& total_bytes) {
+  const auto append_block = [&](uint64_t block_index, std::string_view data) {
+    proto::Block& block = *reply.add_blocks();
+    block.set_inode_id(range.inode_id());
+    block.set_block_index(block_index);
+    block.set_data(data.data(), data.size());
+    total_bytes += data.size();
+    return total_bytes <= kMaxReadBytes;
+  };
+  const uint64_t file_block_count = (record.status().size_bytes() + kBlockBytes - 1) / kBlockBytes;
+  const uint64_t begin_index = std::min(range.first_block_index(), file_block_count);
+  const uint64_t end_index = std::min(begin_index + range.block_count(), file_block_count);
+  if (begin_index == end_index) {
+    return {};
+  }
+  if (has_blocks(record)) {
+    blocks.visit_blocks(range.inode_id(), begin_index, end_index, append_block);
+  } else if (!record.inline_data().empty()) {
+    append_block(0, record.inline_data());
+  }
+  if (total_bytes > kMaxReadBytes) {
+    return make_error(std::errc::argument_list_too_long,
+                      "ranges cover more than {} stored bytes at inode_id={}", kMaxReadBytes,
+                      range.inode_id());
+  }
+  return {};
+}
+
+}  // namespace epochfs

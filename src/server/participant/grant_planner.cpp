@@ -1,0 +1,184 @@
+#include "server/participant/grant_planner.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "model/limits.h"
+
+namespace epochfs {
+namespace {
+
+// Required entry ranges are shortened beyond this, which leaves records for the remaining ranges.
+constexpr uint64_t kRequiredRecordLimit = kMaxGrantRecordCount / 2;
+constexpr uint64_t kMaxRequiredBytes = 32 * kMiB;
+// A longer gap is probably the unused rest of a writer's fresh ids, so it is not recalled.
+constexpr uint64_t kMaxRecalledGapIdCount = 256;
+
+// The parts of an object that are granted or skipped as a whole.
+struct ObjectParts {
+  explicit ObjectParts(InodeId inode_id)
+      : access(make_key_range(inode_id, kAccessPosition)),
+        status{{inode_id, kStatusPosition}, {inode_id, kFirstEntryPosition}},
+        entries(make_object_range(inode_id, kFirstEntryPosition)) {}
+
+  KeyRange access;
+  KeyRange status;
+  KeyRange entries;
+};
+
+}  // namespace
+
+Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
+  for (const proto::Lease& lease : request.required()) {
+    draft_.add_range(get_range(lease), lower_if_contended(lease.begin_inode_id(), lease.mode()),
+                     std::max<uint64_t>(get_remaining_count(kRequiredRecordLimit), 1));
+    if (draft_.get_size_bytes() > kMaxRequiredBytes) {
+      return make_error(std::errc::argument_list_too_long,
+                        "the required ranges hold more than {} bytes", kMaxRequiredBytes);
+    }
+  }
+  for (const proto::Lease& lease : request.desired()) {
+    if (inputs_.tables.inode_ids.is_allocated(lease.begin_inode_id())) {
+      add_desired_range(get_range(lease), lower_if_contended(lease.begin_inode_id(), lease.mode()));
+    }
+  }
+  if (!request.prefetch().root_inode_ids().empty()) {
+    add_prefetch(request.prefetch());
+    add_gaps();
+  }
+  return {};
+}
+
+void GrantPlanner::add_desired_range(const KeyRange& range, LeaseMode mode) {
+  const ObjectParts parts(range.begin.inode_id);
+  for (const KeyRange& part : {parts.access, parts.status, parts.entries}) {
+    const KeyRange overlap{std::max(part.begin, range.begin), std::min(part.end, range.end)};
+    const uint64_t remaining_count = get_remaining_count(inputs_.record_limit);
+    if (!overlap.is_empty() && remaining_count > 0 && is_available(overlap, mode, false)) {
+      draft_.add_range(overlap, mode, remaining_count - 1);
+    }
+  }
+}
+
+void GrantPlanner::add_prefetch(const proto::Prefetch& prefetch) {
+  const uint64_t record_limit =
+      std::min(inputs_.record_limit, draft_.get_record_count() + prefetch.record_limit());
+  std::vector<InodeId> queue;
+  absl::flat_hash_set<InodeId> queued_ids;
+  const auto enqueue_object = [&](InodeId inode_id) {
+    if (inputs_.tables.inode_ids.is_allocated(inode_id) && queue.size() < kMaxGrantRecordCount &&
+        queued_ids.insert(inode_id).second) {
+      queue.push_back(inode_id);
+    }
+  };
+  std::ranges::for_each(prefetch.root_inode_ids(), enqueue_object);
+  for (size_t index = 0; index < queue.size() && get_remaining_count(record_limit) > 0; ++index) {
+    if (const proto::Object* directory =
+            add_prefetched_object(prefetch, queue[index], record_limit, index == 0)) {
+      for (const proto::Entry& entry : directory->entries()) {
+        enqueue_object(entry.child_id());
+      }
+    }
+  }
+}
+
+const proto::Object* GrantPlanner::add_prefetched_object(const proto::Prefetch& prefetch,
+                                                         InodeId inode_id, uint64_t record_limit,
+                                                         bool is_first) {
+  const proto::Object* object = draft_.load_object(inode_id);
+  if (object == nullptr) {
+    return nullptr;
+  }
+  const uint64_t entry_limit = get_remaining_count(record_limit) - 1;
+  const uint64_t entry_count = object->status().entry_count();
+  if (!is_first && entry_count > entry_limit &&
+      entry_count <= GrantDraft::kSmallDirectoryEntryCount) {
+    return nullptr;
+  }
+  const bool is_directory = object->access().type() == proto::FILE_TYPE_DIRECTORY;
+  LeaseMode content_mode = lower_if_contended(inode_id, prefetch.mode());
+  LeaseMode access_mode = content_mode;
+  if (prefetch.is_directories_only() && is_exclusive(content_mode)) {
+    access_mode = is_directory ? proto::LEASE_MODE_PINNED : proto::LEASE_MODE_SHARED;
+    content_mode = is_directory ? content_mode : proto::LEASE_MODE_SHARED;
+  }
+  const KeyRange whole_range = make_object_range(inode_id);
+  if (access_mode == content_mode &&
+      is_available(whole_range, content_mode, inputs_.ignores_holders)) {
+    draft_.add_range(whole_range, content_mode, entry_limit);
+    return object;
+  }
+
+  // A path walk through a directory needs only its access; any other use needs the status too.
+  const ObjectParts parts(inode_id);
+  access_mode = choose_prefetch_mode(parts.access, access_mode);
+  const LeaseMode status_mode = choose_prefetch_mode(parts.status, content_mode);
+  if (!is_readable(access_mode) || (!is_directory && !is_readable(status_mode))) {
+    return nullptr;
+  }
+  draft_.add_range(parts.access, access_mode, 0);
+  if (is_readable(status_mode)) {
+    draft_.add_range(parts.status, status_mode, 0);
+  }
+  const LeaseMode entries_mode =
+      choose_prefetch_mode(parts.entries, std::max(status_mode, proto::LEASE_MODE_SHARED));
+  if (!is_readable(entries_mode)) {
+    return nullptr;
+  }
+  draft_.add_range(parts.entries, entries_mode, entry_limit);
+  return object;
+}
+
+void GrantPlanner::add_gaps() {
+  std::vector<std::pair<KeyRange, LeaseMode>> runs;
+  draft_.get_modes().visit_runs(
+      kAllKeys, [&](const KeyRange& run, LeaseMode mode) { runs.emplace_back(run, mode); });
+  for (size_t index = 1; index + 1 < runs.size(); ++index) {
+    const KeyRange& gap = runs[index].first;
+    const LeaseMode mode = runs[index - 1].second;
+    if (runs[index].second != proto::LEASE_MODE_NONE || runs[index + 1].second != mode ||
+        gap.begin.position != 0 || gap.end.position != 0) {
+      continue;
+    }
+    const bool is_short = gap.end.inode_id - gap.begin.inode_id <= kMaxRecalledGapIdCount;
+    if (!inputs_.tables.objects.has_inode_in_range(gap.begin.inode_id, gap.end.inode_id) &&
+        is_available(gap, mode, inputs_.ignores_holders && is_short)) {
+      draft_.add_vacant_range(gap, mode);
+    }
+  }
+}
+
+bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool ignores_holders) const {
+  const SessionId session_id = inputs_.session_id;
+  return !inputs_.recalls.overlaps_recall(session_id, range) &&
+         !inputs_.claims.has_conflict(session_id, range, mode) &&
+         (ignores_holders ||
+          !inputs_.tables.leases.get_table().has_conflict(session_id, range, mode));
+}
+
+LeaseMode GrantPlanner::choose_prefetch_mode(const KeyRange& range, LeaseMode mode) const {
+  for (const LeaseMode candidate : {mode, proto::LEASE_MODE_SHARED}) {
+    if (is_available(range, candidate, inputs_.ignores_holders)) {
+      return candidate;
+    }
+  }
+  return proto::LEASE_MODE_NONE;
+}
+
+LeaseMode GrantPlanner::lower_if_contended(InodeId inode_id, LeaseMode mode) const {
+  const bool is_lowered = mode == proto::LEASE_MODE_EDGE_BACKED &&
+                          inputs_.contention.is_contended(inode_id, inputs_.now);
+  return is_lowered ? proto::LEASE_MODE_EXCLUSIVE : mode;
+}
+
+uint64_t GrantPlanner::get_remaining_count(uint64_t record_limit) const {
+  if (draft_.get_size_bytes() >= GrantDraft::kTargetBytes) {
+    return 0;
+  }
+  return record_limit - std::min(record_limit, draft_.get_record_count());
+}
+
+}  // namespace epochfs

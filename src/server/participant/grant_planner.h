@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+#include "proto/shard.pb.h"
+#include "server/participant/contention_tracker.h"
+#include "server/participant/grant_draft.h"
+#include "server/participant/recall_dispatcher.h"
+#include "server/participant/shard_tables.h"
+#include "server/participant/waiter_claims.h"
+
+namespace epochfs {
+
+// Chooses the ranges that answer one AcquireRequest: the required ones, then what is available of
+// the desired ones and of the prefetch. Changes no lease. Use an instance once.
+class GrantPlanner {
+ public:
+  struct Inputs {
+    const ShardTables& tables;
+    const RecallDispatcher& recalls;
+    const WaiterClaims& claims;
+    const ContentionTracker& contention;
+    TimePoint now;
+    SessionId session_id = 0;
+    // Optional ranges are added only while the draft has fewer records.
+    uint64_t record_limit = 0;
+    // The prefetch includes what other sessions hold. The caller must recall that.
+    bool ignores_holders = false;
+  };
+
+  GrantPlanner(const Inputs& inputs, GrantDraft& draft) : inputs_(inputs), draft_(draft) {}
+
+  // The required ranges of `request` must be available. Fails if their records exceed a message.
+  [[nodiscard]] Result<void> plan_grant(const proto::AcquireRequest& request);
+
+ private:
+  void add_desired_range(const KeyRange& range, LeaseMode mode);
+  void add_prefetch(const proto::Prefetch& prefetch);
+  // Returns the object if it was added with entries, whose children the walk then visits.
+  const proto::Object* add_prefetched_object(const proto::Prefetch& prefetch, InodeId inode_id,
+                                             uint64_t record_limit, bool is_first);
+  // Adds the ids without an object between neighboring ranges, so that the ranges coalesce.
+  void add_gaps();
+
+  [[nodiscard]] bool is_available(const KeyRange& range, LeaseMode mode,
+                                  bool ignores_holders) const;
+  // Returns `mode`, SHARED or NONE, whichever is the first that the prefetch may take.
+  [[nodiscard]] LeaseMode choose_prefetch_mode(const KeyRange& range, LeaseMode mode) const;
+  [[nodiscard]] LeaseMode lower_if_contended(InodeId inode_id, LeaseMode mode) const;
+  // Returns how many more optional records fit.
+  [[nodiscard]] uint64_t get_remaining_count(uint64_t record_limit) const;
+
+  Inputs inputs_;
+  GrantDraft& draft_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "server/participant/acquire_scheduler.h"
+#include "server/participant/orphan_collector.h"
+#include "server/participant/recall_dispatcher.h"
+#include "server/participant/shard_tables.h"
+
+namespace epochfs {
+
+// Handles the requests that raise and lower leases. All requests must be well-formed.
+class LeaseService {
+ public:
+  LeaseService(ShardContext& context, ShardTables& tables, OrphanCollector& orphans,
+               std::function<void(SessionId)> on_session_ended)
+      : tables_(tables),
+        orphans_(orphans),
+        recalls_(context, std::move(on_session_ended)),
+        scheduler_(context, tables, recalls_) {}
+
+  void acquire_leases(const proto::RelayedRequest& request, PeerResponder responder) {
+    scheduler_.handle_request(request, std::move(responder));
+  }
+  void release_leases(SessionId session_id, const proto::ReleaseRequest& request);
+  void relinquish_leases(SessionId session_id, const proto::RelinquishRequest& request);
+  void revoke_leases(const proto::RevokeRequest& request);
+  void end_session(SessionId session_id);
+
+  [[nodiscard]] std::vector<proto::Blocker> list_blockers() const {
+    return scheduler_.list_blockers();
+  }
+
+ private:
+  void lower_lease(SessionId session_id, const KeyRange& range, LeaseMode limit);
+
+  ShardTables& tables_;
+  OrphanCollector& orphans_;
+  RecallDispatcher recalls_;
+  AcquireScheduler scheduler_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+
+#include "base/lifetime.h"
+#include "server/participant/shard_tables.h"
+#include "server/shard_context.h"
+#include "server/space_ledger.h"
+
+namespace epochfs {
+
+// Destroys the objects that have no parent and no lease on their access key. It works in bounded
+// steps, each after the commit of the previous one, so that mass deletion does not stall the shard.
+class OrphanCollector {
+ public:
+  OrphanCollector(ShardContext& context, SpaceLedger& ledger, ShardTables& tables);
+
+  // Records whether a stored object is an orphan.
+  void set_orphan_state(InodeId inode_id, bool is_orphan);
+  // Reports that leases in `range` were lowered.
+  void recheck_orphans(const KeyRange& range);
+  // Erases the object now, and the blocks of a large file later. `record` is its current state.
+  // Returns the cost of what was erased, which the caller must report to the ledger.
+  [[nodiscard]] Space destroy_object(InodeId inode_id, const proto::Object& record);
+
+  // Whether blocks of the destroyed object `inode_id` remain.
+  [[nodiscard]] bool has_garbage(InodeId inode_id) const { return garbage_ids_.contains(inode_id); }
+
+ private:
+  void schedule_step();
+  // Each returns the cost of what it erased.
+  Space destroy_unleased_orphans();
+  Space erase_garbage_blocks();
+
+  ShardContext& context_;
+  SpaceLedger& ledger_;
+  ShardTables& tables_;
+  absl::btree_set<InodeId> orphan_ids_;
+  absl::btree_set<InodeId> candidate_ids_;  // Orphans that may have lost their last lease.
+  absl::btree_set<InodeId> garbage_ids_;
+  bool is_step_scheduled_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,203 @@
+#include "server/participant/part_validator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "server/participant/change_cost.h"
+#include "server/participant/change_form.h"
+
+namespace epochfs {
+namespace {
+
+constexpr std::errc kInvalid = std::errc::invalid_argument;
+
+// Checks the object's state after `change`. `access` is its resulting access.
+Result<void> check_resulting_state(const proto::Access& access, const proto::ObjectChange& change) {
+  const proto::Status& status = change.status();
+  if (access.type() != proto::FILE_TYPE_REGULAR && status.size_bytes() != 0) {
+    return make_error(kInvalid, "size_bytes={} requires a regular file", status.size_bytes());
+  }
+  if (access.type() != proto::FILE_TYPE_DIRECTORY && !change.entries().empty()) {
+    return make_error(kInvalid, "entries require a directory");
+  }
+  if (access.parent_ids().empty() && status.entry_count() != 0) {
+    return make_error(kInvalid, "an unlinked directory has entry_count={}", status.entry_count());
+  }
+  if (change.is_unreferenced() && !access.parent_ids().empty()) {
+    return make_error(kInvalid, "is_unreferenced is set with parent_count={}",
+                      access.parent_ids_size());
+  }
+  return {};
+}
+
+Result<void> check_charge(const Space& charge, const Space& unused_grant,
+                          const UsageChange& usage) {
+  if (!unused_grant.covers(charge)) {
+    return make_error(std::errc::no_space_on_device,
+                      "charge of {} bytes and {} inodes exceeds the unused grant of {} and {}",
+                      charge.bytes, charge.inodes, unused_grant.bytes, unused_grant.inodes);
+  }
+  const Space growth = usage.added - usage.removed;
+  if (!charge.covers(growth)) {
+    return make_error(std::errc::no_space_on_device,
+                      "growth of {} bytes and {} inodes exceeds the charge of {} and {}",
+                      growth.bytes, growth.inodes, charge.bytes, charge.inodes);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<proto::ValidateReply> PartValidator::validate_part(const proto::ChangeSet& part,
+                                                          const Space& unused_grant) {
+  RETURN_IF_ERROR(check_part_form(shard_id_, part));
+  link_changes_.reserve(2 * static_cast<size_t>(part.objects_size()));
+  for (const proto::ObjectChange& change : part.objects()) {
+    Result<void> result = check_object_change_form(session_id_, part, change);
+    if (result) {
+      result = check_object_change(change);
+    }
+    if (!result) {
+      return make_error(result.error().code, "inode_id={}: {}", change.inode_id(),
+                        result.error().message);
+    }
+  }
+  RETURN_IF_ERROR(check_charge(get_part_charge(part), unused_grant, usage_));
+  return sum_link_changes();
+}
+
+Result<void> PartValidator::check_object_change(const proto::ObjectChange& change) {
+  // The leases come first, so that a rejection reveals nothing about an unleased object.
+  RETURN_IF_ERROR(check_leases(change));
+  RETURN_IF_ERROR(load_expected_record(change));
+  RETURN_IF_ERROR(
+      check_resulting_state(change.has_access() ? change.access() : record_.access(), change));
+  RETURN_IF_ERROR(check_access_change(change));
+  RETURN_IF_ERROR(check_entry_changes(change));
+  measure_object_change(tables_.blocks, record_, change, usage_);
+  return {};
+}
+
+Result<void> PartValidator::check_leases(const proto::ObjectChange& change) const {
+  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id_);
+  const auto check_position = [&](uint64_t position) -> Result<void> {
+    if (!is_exclusive(leases.get_value({change.inode_id(), position}))) {
+      return make_error(std::errc::no_lock_available, "no exclusive lease on position={}",
+                        position);
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(check_position(kStatusPosition));
+  if (change.has_access()) {
+    RETURN_IF_ERROR(check_position(kAccessPosition));
+  }
+  for (const proto::EntryChange& entry : change.entries()) {
+    RETURN_IF_ERROR(check_position(get_entry_position(entry.name())));
+  }
+  return {};
+}
+
+Result<void> PartValidator::load_expected_record(const proto::ObjectChange& change) {
+  const bool is_stored = tables_.objects.read_inode(change.inode_id(), record_);
+  if (!change.has_expected_version()) {
+    if (is_stored || orphans_.has_garbage(change.inode_id())) {
+      return make_error(std::errc::file_exists, "the change creates an object that exists");
+    }
+    record_.Clear();
+    return {};
+  }
+  if (!is_stored) {
+    return make_error(std::errc::no_such_file_or_directory, "the object does not exist");
+  }
+  const proto::Version& expected = change.expected_version();
+  const proto::Version& stored = record_.status().version();
+  if (expected.session_id() != stored.session_id() || expected.sequence() != stored.sequence()) {
+    return make_error(kInvalid, "expected_version=({}, {}) differs from version=({}, {})",
+                      expected.session_id(), expected.sequence(), stored.session_id(),
+                      stored.sequence());
+  }
+  return {};
+}
+
+Result<void> PartValidator::check_access_change(const proto::ObjectChange& change) {
+  if (!change.has_access()) {
+    return {};
+  }
+  const proto::Access& before = record_.access();
+  const proto::Access& after = change.access();
+  if (change.has_expected_version() &&
+      (before.type() != after.type() || before.symlink_target() != after.symlink_target() ||
+       before.device_number() != after.device_number())) {
+    return make_error(kInvalid, "type, symlink_target and device_number are immutable");
+  }
+  if (!std::ranges::equal(before.parent_ids(), after.parent_ids())) {
+    for (const InodeId parent_id : before.parent_ids()) {
+      link_changes_.push_back({change.inode_id(), parent_id, after.type(), 1});
+    }
+    for (const InodeId parent_id : after.parent_ids()) {
+      link_changes_.push_back({change.inode_id(), parent_id, after.type(), -1});
+    }
+  }
+  return {};
+}
+
+Result<void> PartValidator::check_entry_changes(const proto::ObjectChange& change) {
+  uint64_t entry_count = record_.status().entry_count();
+  uint64_t subdirectory_count = record_.status().subdirectory_count();
+  const bool was_empty = entry_count == 0;
+  for (const proto::EntryChange& entry : change.entries()) {
+    const ShardObjectStore::Child child =
+        was_empty ? ShardObjectStore::Child{}
+                  : tables_.objects.find_entry(change.inode_id(), entry.name());
+    if (child.inode_id != entry.expected_child_id()) {
+      return make_error(kInvalid, "name={:?} has child_id={}, not expected_child_id={}",
+                        entry.name(), child.inode_id, entry.expected_child_id());
+    }
+    if (child.inode_id != 0) {
+      --entry_count;
+      subdirectory_count -= child.type == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
+      link_changes_.push_back({child.inode_id, change.inode_id(), child.type, -1});
+    }
+    if (entry.child_id() != 0) {
+      ++entry_count;
+      subdirectory_count += entry.child_type() == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
+      link_changes_.push_back({entry.child_id(), change.inode_id(), entry.child_type(), 1});
+    }
+  }
+  const proto::Status& status = change.status();
+  if (status.entry_count() != entry_count || status.subdirectory_count() != subdirectory_count) {
+    return make_error(kInvalid, "entry_count={} and subdirectory_count={} must be {} and {}",
+                      status.entry_count(), status.subdirectory_count(), entry_count,
+                      subdirectory_count);
+  }
+  return {};
+}
+
+Result<proto::ValidateReply> PartValidator::sum_link_changes() {
+  std::ranges::sort(link_changes_, {}, &LinkChange::get_link);
+  proto::ValidateReply reply;
+  for (auto next = link_changes_.begin(); next != link_changes_.end();) {
+    const LinkChange& link = *next;
+    int64_t count = 0;
+    for (; next != link_changes_.end() && next->get_link() == link.get_link(); ++next) {
+      count += next->count;
+    }
+    if (count == 0) {
+      continue;
+    }
+    if (get_shard_id(link.parent_id) == get_shard_id(link.child_id)) {
+      return make_error(kInvalid,
+                        "entries of parent_id={} and parent pointers of child_id={} differ by {}",
+                        link.parent_id, link.child_id, count);
+    }
+    proto::LinkImbalance& imbalance = *reply.add_imbalances();
+    imbalance.set_parent_id(link.parent_id);
+    imbalance.set_child_id(link.child_id);
+    imbalance.set_child_type(link.child_type);
+    imbalance.set_count(count);
+  }
+  return reply;
+}
+
+}  // namespace epochfs

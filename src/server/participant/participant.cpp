@@ -1,0 +1,161 @@
+#include "server/participant.h"
+
+#include <utility>
+
+#include "base/probe.h"
+#include "server/participant/file_data.h"
+#include "server/participant/lease_service.h"
+#include "server/participant/part_applier.h"
+#include "server/participant/part_validator.h"
+#include "server/participant/request_form.h"
+#include "server/participant/session_progress.h"
+
+namespace epochfs {
+namespace {
+
+class ShardParticipant final : public Participant {
+ public:
+  ShardParticipant(ShardContext& context, SpaceLedger& ledger)
+      : shard_id_(context.get_shard_id()),
+        records_(context.get_records()),
+        ledger_(ledger),
+        tables_(records_, shard_id_),
+        orphans_(context, ledger, tables_),
+        applier_(tables_, ledger, orphans_),
+        leases_(context, tables_, orphans_,
+                [this](SessionId session_id) { end_session(session_id); }) {
+    if (shard_id_ == kRootShardId) {
+      applier_.create_root_directory(context.get_cluster_map(),
+                                     context.get_runtime().get_wall_time_ns());
+    }
+  }
+
+  void handle_relayed_request(const proto::RelayedRequest& relayed,
+                              PeerResponder responder) override {
+    const proto::ShardRequest& request = relayed.request();
+    const SessionId session_id = request.session_id();
+    if (const auto form = check_shard_request_form(request, tables_.inode_ids); !form) {
+      responder(make_shard_request_failure(form.error()));
+    } else if (read_session_progress(records_, session_id).is_ended) {
+      // The client learns of the end from its coordinator, and repeats the request in a new
+      // session.
+      PROBE("participant.request_after_end");
+    } else if (request.has_acquire()) {
+      leases_.acquire_leases(relayed, std::move(responder));
+    } else if (request.has_space()) {
+      ledger_.handle_space_request(session_id, request.space(), std::move(responder));
+    } else if (request.has_read_blocks()) {
+      responder(read_blocks(session_id, request.read_blocks()));
+    } else {
+      if (request.has_release()) {
+        leases_.release_leases(session_id, request.release());
+      } else {
+        leases_.relinquish_leases(session_id, request.relinquish());
+      }
+      proto::PeerReply reply;
+      reply.mutable_shard();
+      responder(std::move(reply));
+    }
+  }
+
+  proto::ValidateReply validate_part(SessionId session_id, const proto::ChangeSet& change_set,
+                                     const proto::Credential& /*credential*/,
+                                     bool is_recovery) override {
+    SessionProgress progress = read_session_progress(records_, session_id);
+    if (is_recovery && !progress.is_recovering) {
+      progress.is_recovering = true;
+      write_session_progress(records_, session_id, progress);
+    }
+    Result<proto::ValidateReply> result = check_part(session_id, progress, change_set);
+    if (result) {
+      return *std::move(result);
+    }
+    PROBE("participant.part_rejected");
+    proto::ValidateReply reply;
+    reply.set_rejection(std::move(result.error().message));
+    return reply;
+  }
+
+  void apply_part(SessionId session_id, proto::ChangeSet change_set) override {
+    SessionProgress progress = read_session_progress(records_, session_id);
+    if (progress.is_ended || change_set.last_sequence() <= progress.applied_sequence) {
+      PROBE("participant.duplicate_part");
+      return;
+    }
+    progress.applied_sequence = change_set.last_sequence();
+    write_session_progress(records_, session_id, progress);
+    applier_.apply_part(session_id, std::move(change_set));
+  }
+
+  void revoke_leases(const proto::RevokeRequest& request) override {
+    if (!read_session_progress(records_, request.session_id()).is_recovering) {
+      leases_.revoke_leases(request);
+    }
+  }
+
+  void end_session(SessionId session_id) override {
+    SessionProgress progress = read_session_progress(records_, session_id);
+    if (std::exchange(progress.is_ended, true)) {
+      return;
+    }
+    write_session_progress(records_, session_id, progress);
+    leases_.end_session(session_id);
+    ledger_.end_session(session_id);
+  }
+
+  [[nodiscard]] std::vector<proto::Blocker> list_blockers() const override {
+    return leases_.list_blockers();
+  }
+
+ private:
+  [[nodiscard]] Result<proto::ValidateReply> check_part(SessionId session_id,
+                                                        const SessionProgress& progress,
+                                                        const proto::ChangeSet& part) const {
+    if (progress.is_ended) {
+      return make_error(std::errc::invalid_argument, "session_id={} has ended", session_id);
+    }
+    if (part.first_sequence() <= progress.applied_sequence) {
+      return make_error(std::errc::invalid_argument,
+                        "first_sequence={} is not after applied_sequence={}", part.first_sequence(),
+                        progress.applied_sequence);
+    }
+    return PartValidator(tables_, orphans_, shard_id_, session_id)
+        .validate_part(part, ledger_.get_unused_grant(session_id));
+  }
+
+  [[nodiscard]] proto::PeerReply read_blocks(SessionId session_id,
+                                             const proto::ReadBlocksRequest& request) const {
+    proto::PeerReply reply;
+    proto::ReadBlocksReply& blocks = *reply.mutable_shard()->mutable_read_blocks();
+    const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
+    proto::Object record;
+    uint64_t total_bytes = 0;
+    for (const proto::BlockRange& range : request.ranges()) {
+      if (!is_readable(leases.get_value({range.inode_id(), kStatusPosition}))) {
+        blocks.add_unleased_inode_ids(range.inode_id());
+      } else if (tables_.objects.read_inode(range.inode_id(), record)) {
+        const auto result = read_file_blocks(tables_.blocks, record, range, blocks, total_bytes);
+        if (!result) {
+          return make_shard_request_failure(result.error());
+        }
+      }
+    }
+    return reply;
+  }
+
+  ShardId shard_id_;
+  RecordStore& records_;
+  SpaceLedger& ledger_;
+  ShardTables tables_;
+  OrphanCollector orphans_;
+  PartApplier applier_;
+  LeaseService leases_;
+};
+
+}  // namespace
+
+std::unique_ptr<Participant> make_participant(ShardContext& context, SpaceLedger& ledger) {
+  return std::make_unique<ShardParticipant>(context, ledger);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,154 @@
+#include "server/participant/recall_dispatcher.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kRepeatInterval = std::chrono::seconds(1);
+// A generation is the term followed by a counter of this many bits.
+constexpr unsigned kGenerationCounterBits = 40;
+
+bool are_overlapping(const LeaseLimits& first, const LeaseLimits& second) {
+  bool is_overlapping = false;
+  first.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
+    second.visit_limits(range, [&](const KeyRange&, LeaseMode) { is_overlapping = true; });
+  });
+  return is_overlapping;
+}
+
+}  // namespace
+
+RecallDispatcher::RecallDispatcher(ShardContext& context,
+                                   std::function<void(SessionId)> on_session_ended)
+    : context_(context),
+      on_session_ended_(std::move(on_session_ended)),
+      last_generation_(context.get_term() << kGenerationCounterBits) {}
+
+void RecallDispatcher::start_recall(SessionId holder_id, LeaseLimits limits,
+                                    const RecallOrigin& origin) {
+  Holder& holder = holders_[holder_id];
+  holder.add_coverage(limits, 1);
+  const uint64_t generation = take_generation();
+  Recall& recall = holder.recalls.try_emplace(generation, context_.get_runtime()).first->second;
+  recall.limits = std::move(limits);
+  recall.origin = origin;
+  send_recall(holder_id, generation, recall);
+}
+
+bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
+                                             const RecallOrigin& origin) {
+  const auto holder = holders_.find(holder_id);
+  if (holder == holders_.end()) {
+    start_recall(holder_id, limits, origin);
+    return true;
+  }
+  for (auto& [generation, recall] : holder->second.recalls) {
+    if (origin < recall.origin && are_overlapping(limits, recall.limits)) {
+      PROBE("participant.recall_promoted");
+      recall.origin = origin;
+      send_recall(holder_id, generation, recall);
+    }
+  }
+  LeaseLimits uncovered;
+  limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
+    holder->second.coverage.visit_runs(range, [&](const KeyRange& run, const Coverage& coverage) {
+      if (coverage.none_count == 0 && (coverage.shared_count == 0 || !is_readable(limit))) {
+        uncovered.add_limit(run, limit);
+      }
+    });
+  });
+  if (uncovered.is_empty()) {
+    return false;
+  }
+  start_recall(holder_id, std::move(uncovered), origin);
+  return true;
+}
+
+const LeaseLimits* RecallDispatcher::find_limits(SessionId holder_id, uint64_t generation) const {
+  const auto holder = holders_.find(holder_id);
+  if (holder == holders_.end()) {
+    return nullptr;
+  }
+  const auto recall = holder->second.recalls.find(generation);
+  return recall == holder->second.recalls.end() ? nullptr : &recall->second.limits;
+}
+
+void RecallDispatcher::complete_recall(SessionId holder_id, uint64_t generation) {
+  Holder& holder = holders_.at(holder_id);
+  holder.add_coverage(holder.recalls.at(generation).limits, -1);
+  holder.recalls.erase(generation);
+  if (holder.recalls.empty()) {
+    remove_session(holder_id);
+  }
+}
+
+void RecallDispatcher::mark_stalled(SessionId holder_id, uint64_t generation) {
+  holders_.at(holder_id).recalls.at(generation).is_stalled = true;
+  stalled_session_ids_.insert(holder_id);
+}
+
+void RecallDispatcher::remove_session(SessionId holder_id) {
+  holders_.erase(holder_id);
+  stalled_session_ids_.erase(holder_id);
+}
+
+bool RecallDispatcher::overlaps_recall(SessionId holder_id, const KeyRange& range) const {
+  bool is_overlapping = false;
+  if (const auto holder = holders_.find(holder_id); holder != holders_.end()) {
+    holder->second.coverage.visit_runs(range, [&](const KeyRange&, const Coverage& coverage) {
+      is_overlapping = is_overlapping || coverage != Coverage{};
+    });
+  }
+  return is_overlapping;
+}
+
+bool RecallDispatcher::is_release_expected(SessionId holder_id, uint64_t generation) const {
+  const auto holder = holders_.find(holder_id);
+  return holder != holders_.end() &&
+         std::any_of(holder->second.recalls.begin(), holder->second.recalls.upper_bound(generation),
+                     [](const auto& element) { return !element.second.is_stalled; });
+}
+
+void RecallDispatcher::Holder::add_coverage(const LeaseLimits& limits, int count) {
+  limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
+    coverage.update_runs(range, [&](const KeyRange&, Coverage& value) {
+      (is_readable(limit) ? value.shared_count : value.none_count) += count;
+    });
+  });
+}
+
+void RecallDispatcher::send_recall(SessionId holder_id, uint64_t generation, Recall& recall) {
+  proto::PeerRequest request;
+  proto::ShardNotification& notification = *request.mutable_notify();
+  notification.set_session_id(holder_id);
+  notification.set_shard_id(context_.get_shard_id());
+  proto::Recall& message = *notification.mutable_recall();
+  message.set_generation(generation);
+  message.set_priority(recall.origin.priority);
+  message.set_waiter_session_id(recall.origin.waiter_session_id);
+  recall.limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
+    *message.add_limits() = make_lease(range, limit);
+  });
+
+  // `recall` owns the timer and the call, so it outlives their callbacks.
+  const auto on_reply = [this, holder_id, generation, &recall](const proto::PeerReply& reply) {
+    if (reply.notify().is_session_ended()) {
+      PROBE("participant.recall_of_ended_session");
+      on_session_ended_(holder_id);
+      return;
+    }
+    recall.repeat_timer.start_once(kRepeatInterval, [this, holder_id, generation, &recall] {
+      PROBE("participant.recall_repeated");
+      send_recall(holder_id, generation, recall);
+    });
+  };
+  recall.repeat_timer.cancel();
+  recall.call = context_.call_shard(get_shard_id(holder_id), std::move(request), on_reply);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "model/range_map.h"
+#include "runtime/timer.h"
+#include "server/participant/lease_limits.h"
+#include "server/shard_context.h"
+
+namespace epochfs {
+
+// On whose behalf a recall is sent. Lower values are served first.
+struct RecallOrigin {
+  uint64_t priority = 0;
+  SessionId waiter_session_id = 0;
+
+  friend auto operator<=>(const RecallOrigin&, const RecallOrigin&) = default;
+};
+
+// The outstanding recalls of one term, and the counter of generations. Repeats each recall until it
+// is completed.
+class RecallDispatcher {
+ public:
+  // `on_session_ended` reports a holder whose coordinator answered that it has ended.
+  RecallDispatcher(ShardContext& context, std::function<void(SessionId)> on_session_ended);
+
+  // Returns a value above all earlier ones, of this and of earlier terms.
+  uint64_t take_generation() { return ++last_generation_; }
+  [[nodiscard]] uint64_t get_last_generation() const { return last_generation_; }
+
+  void start_recall(SessionId holder_id, LeaseLimits limits, const RecallOrigin& origin);
+  // Recalls the part of `limits` that no outstanding recall covers, and returns whether there was
+  // one. Repeats at once the overlapping recalls whose origin is younger than `origin`.
+  bool share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
+                             const RecallOrigin& origin);
+
+  // Returns null unless the recall is outstanding.
+  [[nodiscard]] const LeaseLimits* find_limits(SessionId holder_id, uint64_t generation) const;
+  // The recall must be outstanding.
+  void complete_recall(SessionId holder_id, uint64_t generation);
+  // Records that the outstanding recall cannot complete before the holder's edges are recovered.
+  void mark_stalled(SessionId holder_id, uint64_t generation);
+  void remove_session(SessionId holder_id);
+
+  [[nodiscard]] bool overlaps_recall(SessionId holder_id, const KeyRange& range) const;
+  // Whether a recall up to `generation` is outstanding and not stalled.
+  [[nodiscard]] bool is_release_expected(SessionId holder_id, uint64_t generation) const;
+  [[nodiscard]] const absl::btree_set<SessionId>& get_stalled_sessions() const {
+    return stalled_session_ids_;
+  }
+
+ private:
+  struct Recall {
+    explicit Recall(Runtime& runtime) : repeat_timer(runtime) {}
+
+    LeaseLimits limits;
+    RecallOrigin origin;
+    bool is_stalled = false;
+    Timer repeat_timer;
+    std::unique_ptr<PeerCall> call;
+  };
+  // The number of outstanding recalls of a key, by limit.
+  struct Coverage {
+    int none_count = 0;
+    int shared_count = 0;
+
+    friend bool operator==(const Coverage&, const Coverage&) = default;
+  };
+  struct Holder {
+    void add_coverage(const LeaseLimits& limits, int count);
+
+    std::map<uint64_t, Recall> recalls;  // By generation.
+    RangeMap<Coverage> coverage;
+  };
+
+  void send_recall(SessionId holder_id, uint64_t generation, Recall& recall);
+
+  ShardContext& context_;
+  std::function<void(SessionId)> on_session_ended_;
+  uint64_t last_generation_;
+  std::map<SessionId, Holder> holders_;  // Only sessions with outstanding recalls.
+  absl::btree_set<SessionId> stalled_session_ids_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,89 @@
+#include "server/participant/request_form.h"
+
+#include <cerrno>
+#include <string_view>
+
+#include "model/lease_mode.h"
+#include "model/limits.h"
+
+namespace epochfs {
+namespace {
+
+constexpr std::errc kInvalid = std::errc::invalid_argument;
+constexpr int kMaxRequiredRangeCount = 8192;
+constexpr int kMaxRangeCount = kMaxGrantRecordCount;
+
+Result<void> check_range_count(std::string_view field_name, int range_count, int limit) {
+  if (range_count > limit) {
+    return make_error(std::errc::argument_list_too_long, "{} has {} elements, the limit is {}",
+                      field_name, range_count, limit);
+  }
+  return {};
+}
+
+Result<void> check_requested_lease(const proto::Lease& lease) {
+  const KeyRange range = get_range(lease);
+  if (range.is_empty() || !make_object_range(range.begin.inode_id).contains(range)) {
+    return make_error(kInvalid, "range ({}, {})..({}, {}) is empty or not within one object",
+                      range.begin.inode_id, range.begin.position, range.end.inode_id,
+                      range.end.position);
+  }
+  if (lease.mode() == proto::LEASE_MODE_NONE || !proto::LeaseMode_IsValid(lease.mode())) {
+    return make_error(kInvalid, "mode={} cannot be requested", static_cast<int>(lease.mode()));
+  }
+  return {};
+}
+
+Result<void> check_acquire(const proto::AcquireRequest& request,
+                           const InodeIdAllocator& inode_ids) {
+  RETURN_IF_ERROR(check_range_count("required", request.required_size(), kMaxRequiredRangeCount));
+  RETURN_IF_ERROR(check_range_count("desired", request.desired_size(), kMaxRangeCount));
+  for (const proto::Lease& lease : request.required()) {
+    RETURN_IF_ERROR(check_requested_lease(lease));
+    if (!inode_ids.is_allocated(lease.begin_inode_id())) {
+      return make_error(static_cast<std::errc>(ESTALE), "this shard never allocated inode_id={}",
+                        lease.begin_inode_id());
+    }
+  }
+  for (const proto::Lease& lease : request.desired()) {
+    RETURN_IF_ERROR(check_requested_lease(lease));
+  }
+  const LeaseMode prefetch_mode = request.prefetch().mode();
+  if (!request.prefetch().root_inode_ids().empty() &&
+      (!is_readable(prefetch_mode) || !proto::LeaseMode_IsValid(prefetch_mode))) {
+    return make_error(kInvalid, "mode={} cannot be prefetched", static_cast<int>(prefetch_mode));
+  }
+  return {};
+}
+
+Result<void> check_relinquish(const proto::RelinquishRequest& request) {
+  for (const proto::Lease& limit : request.limits()) {
+    if (limit.mode() != proto::LEASE_MODE_NONE && limit.mode() != proto::LEASE_MODE_SHARED) {
+      return make_error(kInvalid, "limit mode={} is neither NONE nor SHARED",
+                        static_cast<int>(limit.mode()));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_shard_request_form(const proto::ShardRequest& request,
+                                      const InodeIdAllocator& inode_ids) {
+  if (request.session_id() == 0 || request.body_case() == proto::ShardRequest::BODY_NOT_SET) {
+    return make_error(kInvalid, "request with session_id={} has no session or no known body",
+                      request.session_id());
+  }
+  RETURN_IF_ERROR(check_acquire(request.acquire(), inode_ids));
+  RETURN_IF_ERROR(check_relinquish(request.relinquish()));
+  return check_range_count("ranges", request.read_blocks().ranges_size(), kMaxRangeCount);
+}
+
+proto::PeerReply make_shard_request_failure(const Error& error) {
+  proto::PeerReply reply;
+  reply.mutable_failure()->set_error_number(static_cast<int>(error.code));
+  reply.mutable_failure()->set_message(error.message);
+  return reply;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,32 @@
+#include "server/participant/session_progress.h"
+
+#include "server/participant/record_format.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kRecoveringFlag = 1;
+constexpr uint64_t kEndedFlag = 2;
+
+}  // namespace
+
+SessionProgress read_session_progress(const RecordStore& records, SessionId session_id) {
+  const auto value = records.get_value(encode_record_key(RecordPrefix::kParticipant, {session_id}));
+  if (!value) {
+    return {};
+  }
+  const uint64_t flags = require_well_formed(decode_record_field(*value, 1));
+  return {.applied_sequence = require_well_formed(decode_record_field(*value, 0)),
+          .is_recovering = (flags & kRecoveringFlag) != 0,
+          .is_ended = (flags & kEndedFlag) != 0};
+}
+
+void write_session_progress(RecordStore& records, SessionId session_id,
+                            const SessionProgress& progress) {
+  const uint64_t flags =
+      (progress.is_recovering ? kRecoveringFlag : 0) | (progress.is_ended ? kEndedFlag : 0);
+  records.put_record(encode_record_key(RecordPrefix::kParticipant, {session_id}),
+                     encode_record_fields({progress.applied_sequence, flags}));
+}
+
+}  // namespace epochfs

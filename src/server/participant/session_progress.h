@@ -1,0 +1,21 @@
+#pragma once
+
+#include "model/identifiers.h"
+#include "storage/record_store.h"
+
+namespace epochfs {
+
+// What a shard stores about a session besides its leases. The record outlives the session, because
+// a duplicate of any request may arrive after the end.
+struct SessionProgress {
+  Sequence applied_sequence = 0;
+  bool is_recovering = false;  // A recovery has validated a part, so leases are not revoked.
+  bool is_ended = false;
+};
+
+[[nodiscard]] SessionProgress read_session_progress(const RecordStore& records,
+                                                    SessionId session_id);
+void write_session_progress(RecordStore& records, SessionId session_id,
+                            const SessionProgress& progress);
+
+}  // namespace epochfs

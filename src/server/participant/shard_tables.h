@@ -1,0 +1,21 @@
+#pragma once
+
+#include "server/participant/durable_lease_table.h"
+#include "server/participant/inode_id_allocator.h"
+#include "server/participant/shard_block_store.h"
+#include "server/participant/shard_object_store.h"
+
+namespace epochfs {
+
+// The replicated state that the components of a participant share.
+struct ShardTables {
+  ShardTables(RecordStore& records, ShardId shard_id)
+      : inode_ids(records, shard_id), objects(records), blocks(records), leases(records) {}
+
+  InodeIdAllocator inode_ids;  // First, because it checks the format version.
+  ShardObjectStore objects;
+  ShardBlockStore blocks;
+  DurableLeaseTable leases;
+};
+
+}  // namespace epochfs
