@@ -13,9 +13,12 @@ enum class RecordPrefix : char {
   kLease = 'l',        // Leases, by session.
   kParticipant = 'p',  // Watermarks of the sessions that use the shard.
   kSession = 's',      // Sessions whose home is the shard.
+  kOutcome = 'e',      // Committed sequences of ended sessions.
+  kPeerTerm = 't',     // The latest known term of each other shard.
   kOutbox = 'x',       // Committed parts that another shard has yet to apply.
   kCoordinator = 'k',  // Counters of the coordinator.
-  kSpace = 'g',        // Usage, allowance and grants.
+  kSpace = 'u',        // Usage and allowance.
+  kSpaceGrant = 'g',   // Grants, by session.
   kSpacePool = 'a',    // Allowances of all shards. Only on the root shard.
 };
 

@@ -17,7 +17,7 @@ struct ShardNodeOptions {
   ServerId server_id = 0;
   ShardId shard_id = 0;
   // What this server can store for all its shards together, after the reserve for logs and
-  // compaction.
+  // compaction. 0 sets no limit.
   uint64_t server_capacity_bytes = 0;
   uint64_t cache_bytes = 128 * kMiB;
 };
