@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(epochfs ${sources})
 target_compile_definitions(epochfs PRIVATE EPOCHFS_VERSION="${PROJECT_VERSION}")
-target_link_libraries(epochfs PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(epochfs PRIVATE absl::cleanup CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::systemd)
 foreach(library client config edge fsck fuse local_cluster net server storage)
   target_link_libraries(epochfs PRIVATE $<TARGET_NAME_IF_EXISTS:epochfs_${library}>)
 endforeach()

@@ -1,1 +1,1 @@
-epochfs_add_library(config epochfs_base epochfs_proto tomlplusplus::tomlplusplus)
+epochfs_add_library(config epochfs_base epochfs_proto PkgConfig::xxhash tomlplusplus::tomlplusplus)

@@ -1,0 +1,95 @@
+#include "cli/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <systemd/sd-daemon.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/check.h"
+
+namespace epochfs {
+namespace {
+
+sigset_t get_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+void configure_process() {
+  const sigset_t signals = get_termination_signals();
+  CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
+  CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  // Client connections and table files together exceed the usual soft limit of 1024 descriptors.
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace
+
+void add_daemon_options(CLI::App& command, DaemonOptions& options) {
+  command.add_option("--config", options.config_path, "The cluster file")
+      ->type_name("FILE")
+      ->required();
+  command
+      .add_option("--id", options.id, "Index of this node's address in the cluster file, from 0")
+      ->required();
+  command
+      .add_option("--credential", options.network.credential_path,
+                  "Written by `epochfs credential`")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--data-directory", options.data_directory, "Created if absent")
+      ->type_name("DIR")
+      ->required();
+  command
+      .add_option("--listen", options.network.listen_address,
+                  "Address to bind (default: the one in the cluster file)")
+      ->type_name("HOST:PORT");
+  add_size_option(command, "--disk-limit", options.disk_limit_bytes,
+                  "Limit on the disk space used (default: what was free at the first start)");
+  CLI::Option* name = command.add_option("--name", options.network.node_name,
+                                         "This node's name in the link conditions");
+  command
+      .add_option("--link-conditions", options.network.link_conditions_path,
+                  "Emulated network of a local cluster")
+      ->type_name("FILE")
+      ->needs(name);
+}
+
+Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
+                            proto::Role role, const NodeIdentity& identity) {
+  configure_process();
+  NetworkNodeOptions network_options = options.network;
+  if (network_options.listen_address.empty()) {
+    network_options.listen_address = address;
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<NetworkNode> network, NetworkNode::create(network_options));
+  if (const proto::Role actual_role = network->get_credential().role(); actual_role != role) {
+    return make_error(std::errc::permission_denied, "credential {:?} has role {}; expected {}",
+                      network_options.credential_path.string(), proto::Role_Name(actual_role),
+                      proto::Role_Name(role));
+  }
+  ASSIGN_OR_RETURN(const uint64_t free_bytes,
+                   claim_data_directory(options.data_directory, identity));
+  spdlog::info("{} of cluster {} listens on {}", identity.node_name, identity.cluster_name,
+               network->get_listen_address());
+  return Daemon{std::move(network), std::min(free_bytes, options.disk_limit_bytes)};
+}
+
+void wait_for_termination_signal() {
+  sd_notify(0, "READY=1");
+  const sigset_t signals = get_termination_signals();
+  int signal_number = 0;
+  CHECK(sigwait(&signals, &signal_number) == 0);
+  spdlog::info("stopping on signal {}", signal_number);
+}
+
+}  // namespace epochfs

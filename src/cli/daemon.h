@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <limits>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "cli/command.h"
+#include "config/node_identity.h"
+#include "net/network_node.h"
+
+namespace epochfs {
+
+// The options that `epochfs server` and `epochfs edge` share.
+struct DaemonOptions {
+  std::filesystem::path config_path;
+  uint32_t id = 0;
+  std::filesystem::path data_directory;
+  uint64_t disk_limit_bytes = std::numeric_limits<uint64_t>::max();
+  NetworkNodeOptions network;
+};
+
+void add_daemon_options(CLI::App& command, DaemonOptions& options);
+
+struct Daemon {
+  std::unique_ptr<NetworkNode> network;
+  uint64_t disk_bytes = 0;  // The disk space that the node may use.
+};
+
+// Listens on `address` unless the options name another, checks that the credential has `role`, and
+// claims the data directory. Must be called before any other thread starts.
+[[nodiscard]] Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
+                                          proto::Role role, const NodeIdentity& identity);
+
+// Reports readiness to the service manager, if any, then blocks until SIGTERM or SIGINT.
+void wait_for_termination_signal();
+
+}  // namespace epochfs

@@ -1,0 +1,78 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <memory>
+#include <string>
+
+#include "cli/daemon.h"
+#include "config/cluster_config.h"
+#include "config/quantity.h"
+#include "edge/edge_node.h"
+#include "storage/storage_directory.h"
+
+namespace epochfs {
+namespace {
+
+struct EdgeOptions {
+  DaemonOptions daemon;
+  std::string site_name;
+};
+
+Result<std::string> find_edge_address(const proto::ClusterMap& map, const EdgeOptions& options) {
+  const std::string path = options.daemon.config_path.string();
+  const auto site = std::ranges::find(map.sites(), options.site_name, &proto::Site::name);
+  if (site == map.sites().end()) {
+    return make_error(std::errc::invalid_argument, "--site {:?} is not a site of {}",
+                      options.site_name, path);
+  }
+  if (std::cmp_greater_equal(options.daemon.id, site->edge_addresses_size())) {
+    return make_error(std::errc::invalid_argument,
+                      "--id {} is out of range: {} lists {} edges for site {:?}", options.daemon.id,
+                      path, site->edge_addresses_size(), options.site_name);
+  }
+  return site->edge_addresses(options.daemon.id);
+}
+
+// The log takes up to twice the capacity plus the slack.
+EdgeNodeOptions fit_edge_to_disk(uint64_t disk_bytes) {
+  EdgeNodeOptions options;
+  options.capacity_bytes = std::min(options.capacity_bytes, disk_bytes / 3);
+  options.log_slack_bytes = std::min(options.log_slack_bytes, disk_bytes / 6);
+  return options;
+}
+
+Result<void> run_edge(const EdgeOptions& options) {
+  ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.daemon.config_path));
+  ASSIGN_OR_RETURN(const std::string address, find_edge_address(config.cluster_map, options));
+  const NodeIdentity identity{.cluster_name = config.name,
+                              .node_name = fmt::format("edge {}", options.daemon.id),
+                              .placement = fmt::format("site {}", options.site_name)};
+  ASSIGN_OR_RETURN(const Daemon daemon,
+                   start_daemon(options.daemon, address, proto::ROLE_EDGE, identity));
+
+  ThreadedRuntime& runtime = daemon.network->create_runtime(0);
+  const StorageDirectoryOptions storage_options{
+      .path = options.daemon.data_directory / "epochs", .has_store = false, .is_sync_inline = true};
+  ASSIGN_OR_RETURN(const std::unique_ptr<StorageDirectory> storage,
+                   open_storage_directory(runtime, storage_options));
+  const EdgeNodeOptions node_options = fit_edge_to_disk(daemon.disk_bytes);
+  spdlog::info("storing up to {} of epochs", format_size_bytes(node_options.capacity_bytes));
+  std::unique_ptr<EdgeNode> node;
+  runtime.run_serialized([&] { node = make_edge_node(runtime, storage->get_log(), node_options); });
+  wait_for_termination_signal();
+  daemon.network->stop();
+  return {};
+}
+
+}  // namespace
+
+void add_edge_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("edge", "Run an office edge, which makes saves local");
+  const auto options = std::make_shared<EdgeOptions>();
+  command.add_option("--site", options->site_name, "This edge's site in the cluster file")
+      ->required();
+  add_daemon_options(command, options->daemon);
+  set_command_action(command, [options] { return run_edge(*options); });
+}
+
+}  // namespace epochfs

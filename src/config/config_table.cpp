@@ -1,0 +1,138 @@
+#include "config/config_table.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "config/text_file.h"
+
+namespace epochfs {
+namespace {
+
+std::string format_node(const toml::node& node) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings);
+  std::string text = stream.str();
+  std::ranges::replace(text, '\n', ' ');
+  return text;
+}
+
+}  // namespace
+
+struct ConfigTable::State {
+  std::string path;
+  std::shared_ptr<const toml::table> root;  // Owns `table`.
+  const toml::table* table;
+  std::string key_prefix;
+};
+
+Result<ConfigTable> ConfigTable::load(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  return parse(text, path);
+}
+
+Result<ConfigTable> ConfigTable::parse(std::string_view text, const std::filesystem::path& path) {
+  try {
+    const auto root = std::make_shared<const toml::table>(toml::parse(text));
+    return ConfigTable(std::make_shared<const State>(State{path.string(), root, root.get(), ""}));
+  } catch (const toml::parse_error& error) {
+    return make_error(std::errc::invalid_argument, "{}:{}:{}: not valid TOML in UTF-8: {}",
+                      path.string(), error.source().begin.line, error.source().begin.column,
+                      error.description());
+  }
+}
+
+Result<void> ConfigTable::check_keys(std::initializer_list<std::string_view> valid_keys) const {
+  for (const auto& [key, value] : *state_->table) {
+    if (std::ranges::find(valid_keys, key.str()) == valid_keys.end()) {
+      return make_value_error(
+          key.str(), fmt::format("unknown key; expected one of {}", fmt::join(valid_keys, ", ")));
+    }
+  }
+  return {};
+}
+
+Result<void> ConfigTable::check_format_version(uint64_t supported_version) const {
+  if (!get_integer("format_version", supported_version, supported_version, supported_version)) {
+    return make_value_error("format_version",
+                            fmt::format("this release supports only {}", supported_version));
+  }
+  return {};
+}
+
+Result<uint64_t> ConfigTable::get_integer(std::string_view key, uint64_t minimum, uint64_t maximum,
+                                          std::optional<uint64_t> default_value) const {
+  if (default_value && !state_->table->contains(key)) {
+    return *default_value;
+  }
+  const std::optional<int64_t> value = (*state_->table)[key].value_exact<int64_t>();
+  if (!value || std::cmp_less(*value, minimum) || std::cmp_greater(*value, maximum)) {
+    return make_value_error(key,
+                            fmt::format("expected an integer from {} to {}", minimum, maximum));
+  }
+  return *value;
+}
+
+Result<std::string> ConfigTable::get_string(std::string_view key,
+                                            std::optional<std::string_view> default_value) const {
+  if (default_value && !state_->table->contains(key)) {
+    return std::string(*default_value);
+  }
+  const std::optional<std::string> value = (*state_->table)[key].value_exact<std::string>();
+  if (!value) {
+    return make_value_error(key, "expected a quoted string");
+  }
+  return *value;
+}
+
+Result<std::vector<std::string>> ConfigTable::get_strings(std::string_view key) const {
+  std::vector<std::string> strings;
+  if (!state_->table->contains(key)) {
+    return strings;
+  }
+  const toml::array* array = (*state_->table)[key].as_array();
+  if (array == nullptr || !std::ranges::all_of(*array, &toml::node::is_string)) {
+    return make_value_error(key, "expected an array of quoted strings");
+  }
+  for (const toml::node& element : *array) {
+    strings.push_back(element.as_string()->get());
+  }
+  return strings;
+}
+
+Result<std::vector<ConfigTable>> ConfigTable::get_tables(std::string_view key) const {
+  std::vector<ConfigTable> tables;
+  if (!state_->table->contains(key)) {
+    return tables;
+  }
+  const toml::array* array = (*state_->table)[key].as_array();
+  if (array == nullptr || !std::ranges::all_of(*array, &toml::node::is_table)) {
+    return make_value_error(key, fmt::format("expected tables that each start with [[{}]]", key));
+  }
+  for (const toml::node& element : *array) {
+    tables.push_back(ConfigTable(std::make_shared<const State>(
+        State{state_->path, state_->root, element.as_table(),
+              fmt::format("{}{}[{}].", state_->key_prefix, key, tables.size())})));
+  }
+  return tables;
+}
+
+tl::unexpected<Error> ConfigTable::make_value_error(std::string_view key,
+                                                    std::string_view problem) const {
+  const toml::node* node = state_->table->get(key);
+  if (node == nullptr) {
+    return make_error(std::errc::invalid_argument, "{}: {}{} is missing: {}", state_->path,
+                      state_->key_prefix, key, problem);
+  }
+  return make_error(std::errc::invalid_argument, "{}:{}: {}{} = {}: {}", state_->path,
+                    node->source().begin.line, state_->key_prefix, key, format_node(*node),
+                    problem);
+}
+
+std::string quote_toml_string(std::string_view text) {
+  return format_node(toml::value<std::string>(text));
+}
+
+}  // namespace epochfs
