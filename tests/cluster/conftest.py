@@ -1,0 +1,49 @@
+import os
+import shutil
+from contextlib import ExitStack, contextmanager
+from uuid import uuid4
+
+import pytest
+from harness import Cluster
+
+
+@contextmanager
+def run_cluster(directory, **options):
+    """Stops the cluster afterwards, keeps only its logs, and fails if a node crashed."""
+    cluster = Cluster(directory, **options)
+    if cluster.mounts and not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("mounts need read and write access to /dev/fuse")
+    cluster.up()
+    try:
+        yield cluster
+    finally:
+        cluster.down()
+        shutil.rmtree(directory / "data")
+    assert cluster.list_crash_messages() == []
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """Returns a function that starts a Cluster, which runs until the end of the test."""
+    with ExitStack() as stack:
+
+        def start_new_cluster(directory=None, **options):
+            directory = directory or tmp_path_factory.mktemp("cluster")
+            return stack.enter_context(run_cluster(directory, **options))
+
+        yield start_new_cluster
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """A cluster for the tests of one module that inject no faults."""
+    with run_cluster(tmp_path_factory.mktemp("shared_cluster"), rtt="10ms") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def directories(shared_cluster):
+    """One new directory, as its paths on mount 0 and mount 1."""
+    name = uuid4().hex
+    (shared_cluster.mounts[0] / name).mkdir()
+    return shared_cluster.mounts[0] / name, shared_cluster.mounts[1] / name

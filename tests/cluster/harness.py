@@ -1,0 +1,119 @@
+"""Drives real local clusters through the command line.
+
+EPOCHFS_BINARY selects the program under test. The default is build/epochfs.
+"""
+
+import json
+import os
+import re
+import select
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+EPOCHFS = Path(os.environ.get("EPOCHFS_BINARY", REPOSITORY / "build" / "epochfs")).resolve()
+TIMEOUT_SECONDS = 300
+CRASH_PATTERN = re.compile(r".*(check failed|Sanitizer|runtime error:|terminate called).*", re.I)
+
+
+def run_epochfs(
+    *arguments: object, check: bool = True, cwd: Path | None = None
+) -> subprocess.CompletedProcess[str]:
+    result = subprocess.run(
+        [EPOCHFS, *map(str, arguments)],
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+        cwd=cwd,
+    )
+    if check and result.returncode != 0:
+        raise AssertionError(f"{result.args} exited with {result.returncode}: {result.stderr}")
+    return result
+
+
+def wait_until(predicate: Callable[[], object], timeout_seconds: float = 120) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{predicate} is still false after {timeout_seconds} s")
+        time.sleep(0.02)
+
+
+def list_mount_points(directory: Path) -> list[Path]:
+    """Returns the mount points under `directory`, without accessing them."""
+    lines = Path("/proc/self/mounts").read_text().splitlines()
+    paths = [Path(line.split()[1].replace("\\040", " ")) for line in lines]
+    return sorted(path for path in paths if path.is_relative_to(directory))
+
+
+class Cluster:
+    """A local cluster. Each keyword is an option of `cluster up`; `mount_options` is -o."""
+
+    def __init__(self, directory: Path, **options: object) -> None:
+        self.directory = directory
+        self.mounts = [
+            directory / "mnt" / str(i) for i in range(int(str(options.get("mounts", 2))))
+        ]
+        self._arguments = [
+            argument
+            for name, value in options.items()
+            for argument in ("-o" if name == "mount_options" else f"--{name}", value)
+        ]
+
+    def up(self) -> None:
+        arguments = [] if (self.directory / "local.toml").exists() else self._arguments
+        run_epochfs("cluster", "up", self.directory, *arguments)
+
+    def down(self) -> None:
+        run_epochfs("cluster", "down", self.directory)
+
+    def partition(self, *names: str) -> None:
+        run_epochfs("cluster", "partition", self.directory, *names)
+
+    def heal(self) -> None:
+        run_epochfs("cluster", "heal", self.directory)
+
+    def flush(self, mount_index: int) -> None:
+        run_epochfs("flush", self.mounts[mount_index])
+
+    def get_status(self, mount_index: int) -> Any:
+        return json.loads(run_epochfs("status", self.mounts[mount_index], "--json").stdout)
+
+    def get_uploaded_bytes(self, site_name: str = "site-0") -> int:
+        return int(self._get_cluster_status()["sites"][site_name]["uploaded_bytes"])
+
+    def list_running_nodes(self) -> list[str]:
+        nodes = self._get_cluster_status()["nodes"]
+        return [name for name, node in nodes.items() if node["running"]]
+
+    def get_pid(self, name: str) -> int:
+        return int((self.directory / "run" / f"{name}.pid").read_text())
+
+    def signal_node(self, name: str, signal_number: int) -> None:
+        os.kill(self.get_pid(name), signal_number)
+
+    def kill_node(self, name: str, signal_number: int = signal.SIGKILL) -> None:
+        """Returns once the process has exited."""
+        with open(os.pidfd_open(self.get_pid(name))) as process:
+            signal.pidfd_send_signal(process.fileno(), signal_number)
+            if not select.select([process], [], [], TIMEOUT_SECONDS)[0]:
+                raise TimeoutError(f"{name} is still running after signal {signal_number}")
+
+    def delete_node_state(self, name: str) -> None:
+        shutil.rmtree(self.directory / "data" / name)
+
+    def list_crash_messages(self) -> list[str]:
+        return [
+            f"{log.name}: {match.group()}"
+            for log in sorted(self.directory.glob("log/*.log"))
+            for match in map(CRASH_PATTERN.match, log.read_text(errors="replace").splitlines())
+            if match
+        ]
+
+    def _get_cluster_status(self) -> Any:
+        return json.loads(run_epochfs("cluster", "status", self.directory, "--json").stdout)
