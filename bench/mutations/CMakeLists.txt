@@ -1,0 +1,2 @@
+add_executable(mutation_benchmark main.cpp)
+target_link_libraries(mutation_benchmark PRIVATE epochfs_base)
