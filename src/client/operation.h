@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "model/identifiers.h"
 #include "model/space.h"
 #include "proto/model.pb.h"
@@ -16,6 +17,9 @@ namespace epochfs {
 
 // The error of a call that must wait. Such a call has changed nothing.
 inline constexpr std::errc kWouldBlock = std::errc::operation_would_block;
+
+// Limit on the data of one read or write.
+inline constexpr uint64_t kMaxTransferBytes = 8 * kMiB;
 
 // Points into the cache. Valid until the next mutation or the end of the attempt.
 struct InodeView {
@@ -90,6 +94,8 @@ class Operation {
   [[nodiscard]] virtual bool has_waited() const = 0;
 
   virtual Result<InodeView> get_attributes(InodeId inode_id) = 0;
+  // Unlike get_attributes, it does not conflict with another client's changes within a directory.
+  virtual Result<const proto::Access*> get_access(InodeId inode_id) = 0;
   virtual Result<InodeView> look_up_entry(InodeId parent_id, std::string_view name) = 0;
   // Visits entries whose position is at least `first_position`, ascending, without "." and "..".
   // It may stop early, but visits none only at the end of the directory. The visitor may call
@@ -113,7 +119,7 @@ class Operation {
                                     InodeId target_parent_id, std::string_view target_name,
                                     RenameMode mode) = 0;
   virtual Result<InodeView> set_attributes(InodeId inode_id, const AttributeChanges& changes) = 0;
-  // Writes all of `data`, at most 4 MiB, or nothing. Returns the offset of its first byte.
+  // Writes all of `data` or nothing. Returns the offset of its first byte.
   virtual Result<uint64_t> write_data(InodeId inode_id, uint64_t offset, std::string_view data,
                                       const WriteOptions& options) = 0;
 

@@ -1,0 +1,1 @@
+epochfs_add_library(client epochfs_model epochfs_runtime absl::inlined_vector absl::flat_hash_set)

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "client/cache/disk_cache.h"
+#include "client/cache/inode.h"
+#include "model/key.h"
+
+namespace epochfs {
+
+// The cached data of the files whose status is leased. Blocks move from memory to the disk cache in
+// LRU order. Only blocks that the open epoch has written must stay in memory.
+class BlockCache {
+ public:
+  // `disk_cache` may be null.
+  explicit BlockCache(DiskCache* disk_cache) : disk_cache_(disk_cache) {}
+
+  // Whether the block is cached or known to be a hole.
+  [[nodiscard]] bool has_block(const Inode& inode, uint64_t block_index) const;
+  // Brings the block into memory, and returns whether has_block holds. It then stays in memory
+  // until the next call of evict_blocks.
+  bool load_block(Inode& inode, uint64_t block_index);
+  // Requires load_block. Bytes after the end of the result are zero.
+  [[nodiscard]] std::string_view get_data(const Inode& inode, uint64_t block_index) const;
+  // A lower bound on the length of the block on the server, after all accepted mutations.
+  [[nodiscard]] uint64_t get_stored_length(const Inode& inode, uint64_t block_index) const;
+
+  // Adds committed data, unless has_block holds.
+  void insert_block(Inode& inode, uint64_t block_index, std::string data);
+  // Requires load_block, unless `data` replaces all of the block's content.
+  void write_block(Inode& inode, uint64_t block_index, uint64_t offset, std::string_view data);
+  // Removes the data from `size_bytes` on, for the mutation inode.last_change_sequence.
+  void truncate_file(Inode& inode, uint64_t size_bytes);
+  // Forgets the file's blocks, and those being fetched. Its size must be in inode.status.
+  void reset_file(Inode& inode);
+
+  void evict_blocks(uint64_t limit_bytes);
+  [[nodiscard]] uint64_t get_memory_bytes() const { return memory_bytes_; }
+
+ private:
+  struct Block {
+    Inode* inode = nullptr;
+    uint64_t block_index = 0;
+    std::string data;
+    std::optional<DiskCache::Location> location;  // Valid while `data` is unchanged.
+    bool is_resident = true;
+    bool is_modified = false;
+    uint64_t stored_length = 0;
+  };
+  using BlockList = std::list<Block>;
+  using BlockIndex = absl::btree_map<Key, BlockList::iterator>;
+
+  [[nodiscard]] const Block* find_block(const Inode& inode, uint64_t block_index) const;
+  Block& add_block(Inode& inode, uint64_t block_index, std::string data);
+  BlockIndex::iterator erase_block(BlockIndex::iterator element);
+  void erase_blocks(const Inode& inode, uint64_t first_block_index);
+  void evict_block(BlockList::iterator block);
+  static uint64_t get_cost_bytes(const Block& block);
+
+  DiskCache* disk_cache_;
+  BlockIndex index_;           // By (inode id, block index).
+  BlockList resident_blocks_;  // Least recently used first.
+  BlockList spilled_blocks_;   // Oldest first.
+  uint64_t memory_bytes_ = 0;
+  uint64_t last_data_generation_ = 0;
+};
+
+}  // namespace epochfs

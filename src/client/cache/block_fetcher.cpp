@@ -1,0 +1,240 @@
+#include "client/cache/block_fetcher.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "client/cache/tree_walk.h"
+#include "model/limits.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kReadAheadRequestBytes = 2 * kMiB;
+constexpr uint64_t kMaxReadAheadBytes = 32 * kMiB;
+constexpr uint64_t kMinFileWindowBytes = 256 * kKiB;
+constexpr uint64_t kFileWindowGrowthFactor = 4;
+// How much of each file a subtree read-ahead fetches.
+constexpr uint64_t kFilePrefixBytes = 512 * kKiB;
+constexpr uint64_t kMinSubtreeWindowBytes = 64 * kKiB;
+constexpr uint32_t kMaxSubtreeDoublingCount = 8;
+// A request may name at most kMaxReadBytes of blocks, however short they are.
+constexpr uint64_t kMaxRequestBlockCount = kMaxReadBytes / kBlockBytes;
+
+uint64_t get_block_count(uint64_t size_bytes) {
+  return (size_bytes + kBlockBytes - 1) / kBlockBytes;
+}
+
+KeyRange make_block_range(InodeId inode_id, uint64_t first_block_index, uint64_t end_block_index) {
+  return {{inode_id, first_block_index}, {inode_id, end_block_index}};
+}
+
+}  // namespace
+
+// Groups blocks into requests, by shard and size.
+class BlockFetcher::RequestBuilder {
+ public:
+  RequestBuilder(BlockFetcher& fetcher, uint64_t request_limit_bytes)
+      : fetcher_(fetcher), request_limit_bytes_(request_limit_bytes) {}
+
+  void add_block(const Inode& inode, uint64_t block_index) {
+    auto& [request, block_count] = requests_[get_shard_id(inode.inode_id)];
+    if (request.spans.empty() || request.spans.back().inode_id != inode.inode_id ||
+        request.spans.back().end_block_index != block_index) {
+      request.spans.push_back({inode.inode_id, block_index, block_index, inode.data_generation});
+    }
+    ++request.spans.back().end_block_index;
+    request.after_sequence = std::max(request.after_sequence, inode.refetch_sequence);
+    const uint64_t size_bytes =
+        std::min(kBlockBytes, inode.fetchable_bytes - (block_index * kBlockBytes));
+    request.size_bytes += size_bytes;
+    total_bytes_ += size_bytes;
+    if (++block_count == kMaxRequestBlockCount || request.size_bytes >= request_limit_bytes_) {
+      fetcher_.send_request(std::exchange(request, {}));
+      block_count = 0;
+    }
+  }
+
+  // Adds the blocks before `end_offset` that are neither cached nor in flight.
+  void add_missing_blocks(const Inode& inode, uint64_t first_block_index, uint64_t end_offset) {
+    const uint64_t end_block_index = get_block_count(std::min(end_offset, inode.fetchable_bytes));
+    for (uint64_t block_index = first_block_index; block_index < end_block_index; ++block_index) {
+      if (!fetcher_.blocks_.has_block(inode, block_index) &&
+          !fetcher_.is_in_flight(inode.inode_id, block_index)) {
+        add_block(inode, block_index);
+      }
+    }
+  }
+
+  void send_requests() {
+    for (const auto& [shard_id, pending] : requests_) {
+      if (!pending.first.spans.empty()) {
+        fetcher_.send_request(pending.first);
+      }
+    }
+  }
+
+  [[nodiscard]] uint64_t get_total_bytes() const { return total_bytes_; }
+
+ private:
+  BlockFetcher& fetcher_;
+  uint64_t request_limit_bytes_;
+  absl::btree_map<ShardId, std::pair<Request, uint64_t>> requests_;  // With their block counts.
+  uint64_t total_bytes_ = 0;
+};
+
+std::vector<SharedOutcome> BlockFetcher::fetch_blocks(Inode& inode, uint64_t first_block_index,
+                                                      uint64_t end_block_index,
+                                                      bool includes_cached) {
+  end_block_index = std::min(end_block_index, get_block_count(inode.fetchable_bytes));
+  RequestBuilder builder(*this, kMaxReadBytes);
+  if (includes_cached) {
+    for (uint64_t block_index = first_block_index; block_index < end_block_index; ++block_index) {
+      builder.add_block(inode, block_index);
+    }
+  } else {
+    builder.add_missing_blocks(inode, first_block_index, end_block_index * kBlockBytes);
+  }
+  builder.send_requests();
+
+  std::vector<SharedOutcome> outcomes;
+  requests_.visit_runs(make_block_range(inode.inode_id, first_block_index, end_block_index),
+                       [&](const KeyRange&, const SharedOutcome& outcome) {
+                         if (outcome) {
+                           outcomes.push_back(outcome);
+                         }
+                       });
+  return outcomes;
+}
+
+void BlockFetcher::record_read_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) {
+  if (offset == 0) {
+    read_ahead_in_file(inode, size_bytes, kMinFileWindowBytes);
+    read_ahead_in_subtree(inode);
+  }
+}
+
+void BlockFetcher::record_read(Inode& inode, uint64_t offset, uint64_t size_bytes) {
+  // The kernel issues its read-ahead concurrently, so sequential reads arrive slightly reordered.
+  constexpr uint64_t kReorderBytes = 2 * kMiB;
+  const uint64_t previous_offset = inode.sequential_read_offset;
+  if (offset > previous_offset + kReorderBytes || offset + kReorderBytes < previous_offset) {
+    inode.sequential_read_offset = offset + size_bytes;
+    inode.sequential_read_bytes = 0;
+    return;
+  }
+  inode.sequential_read_offset = std::max(previous_offset, offset + size_bytes);
+  const uint64_t previous_bytes = inode.sequential_read_bytes;
+  inode.sequential_read_bytes += size_bytes;
+  // Extend the window in steps, so that requests are large and the scan for gaps is rare.
+  const uint64_t step_bytes =
+      previous_bytes < kReadAheadRequestBytes ? kMinFileWindowBytes : kReadAheadRequestBytes;
+  if (previous_bytes / step_bytes != inode.sequential_read_bytes / step_bytes) {
+    read_ahead_in_file(
+        inode, inode.sequential_read_offset,
+        std::min(inode.sequential_read_bytes, kMaxReadAheadBytes) * kFileWindowGrowthFactor);
+  }
+}
+
+void BlockFetcher::read_ahead_in_file(Inode& inode, uint64_t offset, uint64_t size_bytes) {
+  if (in_flight_bytes_ >= get_read_ahead_budget_bytes()) {
+    return;
+  }
+  RequestBuilder builder(*this, kReadAheadRequestBytes);
+  builder.add_missing_blocks(inode, offset / kBlockBytes,
+                             offset + std::min(size_bytes, get_read_ahead_budget_bytes()));
+  builder.send_requests();
+}
+
+void BlockFetcher::read_ahead_in_subtree(const Inode& inode) {
+  const InodeId directory_id = inode.get_parent_id();
+  const MissScope scope =
+      misses_.record_miss(directory_id, inode.inode_id, context_.runtime.get_time());
+  const uint64_t window_bytes =
+      std::min(kMinSubtreeWindowBytes << std::min(scope.miss_count, kMaxSubtreeDoublingCount),
+               get_read_ahead_budget_bytes());
+  if (scope.item_count < 2 || in_flight_bytes_ > window_bytes / 2) {
+    return;
+  }
+  RequestBuilder builder(*this, kReadAheadRequestBytes);
+  walk_outward(cache_, directory_id, scope.directory_id, [&](const EntryTarget& target) {
+    const Inode* file = target.child_type == proto::FILE_TYPE_REGULAR
+                            ? cache_.find_inode(target.child_id)
+                            : nullptr;
+    // A file that was read or written here is probably in the kernel's page cache.
+    if (file != nullptr && file->has_status && file->sequential_read_offset == 0 &&
+        file->last_change_sequence == 0) {
+      builder.add_missing_blocks(*file, 0, kFilePrefixBytes);
+    }
+    return builder.get_total_bytes() < window_bytes ? WalkAction::kDescend : WalkAction::kStop;
+  });
+  builder.send_requests();
+}
+
+uint64_t BlockFetcher::get_read_ahead_budget_bytes() const {
+  return std::min(kMaxReadAheadBytes, context_.get_data_limit_bytes() / 3);
+}
+
+bool BlockFetcher::is_in_flight(InodeId inode_id, uint64_t block_index) const {
+  return requests_.get_value({inode_id, block_index}) != nullptr;
+}
+
+SharedOutcome BlockFetcher::send_request(const Request& request) {
+  ++context_.counters.block_request_count;
+  in_flight_bytes_ += request.size_bytes;
+  proto::ShardRequest message;
+  for (const Span& span : request.spans) {
+    proto::BlockRange& range = *message.mutable_read_blocks()->add_ranges();
+    range.set_inode_id(span.inode_id);
+    range.set_first_block_index(span.first_block_index);
+    range.set_block_count(static_cast<uint32_t>(span.end_block_index - span.first_block_index));
+  }
+  SharedOutcome outcome = requester_.send_request(
+      std::move(message),
+      {.shard_id = get_shard_id(request.spans.front().inode_id),
+       .after_sequence = request.after_sequence,
+       .channel = Channel::kBulk,
+       .expected_reply_bytes = request.size_bytes},
+      [this, request](Result<proto::ShardReply> reply) {
+        in_flight_bytes_ -= request.size_bytes;
+        for (const Span& span : request.spans) {
+          requests_.update_runs(
+              make_block_range(span.inode_id, span.first_block_index, span.end_block_index),
+              [](const KeyRange&, SharedOutcome& outcome) {
+                if (outcome && outcome->is_finished) {
+                  outcome.reset();
+                }
+              });
+        }
+        if (reply && reply->has_read_blocks()) {
+          receive_reply(request, *reply->mutable_read_blocks());
+        }
+      });
+  for (const Span& span : request.spans) {
+    requests_.assign_value(
+        make_block_range(span.inode_id, span.first_block_index, span.end_block_index), outcome);
+  }
+  return outcome;
+}
+
+void BlockFetcher::receive_reply(const Request& request, proto::ReadBlocksReply& reply) {
+  absl::btree_map<Key, std::string*> data_by_block;
+  for (proto::Block& block : *reply.mutable_blocks()) {
+    data_by_block[{block.inode_id(), block.block_index()}] = block.mutable_data();
+  }
+  for (const Span& span : request.spans) {
+    Inode* inode = cache_.find_inode(span.inode_id);
+    if (inode == nullptr || !inode->has_status || inode->data_generation != span.data_generation ||
+        std::ranges::count(reply.unleased_inode_ids(), span.inode_id) > 0) {
+      continue;
+    }
+    for (uint64_t index = span.first_block_index; index < span.end_block_index; ++index) {
+      const auto data = data_by_block.find(Key{span.inode_id, index});
+      blocks_.insert_block(*inode, index,
+                           data == data_by_block.end() ? std::string() : std::move(*data->second));
+    }
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "base/units.h"
+#include "model/identifiers.h"
+#include "model/key.h"
+#include "proto/model.pb.h"
+
+namespace epochfs {
+
+struct PendingChange;
+
+// A name with its position, which is computed once.
+struct EntryName {
+  uint64_t position = 0;
+  std::string_view name;
+};
+
+[[nodiscard]] inline EntryName make_entry_name(std::string_view name) {
+  return {get_entry_position(name), name};
+}
+
+struct EntryKey {
+  uint64_t position = 0;
+  std::string name;
+};
+
+struct EntryOrder {
+  using is_transparent = void;  // NOLINT(readability-identifier-naming)
+
+  bool operator()(const auto& left, const auto& right) const {
+    return left.position != right.position ? left.position < right.position
+                                           : std::string_view(left.name) < right.name;
+  }
+};
+
+struct EntryTarget {
+  InodeId child_id = 0;  // 0 for an absent name.
+  proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
+};
+
+// The cached records of one object. ObjectCache keeps each record only while its key is leased.
+struct Inode {
+  InodeId inode_id = 0;
+  proto::Access access;
+  proto::Status status;
+  absl::btree_map<EntryKey, EntryTarget, EntryOrder> entries;
+  bool has_access = false;
+  bool has_status = false;
+  // This session dropped the last link and reference. Kept until that is committed.
+  bool is_destroyed = false;
+  bool is_recently_used = true;
+  uint64_t access_bytes = 0;  // The memory accounted for `access`.
+
+  Sequence last_change_sequence = 0;
+  PendingChange* pending_change = nullptr;  // Owned by the open epoch.
+  Sequence creation_sequence = 0;           // 0 unless this session created the object.
+  TimePoint creation_time;
+
+  // Equals ObjectCache::get_pin_generation() while this directory and its ancestors are known to
+  // be held in modes that survive expiry.
+  uint64_t pin_generation = 0;
+  // Until then an exclusive lease is used without asking for an edge-backed one.
+  std::optional<TimePoint> backing_retry_time;
+
+  // A block that is not cached and starts at or after this offset is a hole.
+  uint64_t fetchable_bytes = 0;
+  // Blocks that are not cached must be fetched after this mutation is committed.
+  Sequence refetch_sequence = 0;
+  // Changes when a block that is being fetched may be outdated.
+  uint64_t data_generation = 0;
+  uint64_t sequential_read_offset = 0;  // The end of the last read.
+  uint64_t sequential_read_bytes = 0;   // The length of the run of reads that ends there.
+
+  [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
+  [[nodiscard]] bool is_orphan() const { return has_access && access.parent_ids().empty(); }
+  // Returns 0 for the root, for an orphan, and if the access record is not cached.
+  [[nodiscard]] InodeId get_parent_id() const {
+    return has_access && !is_orphan() && inode_id != kRootInodeId ? access.parent_ids(0) : 0;
+  }
+  [[nodiscard]] EntryTarget get_entry(const EntryName& name) const {
+    const auto entry = entries.find(name);
+    return entry == entries.end() ? EntryTarget{} : entry->second;
+  }
+};
+
+}  // namespace epochfs

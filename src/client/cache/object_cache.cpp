@@ -1,0 +1,225 @@
+#include "client/cache/object_cache.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/check.h"
+#include "model/space.h"
+
+namespace epochfs {
+namespace {
+
+// Estimates that include the index elements and small heap allocations.
+constexpr uint64_t kInodeBytes = sizeof(Inode) + 160;
+constexpr uint64_t kLeaseBoundaryBytes = 48;
+
+uint64_t get_entry_bytes(std::string_view name) { return 96 + name.size(); }
+
+}  // namespace
+
+LeaseMode ObjectCache::get_weakest_mode(const KeyRange& range) const {
+  LeaseMode weakest_mode = proto::LEASE_MODE_EDGE_BACKED;
+  leases_.visit_runs(
+      range, [&](const KeyRange&, LeaseMode mode) { weakest_mode = std::min(weakest_mode, mode); });
+  return weakest_mode;
+}
+
+Inode* ObjectCache::find_inode(InodeId inode_id) const {
+  const auto element = inodes_.find(inode_id);
+  return element == inodes_.end() || element->second->is_destroyed ? nullptr
+                                                                   : element->second.get();
+}
+
+void ObjectCache::visit_inodes(const KeyRange& range,
+                               const std::function<void(Inode&)>& visitor) const {
+  for (auto element = inodes_.lower_bound(range.begin.inode_id);
+       element != inodes_.end() && Key{element->first, 0} < range.end; ++element) {
+    visitor(*element->second);
+  }
+}
+
+void ObjectCache::install_grant(const RangeMap<LeaseMode>& granted,
+                                google::protobuf::RepeatedPtrField<proto::Object>& objects) {
+  for (proto::Object& object : objects) {
+    install_object(object, granted);
+  }
+  granted.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode granted_mode) {
+    if (is_readable(granted_mode)) {
+      leases_.update_runs(
+          range, [&](const KeyRange&, LeaseMode& mode) { mode = std::max(mode, granted_mode); });
+    }
+  });
+}
+
+void ObjectCache::install_object(proto::Object& object, const RangeMap<LeaseMode>& granted) {
+  // A record that is already leased may have changed since the server read it.
+  const auto is_new = [&](uint64_t position) {
+    const Key key{object.inode_id(), position};
+    return is_readable(granted.get_value(key)) && !is_readable(leases_.get_value(key));
+  };
+  if (object.has_access() && is_new(kAccessPosition)) {
+    Inode& inode = get_or_add_inode(object.inode_id());
+    inode.access = std::move(*object.mutable_access());
+    inode.has_access = true;
+    update_access_bytes(inode);
+  }
+  if (object.has_status() && is_new(kStatusPosition)) {
+    Inode& inode = get_or_add_inode(object.inode_id());
+    inode.status = std::move(*object.mutable_status());
+    inode.has_status = true;
+    blocks_.reset_file(inode);
+    if (object.has_inline_data()) {
+      blocks_.insert_block(inode, 0, std::move(*object.mutable_inline_data()));
+    }
+  }
+  for (const proto::Entry& entry : object.entries()) {
+    if (const EntryName name = make_entry_name(entry.name()); is_new(name.position)) {
+      set_entry(get_or_add_inode(object.inode_id()), name, {entry.child_id(), entry.child_type()});
+    }
+  }
+}
+
+void ObjectCache::limit_leases(const KeyRange& range, LeaseMode limit) {
+  ++pin_generation_;
+  leases_.update_runs(range,
+                      [&](const KeyRange&, LeaseMode& mode) { mode = std::min(mode, limit); });
+  if (is_readable(limit)) {
+    return;
+  }
+  auto element = inodes_.lower_bound(range.begin.inode_id);
+  while (element != inodes_.end() && Key{element->first, 0} < range.end) {
+    Inode& inode = *element->second;
+    CHECK(inode.pending_change == nullptr);
+    drop_records(inode, range);
+    const bool has_records = inode.has_access || inode.has_status || !inode.entries.empty();
+    element = has_records ? std::next(element) : erase_inode(element);
+  }
+}
+
+void ObjectCache::drop_records(Inode& inode, const KeyRange& range) {
+  if (range.contains(Key{inode.inode_id, kAccessPosition})) {
+    inode.has_access = false;
+  }
+  if (range.contains(Key{inode.inode_id, kStatusPosition})) {
+    inode.has_status = false;
+    blocks_.reset_file(inode);
+  }
+  const uint64_t first_position = range.begin.inode_id == inode.inode_id ? range.begin.position : 0;
+  auto entry = inode.entries.lower_bound(EntryName{first_position, {}});
+  while (entry != inode.entries.end() && Key{inode.inode_id, entry->first.position} < range.end) {
+    record_bytes_ -= get_entry_bytes(entry->first.name);
+    entry = inode.entries.erase(entry);
+  }
+}
+
+Inode& ObjectCache::create_inode(InodeId inode_id) {
+  CHECK(!inodes_.contains(inode_id), "inode_id={}", inode_id);
+  Inode& inode = get_or_add_inode(inode_id);
+  inode.has_access = true;
+  inode.has_status = true;
+  return inode;
+}
+
+Inode& ObjectCache::get_or_add_inode(InodeId inode_id) {
+  std::unique_ptr<Inode>& inode = inodes_[inode_id];
+  if (!inode) {
+    inode = std::make_unique<Inode>();
+    inode->inode_id = inode_id;
+    record_bytes_ += kInodeBytes;
+  }
+  return *inode;
+}
+
+ObjectCache::Inodes::iterator ObjectCache::erase_inode(Inodes::iterator element) {
+  Inode& inode = *element->second;
+  drop_records(inode, make_object_range(inode.inode_id));
+  record_bytes_ -= kInodeBytes + inode.access_bytes;
+  return inodes_.erase(element);
+}
+
+void ObjectCache::set_entry(Inode& directory, const EntryName& name, EntryTarget target) {
+  const auto entry = directory.entries.find(name);
+  if (entry == directory.entries.end()) {
+    if (target.child_id != 0) {
+      directory.entries.emplace(EntryKey{name.position, std::string(name.name)}, target);
+      record_bytes_ += get_entry_bytes(name.name);
+    }
+  } else if (target.child_id != 0) {
+    entry->second = target;
+  } else {
+    record_bytes_ -= get_entry_bytes(name.name);
+    directory.entries.erase(entry);
+  }
+}
+
+void ObjectCache::update_access_bytes(Inode& inode) {
+  record_bytes_ -= inode.access_bytes;
+  inode.access_bytes = get_object_cost(inode.access).bytes +
+                       (sizeof(InodeId) * static_cast<uint64_t>(inode.access.parent_ids_size()));
+  record_bytes_ += inode.access_bytes;
+}
+
+void ObjectCache::erase_if_destroyed(InodeId inode_id, Sequence committed_sequence) {
+  const auto element = inodes_.find(inode_id);
+  if (element != inodes_.end() && element->second->is_destroyed &&
+      element->second->last_change_sequence <= committed_sequence) {
+    erase_inode(element);
+  }
+}
+
+std::vector<KeyRange> ObjectCache::evict_objects(
+    uint64_t limit_bytes, bool must_keep_pins,
+    const std::function<bool(const Inode&)>& is_evictable) {
+  std::vector<KeyRange> ranges;
+  // The clock algorithm: the first pass over an object clears its use bit.
+  for (uint64_t step_count = 2 * inodes_.size();
+       step_count > 0 && !inodes_.empty() && get_memory_bytes() > limit_bytes; --step_count) {
+    auto element = inodes_.lower_bound(next_eviction_id_);
+    if (element == inodes_.end()) {
+      element = inodes_.begin();
+    }
+    Inode& inode = *element->second;
+    next_eviction_id_ = inode.inode_id + 1;
+    if (std::exchange(inode.is_recently_used, false) || !is_evictable(inode)) {
+      continue;
+    }
+    const KeyRange range = get_eviction_range(element, must_keep_pins);
+    limit_leases(range, proto::LEASE_MODE_NONE);
+    if (!ranges.empty() && ranges.back().begin <= range.end && range.begin <= ranges.back().end) {
+      ranges.back() = {std::min(ranges.back().begin, range.begin),
+                       std::max(ranges.back().end, range.end)};
+    } else {
+      ranges.push_back(range);
+    }
+  }
+  return ranges;
+}
+
+KeyRange ObjectCache::get_eviction_range(Inodes::const_iterator element,
+                                         bool must_keep_pins) const {
+  const Inode& inode = *element->second;
+  if (must_keep_pins && inode.is_directory() &&
+      get_mode({inode.inode_id, kAccessPosition}) >= proto::LEASE_MODE_PINNED) {
+    return make_object_range(inode.inode_id, kStatusPosition);
+  }
+  // Include the nearby ids of deleted objects, whose leases would otherwise accumulate. The bound
+  // keeps the range on one shard, and clear of the fresh ids that the session has yet to use.
+  constexpr InodeId kMaxGapIdCount = 4096;
+  InodeId first_id = inode.inode_id;
+  if (element != inodes_.begin() && inode.inode_id - std::prev(element)->first <= kMaxGapIdCount) {
+    first_id = std::prev(element)->first + 1;
+  }
+  InodeId end_id = inode.inode_id + 1;
+  if (std::next(element) != inodes_.end() &&
+      std::next(element)->first - inode.inode_id <= kMaxGapIdCount) {
+    end_id = std::next(element)->first;
+  }
+  return {{first_id, 0}, {end_id, 0}};
+}
+
+uint64_t ObjectCache::get_memory_bytes() const {
+  return record_bytes_ + (kLeaseBoundaryBytes * leases_.get_boundary_count());
+}
+
+}  // namespace epochfs

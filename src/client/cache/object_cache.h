@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "client/cache/block_cache.h"
+#include "client/cache/inode.h"
+#include "model/lease_mode.h"
+#include "model/range_map.h"
+
+namespace epochfs {
+
+// The leases that a session uses, and every record under them. A key that is readable here and has
+// no record does not exist. The servers may know of more leases than this cache remembers.
+class ObjectCache {
+ public:
+  explicit ObjectCache(BlockCache& blocks) : blocks_(blocks) {}
+
+  [[nodiscard]] const RangeMap<LeaseMode>& get_leases() const { return leases_; }
+  [[nodiscard]] LeaseMode get_mode(Key key) const { return leases_.get_value(key); }
+  [[nodiscard]] LeaseMode get_weakest_mode(const KeyRange& range) const;
+  // Changes whenever a lease is weakened or a directory moves. Never 0.
+  [[nodiscard]] uint64_t get_pin_generation() const { return pin_generation_; }
+  void advance_pin_generation() { ++pin_generation_; }
+
+  // Returns null for a destroyed object.
+  [[nodiscard]] Inode* find_inode(InodeId inode_id) const;
+  // Visits the objects with a key in `range`, destroyed ones too. The visitor must not erase any.
+  void visit_inodes(const KeyRange& range, const std::function<void(Inode&)>& visitor) const;
+
+  // Adds `granted`, and those records of `objects` that it makes readable.
+  void install_grant(const RangeMap<LeaseMode>& granted,
+                     google::protobuf::RepeatedPtrField<proto::Object>& objects);
+  // Weakens the leases in `range` to at most `limit`, and drops what is no longer readable. The
+  // open epoch must not have changed those records.
+  void limit_leases(const KeyRange& range, LeaseMode limit);
+
+  // Adds an empty object under a fresh inode id.
+  Inode& create_inode(InodeId inode_id);
+  // A target without a child removes the name.
+  void set_entry(Inode& directory, const EntryName& name, EntryTarget target);
+  // Call it after a change to the size of inode.access.
+  void update_access_bytes(Inode& inode);
+  // Erases the object if it is destroyed and unchanged since `committed_sequence`.
+  void erase_if_destroyed(InodeId inode_id, Sequence committed_sequence);
+
+  // Drops objects that were not used recently and for which `is_evictable` holds, until the cache
+  // fits `limit_bytes`. With `must_keep_pins`, pinned directories keep their access records.
+  // Returns the ranges that it dropped.
+  std::vector<KeyRange> evict_objects(uint64_t limit_bytes, bool must_keep_pins,
+                                      const std::function<bool(const Inode&)>& is_evictable);
+  [[nodiscard]] uint64_t get_memory_bytes() const;
+  [[nodiscard]] uint64_t get_object_count() const { return inodes_.size(); }
+
+ private:
+  using Inodes = absl::btree_map<InodeId, std::unique_ptr<Inode>>;
+
+  Inode& get_or_add_inode(InodeId inode_id);
+  void install_object(proto::Object& object, const RangeMap<LeaseMode>& granted);
+  void drop_records(Inode& inode, const KeyRange& range);
+  Inodes::iterator erase_inode(Inodes::iterator element);
+  [[nodiscard]] KeyRange get_eviction_range(Inodes::const_iterator element,
+                                            bool must_keep_pins) const;
+
+  BlockCache& blocks_;
+  RangeMap<LeaseMode> leases_;
+  Inodes inodes_;
+  uint64_t record_bytes_ = 0;
+  uint64_t pin_generation_ = 1;
+  InodeId next_eviction_id_ = 0;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "client/cache/inode.h"
+
+namespace epochfs {
+
+// What the open epoch has changed in one object. The new values are in the cache.
+struct PendingChange {
+  struct ByteRange {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+
+  Inode* inode = nullptr;
+  bool is_creation = false;
+  bool is_access_changed = false;
+  uint64_t counted_access_bytes = 0;  // Included in the size of the epoch.
+  SessionId expected_session_id = 0;
+  Sequence expected_sequence = 0;
+  absl::btree_map<std::string, InodeId> expected_child_ids;  // By changed name.
+  std::optional<uint64_t> truncation_offset;
+  absl::btree_map<uint64_t, ByteRange> written_ranges;  // By block index, relative to the block.
+};
+
+}  // namespace epochfs

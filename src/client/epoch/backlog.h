@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "model/identifiers.h"
+
+namespace epochfs {
+
+struct SealedEpoch {
+  Sequence first_sequence = 0;
+  Sequence last_sequence = 0;
+  std::shared_ptr<const std::string> change_set;  // Serialized.
+  std::vector<InodeId> destroyed_inode_ids;
+  TimePoint seal_time;
+  // Every mutation was made under leases that survive expiry, so the edges can save it.
+  bool is_edge_backed = true;
+  // The earliest creation of a short-lived object that this epoch destroys. A batch that ends
+  // between there and here would send that object.
+  Sequence first_cancelled_sequence = UINT64_MAX;
+  // The memory of all the session's epochs before this one, and up to this one.
+  uint64_t begin_offset_bytes = 0;
+  uint64_t end_offset_bytes = 0;
+};
+
+// The sealed epochs that the datacenter has not acknowledged, oldest first.
+class Backlog {
+ public:
+  using Epochs = std::deque<SealedEpoch>;
+
+  void append_epoch(SealedEpoch epoch);
+  // Removes the oldest epoch, which is committed.
+  SealedEpoch remove_oldest_epoch();
+
+  [[nodiscard]] const Epochs& get_epochs() const { return epochs_; }
+  // Returns the first epoch that ends after `sequence`.
+  [[nodiscard]] Epochs::const_iterator find_epoch_after(Sequence sequence) const;
+  // The memory of the epochs that end after `sequence`.
+  [[nodiscard]] uint64_t get_bytes_after(Sequence sequence) const;
+  [[nodiscard]] uint64_t get_size_bytes() const { return get_bytes_after(0); }
+
+  [[nodiscard]] Sequence get_committed_sequence() const { return committed_sequence_; }
+  [[nodiscard]] Sequence get_sealed_sequence() const {
+    return epochs_.empty() ? committed_sequence_ : epochs_.back().last_sequence;
+  }
+
+ private:
+  Epochs epochs_;
+  Sequence committed_sequence_ = 0;
+  uint64_t total_bytes_ = 0;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,98 @@
+#include "client/epoch/discard_report.h"
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/check.h"
+#include "model/fold.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxPathCount = 10000;
+
+// Finds paths from the cached entries.
+class PathResolver {
+ public:
+  explicit PathResolver(const ObjectCache& cache) {
+    cache.visit_inodes(kAllKeys, [&](const Inode& directory) {
+      for (const auto& [key, target] : directory.entries) {
+        links_.try_emplace(target.child_id, directory.inode_id, key.name);
+      }
+    });
+  }
+
+  // Names an object that lost its entry.
+  void add_former_link(InodeId child_id, InodeId parent_id, std::string_view name) {
+    links_.try_emplace(child_id, parent_id, name);
+  }
+
+  [[nodiscard]] std::string resolve_path(InodeId inode_id, std::string suffix = {}) const {
+    // Former links can form a cycle with current ones.
+    for (size_t depth = 0; inode_id != kRootInodeId; ++depth) {
+      const auto link = links_.find(inode_id);
+      if (link == links_.end() || depth > links_.size()) {
+        return join_path(fmt::format("<inode {}>", inode_id), suffix);
+      }
+      suffix = join_path(link->second.second, suffix);
+      inode_id = link->second.first;
+    }
+    return suffix.empty() ? "." : suffix;
+  }
+
+ private:
+  static std::string join_path(std::string_view prefix, std::string_view suffix) {
+    return suffix.empty() ? std::string(prefix) : fmt::format("{}/{}", prefix, suffix);
+  }
+
+  absl::flat_hash_map<InodeId, std::pair<InodeId, std::string_view>> links_;
+};
+
+}  // namespace
+
+DiscardedEpochs describe_discarded_epochs(const Backlog& backlog, Sequence committed_sequence,
+                                          const ObjectCache& cache) {
+  DiscardedEpochs report;
+  ChangeSetFolder folder;
+  for (auto epoch = backlog.find_epoch_after(committed_sequence);
+       epoch != backlog.get_epochs().end(); ++epoch) {
+    proto::ChangeSet change_set;
+    CHECK(change_set.ParseFromString(*epoch->change_set));
+    folder.append_change_set(std::move(change_set));
+    ++report.epoch_count;
+  }
+  const proto::ChangeSet lost = std::move(folder).take_result();
+  report.first_sequence = lost.first_sequence();
+  report.last_sequence = lost.last_sequence();
+
+  PathResolver resolver(cache);
+  for (const proto::ObjectChange& change : lost.objects()) {
+    for (const proto::EntryChange& entry : change.entries()) {
+      resolver.add_former_link(entry.expected_child_id(), change.inode_id(), entry.name());
+    }
+  }
+  absl::btree_set<std::string> paths;
+  for (const proto::ObjectChange& change : lost.objects()) {
+    if (change.entries().empty() || change.has_access()) {
+      paths.insert(resolver.resolve_path(change.inode_id()));
+    }
+    for (const proto::EntryChange& entry : change.entries()) {
+      paths.insert(resolver.resolve_path(change.inode_id(), entry.name()));
+    }
+  }
+  for (const std::string& path : paths) {
+    if (report.paths.size() < kMaxPathCount) {
+      report.paths.push_back(path);
+    } else {
+      ++report.omitted_path_count;
+    }
+  }
+  return report;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,103 @@
+#include "client/epoch/edge_quorum.h"
+
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "client/link/reply_error.h"
+
+namespace epochfs {
+namespace {
+
+// While the session is attached, its recovery waits for the edges, so it leaves dead ones soon.
+constexpr Duration kDetachDelay = std::chrono::milliseconds(500);
+
+}  // namespace
+
+EdgeQuorum::EdgeQuorum(SessionContext& context, const Backlog& backlog,
+                       const std::vector<std::string>& addresses, Handlers handlers)
+    : context_(context),
+      backlog_(backlog),
+      handlers_(std::move(handlers)),
+      detach_timer_(context.runtime) {
+  for (const std::string& address : addresses) {
+    streams_.push_back(std::make_unique<EdgeStream>(context, backlog, address, [this] {
+      update_attachment();
+      handlers_.on_change();
+    }));
+  }
+}
+
+void EdgeQuorum::send_epochs() {
+  EdgeStream::SharedAppend shared_append;
+  for (const auto& stream : streams_) {
+    stream->send_epochs(shared_append);
+  }
+  update_attachment();
+}
+
+Sequence EdgeQuorum::get_durable_sequence() const {
+  if (!is_available()) {
+    return 0;
+  }
+  absl::InlinedVector<Sequence, 5> sequences;
+  for (const auto& stream : streams_) {
+    sequences.push_back(stream->get_durable_sequence().value_or(0));
+  }
+  std::ranges::sort(sequences, std::greater());
+  return sequences[streams_.size() / 2];
+}
+
+size_t EdgeQuorum::get_connected_edge_count() const {
+  return static_cast<size_t>(std::ranges::count_if(
+      streams_, [](const auto& stream) { return stream->get_durable_sequence().has_value(); }));
+}
+
+void EdgeQuorum::update_attachment() {
+  if (has_majority()) {
+    detach_timer_.cancel();
+    if (state_ == State::kDetached) {
+      send_attachment(true);
+    } else if (state_ == State::kDraining) {
+      state_ = State::kAttached;
+    }
+  } else if (state_ == State::kAttached && !detach_timer_.is_pending()) {
+    detach_timer_.start_once(kDetachDelay, [this] { start_draining(); });
+  } else if (state_ == State::kDraining && backlog_.get_committed_sequence() >= drain_sequence_) {
+    PROBE("client.detach_from_edges");
+    spdlog::warn("a majority of the edges is unreachable; saves wait for the datacenter");
+    send_attachment(false);
+  }
+}
+
+void EdgeQuorum::start_draining() {
+  state_ = State::kDraining;
+  drain_sequence_ = backlog_.get_sealed_sequence();
+  handlers_.on_flush_needed(drain_sequence_);
+  update_attachment();
+}
+
+void EdgeQuorum::send_attachment(bool is_attached) {
+  state_ = is_attached ? State::kAttaching : State::kDetaching;
+  proto::Message message;
+  proto::SetEdgeAttachmentRequest& request = *message.mutable_set_edge_attachment();
+  request.set_session_id(context_.session_id);
+  request.set_is_attached(is_attached);
+  request.set_change_number(++change_number_);
+  context_.link.send_request(
+      std::move(message), Channel::kControl, [this, is_attached](const proto::Message& reply) {
+        if (!reply.has_session_state()) {
+          // The state stays transitional, so the edges save nothing.
+          spdlog::error("cannot change the edge attachment: {}", get_reply_error(reply).message);
+          return;
+        }
+        state_ = is_attached ? State::kAttached : State::kDetached;
+        update_attachment();
+        handlers_.on_change();
+      });
+}
+
+}  // namespace epochfs

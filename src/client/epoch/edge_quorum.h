@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/epoch/edge_stream.h"
+
+namespace epochfs {
+
+// Streams the backlog to the site's edges, and keeps the coordinator informed of whether the
+// session's recovery must read them.
+class EdgeQuorum {
+ public:
+  struct Handlers {
+    Task on_change;  // A getter's result may have changed.
+    // Must flush the mutations up to the sequence.
+    std::function<void(Sequence)> on_flush_needed;
+  };
+
+  EdgeQuorum(SessionContext& context, const Backlog& backlog,
+             const std::vector<std::string>& addresses, Handlers handlers);
+
+  // Call it when the backlog has changed.
+  void send_epochs();
+
+  // Whether the edges can save new epochs now.
+  [[nodiscard]] bool is_available() const { return is_attached() && has_majority(); }
+  // Recovery will find the epochs up to here, if it starts later. 0 unless is_available().
+  [[nodiscard]] Sequence get_durable_sequence() const;
+
+  [[nodiscard]] bool is_attached() const { return state_ == State::kAttached; }
+  [[nodiscard]] size_t get_edge_count() const { return streams_.size(); }
+  [[nodiscard]] size_t get_connected_edge_count() const;
+
+ private:
+  enum class State : uint8_t {
+    kDetached,
+    kAttaching,
+    kAttached,
+    kDraining,  // Waits for the commit of what the edges may have saved.
+    kDetaching,
+  };
+
+  [[nodiscard]] bool has_majority() const {
+    return get_connected_edge_count() > streams_.size() / 2;
+  }
+  void update_attachment();
+  void start_draining();
+  void send_attachment(bool is_attached);
+
+  SessionContext& context_;
+  const Backlog& backlog_;
+  Handlers handlers_;
+  std::vector<std::unique_ptr<EdgeStream>> streams_;
+  State state_ = State::kDetached;
+  Sequence drain_sequence_ = 0;
+  uint64_t change_number_ = 0;
+  Timer detach_timer_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,115 @@
+#include "client/epoch/edge_stream.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kWindowBytes = 32 * kMiB;
+constexpr uint64_t kAppendBytes = 2 * kMiB;
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(250);
+
+}  // namespace
+
+EdgeStream::EdgeStream(SessionContext& context, const Backlog& backlog, std::string address,
+                       Task on_change)
+    : context_(context),
+      backlog_(backlog),
+      address_(std::move(address)),
+      on_change_(std::move(on_change)),
+      reconnect_timer_(context.runtime) {
+  connect_to_edge();
+}
+
+void EdgeStream::connect_to_edge() {
+  connection_ = context_.runtime.connect({.address = address_, .peer_role = proto::ROLE_EDGE});
+  connection_->set_handlers({
+      .on_message = [this](const proto::Message& message) { receive_message(message); },
+      .on_closed = [this](const Error& error) { handle_failure(error.message); },
+  });
+  sent_committed_sequence_ = backlog_.get_committed_sequence();
+  proto::Message message;
+  proto::EdgeAttachRequest& request = *message.mutable_edge_attach();
+  request.set_session_id(context_.session_id);
+  request.set_committed_sequence(sent_committed_sequence_);
+  request.set_sealed_sequence(backlog_.get_sealed_sequence());
+  connection_->send_message(std::move(message));
+}
+
+void EdgeStream::send_epochs(SharedAppend& shared_append) {
+  if (!durable_sequence_) {
+    return;
+  }
+  const Sequence committed_sequence = backlog_.get_committed_sequence();
+  const uint64_t window_bytes = std::min(kWindowBytes, context_.get_backlog_limit_bytes() / 4);
+  sent_sequence_ = std::max(sent_sequence_, committed_sequence);
+  while (sent_sequence_ < backlog_.get_sealed_sequence() && unacknowledged_bytes_ <= window_bytes) {
+    if (!shared_append || shared_append->edge_append().committed_sequence() != committed_sequence ||
+        shared_append->edge_append().epochs(0).first_sequence() != sent_sequence_ + 1) {
+      shared_append = build_append();
+    }
+    connection_->send_shared_message(shared_append);
+    const uint64_t unsent_bytes = backlog_.get_bytes_after(sent_sequence_);
+    sent_sequence_ = shared_append->edge_append().epochs().rbegin()->last_sequence();
+    sent_committed_sequence_ = committed_sequence;
+    appends_.push_back({sent_sequence_, unsent_bytes - backlog_.get_bytes_after(sent_sequence_)});
+    unacknowledged_bytes_ += appends_.back().size_bytes;
+  }
+  if (sent_committed_sequence_ < committed_sequence && appends_.empty()) {
+    sent_committed_sequence_ = committed_sequence;
+    proto::Message message;
+    message.mutable_edge_append()->set_committed_sequence(committed_sequence);
+    connection_->send_message(std::move(message));
+  }
+}
+
+EdgeStream::SharedAppend EdgeStream::build_append() const {
+  auto message = std::make_shared<proto::Message>();
+  proto::EdgeAppendRequest& request = *message->mutable_edge_append();
+  request.set_committed_sequence(backlog_.get_committed_sequence());
+  const auto first = backlog_.find_epoch_after(sent_sequence_);
+  for (auto epoch = first; epoch != backlog_.get_epochs().end() &&
+                           epoch->begin_offset_bytes - first->begin_offset_bytes < kAppendBytes;
+       ++epoch) {
+    proto::EdgeEpoch& copy = *request.add_epochs();
+    copy.set_first_sequence(epoch->first_sequence);
+    copy.set_last_sequence(epoch->last_sequence);
+    copy.set_change_set(*epoch->change_set);
+  }
+  return message;
+}
+
+void EdgeStream::receive_message(const proto::Message& message) {
+  if (!message.has_edge_progress() || message.edge_progress().is_fenced()) {
+    handle_failure(message.has_failure() ? message.failure().message() : "the session is fenced");
+    return;
+  }
+  const Sequence sequence =
+      std::min(message.edge_progress().durable_sequence(), backlog_.get_sealed_sequence());
+  if (!durable_sequence_) {
+    sent_sequence_ = sequence;
+  }
+  durable_sequence_ = sequence;
+  for (; !appends_.empty() && appends_.front().last_sequence <= sequence; appends_.pop_front()) {
+    unacknowledged_bytes_ -= appends_.front().size_bytes;
+  }
+  SharedAppend shared_append;
+  send_epochs(shared_append);
+  on_change_();
+}
+
+void EdgeStream::handle_failure(const std::string& error) {
+  connection_.reset();
+  appends_.clear();
+  unacknowledged_bytes_ = 0;
+  reconnect_timer_.start_once(kReconnectDelay, [this] { connect_to_edge(); });
+  if (std::exchange(durable_sequence_, std::nullopt)) {
+    spdlog::warn("lost edge {}: {}", address_, error);
+    on_change_();
+  }
+}
+
+}  // namespace epochfs

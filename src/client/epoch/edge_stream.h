@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/epoch/backlog.h"
+#include "client/session_context.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Streams the backlog to one edge, and reconnects after a failure.
+class EdgeStream {
+ public:
+  // The last append built for any stream. Edges are usually level, so they share it.
+  using SharedAppend = std::shared_ptr<const proto::Message>;
+
+  // `on_change` runs when the result of get_durable_sequence changes.
+  EdgeStream(SessionContext& context, const Backlog& backlog, std::string address, Task on_change);
+
+  // Sends new epochs and a new committed watermark, within the flow control window.
+  void send_epochs(SharedAppend& shared_append);
+
+  // Absent unless the edge has answered on the current connection.
+  [[nodiscard]] std::optional<Sequence> get_durable_sequence() const { return durable_sequence_; }
+
+ private:
+  struct Append {
+    Sequence last_sequence = 0;
+    uint64_t size_bytes = 0;
+  };
+
+  void connect_to_edge();
+  void receive_message(const proto::Message& message);
+  void handle_failure(const std::string& error);
+  [[nodiscard]] SharedAppend build_append() const;
+
+  SessionContext& context_;
+  const Backlog& backlog_;
+  std::string address_;
+  Task on_change_;
+  std::unique_ptr<Connection> connection_;
+  std::optional<Sequence> durable_sequence_;
+  Sequence sent_sequence_ = 0;
+  Sequence sent_committed_sequence_ = 0;
+  std::deque<Append> appends_;  // Not acknowledged yet.
+  uint64_t unacknowledged_bytes_ = 0;
+  Timer reconnect_timer_;
+};
+
+}  // namespace epochfs

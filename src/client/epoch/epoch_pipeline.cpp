@@ -1,0 +1,161 @@
+#include "client/epoch/epoch_pipeline.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+// A save that the edges have not confirmed after one to two times this long goes to the datacenter.
+constexpr Duration kEdgeSaveTimeout = std::chrono::milliseconds(150);
+// Mutations under contended leases are sent soon, because a recall would wait for them.
+constexpr Duration kUnbackedEpochDuration = std::chrono::milliseconds(10);
+
+}  // namespace
+
+EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
+                             BlockCache& blocks, const std::vector<std::string>& edge_addresses,
+                             std::function<void(const std::string& reason)> on_rejected)
+    : context_(context),
+      lease_(lease),
+      cache_(cache),
+      blocks_(blocks),
+      open_epoch_(context.session_id),
+      reintegrator_(context, backlog_,
+                    {.on_committed = [this](Sequence sequence) { handle_commit(sequence); },
+                     .on_rejected = std::move(on_rejected)}),
+      edges_(context, backlog_, edge_addresses,
+             {.on_change =
+                  [this] {
+                    const Sequence previous_sequence = saved_sequence_;
+                    update_saved_sequence();
+                    if (saved_sequence_ > previous_sequence || !edges_.is_available()) {
+                      context_.retry_operations();
+                    }
+                  },
+              .on_flush_needed = [this](Sequence sequence) { request_flush(sequence); }}),
+      seal_timer_(context.runtime),
+      save_timer_(context.runtime) {}
+
+OpenEpoch& EpochPipeline::begin_mutation(bool is_edge_backed) {
+  begin_sequence(is_edge_backed);
+  last_user_sequence_ = get_accepted_sequence();
+  return open_epoch_;
+}
+
+OpenEpoch& EpochPipeline::begin_bookkeeping(bool is_edge_backed) {
+  return begin_sequence(is_edge_backed);
+}
+
+OpenEpoch& EpochPipeline::begin_sequence(bool is_edge_backed) {
+  // Without edges no lease needs to survive expiry, and all epochs are held alike.
+  is_edge_backed = is_edge_backed || !has_edges();
+  if (is_edge_backed && !open_epoch_.is_edge_backed()) {
+    seal_epoch();  // That epoch is sent at once. This mutation need not be.
+  }
+  if (!is_edge_backed && open_epoch_.is_edge_backed()) {
+    seal_timer_.start_once(std::min(kUnbackedEpochDuration, context_.options.epoch_duration),
+                           [this] { seal_epoch(); });
+  } else if (!seal_timer_.is_pending()) {
+    // The timer outlives an earlier seal, which spares a restart per save.
+    seal_timer_.start_once(context_.options.epoch_duration, [this] { seal_epoch(); });
+  }
+  open_epoch_.begin_mutation(is_edge_backed);
+  return open_epoch_;
+}
+
+void EpochPipeline::end_mutation() {
+  if (open_epoch_.get_size_bytes() >=
+      std::min(context_.options.epoch_bytes, context_.get_data_limit_bytes() / 2)) {
+    seal_epoch();
+  }
+}
+
+void EpochPipeline::seal_epoch() {
+  if (open_epoch_.is_empty()) {
+    return;
+  }
+  backlog_.append_epoch(open_epoch_.seal_epoch(blocks_, context_.runtime.get_time()));
+  edges_.send_epochs();
+  const SealedEpoch& epoch = backlog_.get_epochs().back();
+  for (const InodeId inode_id : epoch.destroyed_inode_ids) {
+    cache_.visit_inodes(make_object_range(inode_id),
+                        [&](Inode& inode) { blocks_.reset_file(inode); });
+  }
+  if (!epoch.is_edge_backed) {
+    unbacked_sequences_.push_back(epoch.first_sequence);
+    reintegrator_.request_flush(epoch.last_sequence);
+  }
+  reintegrator_.send_due_batches();
+}
+
+bool EpochPipeline::request_save(Sequence sequence) {
+  update_saved_sequence();
+  if (sequence <= saved_sequence_) {
+    return true;
+  }
+  if (!edges_.is_available()) {
+    return request_flush(sequence);
+  }
+  if (sequence > backlog_.get_sealed_sequence()) {
+    seal_epoch();
+  }
+  requested_save_sequence_ = std::max(requested_save_sequence_, sequence);
+  if (!save_timer_.is_pending()) {
+    start_save_timer();
+  }
+  return false;
+}
+
+void EpochPipeline::start_save_timer() {
+  save_timer_.start_once(kEdgeSaveTimeout, [this, sequence = requested_save_sequence_] {
+    if (sequence > saved_sequence_) {
+      PROBE("client.edge_save_timeout");
+      request_flush(requested_save_sequence_);
+    } else if (requested_save_sequence_ > saved_sequence_) {
+      start_save_timer();
+    }
+  });
+}
+
+bool EpochPipeline::request_flush(Sequence sequence) {
+  if (sequence > backlog_.get_sealed_sequence()) {
+    seal_epoch();
+  }
+  reintegrator_.request_flush(sequence);
+  return sequence <= get_committed_sequence();
+}
+
+bool EpochPipeline::has_capacity() const {
+  return backlog_.get_size_bytes() < context_.get_backlog_limit_bytes();
+}
+
+void EpochPipeline::handle_commit(Sequence sequence) {
+  while (!backlog_.get_epochs().empty() &&
+         backlog_.get_epochs().front().last_sequence <= sequence) {
+    const SealedEpoch epoch = backlog_.remove_oldest_epoch();
+    for (const InodeId inode_id : epoch.destroyed_inode_ids) {
+      cache_.erase_if_destroyed(inode_id, epoch.last_sequence);
+    }
+    if (!epoch.is_edge_backed) {
+      unbacked_sequences_.pop_front();
+    }
+  }
+  update_saved_sequence();
+  edges_.send_epochs();
+}
+
+void EpochPipeline::update_saved_sequence() {
+  saved_sequence_ = std::max(saved_sequence_, get_committed_sequence());
+  // While the lease is valid, the recovery that must find the edges' epochs has not started.
+  if (lease_.is_valid()) {
+    const Sequence backed_sequence =
+        unbacked_sequences_.empty() ? UINT64_MAX : unbacked_sequences_.front() - 1;
+    saved_sequence_ =
+        std::max(saved_sequence_, std::min(edges_.get_durable_sequence(), backed_sequence));
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "client/cache/object_cache.h"
+#include "client/epoch/backlog.h"
+#include "client/epoch/edge_quorum.h"
+#include "client/epoch/open_epoch.h"
+#include "client/epoch/reintegrator.h"
+#include "client/link/session_lease.h"
+
+namespace epochfs {
+
+// Carries a session's mutations from acceptance to commit: it seals epochs, passes them to the
+// edges and the reintegrator, and decides what is saved.
+class EpochPipeline {
+ public:
+  EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
+                BlockCache& blocks, const std::vector<std::string>& edge_addresses,
+                std::function<void(const std::string& reason)> on_rejected);
+
+  // Brackets the recording of one mutation. Bookkeeping is a mutation whose loss no user notices.
+  OpenEpoch& begin_mutation(bool is_edge_backed);
+  OpenEpoch& begin_bookkeeping(bool is_edge_backed);
+  void end_mutation();
+
+  // Each starts what is needed for the mutations up to `sequence`, and returns whether they have
+  // reached that state. The waiting operations are retried when they do.
+  bool request_save(Sequence sequence);
+  bool request_flush(Sequence sequence);
+  // Whether the backlog can take another mutation. If not, it is draining.
+  [[nodiscard]] bool has_capacity() const;
+  void seal_epoch();
+
+  [[nodiscard]] Sequence get_accepted_sequence() const {
+    return open_epoch_.get_accepted_sequence();
+  }
+  // The last mutation that is not bookkeeping.
+  [[nodiscard]] Sequence get_last_user_sequence() const { return last_user_sequence_; }
+  [[nodiscard]] Sequence get_saved_sequence() const { return saved_sequence_; }
+  [[nodiscard]] Sequence get_committed_sequence() const {
+    return backlog_.get_committed_sequence();
+  }
+  [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
+  [[nodiscard]] bool has_edges() const { return edges_.get_edge_count() > 0; }
+  [[nodiscard]] const EdgeQuorum& get_edges() const { return edges_; }
+
+ private:
+  OpenEpoch& begin_sequence(bool is_edge_backed);
+  void handle_commit(Sequence sequence);
+  void update_saved_sequence();
+  void start_save_timer();
+
+  SessionContext& context_;
+  const SessionLease& lease_;
+  ObjectCache& cache_;
+  BlockCache& blocks_;
+  OpenEpoch open_epoch_;
+  Backlog backlog_;
+  Reintegrator reintegrator_;
+  EdgeQuorum edges_;
+  std::deque<Sequence> unbacked_sequences_;  // The first of each such epoch in the backlog.
+  Sequence last_user_sequence_ = 0;
+  Sequence saved_sequence_ = 0;
+  Sequence requested_save_sequence_ = 0;
+  Timer seal_timer_;
+  Timer save_timer_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/lifetime.h"
+#include "client/epoch/backlog.h"
+#include "client/session_context.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Folds the backlog into batches and sends them to the coordinator, several at a time. An epoch is
+// held, so that it can fold, until it is requested, too old, or the backlog is too large.
+class Reintegrator {
+ public:
+  struct Handlers {
+    // Must remove the epochs up to the sequence from the backlog.
+    std::function<void(Sequence)> on_committed;
+    // The oldest epoch of the backlog is invalid. Nothing more is sent.
+    std::function<void(const std::string& reason)> on_rejected;
+  };
+
+  Reintegrator(SessionContext& context, const Backlog& backlog, Handlers handlers);
+
+  // Makes the epochs up to `sequence` due, including those that are sealed later.
+  void request_flush(Sequence sequence);
+  // Call it when the backlog has grown.
+  void send_due_batches();
+
+ private:
+  struct Batch {
+    Sequence first_sequence = 0;
+    Sequence last_sequence = 0;
+    size_t epoch_count = 0;
+    uint64_t request_id = 0;  // 0 while it is being folded.
+  };
+  using EpochIterator = Backlog::Epochs::const_iterator;
+
+  [[nodiscard]] std::optional<EpochIterator> find_last_due_epoch(const EpochIterator& first) const;
+  [[nodiscard]] bool can_send_batch() const;
+  void start_batch(const EpochIterator& first, size_t epoch_count);
+  void send_batch(Sequence first_sequence, std::string change_set);
+  void receive_reply(const Batch& batch, const proto::Message& reply);
+  void handle_rejection(const Batch& batch, const std::string& reason);
+
+  SessionContext& context_;
+  const Backlog& backlog_;
+  Handlers handlers_;
+  std::deque<Batch> batches_;  // In flight, oldest first.
+  Sequence sent_sequence_ = 0;
+  Sequence flush_sequence_ = 0;
+  // After a rejection these epochs go one by one, so that the valid ones among them commit.
+  Sequence last_unfolded_sequence_ = 0;
+  bool is_stopped_ = false;
+  Timer fold_timer_;
+  Lifetime folds_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "client/lease/lease_acquirer.h"
+
+namespace epochfs {
+
+// Hands out the ids of new objects from ranges on the home shard, which it requests ahead of use.
+class InodeAllocator {
+ public:
+  InodeAllocator(SessionContext& context, LeaseAcquirer& acquirer, const ObjectCache& cache)
+      : context_(context), acquirer_(acquirer), cache_(cache) {}
+
+  // Returns the next id, which the session holds edge-backed, without consuming it.
+  [[nodiscard]] std::optional<InodeId> peek_id();
+  void consume_id();
+  // Returns the request to wait for.
+  SharedOutcome request_ids();
+
+  // The keys of the ids that are not consumed yet.
+  [[nodiscard]] const std::deque<KeyRange>& get_fresh_ranges() const { return ranges_; }
+
+ private:
+  SessionContext& context_;
+  LeaseAcquirer& acquirer_;
+  const ObjectCache& cache_;
+  std::deque<KeyRange> ranges_;
+  SharedOutcome request_;
+};
+
+}  // namespace epochfs

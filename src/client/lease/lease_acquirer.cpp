@@ -1,0 +1,234 @@
+#include "client/lease/lease_acquirer.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+using Extent = PrefetchPlanner::Plan::Extent;
+
+// How long an exclusive lease is used after the server declined to make it edge-backed.
+constexpr Duration kBackingRetryDelay = std::chrono::seconds(3);
+// Replies to larger prefetches would delay renewals and recalls on the control connection.
+constexpr uint32_t kMaxControlRecordCount = 256;
+constexpr uint64_t kReplyBytesPerRecord = 64;
+// A request that waits long enough to collect more barriers has its grant ignored.
+constexpr size_t kMaxBarrierCount = 4096;
+
+void raise_mode(RangeMap<LeaseMode>& modes, const KeyRange& range, LeaseMode mode) {
+  modes.update_runs(
+      range, [&](const KeyRange&, LeaseMode& current) { current = std::max(current, mode); });
+}
+
+// Returns the first run of keys within `range` whose mode is below `mode`, or an empty range.
+KeyRange find_first_gap(const RangeMap<LeaseMode>& leases, const KeyRange& range, LeaseMode mode) {
+  KeyRange gap;
+  leases.visit_runs(range, [&](const KeyRange& run, LeaseMode held_mode) {
+    if (held_mode < mode && gap.is_empty()) {
+      gap = run;
+    } else if (held_mode < mode && gap.end == run.begin) {
+      gap.end = run.end;
+    }
+  });
+  return gap;
+}
+
+}  // namespace
+
+std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs,
+                                                         uint64_t priority) {
+  std::vector<SharedOutcome> outcomes;
+  absl::btree_set<ShardId> shard_ids;
+  for (const LeaseNeed& need : needs.needs) {
+    if (!need.is_held) {
+      shard_ids.insert(get_shard_id(need.range.begin.inode_id));
+    }
+  }
+  for (const ShardId shard_id : shard_ids) {
+    if (SharedOutcome outcome = find_request(shard_id, needs)) {
+      outcomes.push_back(std::move(outcome));
+      continue;
+    }
+    PrefetchPlanner::Plan plan;
+    if (get_shard_id(needs.first_miss.inode_id) == shard_id) {
+      plan = planner_.plan_request(needs.first_miss,
+                                   std::ranges::none_of(requests_, &Request::has_prefetch));
+    }
+    proto::AcquireRequest request = build_request(shard_id, needs, plan.extent);
+    request.set_priority(priority);
+    for (auto& [prefetch_shard_id, prefetch] : plan.prefetches) {
+      if (prefetch_shard_id == shard_id) {
+        *request.mutable_prefetch() = std::move(prefetch);
+      } else {
+        proto::AcquireRequest prefetch_request;
+        prefetch_request.set_priority(priority);
+        *prefetch_request.mutable_prefetch() = std::move(prefetch);
+        send_request(prefetch_shard_id, std::move(prefetch_request));
+      }
+    }
+    outcomes.push_back(send_request(shard_id, std::move(request)));
+  }
+  return outcomes;
+}
+
+SharedOutcome LeaseAcquirer::acquire_fresh_ids(ShardId shard_id, uint32_t id_count,
+                                               GrantHandler on_grant) {
+  proto::AcquireRequest request;
+  request.set_fresh_inode_count(id_count);
+  return send_request(shard_id, std::move(request), std::move(on_grant));
+}
+
+SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& needs) const {
+  const auto request = std::ranges::find_if(requests_, [&](const Request& candidate) {
+    return candidate.shard_id == shard_id &&
+           std::ranges::all_of(needs.needs, [&](const LeaseNeed& need) {
+             return need.is_held || get_shard_id(need.range.begin.inode_id) != shard_id ||
+                    find_first_gap(candidate.required, need.range, need.mode).is_empty();
+           });
+  });
+  return request == requests_.end() ? nullptr : request->outcome;
+}
+
+proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const LeaseNeeds& needs,
+                                                   Extent extent) const {
+  // The held leases are required too, so that the grant gives the operation all of them at once.
+  absl::btree_map<InodeId, RangeMap<LeaseMode>> required_by_object;
+  proto::AcquireRequest request;
+  for (const LeaseNeed& need : needs.needs) {
+    const InodeId inode_id = need.range.begin.inode_id;
+    if (get_shard_id(inode_id) == shard_id) {
+      raise_mode(required_by_object[inode_id], need.range, need.mode);
+    }
+  }
+  for (const auto& [inode_id, required] : required_by_object) {
+    required.visit_runs(make_object_range(inode_id), [&](const KeyRange& range, LeaseMode mode) {
+      if (mode != proto::LEASE_MODE_NONE) {
+        *request.add_required() = make_lease(range, mode);
+      }
+    });
+  }
+  if (extent != Extent::kMissingKeys) {
+    widen_request(needs.first_miss, extent, request);
+  }
+  return request;
+}
+
+void LeaseAcquirer::widen_request(const LeaseMiss& miss, Extent extent,
+                                  proto::AcquireRequest& request) const {
+  const Inode* inode = cache_.find_inode(miss.inode_id);
+  const bool is_entry_miss = miss.directory_id == miss.inode_id;
+  if (is_exclusive(miss.mode) && !is_entry_miss) {
+    // Holding the unused keys of a file too keeps the leases on neighbouring files contiguous.
+    if (inode != nullptr && inode->has_access && !inode->is_directory()) {
+      *request.add_desired() = make_lease(make_object_range(miss.inode_id), miss.mode);
+    }
+    return;
+  }
+  // The shard grants a prefix of a large range, so each request continues at the first gap.
+  const KeyRange gap = find_first_gap(
+      cache_.get_leases(),
+      make_object_range(miss.inode_id, is_entry_miss ? kStatusPosition + 1 : kAccessPosition),
+      miss.mode);
+  if (gap.is_empty()) {
+    return;
+  }
+  const KeyRange remainder = make_object_range(miss.inode_id, gap.begin.position);
+  *(is_entry_miss && extent == Extent::kRequireEntries ? request.add_required()
+                                                       : request.add_desired()) =
+      make_lease(remainder, miss.mode);
+}
+
+SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireRequest message,
+                                          GrantHandler on_grant) {
+  ++context_.counters.lease_request_count;
+  const Sequence committed_sequence = pipeline_.get_committed_sequence();
+  std::erase_if(uncommitted_barriers_, [&](const LeaseBarrier& barrier) {
+    return barrier.sequence <= committed_sequence;
+  });
+  const auto request = requests_.insert(requests_.end(), {.shard_id = shard_id,
+                                                          .after_sequence = committed_sequence,
+                                                          .has_prefetch = message.has_prefetch(),
+                                                          .barriers = uncommitted_barriers_});
+  for (const proto::Lease& lease : message.required()) {
+    // Only a prefix of a long range is certain to be granted; a repeated request then continues.
+    raise_mode(request->required, get_range(lease), lease.mode());
+    request->after_sequence =
+        std::max(request->after_sequence, get_released_sequence(get_range(lease)));
+  }
+  const uint32_t record_limit = message.prefetch().record_limit();
+  proto::ShardRequest shard_request;
+  *shard_request.mutable_acquire() = std::move(message);
+  request->outcome = requester_.send_request(
+      std::move(shard_request),
+      {.shard_id = shard_id,
+       .after_sequence = request->after_sequence,
+       .channel = record_limit > kMaxControlRecordCount ? Channel::kBulk : Channel::kControl,
+       .expected_reply_bytes = record_limit * kReplyBytesPerRecord},
+      [this, request, on_grant = std::move(on_grant)](Result<proto::ShardReply> reply) {
+        if (reply) {
+          install_grant(*request, *reply->mutable_acquire());
+          if (on_grant) {
+            on_grant(reply->acquire());
+          }
+        }
+        requests_.erase(request);
+      });
+  return request->outcome;
+}
+
+void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& reply) {
+  RangeMap<LeaseMode> granted;
+  for (const proto::Lease& lease : reply.leases()) {
+    granted.assign_value(get_range(lease), lease.mode());
+  }
+  for (const LeaseBarrier& barrier : request.barriers) {
+    if (barrier.generation > reply.generation() || barrier.sequence > request.after_sequence) {
+      granted.update_runs(barrier.range, [&](const KeyRange&, LeaseMode& mode) {
+        if (mode > barrier.limit) {
+          PROBE("client.grant_limited_by_barrier");
+          mode = barrier.limit;
+        }
+      });
+    }
+  }
+  cache_.install_grant(granted, *reply.mutable_objects());
+
+  const TimePoint retry_time = context_.runtime.get_time() + kBackingRetryDelay;
+  request.required.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
+    if (mode == proto::LEASE_MODE_EDGE_BACKED) {
+      cache_.visit_inodes(range, [&](Inode& inode) { inode.backing_retry_time = retry_time; });
+    }
+  });
+}
+
+void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
+  for (Request& request : requests_) {
+    if (request.shard_id != get_shard_id(barrier.range.begin.inode_id)) {
+      continue;
+    }
+    if (request.barriers.size() >= kMaxBarrierCount + uncommitted_barriers_.size()) {
+      request.barriers = {{.range = kAllKeys, .generation = UINT64_MAX}};
+    }
+    request.barriers.push_back(barrier);
+  }
+  if (barrier.sequence > pipeline_.get_committed_sequence()) {
+    uncommitted_barriers_.push_back(barrier);
+  }
+}
+
+Sequence LeaseAcquirer::get_released_sequence(const KeyRange& range) const {
+  Sequence sequence = 0;
+  for (const LeaseBarrier& barrier : uncommitted_barriers_) {
+    if (barrier.range.overlaps(range)) {
+      sequence = std::max(sequence, barrier.sequence);
+    }
+  }
+  return sequence;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <vector>
+
+#include "client/cache/object_cache.h"
+#include "client/lease/lease_needs.h"
+#include "client/lease/prefetch_planner.h"
+#include "client/link/shard_requester.h"
+#include "model/range_map.h"
+
+namespace epochfs {
+
+// Records that the session stopped using some leases, so that no outdated grant restores them.
+struct LeaseBarrier {
+  KeyRange range;
+  LeaseMode limit = proto::LEASE_MODE_NONE;
+  uint64_t generation = 0;  // Grants of an earlier generation were released.
+  Sequence sequence = 0;    // Grants that were read before this commit are stale.
+};
+
+// Requests leases and installs the grants in the cache.
+class LeaseAcquirer {
+ public:
+  using GrantHandler = std::function<void(const proto::AcquireReply&)>;
+
+  LeaseAcquirer(SessionContext& context, ShardRequester& requester, const EpochPipeline& pipeline,
+                ObjectCache& cache)
+      : context_(context),
+        requester_(requester),
+        pipeline_(pipeline),
+        cache_(cache),
+        planner_(context, cache) {}
+
+  // Requests what is missing, unless it is already requested. Returns the requests to wait for.
+  std::vector<SharedOutcome> acquire_leases(const LeaseNeeds& needs, uint64_t priority);
+  // `on_grant` runs after the grant is installed.
+  SharedOutcome acquire_fresh_ids(ShardId shard_id, uint32_t id_count, GrantHandler on_grant);
+
+  // Call it whenever leases are removed from the cache.
+  void add_barrier(const LeaseBarrier& barrier);
+  // The last mutation in `range` that was released but may not be committed, or 0.
+  [[nodiscard]] Sequence get_released_sequence(const KeyRange& range) const;
+  void record_recall(InodeId inode_id) { planner_.record_recall(inode_id); }
+
+ private:
+  struct Request {
+    ShardId shard_id = 0;
+    Sequence after_sequence = 0;
+    RangeMap<LeaseMode> required;
+    bool has_prefetch = false;
+    std::vector<LeaseBarrier> barriers;
+    SharedOutcome outcome;
+  };
+
+  [[nodiscard]] SharedOutcome find_request(ShardId shard_id, const LeaseNeeds& needs) const;
+  [[nodiscard]] proto::AcquireRequest build_request(ShardId shard_id, const LeaseNeeds& needs,
+                                                    PrefetchPlanner::Plan::Extent extent) const;
+  void widen_request(const LeaseMiss& miss, PrefetchPlanner::Plan::Extent extent,
+                     proto::AcquireRequest& request) const;
+  SharedOutcome send_request(ShardId shard_id, proto::AcquireRequest message,
+                             GrantHandler on_grant = {});
+  void install_grant(const Request& request, proto::AcquireReply& reply);
+
+  SessionContext& context_;
+  ShardRequester& requester_;
+  const EpochPipeline& pipeline_;
+  ObjectCache& cache_;
+  PrefetchPlanner planner_;
+  std::list<Request> requests_;
+  std::vector<LeaseBarrier> uncommitted_barriers_;
+};
+
+}  // namespace epochfs

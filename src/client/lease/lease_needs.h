@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+
+#include "model/key.h"
+#include "model/lease_mode.h"
+
+namespace epochfs {
+
+struct LeaseNeed {
+  KeyRange range;  // Within one object.
+  LeaseMode mode = proto::LEASE_MODE_NONE;
+  bool is_held = false;
+};
+
+// Where in the tree an attempt first lacked a lease. It guides the prefetch.
+struct LeaseMiss {
+  InodeId inode_id = 0;
+  InodeId directory_id = 0;  // The object's directory, the object itself for an entry, or 0.
+  uint64_t item = 0;         // Distinguishes the misses within the directory.
+  LeaseMode mode = proto::LEASE_MODE_NONE;
+  bool is_adding_entry = false;  // Such operations change no existing file.
+};
+
+// The leases that one attempt used or lacked.
+struct LeaseNeeds {
+  absl::InlinedVector<LeaseNeed, 12> needs;
+  LeaseMiss first_miss;  // Its inode_id is 0 if at most pins are missing.
+
+  [[nodiscard]] bool is_missing_on_shard(ShardId shard_id) const {
+    return std::ranges::any_of(needs, [&](const LeaseNeed& need) {
+      return !need.is_held && get_shard_id(need.range.begin.inode_id) == shard_id;
+    });
+  }
+};
+
+}  // namespace epochfs

@@ -1,0 +1,124 @@
+#include "client/lease/lease_relinquisher.h"
+
+#include <absl/container/btree_map.h>
+
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kReleaseDelay = std::chrono::milliseconds(20);
+constexpr int kIdleChecksPerTimeout = 4;
+
+}  // namespace
+
+LeaseRelinquisher::LeaseRelinquisher(SessionContext& context, ShardRequester& requester,
+                                     EpochPipeline& pipeline, ObjectCache& cache,
+                                     const InodeAllocator& allocator,
+                                     const ReferenceTable& references)
+    : context_(context),
+      requester_(requester),
+      pipeline_(pipeline),
+      cache_(cache),
+      allocator_(allocator),
+      references_(references),
+      release_timer_(context.runtime),
+      idle_timer_(context.runtime) {
+  idle_timer_.start_periodic(context.options.exclusive_idle_timeout / kIdleChecksPerTimeout,
+                             [this] { downgrade_idle_leases(); });
+}
+
+std::vector<InodeId> LeaseRelinquisher::retain_references(const KeyRange& range) {
+  std::vector<InodeId> inode_ids;
+  for (auto reference = references_.lower_bound(range.begin.inode_id);
+       reference != references_.end() && Key{reference->first, kAccessPosition} < range.end;
+       ++reference) {
+    if (range.contains(Key{reference->first, kAccessPosition})) {
+      inode_ids.push_back(reference->first);
+      retained_ids_.insert(reference->first);
+    }
+  }
+  return inode_ids;
+}
+
+void LeaseRelinquisher::release_object(InodeId inode_id) {
+  const bool was_retained = retained_ids_.erase(inode_id) > 0;
+  Inode* inode = cache_.find_inode(inode_id);
+  const bool is_orphan = inode != nullptr && inode->is_orphan();
+  const LeaseMode status_mode = cache_.get_mode({inode_id, kStatusPosition});
+  if (is_orphan && is_exclusive(status_mode)) {
+    pipeline_.begin_bookkeeping(survives_expiry(status_mode))
+        .record_destruction(*inode, context_.runtime.get_time());
+    pipeline_.end_mutation();
+  } else if (is_orphan || (was_retained && (inode == nullptr || !inode->has_access))) {
+    released_ids_.insert(inode_id);
+    if (!release_timer_.is_pending()) {
+      release_timer_.start_once(kReleaseDelay, [this] { relinquish_released_objects(); });
+    }
+  }
+}
+
+void LeaseRelinquisher::relinquish_released_objects() {
+  std::vector<proto::Lease> limits;
+  for (const InodeId inode_id : std::exchange(released_ids_, {})) {
+    const Inode* inode = cache_.find_inode(inode_id);
+    if (inode == nullptr || !inode->has_access || inode->is_orphan()) {
+      limits.push_back(make_lease(make_object_range(inode_id), proto::LEASE_MODE_NONE));
+    }
+  }
+  send_limits(limits);
+}
+
+void LeaseRelinquisher::downgrade_idle_leases() {
+  if (std::exchange(last_seen_sequence_, pipeline_.get_last_user_sequence()) !=
+      pipeline_.get_last_user_sequence()) {
+    idle_check_count_ = 0;
+  }
+  if (++idle_check_count_ <= kIdleChecksPerTimeout) {
+    return;
+  }
+  const std::deque<KeyRange>& fresh_ranges = allocator_.get_fresh_ranges();
+  RangeMap<bool> idle_keys;
+  cache_.get_leases().visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
+    if (mode > proto::LEASE_MODE_SHARED) {
+      idle_keys.assign_value(range, true);
+    }
+  });
+  const auto remove_fresh_ranges = [&] {
+    for (const KeyRange& range : fresh_ranges) {
+      idle_keys.assign_value(range, false);
+    }
+  };
+  remove_fresh_ranges();
+  // Name whole shards, because the servers may know of leases that the cache has evicted.
+  absl::btree_set<ShardId> shard_ids;
+  idle_keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_idle) {
+    if (is_idle) {
+      shard_ids.insert(get_shard_id(range.begin.inode_id));
+    }
+  });
+  for (const ShardId shard_id : shard_ids) {
+    idle_keys.assign_value({{make_id(shard_id, 0), 0}, {make_id(shard_id + 1, 0) - 1, 0}}, true);
+  }
+  remove_fresh_ranges();
+  std::vector<proto::Lease> limits;
+  idle_keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_idle) {
+    if (is_idle) {
+      limits.push_back(make_lease(range, proto::LEASE_MODE_SHARED));
+    }
+  });
+  send_limits(limits);
+}
+
+void LeaseRelinquisher::send_limits(const std::vector<proto::Lease>& limits) {
+  absl::btree_map<ShardId, proto::ShardRequest> requests;
+  for (const proto::Lease& limit : limits) {
+    *requests[get_shard_id(limit.begin_inode_id())].mutable_relinquish()->add_limits() = limit;
+  }
+  for (auto& [shard_id, request] : requests) {
+    requester_.send_request(std::move(request), {.shard_id = shard_id},
+                            [](const Result<proto::ShardReply>&) {});
+  }
+}
+
+}  // namespace epochfs

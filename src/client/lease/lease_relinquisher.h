@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <vector>
+
+#include "client/cache/object_cache.h"
+#include "client/lease/inode_allocator.h"
+#include "client/lease/reference_table.h"
+#include "client/link/shard_requester.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Gives up the leases that the session no longer needs: those on objects that lost their last
+// reference, and idle exclusive ones, which would block other offices if this one were cut off.
+class LeaseRelinquisher {
+ public:
+  LeaseRelinquisher(SessionContext& context, ShardRequester& requester, EpochPipeline& pipeline,
+                    ObjectCache& cache, const InodeAllocator& allocator,
+                    const ReferenceTable& references);
+
+  // Returns the referenced objects whose access keys are in `range`, which is being released.
+  std::vector<InodeId> retain_references(const KeyRange& range);
+  // Call it when the last reference to the object is dropped.
+  void release_object(InodeId inode_id);
+
+ private:
+  void downgrade_idle_leases();
+  void relinquish_released_objects();
+  void send_limits(const std::vector<proto::Lease>& limits);
+
+  SessionContext& context_;
+  ShardRequester& requester_;
+  EpochPipeline& pipeline_;
+  ObjectCache& cache_;
+  const InodeAllocator& allocator_;
+  const ReferenceTable& references_;
+  absl::btree_set<InodeId> retained_ids_;  // Held in mode REFERENCED.
+  absl::btree_set<InodeId> released_ids_;  // To be relinquished.
+  Sequence last_seen_sequence_ = 0;
+  int64_t idle_check_count_ = 0;
+  Timer release_timer_;
+  Timer idle_timer_;
+};
+
+}  // namespace epochfs

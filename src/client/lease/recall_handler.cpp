@@ -1,0 +1,152 @@
+#include "client/lease/recall_handler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kMaxDeferralDuration = std::chrono::seconds(1);
+constexpr Duration kDeferralCheckInterval = std::chrono::milliseconds(100);
+
+// The limits of each recall are ascending and disjoint.
+bool are_overlapping(const proto::Recall& first, const proto::Recall& second) {
+  auto left = first.limits().begin();
+  auto right = second.limits().begin();
+  while (left != first.limits().end() && right != second.limits().end()) {
+    if (get_range(*left).overlaps(get_range(*right))) {
+      return true;
+    }
+    ++(get_range(*left).end <= get_range(*right).end ? left : right);
+  }
+  return false;
+}
+
+}  // namespace
+
+void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall) {
+  const auto known = std::ranges::find_if(recalls_, [&](const PendingRecall& pending) {
+    return pending.shard_id == shard_id && pending.recall.generation() == recall.generation();
+  });
+  if (known == recalls_.end()) {
+    ++session_.context.counters.recall_count;
+    recalls_.push_back(
+        {.shard_id = shard_id,
+         .recall = recall,
+         .deferral_deadline = session_.context.runtime.get_time() + kMaxDeferralDuration});
+  } else {
+    known->recall.set_priority(recall.priority());
+    known->recall.set_waiter_session_id(recall.waiter_session_id());
+  }
+  start_ready_recalls();
+}
+
+void RecallHandler::start_ready_recalls() {
+  for (auto pending = recalls_.begin(); pending != recalls_.end(); ++pending) {
+    if (pending->is_started) {
+      continue;
+    }
+    if (is_ready(pending)) {
+      pending->is_started = true;
+      write_back_upper_cache(pending);
+    } else if (!deferral_timer_.is_pending()) {
+      PROBE("client.recall_deferred");
+      deferral_timer_.start_once(kDeferralCheckInterval, [this] { start_ready_recalls(); });
+    }
+  }
+}
+
+bool RecallHandler::is_ready(RecallIterator pending) const {
+  // A new leader recalls the same keys again. That recall must not finish before the first.
+  const bool is_behind_another = std::ranges::any_of(recalls_, [&](const PendingRecall& other) {
+    return other.is_started && !other.is_invalidated && other.shard_id == pending->shard_id &&
+           are_overlapping(other.recall, pending->recall);
+  });
+  return !is_behind_another && (session_.context.runtime.get_time() >= pending->deferral_deadline ||
+                                !session_.should_defer(pending->shard_id, pending->recall));
+}
+
+void RecallHandler::write_back_upper_cache(RecallIterator pending) {
+  std::vector<KeyRange> ranges;
+  for (const proto::Lease& limit : pending->recall.limits()) {
+    session_.cache.get_leases().visit_runs(get_range(limit),
+                                           [&](const KeyRange& range, LeaseMode mode) {
+                                             if (is_exclusive(mode)) {
+                                               ranges.push_back(range);
+                                             }
+                                           });
+  }
+  if (ranges.empty() || session_.upper_cache == nullptr ||
+      !session_.upper_cache->write_back_ranges(
+          ranges, lifetime_.guard_callback([this, pending] { stop_using_leases(pending); }))) {
+    stop_using_leases(pending);
+  }
+}
+
+void RecallHandler::stop_using_leases(RecallIterator pending) {
+  const proto::Recall& recall = pending->recall;
+  const bool is_voluntary =
+      recall.waiter_session_id() == session_.context.session_id || recall.waiter_session_id() == 0;
+  std::vector<KeyRange> dropped_ranges;
+  for (const proto::Lease& limit : recall.limits()) {
+    const KeyRange range = get_range(limit);
+    const Sequence sequence = get_flush_sequence(range);
+    pending->flush_sequence = std::max(pending->flush_sequence, sequence);
+    if (sequence > session_.pipeline.get_backlog().get_sealed_sequence()) {
+      session_.pipeline.seal_epoch();
+    }
+    session_.cache.limit_leases(range, limit.mode());
+    session_.acquirer.add_barrier({range, limit.mode(), recall.generation(), sequence});
+    if (!is_voluntary && range.end <= Key{range.begin.inode_id + 1, 0}) {
+      session_.acquirer.record_recall(range.begin.inode_id);
+    }
+    if (!is_readable(limit.mode())) {
+      dropped_ranges.push_back(range);
+    }
+  }
+  session_.pipeline.request_flush(pending->flush_sequence);
+  if (dropped_ranges.empty() || session_.upper_cache == nullptr) {
+    send_release(pending);
+    return;
+  }
+  session_.upper_cache->invalidate_ranges(std::move(dropped_ranges),
+                                          lifetime_.guard_callback([this, pending] {
+                                            send_release(pending);
+                                            start_ready_recalls();
+                                          }));
+}
+
+Sequence RecallHandler::get_flush_sequence(const KeyRange& range) const {
+  Sequence sequence = session_.acquirer.get_released_sequence(range);
+  session_.cache.visit_inodes(range, [&](const Inode& inode) {
+    // Any mutation may have depended on a pinned directory.
+    const Key access_key{inode.inode_id, kAccessPosition};
+    const bool is_pin = inode.is_directory() && range.contains(access_key) &&
+                        session_.cache.get_mode(access_key) >= proto::LEASE_MODE_PINNED;
+    sequence = std::max(
+        sequence, is_pin ? session_.pipeline.get_accepted_sequence() : inode.last_change_sequence);
+  });
+  return sequence;
+}
+
+void RecallHandler::send_release(RecallIterator pending) {
+  pending->is_invalidated = true;
+  proto::ShardRequest request;
+  proto::ReleaseRequest& release = *request.mutable_release();
+  release.set_generation(pending->recall.generation());
+  for (const proto::Lease& limit : pending->recall.limits()) {
+    if (!is_readable(limit.mode())) {
+      for (const InodeId inode_id : session_.relinquisher.retain_references(get_range(limit))) {
+        release.add_referenced_inode_ids(inode_id);
+      }
+    }
+  }
+  session_.requester.send_request(
+      std::move(request),
+      {.shard_id = pending->shard_id, .after_sequence = pending->flush_sequence},
+      [this, pending](const Result<proto::ShardReply>&) { recalls_.erase(pending); });
+}
+
+}  // namespace epochfs

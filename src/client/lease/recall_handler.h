@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "client/lease/lease_acquirer.h"
+#include "client/lease/lease_relinquisher.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Answers recalls: it writes back the upper cache, stops using the leases, flushes what they
+// covered, invalidates the upper cache, and releases them behind that flush.
+class RecallHandler {
+ public:
+  // Whether an older operation, which waits for something else, needs leases of the recall.
+  using DeferralPredicate = std::function<bool(ShardId, const proto::Recall&)>;
+
+  struct Dependencies {
+    SessionContext& context;
+    ShardRequester& requester;
+    EpochPipeline& pipeline;
+    ObjectCache& cache;
+    LeaseAcquirer& acquirer;
+    LeaseRelinquisher& relinquisher;
+    UpperCache* upper_cache = nullptr;
+    DeferralPredicate should_defer;
+  };
+
+  explicit RecallHandler(Dependencies dependencies)
+      : session_(std::move(dependencies)), deferral_timer_(session_.context.runtime) {}
+
+  void receive_recall(ShardId shard_id, const proto::Recall& recall);
+  // Call it when the result of `should_defer` may have changed.
+  void start_ready_recalls();
+
+ private:
+  struct PendingRecall {
+    ShardId shard_id = 0;
+    proto::Recall recall;
+    TimePoint deferral_deadline;
+    bool is_started = false;
+    bool is_invalidated = false;
+    Sequence flush_sequence = 0;
+  };
+  using RecallIterator = std::list<PendingRecall>::iterator;
+
+  [[nodiscard]] bool is_ready(RecallIterator pending) const;
+  void write_back_upper_cache(RecallIterator pending);
+  void stop_using_leases(RecallIterator pending);
+  [[nodiscard]] Sequence get_flush_sequence(const KeyRange& range) const;
+  void send_release(RecallIterator pending);
+
+  Dependencies session_;
+  std::list<PendingRecall> recalls_;  // In order of arrival.
+  Timer deferral_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

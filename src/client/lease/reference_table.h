@@ -1,0 +1,14 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+
+#include "model/identifiers.h"
+
+namespace epochfs {
+
+// The number of references that the client's user holds on each object. It outlives sessions.
+using ReferenceTable = absl::btree_map<InodeId, uint64_t>;
+
+}  // namespace epochfs

@@ -1,0 +1,104 @@
+#include "client/lease/space_grants.h"
+
+#include <memory>
+#include <utility>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Space kMaxWindow{512 * kMiB, 262144};
+
+}  // namespace
+
+Space SpaceGrants::get_unused_grant(ShardId shard_id) const {
+  const auto grant = grants_.find(shard_id);
+  return grant == grants_.end() ? Space{}
+                                : grant->second.granted_total - grant->second.charged_total;
+}
+
+Space SpaceGrants::get_total_unused_grant() const {
+  Space total;
+  for (const auto& [shard_id, grant] : grants_) {
+    total += get_unused_grant(shard_id);
+  }
+  return total;
+}
+
+void SpaceGrants::charge_grant(ShardId shard_id, const Space& cost, OpenEpoch& epoch) {
+  if (cost == Space{}) {
+    return;
+  }
+  Grant& grant = grants_[shard_id];
+  grant.charged_total += cost;
+  CHECK(grant.granted_total.covers(grant.charged_total));
+  epoch.record_charge(shard_id, cost);
+  const Space unused = grant.granted_total - grant.charged_total;
+  if (grant.may_top_up && grant.request_count == 0 && !(unused + unused).covers(grant.window)) {
+    request_space(shard_id, {});
+  }
+}
+
+SharedOutcome SpaceGrants::request_space(ShardId shard_id, const Space& cost,
+                                         Sequence after_sequence) {
+  Grant& grant = grants_[shard_id];
+  if (cost != Space{} && grant.may_top_up) {
+    grant.window = get_minimum(grant.window + grant.window, kMaxWindow);
+  }
+  ++grant.request_count;
+  const Space required_total = grant.charged_total + cost;
+  const Space desired_total = required_total + grant.window;
+  proto::ShardRequest request;
+  *request.mutable_space()->mutable_required_total() = encode_space(required_total);
+  *request.mutable_space()->mutable_desired_total() = encode_space(desired_total);
+
+  auto outcome = std::make_shared<RequestOutcome>();
+  requester_.send_request(
+      std::move(request), {.shard_id = shard_id, .after_sequence = after_sequence},
+      [this, shard_id, required_total, desired_total,
+       outcome](const Result<proto::ShardReply>& reply) {
+        Grant& updated = grants_[shard_id];
+        --updated.request_count;
+        outcome->is_finished = true;
+        if (!reply) {
+          updated.may_top_up = false;
+          outcome->error = reply.error();
+          return;
+        }
+        const Space total =
+            get_maximum(updated.granted_total, decode_space(reply->space().granted_total()));
+        updated.may_top_up = total != updated.granted_total || total.covers(desired_total);
+        updated.granted_total = total;
+        if (!total.covers(required_total)) {
+          outcome->error = {std::errc::no_space_on_device,
+                            fmt::format("shard_id={} has no free space", shard_id)};
+        }
+      });
+  return outcome;
+}
+
+void SpaceGrants::prepare_space(ShardId shard_id, const Space& cost) {
+  if (!grants_.contains(shard_id)) {
+    request_space(shard_id, cost);
+  }
+}
+
+void SpaceGrants::receive_recall(ShardId shard_id, const proto::SpaceRecall& recall) {
+  Grant& grant = grants_[shard_id];
+  grant.may_top_up = false;
+  // A reply that is still in flight may carry more. The operation that waits for it gets to use
+  // that part first, and the shard repeats the recall.
+  if (grant.request_count == 0) {
+    grant.granted_total = get_maximum(grant.granted_total, decode_space(recall.granted_total()));
+  }
+  if (const Space unused = get_unused_grant(shard_id); unused != Space{}) {
+    PROBE("client.space_returned");
+    charge_grant(shard_id, unused, pipeline_.begin_bookkeeping(true));
+    pipeline_.end_mutation();
+  }
+  pipeline_.request_flush(pipeline_.get_accepted_sequence());
+}
+
+}  // namespace epochfs

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/link/shard_requester.h"
+#include "model/space.h"
+
+namespace epochfs {
+
+struct ShardCost {
+  ShardId shard_id = 0;
+  Space space;
+};
+
+// The session's space grants. It tops them up before they run out.
+class SpaceGrants {
+ public:
+  SpaceGrants(ShardRequester& requester, EpochPipeline& pipeline)
+      : requester_(requester), pipeline_(pipeline) {}
+
+  [[nodiscard]] Space get_unused_grant(ShardId shard_id) const;
+  [[nodiscard]] Space get_total_unused_grant() const;
+  // Consumes `cost`, which the unused grant must cover, for the current mutation of `epoch`.
+  void charge_grant(ShardId shard_id, const Space& cost, OpenEpoch& epoch);
+
+  // Asks for an unused grant of at least `cost`, as of the commit of `after_sequence`. The outcome
+  // is ENOSPC if the shard refuses.
+  SharedOutcome request_space(ShardId shard_id, const Space& cost, Sequence after_sequence = 0);
+  // Starts to obtain `cost` for an operation that is still waiting for leases.
+  void prepare_space(ShardId shard_id, const Space& cost);
+  void receive_recall(ShardId shard_id, const proto::SpaceRecall& recall);
+
+ private:
+  struct Grant {
+    Space granted_total;
+    Space charged_total;
+    // How far ahead to ask. It grows when a writer has to wait.
+    Space window{16 * kMiB, 16384};
+    // False while space is scarce, so that the session holds no more than it needs.
+    bool may_top_up = false;
+    int request_count = 0;
+  };
+
+  ShardRequester& requester_;
+  EpochPipeline& pipeline_;
+  absl::btree_map<ShardId, Grant> grants_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,70 @@
+#include "client/link/session_lease.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+constexpr int kRenewalsPerLease = 8;
+// The client gives up this fraction of the lease, for clock drift and kernel timer granularity.
+constexpr int kMarginDivisor = 10;
+constexpr Duration kOutcomePollInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+SessionLease::SessionLease(SessionContext& context, Duration lease_duration,
+                           TimePoint open_request_time,
+                           std::function<void(const proto::SessionState&)> on_inactive)
+    : context_(context),
+      lease_duration_(lease_duration),
+      on_inactive_(std::move(on_inactive)),
+      last_confirmed_time_(open_request_time),
+      timer_(context.runtime) {}
+
+void SessionLease::renew_session() {
+  timer_.cancel();
+  context_.link.abandon_request(request_id_);
+  proto::Message request;
+  request.mutable_renew_session()->set_session_id(context_.session_id);
+  request_id_ = context_.link.send_request(
+      std::move(request), Channel::kControl,
+      [this, request_time = context_.runtime.get_time()](const proto::Message& reply) {
+        receive_reply(reply, request_time);
+      });
+}
+
+void SessionLease::invalidate_lease() {
+  if (!std::exchange(is_invalidated_, true)) {
+    renew_session();
+  }
+}
+
+Duration SessionLease::get_remaining_duration() const {
+  if (is_invalidated_) {
+    return Duration::zero();
+  }
+  const TimePoint deadline =
+      last_confirmed_time_ + lease_duration_ - lease_duration_ / kMarginDivisor;
+  return std::max(deadline - context_.runtime.get_time(), Duration::zero());
+}
+
+void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_time) {
+  if (reply.session_state().phase() == proto::SESSION_PHASE_ACTIVE) {
+    const bool was_valid = is_valid();
+    last_confirmed_time_ = request_time;
+    const TimePoint next_time = request_time + lease_duration_ / kRenewalsPerLease;
+    timer_.start_once(std::max(next_time - context_.runtime.get_time(), Duration::zero()),
+                      [this] { renew_session(); });
+    if (!was_valid) {
+      context_.retry_operations();
+    }
+    return;
+  }
+  timer_.start_once(kOutcomePollInterval, [this] { renew_session(); });
+  if (reply.has_session_state()) {
+    on_inactive_(reply.session_state());
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "client/session_context.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Renews a session, and knows until when the coordinator cannot have expired it.
+class SessionLease {
+ public:
+  // `on_inactive` receives each reply that reports the session as no longer active.
+  SessionLease(SessionContext& context, Duration lease_duration, TimePoint open_request_time,
+               std::function<void(const proto::SessionState&)> on_inactive);
+
+  // Sends a renewal now, in place of an outstanding one.
+  void renew_session();
+  // Makes the lease invalid for good. Renewals continue, to learn the session's outcome.
+  void invalidate_lease();
+
+  [[nodiscard]] Duration get_remaining_duration() const;
+  [[nodiscard]] bool is_valid() const { return get_remaining_duration() > Duration::zero(); }
+
+ private:
+  void receive_reply(const proto::Message& reply, TimePoint request_time);
+
+  SessionContext& context_;
+  Duration lease_duration_;
+  std::function<void(const proto::SessionState&)> on_inactive_;
+  TimePoint last_confirmed_time_;  // When the last confirmed renewal was sent.
+  bool is_invalidated_ = false;
+  uint64_t request_id_ = 0;
+  Timer timer_;
+};
+
+}  // namespace epochfs

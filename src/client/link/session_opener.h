@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "client/link/shard_link.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+struct OpenedSession {
+  SessionId session_id = 0;
+  TimePoint request_time;  // The first lease period starts no earlier.
+  proto::ClusterMap cluster_map;
+  std::vector<std::string> edge_addresses;
+  std::unique_ptr<ShardLink> link;  // To the home shard.
+};
+
+// `shard_id` must be in `cluster_map`.
+[[nodiscard]] ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map,
+                                                 ShardId shard_id);
+
+// Fetches the cluster map, obtains a home shard and opens a session, retrying until it succeeds.
+class SessionOpener {
+ public:
+  // `on_opened` may destroy the opener.
+  SessionOpener(Runtime& runtime, const ClientOptions& options,
+                std::function<void(OpenedSession)> on_opened,
+                std::function<void(const Error&)> on_refused);
+
+  [[nodiscard]] std::string get_connection_error() const;
+
+ private:
+  void request_cluster_map();
+  Result<void> adopt_cluster_map(const proto::ClusterMap& cluster_map);
+  void request_home_shard();
+  void open_session(ShardId shard_id);
+  void handle_refusal(const Error& error);
+
+  Runtime& runtime_;
+  const ClientOptions& options_;
+  std::function<void(OpenedSession)> on_opened_;
+  std::function<void(const Error&)> on_refused_;
+  OpenedSession session_;
+  std::string refusal_;
+  Timer retry_timer_;
+};
+
+}  // namespace epochfs

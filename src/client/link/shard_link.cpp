@@ -1,0 +1,184 @@
+#include "client/link/shard_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kReconnectDelayStep = std::chrono::milliseconds(10);
+constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(300);
+
+}  // namespace
+
+ShardLink::ShardLink(Runtime& runtime, ShardLinkOptions options)
+    : runtime_(runtime), options_(std::move(options)), reconnect_timer_(runtime) {
+  CHECK(!options_.member_ids.empty());
+  connect_to_candidate();
+}
+
+uint64_t ShardLink::send_request(proto::Message message, Channel channel, ReplyHandler on_reply,
+                                 uint64_t expected_reply_bytes) {
+  const uint64_t request_id = next_request_id_++;
+  message.set_request_id(request_id);
+  Request& request = requests_[request_id];
+  request.transfer_bytes = message.ByteSizeLong() + expected_reply_bytes;
+  request.message = std::make_shared<const proto::Message>(std::move(message));
+  request.channel = channel;
+  request.on_reply = std::move(on_reply);
+  transmit_request(request);
+  return request_id;
+}
+
+void ShardLink::abandon_request(uint64_t request_id) { remove_request(request_id); }
+
+void ShardLink::reset_connections() {
+  if (!lanes_.empty()) {
+    handle_failure("the connections were reset", options_.member_ids[candidate_index_]);
+  }
+}
+
+uint64_t ShardLink::get_sent_bytes() const {
+  uint64_t size_bytes = closed_sent_bytes_;
+  for (const Lane& lane : lanes_) {
+    size_bytes += lane.connection->get_sent_bytes();
+  }
+  return size_bytes;
+}
+
+uint64_t ShardLink::get_received_bytes() const {
+  uint64_t size_bytes = closed_received_bytes_;
+  for (const Lane& lane : lanes_) {
+    size_bytes += lane.connection->get_received_bytes();
+  }
+  return size_bytes;
+}
+
+void ShardLink::connect_to_candidate() {
+  lanes_.resize(1 + options_.bulk_connection_count);
+  for (Lane& lane : lanes_) {
+    lane.connection = runtime_.connect({
+        .address = options_.server_addresses[options_.member_ids[candidate_index_]],
+        .service_id = options_.shard_id,
+        .peer_role = proto::ROLE_SERVER,
+        .is_bulk = &lane != lanes_.data(),
+        .is_compressed = true,
+    });
+    lane.connection->set_handlers({
+        .on_message = [this](proto::Message message) { receive_message(std::move(message)); },
+        .on_closed = [this](const Error& error) { handle_failure(error.message, std::nullopt); },
+    });
+  }
+  for (auto& [request_id, request] : requests_) {
+    transmit_request(request);
+  }
+}
+
+void ShardLink::transmit_request(Request& request) {
+  const bool is_bulk = request.channel == Channel::kBulk;
+  if (lanes_.empty() || request.lane_index || (is_bulk && !is_leader_confirmed_)) {
+    return;
+  }
+  const auto lane = is_bulk ? std::ranges::min_element(lanes_.begin() + 1, lanes_.end(), {},
+                                                       &Lane::outstanding_bytes)
+                            : lanes_.begin();
+  request.lane_index = lane - lanes_.begin();
+  lane->outstanding_bytes += request.transfer_bytes;
+  lane->connection->send_shared_message(request.message);
+}
+
+void ShardLink::receive_message(proto::Message message) {
+  if (message.has_not_leader()) {
+    const proto::NotLeader& hint = message.not_leader();
+    handle_failure(
+        "the server does not lead the shard",
+        hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt);
+    return;
+  }
+  confirm_leader();
+  if (message.has_shard_notification()) {
+    if (handlers_.on_notification) {
+      handlers_.on_notification(message.shard_notification());
+    }
+    return;
+  }
+  const auto request = requests_.find(message.request_id());
+  if (request == requests_.end()) {
+    return;
+  }
+  const bool is_state_expected =
+      request->second.message->has_query_session() || request->second.message->has_renew_session();
+  const ReplyHandler on_reply = remove_request(message.request_id());
+  if (!is_state_expected && handlers_.on_session_inactive && message.has_session_state() &&
+      message.session_state().phase() != proto::SESSION_PHASE_ACTIVE) {
+    handlers_.on_session_inactive(message.session_state());
+  } else {
+    on_reply(std::move(message));
+  }
+}
+
+void ShardLink::confirm_leader() {
+  if (std::exchange(is_leader_confirmed_, true)) {
+    return;
+  }
+  failure_count_ = 0;
+  connection_error_.clear();
+  for (auto& [request_id, request] : requests_) {
+    transmit_request(request);
+  }
+}
+
+ShardLink::ReplyHandler ShardLink::remove_request(uint64_t request_id) {
+  auto node = requests_.extract(request_id);
+  if (node.empty()) {
+    return {};
+  }
+  Request& request = node.mapped();
+  if (request.lane_index) {
+    lanes_[*request.lane_index].outstanding_bytes -= request.transfer_bytes;
+  }
+  return std::move(request.on_reply);
+}
+
+void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader_id) {
+  const std::vector<ServerId>& member_ids = options_.member_ids;
+  connection_error_ =
+      fmt::format("server {}: {}", options_.server_addresses[member_ids[candidate_index_]], error);
+  if (std::exchange(is_leader_confirmed_, false)) {
+    PROBE("client.reconnect");
+    spdlog::info("reconnecting to shard_id={}: {}", options_.shard_id, connection_error_);
+  }
+  closed_sent_bytes_ = get_sent_bytes();
+  closed_received_bytes_ = get_received_bytes();
+  lanes_.clear();
+  for (auto& [request_id, request] : requests_) {
+    request.lane_index.reset();
+  }
+
+  const auto leader = std::ranges::find(member_ids, leader_id);
+  if (leader != member_ids.end()) {
+    candidate_index_ = leader - member_ids.begin();
+  } else if (failure_count_ == 0) {
+    candidate_index_ = (candidate_index_ + 1) % member_ids.size();
+  } else {
+    // A fixed order could alternate for ever between a member and the dead leader that it names.
+    const uint64_t step =
+        1 + (runtime_.generate_random_number() % std::max<size_t>(member_ids.size() - 1, 1));
+    candidate_index_ = (candidate_index_ + step) % member_ids.size();
+  }
+  const Duration delay = std::min(kReconnectDelayStep * failure_count_++, kMaxReconnectDelay);
+  reconnect_timer_.start_once(delay, [this] {
+    connect_to_candidate();
+    if (handlers_.on_reconnecting) {
+      handlers_.on_reconnecting();
+    }
+  });
+}
+
+}  // namespace epochfs

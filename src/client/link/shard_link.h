@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/identifiers.h"
+#include "runtime/runtime.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+enum class Channel : uint8_t { kControl, kBulk };
+
+struct ShardLinkOptions {
+  std::vector<std::string> server_addresses;  // Indexed by server id.
+  std::vector<ServerId> member_ids;           // Tried in this order.
+  ShardId shard_id = 0;
+  size_t bulk_connection_count = 0;
+};
+
+// Sends idempotent requests to the leader of one shard. On any failure it reconnects, to another
+// member if needed, and repeats the unanswered requests. A callback may destroy the link.
+class ShardLink {
+ public:
+  using ReplyHandler = std::function<void(proto::Message)>;
+
+  struct Handlers {
+    std::function<void(const proto::ShardNotification&)> on_notification;
+    // Must cause a request on the control channel: bulk requests wait for its reply.
+    Task on_reconnecting;
+    // Receives the replies that report an inactive session, in place of the request's handler.
+    std::function<void(const proto::SessionState&)> on_session_inactive;
+  };
+
+  ShardLink(Runtime& runtime, ShardLinkOptions options);
+
+  void set_handlers(Handlers handlers) { handlers_ = std::move(handlers); }
+
+  // Returns the request id. `expected_reply_bytes` only balances the bulk connections.
+  uint64_t send_request(proto::Message message, Channel channel, ReplyHandler on_reply,
+                        uint64_t expected_reply_bytes = 0);
+  // Drops the request's handler. The leader may still execute the request.
+  void abandon_request(uint64_t request_id);
+  // Replaces the connections, which makes the leader drop the requests that it has buffered.
+  void reset_connections();
+
+  // Empty while the leader answers.
+  [[nodiscard]] const std::string& get_connection_error() const { return connection_error_; }
+  [[nodiscard]] uint64_t get_sent_bytes() const;
+  [[nodiscard]] uint64_t get_received_bytes() const;
+
+ private:
+  struct Request {
+    std::shared_ptr<const proto::Message> message;
+    Channel channel = Channel::kControl;
+    ReplyHandler on_reply;
+    uint64_t transfer_bytes = 0;
+    std::optional<size_t> lane_index;  // Set once sent.
+  };
+
+  // Lane 0 is the control connection.
+  struct Lane {
+    std::unique_ptr<Connection> connection;
+    uint64_t outstanding_bytes = 0;
+  };
+
+  void connect_to_candidate();
+  void transmit_request(Request& request);
+  void receive_message(proto::Message message);
+  void confirm_leader();
+  ReplyHandler remove_request(uint64_t request_id);
+  void handle_failure(std::string error, std::optional<ServerId> leader_id);
+
+  Runtime& runtime_;
+  ShardLinkOptions options_;
+  Handlers handlers_;
+  Timer reconnect_timer_;
+  std::vector<Lane> lanes_;  // Empty between connection attempts.
+  std::map<uint64_t, Request> requests_;
+  uint64_t next_request_id_ = 1;
+  size_t candidate_index_ = 0;
+  uint32_t failure_count_ = 0;
+  bool is_leader_confirmed_ = false;
+  std::string connection_error_;
+  uint64_t closed_sent_bytes_ = 0;
+  uint64_t closed_received_bytes_ = 0;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "client/epoch/epoch_pipeline.h"
+#include "client/session_context.h"
+
+namespace epochfs {
+
+// Lets the operations that wait for one request learn that it failed.
+struct RequestOutcome {
+  bool is_finished = false;
+  std::optional<Error> error;
+};
+using SharedOutcome = std::shared_ptr<RequestOutcome>;
+
+struct ShardRequestOptions {
+  ShardId shard_id = 0;
+  // The shard sees the request after the committed mutations and after this one, which is flushed.
+  Sequence after_sequence = 0;
+  Channel channel = Channel::kControl;
+  uint64_t expected_reply_bytes = 0;
+};
+
+// Sends requests to shards, ordered behind the session's mutations.
+class ShardRequester {
+ public:
+  using ReplyHandler = std::function<void(Result<proto::ShardReply>)>;
+
+  ShardRequester(SessionContext& context, EpochPipeline& pipeline)
+      : context_(context), pipeline_(pipeline) {}
+
+  // After `on_reply` it completes the returned outcome and retries the waiting operations.
+  SharedOutcome send_request(proto::ShardRequest request, const ShardRequestOptions& options,
+                             ReplyHandler on_reply);
+
+ private:
+  SessionContext& context_;
+  EpochPipeline& pipeline_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,113 @@
+#include "client/operation/lease_check.h"
+
+namespace epochfs {
+
+void LeaseCheck::require_access(InodeId inode_id, InodeId directory_id) {
+  require_shared(make_key_range(inode_id, kAccessPosition), {inode_id, directory_id});
+}
+
+void LeaseCheck::require_attributes(InodeId inode_id, InodeId directory_id) {
+  require_shared({{inode_id, kAccessPosition}, {inode_id, kStatusPosition + 1}},
+                 {inode_id, directory_id});
+}
+
+void LeaseCheck::require_entries(InodeId directory_id, const KeyRange& range) {
+  require_shared(range, {directory_id, directory_id, range.begin.position});
+}
+
+void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
+                                       InodeId directory_id) {
+  const LeaseMiss miss{inode_id, directory_id};
+  require_exclusive({inode_id, kStatusPosition}, true, miss);
+  if (is_access_changed) {
+    require_exclusive({inode_id, kAccessPosition}, true, miss);
+  } else {
+    require_access(inode_id, directory_id);
+  }
+  if (directory_id == 0) {
+    if (const Inode* inode = session_.cache.find_inode(inode_id)) {
+      require_pins(inode->get_parent_id());
+    }
+  }
+}
+
+void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name,
+                                      const EntryChangeOptions& options) {
+  const LeaseMiss miss{.inode_id = directory_id,
+                       .directory_id = directory_id,
+                       .item = name.position,
+                       .is_adding_entry = options.is_adding};
+  require_exclusive({directory_id, name.position}, options.prefers_edge_backing, miss);
+  require_exclusive({directory_id, kStatusPosition}, options.prefers_edge_backing, miss);
+  require_pins(directory_id);
+}
+
+void LeaseCheck::require_mode(const KeyRange& range, LeaseMode mode, bool is_held, LeaseMiss miss) {
+  needs_.needs.push_back({range, mode, is_held});
+  if (is_held) {
+    return;
+  }
+  is_satisfied_ = false;
+  if (needs_.first_miss.inode_id == 0) {
+    miss.mode = mode;
+    if (miss.item == 0) {
+      miss.item = miss.inode_id;
+    }
+    if (const Inode* inode = session_.cache.find_inode(miss.inode_id);
+        inode != nullptr && miss.directory_id == 0) {
+      miss.directory_id = inode->get_parent_id();
+    }
+    needs_.first_miss = miss;
+  }
+}
+
+void LeaseCheck::require_shared(const KeyRange& range, const LeaseMiss& miss) {
+  require_mode(range, proto::LEASE_MODE_SHARED, is_readable(session_.cache.get_weakest_mode(range)),
+               miss);
+}
+
+void LeaseCheck::require_exclusive(Key key, bool prefers_edge_backing, const LeaseMiss& miss) {
+  const LeaseMode held_mode = session_.cache.get_mode(key);
+  prefers_edge_backing = prefers_edge_backing && session_.pipeline.has_edges();
+  // Waiting once for an edge-backed lease costs the round trip that every save would cost without.
+  const bool is_held =
+      held_mode == proto::LEASE_MODE_EDGE_BACKED ||
+      (is_exclusive(held_mode) && !(prefers_edge_backing && should_request_backing(key.inode_id)));
+  require_mode(make_key_range(key.inode_id, key.position),
+               prefers_edge_backing ? proto::LEASE_MODE_EDGE_BACKED : proto::LEASE_MODE_EXCLUSIVE,
+               is_held, miss);
+  is_edge_backed_ = is_edge_backed_ && survives_expiry(held_mode);
+}
+
+void LeaseCheck::require_pins(InodeId directory_id) {
+  ObjectCache& cache = session_.cache;
+  bool is_chain_backed = true;
+  for (InodeId inode_id = directory_id; inode_id != 0;) {
+    const Inode* inode = cache.find_inode(inode_id);
+    if (inode != nullptr && inode->pin_generation == cache.get_pin_generation()) {
+      break;
+    }
+    const LeaseMode mode = cache.get_mode({inode_id, kAccessPosition});
+    if (mode == proto::LEASE_MODE_EXCLUSIVE) {
+      require_exclusive({inode_id, kAccessPosition}, true, {});
+    } else {
+      require_mode(make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED,
+                   survives_expiry(mode), {});
+    }
+    is_chain_backed = is_chain_backed && survives_expiry(mode);
+    inode_id = inode == nullptr ? 0 : inode->get_parent_id();
+  }
+  if (!is_chain_backed) {
+    is_edge_backed_ = false;
+  } else if (Inode* directory = cache.find_inode(directory_id)) {
+    directory->pin_generation = cache.get_pin_generation();
+  }
+}
+
+bool LeaseCheck::should_request_backing(InodeId inode_id) const {
+  const Inode* inode = session_.cache.find_inode(inode_id);
+  return inode != nullptr && (!inode->backing_retry_time ||
+                              *inode->backing_retry_time <= session_.context.runtime.get_time());
+}
+
+}  // namespace epochfs

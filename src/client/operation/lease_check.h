@@ -1,0 +1,50 @@
+#pragma once
+
+#include "base/result.h"
+#include "client/lease/lease_needs.h"
+#include "client/session.h"
+
+namespace epochfs {
+
+// Collects the leases that one call needs. A call names all that it can before it waits, so that
+// one round trip obtains them together.
+class LeaseCheck {
+ public:
+  LeaseCheck(Session& session, LeaseNeeds& needs) : session_(session), needs_(needs) {}
+
+  // `directory_id` is the directory through which the object was reached, if that is known.
+  void require_access(InodeId inode_id, InodeId directory_id = 0);
+  void require_attributes(InodeId inode_id, InodeId directory_id = 0);
+  // The keys of `directory_id` in `range`, which are entries.
+  void require_entries(InodeId directory_id, const KeyRange& range);
+
+  // For a change to the object's status or data, and optionally to its access record.
+  void require_object_change(InodeId inode_id, bool is_access_changed, InodeId directory_id = 0);
+
+  struct EntryChangeOptions {
+    bool is_adding = false;
+    // A change that no save is likely to follow need not block other offices after an expiry.
+    bool prefers_edge_backing = true;
+  };
+  // For a change to one name. It pins the directory and its ancestors.
+  void require_entry_change(InodeId directory_id, const EntryName& name,
+                            const EntryChangeOptions& options);
+
+  [[nodiscard]] bool is_satisfied() const { return is_satisfied_; }
+  // Whether all exclusive leases and pins that were required survive expiry.
+  [[nodiscard]] bool is_edge_backed() const { return is_edge_backed_; }
+
+ private:
+  void require_mode(const KeyRange& range, LeaseMode mode, bool is_held, LeaseMiss miss);
+  void require_shared(const KeyRange& range, const LeaseMiss& miss);
+  void require_exclusive(Key key, bool prefers_edge_backing, const LeaseMiss& miss);
+  void require_pins(InodeId directory_id);
+  [[nodiscard]] bool should_request_backing(InodeId inode_id) const;
+
+  Session& session_;
+  LeaseNeeds& needs_;
+  bool is_satisfied_ = true;
+  bool is_edge_backed_ = true;
+};
+
+}  // namespace epochfs

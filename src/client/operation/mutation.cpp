@@ -1,0 +1,110 @@
+#include "client/operation/mutation.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "model/limits.h"
+
+namespace epochfs {
+
+Mutation::Mutation(Session& session, bool is_edge_backed, std::span<const ShardCost> costs)
+    : session_(session),
+      epoch_(session.pipeline.begin_mutation(is_edge_backed)),
+      time_ns_(session.context.runtime.get_wall_time_ns()) {
+  for (const auto& [shard_id, cost] : costs) {
+    session_.grants.charge_grant(shard_id, cost, epoch_);
+  }
+}
+
+Mutation::~Mutation() { session_.pipeline.end_mutation(); }
+
+Inode& Mutation::create_inode(InodeId inode_id, proto::Access access) {
+  Inode& inode = session_.cache.create_inode(inode_id);
+  inode.access = std::move(access);
+  inode.status.set_access_time_ns(time_ns_);
+  session_.cache.update_access_bytes(inode);
+  session_.blocks.reset_file(inode);
+  epoch_.record_creation(inode, session_.context.runtime.get_time());
+  change_content(inode);
+  return inode;
+}
+
+void Mutation::add_link(Inode& parent, const EntryName& name, Inode& child) {
+  auto& parent_ids = *child.access.mutable_parent_ids();
+  parent_ids.Add(parent.inode_id);
+  std::rotate(std::upper_bound(parent_ids.begin(), parent_ids.end() - 1, parent.inode_id),
+              parent_ids.end() - 1, parent_ids.end());
+  change_entry(parent, name, child, true);
+}
+
+void Mutation::remove_link(Inode& parent, const EntryName& name, Inode& child) {
+  auto& parent_ids = *child.access.mutable_parent_ids();
+  const auto parent_id = std::lower_bound(parent_ids.begin(), parent_ids.end(), parent.inode_id);
+  CHECK(parent_id != parent_ids.end() && *parent_id == parent.inode_id, "inode_id={} parent_id={}",
+        child.inode_id, parent.inode_id);
+  parent_ids.erase(parent_id);
+  change_entry(parent, name, child, false);
+  if (child.is_directory() && child.status.entry_count() > 0) {
+    session_.cache.advance_pin_generation();
+  }
+  child.pin_generation = 0;
+}
+
+void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, bool is_added) {
+  epoch_.record_entry_change(parent, name);
+  session_.cache.set_entry(
+      parent, name, is_added ? EntryTarget{child.inode_id, child.access.type()} : EntryTarget{});
+  const auto adjust_count = [&](uint64_t count) { return is_added ? count + 1 : count - 1; };
+  parent.status.set_entry_count(adjust_count(parent.status.entry_count()));
+  if (child.is_directory()) {
+    parent.status.set_subdirectory_count(adjust_count(parent.status.subdirectory_count()));
+  }
+  change_content(parent);
+  change_access(child);
+}
+
+void Mutation::destroy_if_unused(Inode& inode) {
+  if (inode.is_orphan() && !session_.references.contains(inode.inode_id)) {
+    epoch_.record_destruction(inode, session_.context.runtime.get_time());
+  }
+}
+
+void Mutation::change_status(Inode& inode) {
+  epoch_.record_change(inode);
+  inode.status.set_change_time_ns(time_ns_);
+}
+
+void Mutation::change_access(Inode& inode) {
+  session_.cache.update_access_bytes(inode);
+  epoch_.record_access_change(inode);
+  inode.status.set_change_time_ns(time_ns_);
+}
+
+void Mutation::change_content(Inode& inode) {
+  change_status(inode);
+  inode.status.set_modification_time_ns(time_ns_);
+}
+
+void Mutation::resize_file(Inode& inode, uint64_t size_bytes) {
+  change_content(inode);
+  if (size_bytes < inode.status.size_bytes()) {
+    epoch_.record_truncation(inode, size_bytes);
+    session_.blocks.truncate_file(inode, size_bytes);
+  }
+  inode.status.set_size_bytes(size_bytes);
+}
+
+void Mutation::write_data(Inode& inode, uint64_t offset, std::string_view data) {
+  change_content(inode);
+  inode.status.set_size_bytes(std::max(inode.status.size_bytes(), offset + data.size()));
+  while (!data.empty()) {
+    const uint64_t block_offset = offset % kBlockBytes;
+    const std::string_view piece = data.substr(0, kBlockBytes - block_offset);
+    session_.blocks.write_block(inode, offset / kBlockBytes, block_offset, piece);
+    epoch_.record_write(inode, offset / kBlockBytes, {block_offset, block_offset + piece.size()});
+    offset += piece.size();
+    data.remove_prefix(piece.size());
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "client/operation.h"
+#include "client/session.h"
+
+namespace epochfs {
+
+// Applies one validated mutation to the cache and records it in the open epoch. The caller holds
+// the exclusive leases and the grants, so nothing here can fail.
+class Mutation {
+ public:
+  Mutation(Session& session, bool is_edge_backed, std::span<const ShardCost> costs = {});
+  Mutation(const Mutation&) = delete;
+  Mutation& operator=(const Mutation&) = delete;
+  ~Mutation();
+
+  [[nodiscard]] int64_t get_time_ns() const { return time_ns_; }
+
+  // Returns a new object that has no entry yet.
+  Inode& create_inode(InodeId inode_id, proto::Access access);
+  // Each updates the entry, the child's parents, and the counts and times of both objects.
+  void add_link(Inode& parent, const EntryName& name, Inode& child);
+  void remove_link(Inode& parent, const EntryName& name, Inode& child);
+  // Destroys the object if it has neither an entry nor a reference.
+  void destroy_if_unused(Inode& inode);
+
+  // Each sets the change time. Call change_access after modifying inode.access.
+  void change_status(Inode& inode);
+  void change_access(Inode& inode);
+  // Each sets the modification time too. The blocks that a write covers in part must be loaded.
+  void resize_file(Inode& inode, uint64_t size_bytes);
+  void write_data(Inode& inode, uint64_t offset, std::string_view data);
+
+ private:
+  void change_content(Inode& inode);
+  void change_entry(Inode& parent, const EntryName& name, Inode& child, bool is_added);
+
+  Session& session_;
+  OpenEpoch& epoch_;
+  int64_t time_ns_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,284 @@
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <utility>
+
+#include "client/operation/extended_attributes.h"
+#include "client/operation/mutation.h"
+#include "client/operation/operation_attempt.h"
+#include "model/limits.h"
+#include "model/name.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint32_t kSetGroupIdBit = 02000;
+
+tl::unexpected<Error> make_absent_error(std::string_view name) {
+  return make_error(std::errc::no_such_file_or_directory, "name={:?} does not exist", name);
+}
+
+tl::unexpected<Error> make_exists_error(std::string_view name) {
+  return make_error(std::errc::file_exists, "name={:?} exists", name);
+}
+
+bool is_directory(const EntryTarget& target) {
+  return target.child_type == proto::FILE_TYPE_DIRECTORY;
+}
+
+Result<void> check_removable_type(const EntryTarget& target, bool is_directory_expected) {
+  if (is_directory(target) == is_directory_expected) {
+    return {};
+  }
+  return make_error(is_directory_expected ? std::errc::not_a_directory : std::errc::is_a_directory,
+                    "inode_id={} is {}a directory", target.child_id,
+                    is_directory_expected ? "not " : "");
+}
+
+Result<void> check_empty(const Inode& inode) {
+  if (inode.status.entry_count() > 0) {
+    return make_error(std::errc::directory_not_empty, "inode_id={} has entry_count={}",
+                      inode.inode_id, inode.status.entry_count());
+  }
+  return {};
+}
+
+// Whether `ancestor_id` is `directory_id` or above it. The directory's ancestors must be pinned.
+bool is_ancestor(const ObjectCache& cache, InodeId ancestor_id, InodeId directory_id) {
+  for (const Inode* inode = cache.find_inode(directory_id); inode != nullptr;
+       inode = cache.find_inode(inode->get_parent_id())) {
+    if (inode->inode_id == ancestor_id) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<proto::Access> build_access(const CreateOptions& options) {
+  if (options.type == proto::FILE_TYPE_UNSPECIFIED || !proto::FileType_IsValid(options.type)) {
+    return make_error(std::errc::invalid_argument, "type={} is not a file type",
+                      static_cast<int>(options.type));
+  }
+  proto::Access access;
+  access.set_type(options.type);
+  access.set_mode(options.mode & kModeMask);
+  access.set_user_id(options.user_id);
+  access.set_group_id(options.group_id);
+  if (options.type == proto::FILE_TYPE_SYMLINK) {
+    const size_t size_bytes = options.symlink_target.size();
+    if (size_bytes == 0 || size_bytes > kMaxSymlinkTargetBytes) {
+      return make_error(
+          size_bytes == 0 ? std::errc::no_such_file_or_directory : std::errc::filename_too_long,
+          "symlink_target has {} bytes, outside 1 to {}", size_bytes, kMaxSymlinkTargetBytes);
+    }
+    access.set_symlink_target(std::string(options.symlink_target));
+  }
+  if (options.type == proto::FILE_TYPE_CHARACTER_DEVICE ||
+      options.type == proto::FILE_TYPE_BLOCK_DEVICE) {
+    access.set_device_number(options.device_number);
+  }
+  for (const proto::ExtendedAttribute& attribute : options.extended_attributes) {
+    RETURN_IF_ERROR(change_extended_attribute({attribute.name(), attribute.value()}, access));
+  }
+  return access;
+}
+
+void inherit_group(const proto::Access& parent, proto::Access& child) {
+  if ((parent.mode() & kSetGroupIdBit) != 0) {
+    child.set_group_id(parent.group_id());
+    if (child.type() == proto::FILE_TYPE_DIRECTORY) {
+      child.set_mode(child.mode() | kSetGroupIdBit);
+    }
+  }
+}
+
+}  // namespace
+
+Result<EntryTarget> OperationAttempt::prepare_entry_change(
+    LeaseCheck& check, InodeId parent_id, const EntryName& name,
+    const LeaseCheck::EntryChangeOptions& options) {
+  RETURN_IF_ERROR(validate_name(name.name));
+  check.require_entry_change(parent_id, name, options);
+  return read_entry(check, parent_id, name);
+}
+
+Result<EntryTarget> OperationAttempt::read_entry(const LeaseCheck& check, InodeId parent_id,
+                                                 const EntryName& name) {
+  if (!check.is_satisfied() &&
+      (!is_readable(session_->cache.get_mode({parent_id, name.position})) ||
+       !is_readable(session_->cache.get_mode({parent_id, kAccessPosition})))) {
+    return wait_for_retry();
+  }
+  ASSIGN_OR_RETURN(const Inode* parent, get_directory(parent_id));
+  return parent->get_entry(name);
+}
+
+Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string_view name,
+                                                  const CreateOptions& options) {
+  ASSIGN_OR_RETURN(proto::Access access, build_access(options));
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
+  const ShardId home_shard_id = get_shard_id(session_->context.session_id);
+  absl::InlinedVector<ShardCost, 2> costs = {{home_shard_id, get_object_cost(access)}};
+  if (get_shard_id(parent_id) == home_shard_id) {
+    costs.front().space += get_entry_cost(name);
+  } else {
+    costs.push_back({get_shard_id(parent_id), get_entry_cost(name)});
+  }
+  for (const auto& [shard_id, cost] : costs) {
+    session_->grants.prepare_space(shard_id, cost);
+  }
+
+  const EntryName entry_name = make_entry_name(name);
+  ASSIGN_OR_RETURN(
+      const EntryTarget existing,
+      prepare_entry_change(
+          check, parent_id, entry_name,
+          {.is_adding = true, .prefers_edge_backing = options.type != proto::FILE_TYPE_DIRECTORY}));
+  if (existing.child_id != 0) {
+    return make_exists_error(name);
+  }
+  RETURN_IF_ERROR(wait_for_leases(check));
+  const std::optional<InodeId> inode_id = session_->allocator.peek_id();
+  if (!inode_id) {
+    state_.requests.push_back(session_->allocator.request_ids());
+    return wait_for_retry();
+  }
+  RETURN_IF_ERROR(wait_for_space(costs));
+
+  ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
+  inherit_group(parent->access, access);
+  session_->allocator.consume_id();
+  Mutation mutation(*session_, check.is_edge_backed(), costs);
+  Inode& inode = mutation.create_inode(*inode_id, std::move(access));
+  mutation.add_link(*parent, entry_name, inode);
+  return make_view(inode);
+}
+
+Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent_id,
+                                                std::string_view name) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
+  const EntryName entry_name = make_entry_name(name);
+  check.require_object_change(inode_id, true);
+  ASSIGN_OR_RETURN(const EntryTarget existing,
+                   prepare_entry_change(check, parent_id, entry_name, {.is_adding = true}));
+  if (existing.child_id != 0) {
+    return make_exists_error(name);
+  }
+  RETURN_IF_ERROR(wait_for_leases(check));
+  ASSIGN_OR_RETURN(Inode* const inode, get_inode(inode_id));
+  if (inode->is_directory()) {
+    return make_error(std::errc::operation_not_permitted, "inode_id={} is a directory", inode_id);
+  }
+  if (inode->is_orphan()) {
+    return make_error(std::errc::no_such_file_or_directory, "inode_id={} was unlinked", inode_id);
+  }
+  if (std::cmp_greater_equal(inode->access.parent_ids_size(), kMaxLinkCount)) {
+    return make_error(std::errc::too_many_links, "inode_id={} has {} links", inode_id,
+                      kMaxLinkCount);
+  }
+  const std::array<ShardCost, 1> costs = {{{get_shard_id(parent_id), get_entry_cost(name)}}};
+  RETURN_IF_ERROR(wait_for_space(costs));
+
+  ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
+  Mutation(*session_, check.is_edge_backed(), costs).add_link(*parent, entry_name, *inode);
+  return make_view(*inode);
+}
+
+Result<void> OperationAttempt::unlink_file(InodeId parent_id, std::string_view name) {
+  return remove_entry(parent_id, name, false);
+}
+
+Result<void> OperationAttempt::remove_directory(InodeId parent_id, std::string_view name) {
+  return remove_entry(parent_id, name, true);
+}
+
+Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view name,
+                                            bool is_directory_expected) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
+  const EntryName entry_name = make_entry_name(name);
+  ASSIGN_OR_RETURN(const EntryTarget target,
+                   prepare_entry_change(check, parent_id, entry_name,
+                                        {.prefers_edge_backing = !is_directory_expected}));
+  if (target.child_id == 0) {
+    return make_absent_error(name);
+  }
+  RETURN_IF_ERROR(check_removable_type(target, is_directory_expected));
+  check.require_object_change(target.child_id, true, parent_id);
+  RETURN_IF_ERROR(wait_for_leases(check));
+  ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
+  ASSIGN_OR_RETURN(Inode* const child, get_inode(target.child_id));
+  RETURN_IF_ERROR(check_empty(*child));
+
+  Mutation mutation(*session_, check.is_edge_backed());
+  mutation.remove_link(*parent, entry_name, *child);
+  mutation.destroy_if_unused(*child);
+  return {};
+}
+
+Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::string_view source_name,
+                                            InodeId target_parent_id, std::string_view target_name,
+                                            RenameMode mode) {
+  RETURN_IF_ERROR(validate_name(source_name));
+  RETURN_IF_ERROR(validate_name(target_name));
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
+  const EntryName source_entry = make_entry_name(source_name);
+  const EntryName target_entry = make_entry_name(target_name);
+  check.require_entry_change(source_parent_id, source_entry, {});
+  check.require_entry_change(target_parent_id, target_entry, {.is_adding = true});
+  ASSIGN_OR_RETURN(const EntryTarget source, read_entry(check, source_parent_id, source_entry));
+  ASSIGN_OR_RETURN(const EntryTarget target, read_entry(check, target_parent_id, target_entry));
+  const bool is_exchange = mode == RenameMode::kExchange;
+  if (source.child_id == 0 || (is_exchange && target.child_id == 0)) {
+    return make_absent_error(source.child_id == 0 ? source_name : target_name);
+  }
+  if (mode == RenameMode::kNoReplace && target.child_id != 0) {
+    return make_exists_error(target_name);
+  }
+  if (source.child_id == target.child_id) {
+    return {};
+  }
+  check.require_object_change(source.child_id, true, source_parent_id);
+  if (target.child_id != 0) {
+    check.require_object_change(target.child_id, true, target_parent_id);
+  }
+  RETURN_IF_ERROR(wait_for_leases(check));
+
+  const ObjectCache& cache = session_->cache;
+  if (is_directory(source) && is_ancestor(cache, source.child_id, target_parent_id)) {
+    return make_error(std::errc::invalid_argument, "inode_id={} would contain itself",
+                      source.child_id);
+  }
+  if (is_directory(target) && is_ancestor(cache, target.child_id, source_parent_id)) {
+    return make_error(is_exchange ? std::errc::invalid_argument : std::errc::directory_not_empty,
+                      "inode_id={} contains the source", target.child_id);
+  }
+  ASSIGN_OR_RETURN(Inode* const source_parent, get_directory(source_parent_id));
+  ASSIGN_OR_RETURN(Inode* const target_parent, get_directory(target_parent_id));
+  ASSIGN_OR_RETURN(Inode* const moved, get_inode(source.child_id));
+  Inode* displaced = nullptr;
+  absl::InlinedVector<ShardCost, 1> costs;
+  if (target.child_id == 0) {
+    costs.push_back({get_shard_id(target_parent_id), get_entry_cost(target_name)});
+    RETURN_IF_ERROR(wait_for_space(costs));
+  } else {
+    ASSIGN_OR_RETURN(displaced, get_inode(target.child_id));
+    if (!is_exchange) {
+      RETURN_IF_ERROR(check_removable_type(target, is_directory(source)));
+      RETURN_IF_ERROR(check_empty(*displaced));
+    }
+  }
+
+  Mutation mutation(*session_, check.is_edge_backed(), costs);
+  mutation.remove_link(*source_parent, source_entry, *moved);
+  if (displaced != nullptr) {
+    mutation.remove_link(*target_parent, target_entry, *displaced);
+    if (is_exchange) {
+      mutation.add_link(*source_parent, source_entry, *displaced);
+    }
+    mutation.destroy_if_unused(*displaced);
+  }
+  mutation.add_link(*target_parent, target_entry, *moved);
+  return {};
+}
+
+}  // namespace epochfs

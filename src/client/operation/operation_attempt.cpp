@@ -1,0 +1,185 @@
+#include "client/operation/operation_attempt.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+// Near a full file system, the grants of one operation on two shards can recall each other.
+constexpr int kMaxSpaceRequestCount = 32;
+// After this many fetches, a call asks for all its blocks in one reply.
+constexpr int kMaxPartialBlockRoundCount = 2;
+
+}  // namespace
+
+OperationAttempt::OperationAttempt(const ClientGate& gate, OperationState& state, bool has_waited)
+    : gate_(gate), session_(gate.session), state_(state), has_waited_(has_waited) {
+  state_.lease_needs.needs.clear();
+  state_.lease_needs.first_miss = {};
+  for (const auto* requests : {&state_.requests, &state_.block_requests}) {
+    for (const SharedOutcome& request : *requests) {
+      if (request->error) {
+        request_error_ = request->error;
+      }
+    }
+  }
+  state_.requests.clear();
+}
+
+void OperationAttempt::request_leases(uint64_t priority) {
+  if (session_ != nullptr) {
+    for (SharedOutcome& request : session_->acquirer.acquire_leases(state_.lease_needs, priority)) {
+      state_.requests.push_back(std::move(request));
+    }
+  }
+}
+
+tl::unexpected<Error> OperationAttempt::wait_for_retry() {
+  if (request_error_) {
+    return tl::unexpected(*request_error_);
+  }
+  is_waiting_ = true;
+  return tl::unexpected(Error{kWouldBlock, {}});
+}
+
+Result<LeaseCheck> OperationAttempt::begin_read() {
+  if (gate_.call_error) {
+    return tl::unexpected(*gate_.call_error);
+  }
+  if (session_ == nullptr || !session_->lease.is_valid()) {
+    return wait_for_retry();
+  }
+  return LeaseCheck(*session_, state_.lease_needs);
+}
+
+Result<LeaseCheck> OperationAttempt::begin_write() {
+  if (gate_.save_error) {
+    return tl::unexpected(*gate_.save_error);
+  }
+  if (gate_.is_shutting_down) {
+    return make_error(std::errc::read_only_file_system, "the client is shutting down");
+  }
+  if (session_ != nullptr && !session_->memory.has_capacity()) {
+    PROBE("client.writer_waits_for_memory");
+    return wait_for_retry();
+  }
+  return begin_read();
+}
+
+Result<void> OperationAttempt::wait_for_leases(const LeaseCheck& check) {
+  if (!check.is_satisfied()) {
+    return wait_for_retry();
+  }
+  return {};
+}
+
+Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) {
+  const auto missing = std::ranges::find_if(costs, [&](const ShardCost& cost) {
+    return !session_->grants.get_unused_grant(cost.shard_id).covers(cost.space);
+  });
+  if (missing == costs.end()) {
+    return {};
+  }
+  const SharedOutcome& previous = state_.space_request;
+  if (previous && !previous->is_finished) {
+    return wait_for_retry();
+  }
+  Sequence after_sequence = 0;
+  if (previous && previous->error) {
+    if (++state_.space_refusal_count > 1) {
+      PROBE("client.no_space");
+      return tl::unexpected(*previous->error);
+    }
+    // The commit refunds the worst-case charges and frees what was deleted.
+    after_sequence = session_->pipeline.get_accepted_sequence();
+  }
+  if (++state_.space_request_count > kMaxSpaceRequestCount) {
+    return make_error(std::errc::no_space_on_device, "shard_id={} has too little free space",
+                      missing->shard_id);
+  }
+  state_.space_request =
+      session_->grants.request_space(missing->shard_id, missing->space, after_sequence);
+  return wait_for_retry();
+}
+
+Result<void> OperationAttempt::wait_for_blocks(Inode& inode, uint64_t first_block_index,
+                                               uint64_t end_block_index) {
+  bool is_complete = true;
+  for (uint64_t block_index = first_block_index; block_index < end_block_index; ++block_index) {
+    is_complete = session_->blocks.load_block(inode, block_index) && is_complete;
+  }
+  if (is_complete) {
+    return {};
+  }
+  if (!request_error_ && std::ranges::all_of(state_.block_requests, &RequestOutcome::is_finished)) {
+    const bool includes_cached = ++state_.block_round_count > kMaxPartialBlockRoundCount;
+    state_.block_requests =
+        session_->fetcher.fetch_blocks(inode, first_block_index, end_block_index, includes_cached);
+  }
+  return wait_for_retry();
+}
+
+Result<void> OperationAttempt::wait_for_sequence(
+    bool (EpochPipeline::*request_sequence)(Sequence)) {
+  if (gate_.save_error) {
+    return tl::unexpected(*gate_.save_error);
+  }
+  // Between sessions everything is either committed or discarded.
+  if (session_ == nullptr) {
+    return {};
+  }
+  if (!state_.save_sequence) {
+    state_.save_sequence = session_->pipeline.get_accepted_sequence();
+  }
+  if (!(session_->pipeline.*request_sequence)(*state_.save_sequence)) {
+    return wait_for_retry();
+  }
+  return {};
+}
+
+Result<void> OperationAttempt::save_mutations() {
+  if (session_ != nullptr && !state_.save_sequence) {
+    state_.save_sequence = session_->pipeline.get_last_user_sequence();
+  }
+  return wait_for_sequence(&EpochPipeline::request_save);
+}
+
+Result<void> OperationAttempt::flush_mutations() {
+  return wait_for_sequence(&EpochPipeline::request_flush);
+}
+
+Result<Inode*> OperationAttempt::get_inode(InodeId inode_id) {
+  Inode* inode = session_->cache.find_inode(inode_id);
+  if (inode == nullptr || !inode->has_access) {
+    return make_error(static_cast<std::errc>(ESTALE), "inode_id={} does not exist", inode_id);
+  }
+  inode->is_recently_used = true;
+  return inode;
+}
+
+Result<Inode*> OperationAttempt::get_directory(InodeId inode_id) {
+  const Result<Inode*> inode = get_inode(inode_id);
+  if (inode && !(*inode)->is_directory()) {
+    return make_error(std::errc::not_a_directory, "inode_id={} is not a directory", inode_id);
+  }
+  if (!inode || (*inode)->is_orphan()) {
+    return make_error(std::errc::no_such_file_or_directory, "directory inode_id={} was removed",
+                      inode_id);
+  }
+  return inode;
+}
+
+Result<Inode*> OperationAttempt::get_regular_file(InodeId inode_id) {
+  ASSIGN_OR_RETURN(Inode* const inode, get_inode(inode_id));
+  if (inode->access.type() != proto::FILE_TYPE_REGULAR) {
+    return make_error(
+        inode->is_directory() ? std::errc::is_a_directory : std::errc::invalid_argument,
+        "inode_id={} is not a regular file", inode_id);
+  }
+  return inode;
+}
+
+}  // namespace epochfs

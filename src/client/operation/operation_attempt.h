@@ -1,0 +1,97 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "client/operation.h"
+#include "client/operation/lease_check.h"
+#include "client/operation/operation_state.h"
+#include "client/session.h"
+
+namespace epochfs {
+
+// The state of the client that decides whether calls may proceed.
+struct ClientGate {
+  Session* session = nullptr;       // Null while no session is usable.
+  std::optional<Error> call_error;  // Fails every call.
+  std::optional<Error> save_error;  // Fails mutations and saves.
+  bool is_shutting_down = false;    // Fails mutations.
+};
+
+// One attempt of an operation. Its methods are grouped in read_calls.cpp, namespace_calls.cpp and
+// file_calls.cpp.
+class OperationAttempt final : public Operation {
+ public:
+  OperationAttempt(const ClientGate& gate, OperationState& state, bool has_waited);
+
+  // Whether a call failed with kWouldBlock.
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  // Requests the leases that the calls lacked.
+  void request_leases(uint64_t priority);
+
+  [[nodiscard]] bool has_waited() const override { return has_waited_; }
+  Result<InodeView> get_attributes(InodeId inode_id) override;
+  Result<const proto::Access*> get_access(InodeId inode_id) override;
+  Result<InodeView> look_up_entry(InodeId parent_id, std::string_view name) override;
+  Result<void> list_entries(InodeId directory_id, uint64_t first_position,
+                            const EntryVisitor& visitor) override;
+  std::optional<InodeView> peek_attributes(InodeId inode_id) override;
+  Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) override;
+  Result<SpaceUsage> get_space_usage() override;
+  Result<InodeView> create_object(InodeId parent_id, std::string_view name,
+                                  const CreateOptions& options) override;
+  Result<InodeView> link_object(InodeId inode_id, InodeId parent_id,
+                                std::string_view name) override;
+  Result<void> unlink_file(InodeId parent_id, std::string_view name) override;
+  Result<void> remove_directory(InodeId parent_id, std::string_view name) override;
+  Result<void> rename_entry(InodeId source_parent_id, std::string_view source_name,
+                            InodeId target_parent_id, std::string_view target_name,
+                            RenameMode mode) override;
+  Result<InodeView> set_attributes(InodeId inode_id, const AttributeChanges& changes) override;
+  Result<uint64_t> write_data(InodeId inode_id, uint64_t offset, std::string_view data,
+                              const WriteOptions& options) override;
+  Result<void> save_mutations() override;
+  Result<void> flush_mutations() override;
+
+ private:
+  // Marks the attempt as waiting, unless a request that it waited for has failed.
+  tl::unexpected<Error> wait_for_retry();
+  // Each starts a call, and fails unless the client can serve it now.
+  Result<LeaseCheck> begin_read();
+  Result<LeaseCheck> begin_write();
+  Result<void> wait_for_leases(const LeaseCheck& check);
+  // Succeeds once the grants cover `costs`, which must name distinct shards.
+  Result<void> wait_for_space(std::span<const ShardCost> costs);
+  // Succeeds once the blocks in [first_block_index, end_block_index) are in memory.
+  Result<void> wait_for_blocks(Inode& inode, uint64_t first_block_index, uint64_t end_block_index);
+  Result<void> wait_for_sequence(bool (EpochPipeline::*request_sequence)(Sequence));
+
+  // The caller has checked the leases on the records that it will use.
+  Result<Inode*> get_inode(InodeId inode_id);
+  Result<Inode*> get_directory(InodeId inode_id);
+  Result<Inode*> get_regular_file(InodeId inode_id);
+  Result<InodeView> read_attributes(LeaseCheck& check, InodeId inode_id, InodeId directory_id);
+  // Requires the leases for changing the name. Returns its target as soon as that is known, so
+  // that the call can fail without them or name further leases.
+  Result<EntryTarget> prepare_entry_change(LeaseCheck& check, InodeId parent_id,
+                                           const EntryName& name,
+                                           const LeaseCheck::EntryChangeOptions& options);
+  Result<EntryTarget> read_entry(const LeaseCheck& check, InodeId parent_id, const EntryName& name);
+  Result<void> remove_entry(InodeId parent_id, std::string_view name, bool is_directory_expected);
+
+  const ClientGate& gate_;
+  Session* session_;
+  OperationState& state_;
+  std::optional<Error> request_error_;
+  bool has_waited_;
+  bool is_waiting_ = false;
+};
+
+[[nodiscard]] inline InodeView make_view(const Inode& inode) {
+  return {inode.inode_id, &inode.access, &inode.status};
+}
+
+}  // namespace epochfs

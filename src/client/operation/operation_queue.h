@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "client/client.h"
+#include "client/operation/operation_attempt.h"
+
+namespace epochfs {
+
+// Runs operations, and keeps those that must wait.
+class OperationQueue {
+ public:
+  OperationQueue(Runtime& runtime, const ClientGate& gate) : runtime_(runtime), gate_(gate) {}
+
+  Client::OperationId run_operation(Client::Attempt attempt);
+  bool cancel_operation(Client::OperationId operation_id);
+  // Runs an attempt of each waiting operation, oldest first.
+  void retry_operations();
+  // Forgets what the operations requested in a session that has ended.
+  void reset_states();
+
+  // Whether an operation that is older than the recall's waiter holds leases of the recall while it
+  // waits for something other than that shard's leases.
+  [[nodiscard]] bool should_defer_recall(ShardId shard_id, const proto::Recall& recall) const;
+  [[nodiscard]] size_t get_waiting_count() const { return operations_.size(); }
+
+ private:
+  struct WaitingOperation {
+    Client::Attempt attempt;
+    uint64_t priority = 0;
+    OperationState state;
+  };
+
+  bool run_attempt(WaitingOperation& operation, bool has_waited);
+  // Returns whether this made room for mutations that had to wait.
+  bool enforce_memory_limits();
+
+  Runtime& runtime_;
+  const ClientGate& gate_;
+  std::map<Client::OperationId, WaitingOperation> operations_;
+  Client::OperationId next_operation_id_ = 1;
+  bool is_in_attempt_ = false;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "client/lease/lease_needs.h"
+#include "client/link/shard_requester.h"
+
+namespace epochfs {
+
+// What an operation remembers between its attempts within one session.
+struct OperationState {
+  LeaseNeeds lease_needs;               // Of the latest attempt.
+  std::vector<SharedOutcome> requests;  // For leases or ids. A failure fails the next call to wait.
+  std::vector<SharedOutcome> block_requests;
+  int block_round_count = 0;
+  SharedOutcome space_request;
+  int space_request_count = 0;
+  int space_refusal_count = 0;
+  SharedOutcome usage_request;
+  std::optional<Sequence> save_sequence;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,171 @@
+#include <algorithm>
+#include <string>
+
+#include "client/operation/operation_attempt.h"
+#include "model/limits.h"
+#include "model/name.h"
+
+namespace epochfs {
+
+uint64_t InodeView::get_link_count() const {
+  if (access->type() != proto::FILE_TYPE_DIRECTORY || access->parent_ids().empty()) {
+    return static_cast<uint64_t>(access->parent_ids_size());
+  }
+  return 2 + status->subdirectory_count();
+}
+
+uint64_t InodeView::get_size_bytes() const {
+  constexpr uint64_t kDirectoryBytes = 4096;
+  switch (access->type()) {
+    case proto::FILE_TYPE_DIRECTORY:
+      return kDirectoryBytes;
+    case proto::FILE_TYPE_SYMLINK:
+      return access->symlink_target().size();
+    default:
+      return status->size_bytes();
+  }
+}
+
+Result<InodeView> OperationAttempt::read_attributes(LeaseCheck& check, InodeId inode_id,
+                                                    InodeId directory_id) {
+  check.require_attributes(inode_id, directory_id);
+  RETURN_IF_ERROR(wait_for_leases(check));
+  ASSIGN_OR_RETURN(const Inode* inode, get_inode(inode_id));
+  return make_view(*inode);
+}
+
+Result<InodeView> OperationAttempt::get_attributes(InodeId inode_id) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  return read_attributes(check, inode_id, 0);
+}
+
+Result<const proto::Access*> OperationAttempt::get_access(InodeId inode_id) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  check.require_access(inode_id);
+  RETURN_IF_ERROR(wait_for_leases(check));
+  ASSIGN_OR_RETURN(const Inode* inode, get_inode(inode_id));
+  return &inode->access;
+}
+
+std::optional<InodeView> OperationAttempt::peek_attributes(InodeId inode_id) {
+  const bool is_serving = session_ != nullptr && session_->lease.is_valid();
+  const Inode* inode = is_serving ? session_->cache.find_inode(inode_id) : nullptr;
+  if (inode == nullptr || !inode->has_access || !inode->has_status) {
+    return std::nullopt;
+  }
+  return make_view(*inode);
+}
+
+Result<InodeView> OperationAttempt::look_up_entry(InodeId parent_id, std::string_view name) {
+  RETURN_IF_ERROR(validate_name(name));
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  const EntryName entry_name = make_entry_name(name);
+  check.require_entries(parent_id, make_key_range(parent_id, entry_name.position));
+  check.require_access(parent_id);
+  RETURN_IF_ERROR(wait_for_leases(check));
+  ASSIGN_OR_RETURN(const Inode* parent, get_directory(parent_id));
+  const InodeId child_id = parent->get_entry(entry_name).child_id;
+  if (child_id == 0) {
+    // Builds make many failed lookups, so this message is not formatted.
+    return tl::unexpected(Error{std::errc::no_such_file_or_directory, "no such entry"});
+  }
+  return read_attributes(check, child_id, parent_id);
+}
+
+Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first_position,
+                                            const EntryVisitor& visitor) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  const KeyRange remainder =
+      make_object_range(directory_id, std::max(first_position, kFirstEntryPosition));
+  Key readable_end = remainder.begin;
+  session_->cache.get_leases().visit_runs(remainder, [&](const KeyRange& range, LeaseMode mode) {
+    if (range.begin == readable_end && is_readable(mode)) {
+      readable_end = range.end;
+    }
+  });
+  const Inode* cached = session_->cache.find_inode(directory_id);
+  const auto is_listable = [&](const auto& entry) {
+    return entry != cached->entries.end() &&
+           Key{directory_id, entry->first.position} < readable_end;
+  };
+  const EntryName first_name{remainder.begin.position, {}};
+  if (cached == nullptr || !is_listable(cached->entries.lower_bound(first_name))) {
+    check.require_entries(directory_id, remainder);
+  }
+  check.require_access(directory_id);
+  RETURN_IF_ERROR(wait_for_leases(check));
+
+  if (const Result<Inode*> directory = get_directory(directory_id); !directory) {
+    // A removed directory is empty.
+    return directory.error().code == std::errc::not_a_directory ? tl::unexpected(directory.error())
+                                                                : Result<void>();
+  }
+  for (auto entry = cached->entries.lower_bound(first_name); is_listable(entry); ++entry) {
+    const auto& [key, target] = *entry;
+    if (!visitor({key.name, target.child_id, target.child_type, key.position})) {
+      break;
+    }
+  }
+  return {};
+}
+
+Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offset,
+                                                uint64_t size_bytes) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  check.require_attributes(inode_id);
+  RETURN_IF_ERROR(wait_for_leases(check));
+  ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
+  const uint64_t file_bytes = inode->status.size_bytes();
+  if (offset >= file_bytes || size_bytes == 0) {
+    return std::string();
+  }
+  size_bytes = std::min(size_bytes, file_bytes - offset);
+  if (size_bytes > kMaxTransferBytes) {
+    return make_error(std::errc::invalid_argument, "size_bytes={} exceeds the limit of {}",
+                      size_bytes, kMaxTransferBytes);
+  }
+  const uint64_t end_offset = offset + size_bytes;
+  const bool is_first_round = state_.block_round_count == 0;
+  if (auto loaded =
+          wait_for_blocks(*inode, offset / kBlockBytes, ((end_offset - 1) / kBlockBytes) + 1);
+      !loaded) {
+    if (is_first_round) {
+      session_->fetcher.record_read_miss(*inode, offset, size_bytes);
+    }
+    return tl::unexpected(std::move(loaded.error()));
+  }
+
+  std::string data;
+  data.reserve(size_bytes);
+  for (uint64_t position = offset; position < end_offset; position = offset + data.size()) {
+    const uint64_t block_offset = position % kBlockBytes;
+    const uint64_t length_bytes = std::min(kBlockBytes - block_offset, end_offset - position);
+    const std::string_view block = session_->blocks.get_data(*inode, position / kBlockBytes);
+    data.append(block.substr(std::min<uint64_t>(block_offset, block.size()), length_bytes));
+    data.resize(position - offset + length_bytes);
+  }
+  session_->fetcher.record_read(*inode, offset, size_bytes);
+  return data;
+}
+
+Result<SpaceUsage> OperationAttempt::get_space_usage() {
+  RETURN_IF_ERROR(begin_read());
+  const Sequence committed_sequence = session_->pipeline.get_committed_sequence();
+  if (const std::optional<SpaceUsage> usage =
+          session_->usage.get_recent_usage(committed_sequence)) {
+    return *usage;
+  }
+  if (!state_.usage_request) {
+    state_.usage_request = session_->usage.request_usage(committed_sequence);
+  }
+  const RequestOutcome& outcome = *state_.usage_request;
+  if (!outcome.is_finished) {
+    return wait_for_retry();
+  }
+  if (outcome.error) {
+    return tl::unexpected(*outcome.error);
+  }
+  return session_->usage.get_usage();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,70 @@
+#include "client/session.h"
+
+#include <utility>
+
+namespace epochfs {
+
+Session::Session(const SessionEnvironment& environment, OpenedSession opened)
+    : link(std::move(opened.link)),
+      context{environment.runtime, environment.options,         environment.counters, *link,
+              opened.session_id,   environment.retry_operations},
+      lease(context, std::chrono::milliseconds(opened.cluster_map.lease_duration_ms()),
+            opened.request_time, environment.on_inactive),
+      blocks(environment.disk_cache),
+      cache(blocks),
+      pipeline(context, lease, cache, blocks, opened.edge_addresses, environment.on_epoch_rejected),
+      requester(context, pipeline),
+      acquirer(context, requester, pipeline, cache),
+      allocator(context, acquirer, cache),
+      relinquisher(context, requester, pipeline, cache, allocator, environment.references),
+      recalls({context, requester, pipeline, cache, acquirer, relinquisher, environment.upper_cache,
+               environment.should_defer_recall}),
+      grants(requester, pipeline),
+      fetcher(context, requester, cache, blocks),
+      memory(context, pipeline, cache, blocks, acquirer),
+      usage(context),
+      references(environment.references) {
+  link->set_handlers({
+      .on_notification =
+          [this](const proto::ShardNotification& notification) {
+            if (notification.session_id() != context.session_id) {
+              return;
+            }
+            if (notification.has_recall()) {
+              recalls.receive_recall(notification.shard_id(), notification.recall());
+            } else if (notification.has_space_recall()) {
+              grants.receive_recall(notification.shard_id(), notification.space_recall());
+            }
+          },
+      .on_reconnecting = [this] { lease.renew_session(); },
+      .on_session_inactive = environment.on_inactive,
+  });
+  lease.renew_session();
+  allocator.request_ids();
+}
+
+void Session::add_status(ClientStatus& status) const {
+  status.session_id = context.session_id;
+  status.is_lease_valid = lease.is_valid();
+  status.connection_error = link->get_connection_error();
+  status.accepted_sequence = pipeline.get_accepted_sequence();
+  status.saved_sequence = pipeline.get_saved_sequence();
+  status.committed_sequence = pipeline.get_committed_sequence();
+  status.backlog_epoch_count = pipeline.get_backlog().get_epochs().size();
+  status.backlog_bytes = pipeline.get_backlog().get_size_bytes();
+  status.edge_count = pipeline.get_edges().get_edge_count();
+  status.connected_edge_count = pipeline.get_edges().get_connected_edge_count();
+  status.is_attached_to_edges = pipeline.get_edges().is_attached();
+  cache.get_leases().visit_runs(kAllKeys, [&](const KeyRange&, LeaseMode mode) {
+    if (is_readable(mode)) {
+      ++(is_exclusive(mode) ? status.exclusive_lease_count : status.shared_lease_count);
+    }
+  });
+  status.unused_grant = grants.get_total_unused_grant();
+  status.cached_object_count = cache.get_object_count();
+  status.memory_bytes = cache.get_memory_bytes() + blocks.get_memory_bytes() + status.backlog_bytes;
+  status.wan_sent_bytes += link->get_sent_bytes();
+  status.wan_received_bytes += link->get_received_bytes();
+}
+
+}  // namespace epochfs

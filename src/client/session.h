@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/cache/block_cache.h"
+#include "client/cache/block_fetcher.h"
+#include "client/cache/object_cache.h"
+#include "client/epoch/epoch_pipeline.h"
+#include "client/lease/inode_allocator.h"
+#include "client/lease/lease_acquirer.h"
+#include "client/lease/lease_relinquisher.h"
+#include "client/lease/recall_handler.h"
+#include "client/lease/space_grants.h"
+#include "client/link/session_lease.h"
+#include "client/link/session_opener.h"
+#include "client/link/shard_requester.h"
+#include "client/link/usage_cache.h"
+#include "client/memory_governor.h"
+#include "client/session_context.h"
+
+namespace epochfs {
+
+// What a session needs from the client, which outlives it.
+struct SessionEnvironment {
+  Runtime& runtime;
+  const ClientOptions& options;
+  ClientCounters& counters;
+  const ReferenceTable& references;
+  DiskCache* disk_cache = nullptr;
+  UpperCache* upper_cache = nullptr;
+  Task retry_operations;
+  RecallHandler::DeferralPredicate should_defer_recall;
+  std::function<void(const proto::SessionState&)> on_inactive;
+  std::function<void(const std::string& reason)> on_epoch_rejected;
+};
+
+// The components of one session, wired together. Everything cached ends with the session.
+struct Session {
+  Session(const SessionEnvironment& environment, OpenedSession opened);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+
+  // Fills in the fields that describe the session.
+  void add_status(ClientStatus& status) const;
+
+  std::unique_ptr<ShardLink> link;
+  SessionContext context;
+  SessionLease lease;
+  BlockCache blocks;
+  ObjectCache cache;
+  EpochPipeline pipeline;
+  ShardRequester requester;
+  LeaseAcquirer acquirer;
+  InodeAllocator allocator;
+  LeaseRelinquisher relinquisher;
+  RecallHandler recalls;
+  SpaceGrants grants;
+  BlockFetcher fetcher;
+  MemoryGovernor memory;
+  UsageCache usage;
+  const ReferenceTable& references;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "client/client.h"
+#include "client/link/shard_link.h"
+#include "model/identifiers.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+// Totals over all sessions of a client.
+struct ClientCounters {
+  uint64_t lease_request_count = 0;
+  uint64_t recall_count = 0;
+  uint64_t block_request_count = 0;
+  uint64_t ended_sent_bytes = 0;  // Of the sessions that have ended.
+  uint64_t ended_received_bytes = 0;
+};
+
+// What the components of one session share.
+struct SessionContext {
+  Runtime& runtime;
+  const ClientOptions& options;
+  ClientCounters& counters;
+  ShardLink& link;
+  SessionId session_id = 0;
+  // Runs the waiting operations again. Never call it from an attempt.
+  Task retry_operations;
+
+  // The shares of the memory limit. The remainder covers batches and replies in flight.
+  [[nodiscard]] uint64_t get_metadata_limit_bytes() const { return options.memory_limit_bytes / 2; }
+  [[nodiscard]] uint64_t get_data_limit_bytes() const { return options.memory_limit_bytes / 8; }
+  [[nodiscard]] uint64_t get_backlog_limit_bytes() const { return options.memory_limit_bytes / 5; }
+};
+
+}  // namespace epochfs
