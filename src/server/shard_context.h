@@ -44,8 +44,8 @@ class ShardContext {
 
   // Sends `request` to the leader of `shard_id`, which may be this one, once all earlier writes are
   // committed. Repeats it across failures until a reply arrives. A shard handles a request only
-  // after the unabandoned calls that were made to it earlier, and never after a request from a later
-  // term of this shard.
+  // after the unabandoned calls that were made to it earlier, and never after a request from a
+  // later term of this shard.
   [[nodiscard]] virtual std::unique_ptr<PeerCall> call_shard(
       ShardId shard_id, proto::PeerRequest request,
       std::function<void(proto::PeerReply)> on_reply) = 0;

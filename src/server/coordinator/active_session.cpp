@@ -1,0 +1,96 @@
+#include "server/coordinator/active_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxRefusedRenewalCount = 1024;
+// A notification beyond this limit is delivered when its shard repeats it.
+constexpr size_t kMaxUndeliveredNotificationCount = 1024;
+
+}  // namespace
+
+ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTracker& recalls,
+                             Task on_expired)
+    : session_(session),
+      recalls_(recalls),
+      on_expired_(std::move(on_expired)),
+      committer_(session, outbox),
+      commit_queue_(session, committer_,
+                    std::bind_front(&ActiveSession::handle_finished_batch, this)),
+      relay_(session, committer_,
+             [this](ShardId shard_id, uint64_t generation) {
+               recalls_.record_release({shard_id, generation}, get_time());
+               undelivered_notifications_.erase({shard_id, generation});
+             }),
+      lease_timer_(session.leader.get_runtime()) {
+  restart_lease_timer();
+}
+
+void ActiveSession::renew_lease(const Requester& requester) {
+  if (!is_renewal_refused_) {
+    restart_lease_timer();
+    send_reply_after_commit(session_.leader, requester, make_state_reply(session_.record.state()));
+  } else if (refused_renewers_.size() < kMaxRefusedRenewalCount) {
+    refused_renewers_[requester.get_request_id()].add_requester(requester);
+  } else {
+    requester.close_connection();
+    return;
+  }
+  latest_renewer_ = requester;
+  for (auto& [recall_id, message] : std::exchange(undelivered_notifications_, {})) {
+    requester.send_notification(std::move(message));
+  }
+}
+
+void ActiveSession::forward_notification(const proto::ShardNotification& notification) {
+  const RecallTracker::RecallId recall_id{notification.shard_id(),
+                                          notification.recall().generation()};
+  if (committer_.is_validating()) {
+    // The client is not responsible for the time that other shards take.
+    recalls_.record_progress(get_time());
+  }
+  if (notification.has_recall() && recalls_.record_recall(recall_id, get_time()) &&
+      !std::exchange(is_renewal_refused_, true)) {
+    PROBE("coordinator.renewal_refused");
+    spdlog::warn("session_id={} is no longer renewed: its recall on shard_id={} makes no progress",
+                 session_.get_session_id(), notification.shard_id());
+  }
+  proto::Message message;
+  *message.mutable_shard_notification() = notification;
+  if (latest_renewer_.is_connected()) {
+    latest_renewer_.send_notification(std::move(message));
+  } else if (undelivered_notifications_.size() < kMaxUndeliveredNotificationCount) {
+    PROBE("coordinator.notification_deferred");
+    undelivered_notifications_[recall_id] = std::move(message);
+  }
+}
+
+void ActiveSession::answer_all_requests() {
+  const proto::Message reply = make_state_reply(session_.record.state());
+  commit_queue_.answer_all_requests(reply);
+  relay_.answer_all_requests(reply);
+  for (auto& [request_id, requesters] : refused_renewers_) {
+    send_reply_after_commit(session_.leader, std::move(requesters), reply);
+  }
+}
+
+void ActiveSession::restart_lease_timer() {
+  lease_timer_.start_once(
+      std::chrono::milliseconds(session_.leader.get_cluster_map().lease_duration_ms()),
+      on_expired_);
+}
+
+void ActiveSession::handle_finished_batch(bool is_committed) {
+  if (is_committed) {
+    recalls_.record_progress(get_time());
+  }
+  relay_.relay_held_requests();
+}
+
+}  // namespace epochfs

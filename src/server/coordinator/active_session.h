@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "runtime/timer.h"
+#include "server/coordinator/batch_committer.h"
+#include "server/coordinator/commit_queue.h"
+#include "server/coordinator/recall_tracker.h"
+#include "server/coordinator/request_relay.h"
+#include "server/coordinator/session_context.h"
+#include "server/requester.h"
+
+namespace epochfs {
+
+// A session in phase ACTIVE: its lease timer, commits, relayed requests and notifications.
+// Destroying it abandons the batch under validation and the relayed requests.
+class ActiveSession {
+ public:
+  // Starts a full lease period. `on_expired` may destroy this object.
+  ActiveSession(SessionContext& session, Outbox& outbox, RecallTracker& recalls, Task on_expired);
+
+  void renew_lease(const Requester& requester);
+  void handle_commit_request(const proto::CommitRequest& request, const Requester& requester) {
+    commit_queue_.handle_request(request, requester);
+  }
+  void handle_shard_request(proto::ShardRequest request, const Requester& requester) {
+    relay_.handle_request(std::move(request), requester);
+  }
+  void forward_notification(const proto::ShardNotification& notification);
+  // Answers every waiting request with the session's state. Only destruction may follow.
+  void answer_all_requests();
+
+ private:
+  void restart_lease_timer();
+  void handle_finished_batch(bool is_committed);
+  [[nodiscard]] TimePoint get_time() const { return session_.leader.get_runtime().get_time(); }
+
+  SessionContext& session_;
+  RecallTracker& recalls_;
+  Task on_expired_;
+  BatchCommitter committer_;
+  CommitQueue commit_queue_;
+  RequestRelay relay_;
+  Timer lease_timer_;
+  Requester latest_renewer_;
+  // The latest notifications that found no connection. A space recall has generation 0.
+  std::map<RecallTracker::RecallId, proto::Message> undelivered_notifications_;
+  // A recall made no progress for a lease period, so the current lease is the last.
+  bool is_renewal_refused_ = false;
+  std::map<uint64_t, RequesterGroup> refused_renewers_;  // By request_id.
+};
+
+}  // namespace epochfs

@@ -1,0 +1,117 @@
+#include "server/coordinator/coordinated_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/probe.h"
+#include "server/coordinator/session_edges.h"
+
+namespace epochfs {
+
+CoordinatedSession::CoordinatedSession(SessionContext session, Task on_freed)
+    : session_(std::move(session)),
+      on_freed_(std::move(on_freed)),
+      outbox_(session_,
+              [this] {
+                if (cleanup_ != nullptr) {
+                  cleanup_->end_session_on_drained_shards();
+                }
+              }),
+      recalls_(std::chrono::milliseconds(session_.leader.get_cluster_map().lease_duration_ms())) {
+  start_phase();
+}
+
+void CoordinatedSession::handle_message(proto::Message message, const Requester& requester) {
+  if (active_ != nullptr) {
+    switch (message.body_case()) {
+      case proto::Message::kRenewSession:
+        active_->renew_lease(requester);
+        return;
+      case proto::Message::kCommitRequest:
+        active_->handle_commit_request(message.commit_request(), requester);
+        return;
+      case proto::Message::kShardRequest:
+        active_->handle_shard_request(std::move(*message.mutable_shard_request()), requester);
+        return;
+      case proto::Message::kSetEdgeAttachment:
+        if (const Result<void> result = set_edge_attachment(message.set_edge_attachment());
+            !result) {
+          requester.send_failure(result.error());
+          return;
+        }
+        break;
+      case proto::Message::kCloseSession:
+        change_phase(proto::SESSION_PHASE_ENDED);
+        break;
+      default:
+        break;
+    }
+  }
+  send_reply_after_commit(session_.leader, requester, make_state_reply(session_.record.state()));
+}
+
+proto::NotifyReply CoordinatedSession::handle_notification(
+    const proto::ShardNotification& notification) {
+  proto::NotifyReply reply;
+  if (active_ != nullptr) {
+    active_->forward_notification(notification);
+  } else if (cleanup_ != nullptr) {
+    reply.set_is_session_ended(!outbox_.has_parts(notification.shard_id()));
+  } else if (notification.has_recall()) {
+    recovery_->handle_recall({notification.shard_id(), notification.recall().generation()});
+  }
+  return reply;
+}
+
+Result<void> CoordinatedSession::set_edge_attachment(
+    const proto::SetEdgeAttachmentRequest& request) {
+  if (request.is_attached() && list_edge_addresses(session_).empty()) {
+    return make_error(std::errc::invalid_argument, "site={:?} has no edges",
+                      session_.record.site_name());
+  }
+  if (request.change_number() > session_.record.attachment_change_number()) {
+    session_.record.set_attachment_change_number(request.change_number());
+    session_.record.set_is_attached(request.is_attached());
+    session_.store_record();
+  }
+  return {};
+}
+
+void CoordinatedSession::expire_session() {
+  PROBE("coordinator.session_expired");
+  spdlog::info("session_id={} of client={:?} expired at committed_sequence={}",
+               session_.get_session_id(), session_.record.client_name(),
+               session_.get_committed_sequence());
+  change_phase(session_.record.is_attached() ? proto::SESSION_PHASE_RECOVERING
+                                             : proto::SESSION_PHASE_ENDED);
+}
+
+void CoordinatedSession::change_phase(proto::SessionPhase phase) {
+  session_.record.mutable_state()->set_phase(phase);
+  session_.store_record();
+  if (active_ != nullptr) {
+    active_->answer_all_requests();
+  }
+  active_.reset();
+  recovery_.reset();
+  start_phase();
+}
+
+void CoordinatedSession::start_phase() {
+  switch (session_.record.state().phase()) {
+    case proto::SESSION_PHASE_ACTIVE:
+      active_ = std::make_unique<ActiveSession>(session_, outbox_, recalls_,
+                                                [this] { expire_session(); });
+      break;
+    case proto::SESSION_PHASE_RECOVERING:
+      recovery_ = std::make_unique<EdgeRecovery>(
+          session_, outbox_, recalls_, [this] { change_phase(proto::SESSION_PHASE_ENDED); });
+      break;
+    default:
+      cleanup_ = std::make_unique<SessionCleanup>(session_, outbox_, on_freed_);
+      break;
+  }
+}
+
+}  // namespace epochfs

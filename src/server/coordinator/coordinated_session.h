@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "server/coordinator/active_session.h"
+#include "server/coordinator/edge_recovery.h"
+#include "server/coordinator/outbox.h"
+#include "server/coordinator/recall_tracker.h"
+#include "server/coordinator/session_cleanup.h"
+#include "server/coordinator/session_context.h"
+#include "server/requester.h"
+
+namespace epochfs {
+
+// Takes one session through its phases, starting with the phase of its record.
+class CoordinatedSession {
+ public:
+  // `on_freed` runs once the session holds nothing on any shard or edge. It may destroy this
+  // object.
+  CoordinatedSession(SessionContext session, Task on_freed);
+
+  [[nodiscard]] const proto::SessionRecord& get_record() const { return session_.record; }
+
+  // `message` is a request that names this session, from its owner.
+  void handle_message(proto::Message message, const Requester& requester);
+  [[nodiscard]] proto::NotifyReply handle_notification(
+      const proto::ShardNotification& notification);
+
+ private:
+  Result<void> set_edge_attachment(const proto::SetEdgeAttachmentRequest& request);
+  void expire_session();
+  void change_phase(proto::SessionPhase phase);
+  void start_phase();
+
+  SessionContext session_;
+  Task on_freed_;
+  Outbox outbox_;
+  RecallTracker recalls_;
+  // Exactly one of these exists.
+  std::unique_ptr<ActiveSession> active_;
+  std::unique_ptr<EdgeRecovery> recovery_;
+  std::unique_ptr<SessionCleanup> cleanup_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,225 @@
+#include "server/coordinator/coordinator.h"
+
+#include <optional>
+#include <utility>
+
+#include "base/probe.h"
+#include "model/limits.h"
+#include "server/message_record.h"
+
+namespace epochfs {
+namespace {
+
+// An outcome is erased once it is old by both measures, so a step of the wall clock erases none of
+// a recent session.
+constexpr Duration kOutcomeRetention = std::chrono::days(30);
+constexpr uint64_t kRetainedOutcomeCount = 4096;
+constexpr size_t kMaxErasedOutcomeCount = 4;
+
+std::optional<SessionId> get_session_id(const proto::Message& message) {
+  switch (message.body_case()) {
+    case proto::Message::kRenewSession:
+      return message.renew_session().session_id();
+    case proto::Message::kQuerySession:
+      return message.query_session().session_id();
+    case proto::Message::kCloseSession:
+      return message.close_session().session_id();
+    case proto::Message::kSetEdgeAttachment:
+      return message.set_edge_attachment().session_id();
+    case proto::Message::kCommitRequest:
+      return message.commit_request().session_id();
+    case proto::Message::kShardRequest:
+      return message.shard_request().session_id();
+    default:
+      return std::nullopt;
+  }
+}
+
+Result<void> check_owner(SessionId session_id, uint64_t owner_credential_id,
+                         const proto::Credential& credential) {
+  if (credential.credential_id() != owner_credential_id) {
+    PROBE("coordinator.foreign_session_refused");
+    return make_error(std::errc::operation_not_permitted,
+                      "session_id={} does not belong to credential_id={}", session_id,
+                      credential.credential_id());
+  }
+  return {};
+}
+
+}  // namespace
+
+Coordinator::Coordinator(LeaderContext& context, Participant& participant)
+    : context_(context),
+      participant_(participant),
+      record_(load_message_record<proto::CoordinatorRecord>(
+                  context.get_records(), make_numbered_key(RecordPrefix::kCoordinator))
+                  .value_or(proto::CoordinatorRecord())) {
+  std::vector<proto::SessionRecord> records;
+  scan_message_records<proto::SessionRecord>(context.get_records(), RecordPrefix::kSession,
+                                             [&](proto::SessionRecord record) {
+                                               records.push_back(std::move(record));
+                                               return true;
+                                             });
+  for (proto::SessionRecord& record : records) {
+    add_session(std::move(record));
+  }
+}
+
+void Coordinator::handle_message(proto::Message message, const proto::Credential& credential,
+                                 const Requester& requester) {
+  if (const Result<void> result = dispatch_message(std::move(message), credential, requester);
+      !result) {
+    requester.send_failure(result.error());
+  }
+}
+
+proto::NotifyReply Coordinator::handle_notification(const proto::ShardNotification& notification) {
+  proto::NotifyReply reply;
+  const auto session = sessions_.find(notification.session_id());
+  if (session == sessions_.end()) {
+    reply.set_is_session_ended(true);
+  } else if (std::cmp_less(notification.shard_id(), context_.get_cluster_map().shards_size())) {
+    reply = session->second.handle_notification(notification);
+  }
+  return reply;
+}
+
+std::vector<proto::SessionSummary> Coordinator::list_sessions() const {
+  std::vector<proto::SessionSummary> summaries;
+  for (const auto& [session_id, session] : sessions_) {
+    const proto::SessionRecord& record = session.get_record();
+    if (record.state().phase() != proto::SESSION_PHASE_ENDED) {
+      proto::SessionSummary& summary = summaries.emplace_back();
+      *summary.mutable_state() = record.state();
+      summary.set_client_name(record.client_name());
+      summary.set_site_name(record.site_name());
+    }
+  }
+  return summaries;
+}
+
+Result<void> Coordinator::dispatch_message(proto::Message message,
+                                           const proto::Credential& credential,
+                                           const Requester& requester) {
+  if (message.has_open_session()) {
+    return open_session(message.open_session(), credential, requester);
+  }
+  if (message.has_home_shard_request()) {
+    assign_home_shard(requester);
+    return {};
+  }
+  if (message.has_cluster_status_request()) {
+    start_status_query(message.cluster_status_request(), requester);
+    return {};
+  }
+  const std::optional<SessionId> session_id = get_session_id(message);
+  if (!session_id) {
+    return make_error(std::errc::invalid_argument, "message body={} is not a request to a server",
+                      static_cast<int>(message.body_case()));
+  }
+  const auto session = sessions_.find(*session_id);
+  if (session == sessions_.end()) {
+    return send_outcome(*session_id, credential, requester);
+  }
+  RETURN_IF_ERROR(check_owner(
+      *session_id, session->second.get_record().credential().credential_id(), credential));
+  session->second.handle_message(std::move(message), requester);
+  return {};
+}
+
+Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
+                                       const proto::Credential& credential,
+                                       const Requester& requester) {
+  if (request.client_name().size() > kMaxNameBytes || request.site_name().size() > kMaxNameBytes) {
+    return make_error(std::errc::invalid_argument, "client_name or site_name exceeds {} bytes",
+                      kMaxNameBytes);
+  }
+  record_.set_opened_session_count(record_.opened_session_count() + 1);
+  context_.get_records().put_record(make_numbered_key(RecordPrefix::kCoordinator),
+                                    record_.SerializeAsString());
+  SessionContext session{context_, participant_};
+  proto::SessionState& state = *session.record.mutable_state();
+  state.set_session_id(make_id(context_.get_shard_id(), record_.opened_session_count()));
+  state.set_phase(proto::SESSION_PHASE_ACTIVE);
+  *session.record.mutable_credential() = credential;
+  session.record.set_client_name(request.client_name());
+  session.record.set_site_name(request.site_name());
+  session.store_record();
+  send_reply_after_commit(context_, requester, make_state_reply(state));
+  add_session(std::move(session.record));
+  return {};
+}
+
+Result<void> Coordinator::send_outcome(SessionId session_id, const proto::Credential& credential,
+                                       const Requester& requester) {
+  if (get_shard_id(session_id) != context_.get_shard_id()) {
+    return make_error(std::errc::invalid_argument, "the home of session_id={} is not shard_id={}",
+                      session_id, context_.get_shard_id());
+  }
+  proto::SessionState state;
+  state.set_session_id(session_id);
+  if (const auto outcome = load_message_record<proto::OutcomeRecord>(
+          context_.get_records(), make_numbered_key(RecordPrefix::kOutcome, {session_id}))) {
+    RETURN_IF_ERROR(check_owner(session_id, outcome->credential_id(), credential));
+    state = outcome->state();
+  }
+  send_reply_after_commit(context_, requester, make_state_reply(state));
+  return {};
+}
+
+void Coordinator::assign_home_shard(const Requester& requester) {
+  proto::Message reply;
+  reply.mutable_home_shard_reply()->set_shard_id(next_home_shard_id_);
+  next_home_shard_id_ = (next_home_shard_id_ + 1) % context_.get_cluster_map().shards_size();
+  requester.send_reply(std::move(reply));
+}
+
+void Coordinator::start_status_query(const proto::ClusterStatusRequest& request,
+                                     const Requester& requester) {
+  const uint64_t query_id = ++last_status_query_id_;
+  status_queries_.try_emplace(query_id, context_, request, requester,
+                              [this, query_id] { status_queries_.erase(query_id); });
+}
+
+void Coordinator::add_session(proto::SessionRecord record) {
+  const SessionId session_id = record.state().session_id();
+  sessions_.try_emplace(session_id, SessionContext{context_, participant_, std::move(record)},
+                        [this, session_id] { replace_session_with_outcome(session_id); });
+}
+
+void Coordinator::replace_session_with_outcome(SessionId session_id) {
+  const proto::SessionRecord& record = sessions_.at(session_id).get_record();
+  proto::OutcomeRecord outcome;
+  *outcome.mutable_state() = record.state();
+  outcome.set_credential_id(record.credential().credential_id());
+  outcome.set_end_time_ns(context_.get_runtime().get_wall_time_ns());
+  RecordStore& records = context_.get_records();
+  records.put_record(make_numbered_key(RecordPrefix::kOutcome, {session_id}),
+                     outcome.SerializeAsString());
+  records.erase_record(make_numbered_key(RecordPrefix::kSession, {session_id}));
+  sessions_.erase(session_id);
+  erase_old_outcomes();
+}
+
+void Coordinator::erase_old_outcomes() {
+  const int64_t end_time_limit_ns =
+      context_.get_runtime().get_wall_time_ns() - kOutcomeRetention.count();
+  const SessionId last_session_id =
+      make_id(context_.get_shard_id(), record_.opened_session_count());
+  std::vector<SessionId> session_ids;
+  scan_message_records<proto::OutcomeRecord>(
+      context_.get_records(), RecordPrefix::kOutcome, [&](const proto::OutcomeRecord& outcome) {
+        const SessionId session_id = outcome.state().session_id();
+        if (outcome.end_time_ns() > end_time_limit_ns ||
+            session_id + kRetainedOutcomeCount > last_session_id) {
+          return false;
+        }
+        session_ids.push_back(session_id);
+        return session_ids.size() < kMaxErasedOutcomeCount;
+      });
+  for (const SessionId session_id : session_ids) {
+    context_.get_records().erase_record(make_numbered_key(RecordPrefix::kOutcome, {session_id}));
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "proto/coordinator_records.pb.h"
+#include "server/coordinator/coordinated_session.h"
+#include "server/coordinator/status_query.h"
+#include "server/leader_context.h"
+#include "server/participant.h"
+#include "server/requester.h"
+
+namespace epochfs {
+
+// The sessions whose home is this shard. proto/session.proto specifies the requests.
+class Coordinator {
+ public:
+  // Resumes the stored sessions. Each active one gets a full lease period.
+  Coordinator(LeaderContext& context, Participant& participant);
+
+  // Every request is answered eventually, unless its connection is closed.
+  void handle_message(proto::Message message, const proto::Credential& credential,
+                      const Requester& requester);
+  [[nodiscard]] proto::NotifyReply handle_notification(
+      const proto::ShardNotification& notification);
+  // Omits ended sessions.
+  [[nodiscard]] std::vector<proto::SessionSummary> list_sessions() const;
+
+ private:
+  Result<void> dispatch_message(proto::Message message, const proto::Credential& credential,
+                                const Requester& requester);
+  Result<void> open_session(const proto::OpenSessionRequest& request,
+                            const proto::Credential& credential, const Requester& requester);
+  Result<void> send_outcome(SessionId session_id, const proto::Credential& credential,
+                            const Requester& requester);
+  void assign_home_shard(const Requester& requester);
+  void start_status_query(const proto::ClusterStatusRequest& request, const Requester& requester);
+  void add_session(proto::SessionRecord record);
+  void replace_session_with_outcome(SessionId session_id);
+  void erase_old_outcomes();
+
+  LeaderContext& context_;
+  Participant& participant_;
+  proto::CoordinatorRecord record_;
+  std::map<SessionId, CoordinatedSession> sessions_;
+  std::map<uint64_t, StatusQuery> status_queries_;
+  uint64_t last_status_query_id_ = 0;
+  ShardId next_home_shard_id_ = 0;
+};
+
+}  // namespace epochfs

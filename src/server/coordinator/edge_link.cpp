@@ -1,0 +1,53 @@
+#include "server/coordinator/edge_link.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+void EdgeLink::send_request(std::vector<proto::Message> messages, ReplyHandler on_reply) {
+  messages_ = std::move(messages);
+  messages_.back().set_request_id(1);
+  on_reply_ = std::move(on_reply);
+  send_messages();
+}
+
+void EdgeLink::send_messages() {
+  if (connection_ == nullptr) {
+    connection_ = runtime_.connect({.address = address_,
+                                    .peer_role = proto::ROLE_EDGE,
+                                    .is_bulk = true,
+                                    .is_compressed = true});
+    connection_->set_handlers(
+        {.on_message = [this](proto::Message message) { handle_message(std::move(message)); },
+         .on_closed = [this](const Error&) { handle_failure(); }});
+  }
+  for (const proto::Message& message : messages_) {
+    connection_->send_message(message);
+  }
+}
+
+void EdgeLink::handle_message(proto::Message message) {
+  if (!is_waiting() || !message.has_edge_recover_reply()) {
+    handle_failure();
+    return;
+  }
+  retry_delay_ = {};
+  std::exchange(on_reply_, nullptr)(std::move(*message.mutable_edge_recover_reply()));
+}
+
+void EdgeLink::handle_failure() {
+  connection_.reset();
+  if (is_waiting()) {
+    retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+    retry_timer_.start_once(retry_delay_, [this] { send_messages(); });
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "proto/edge.pb.h"
+#include "runtime/runtime.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// A server's connection to one edge, with one request at a time.
+class EdgeLink {
+ public:
+  using ReplyHandler = std::function<void(proto::EdgeRecoverReply)>;
+
+  EdgeLink(Runtime& runtime, std::string address)
+      : runtime_(runtime), address_(std::move(address)), retry_timer_(runtime) {}
+
+  // Sends `messages`, of which the last is an EdgeRecoverRequest, and repeats them on new
+  // connections until the edge answers. `on_reply` may destroy this object. Requires !is_waiting().
+  void send_request(std::vector<proto::Message> messages, ReplyHandler on_reply);
+  [[nodiscard]] bool is_waiting() const { return on_reply_ != nullptr; }
+
+ private:
+  void send_messages();
+  void handle_message(proto::Message message);
+  void handle_failure();
+
+  Runtime& runtime_;
+  std::string address_;
+  std::unique_ptr<Connection> connection_;
+  std::vector<proto::Message> messages_;
+  ReplyHandler on_reply_;
+  Duration retry_delay_{};
+  Timer retry_timer_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,176 @@
+#include "server/coordinator/edge_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/probe.h"
+#include "model/limits.h"
+#include "server/coordinator/session_edges.h"
+
+namespace epochfs {
+namespace {
+
+// Revoking a lease can invalidate unsaved epochs, so reachable edges get this long to answer.
+constexpr Duration kUnreachableTimeout = std::chrono::seconds(2);
+// Bounds the time for which one task occupies the shard.
+constexpr int kMaxEpochCountPerTask = 1024;
+
+}  // namespace
+
+EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracker& recalls,
+                           Task on_finished)
+    : session_(session),
+      recalls_(recalls),
+      on_finished_(std::move(on_finished)),
+      committer_(session, outbox),
+      received_sequence_(session.get_committed_sequence()),
+      unreachable_timer_(session.leader.get_runtime()) {
+  for (std::string& address : list_edge_addresses(session)) {
+    edges_.push_back(
+        {std::make_unique<EdgeLink>(session.leader.get_runtime(), std::move(address))});
+  }
+  // A leader that has lost its term unknowingly must not fence a session that its successor renews.
+  continue_after_commit();
+}
+
+void EdgeRecovery::handle_recall(const RecallTracker::RecallId& recall_id) {
+  recalls_.record_recall(recall_id, session_.leader.get_runtime().get_time());
+  if (are_edges_unreachable_) {
+    revoke_recalled_leases(recall_id);
+  }
+}
+
+void EdgeRecovery::request_epochs() {
+  for (size_t index = 0; index < edges_.size(); ++index) {
+    Edge& edge = edges_[index];
+    // Before the quorum, the epochs that an edge has returned are still in `epochs_`.
+    if (!edge.is_exhausted && !edge.link->is_waiting() && epochs_.empty()) {
+      edge.link->send_request({make_edge_recover_request(session_)},
+                              std::bind_front(&EdgeRecovery::handle_reply, this, index,
+                                              session_.get_committed_sequence()));
+    }
+  }
+  if (!are_edges_unreachable_ && !unreachable_timer_.is_pending()) {
+    unreachable_timer_.start_once(kUnreachableTimeout, [this] {
+      PROBE("coordinator.edges_unreachable");
+      spdlog::warn("recovery of session_id={} waits for the edges of site={:?}",
+                   session_.get_session_id(), session_.record.site_name());
+      are_edges_unreachable_ = true;
+      for (const RecallTracker::RecallId& recall_id : recalls_.list_recalls()) {
+        revoke_recalled_leases(recall_id);
+      }
+    });
+  }
+}
+
+void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
+                                proto::EdgeRecoverReply reply) {
+  Edge& edge = edges_[edge_index];
+  edge.is_fenced = true;
+  edge.is_complete = reply.is_complete();
+  Sequence end_sequence = after_sequence;
+  for (proto::EdgeEpoch& epoch : *reply.mutable_epochs()) {
+    if (epoch.first_sequence() != end_sequence + 1 || epoch.last_sequence() <= end_sequence) {
+      break;
+    }
+    end_sequence = epoch.last_sequence();
+    if (epoch.first_sequence() == received_sequence_ + 1) {
+      received_sequence_ = end_sequence;
+      epochs_.push_back(std::move(epoch));
+    }
+  }
+  edge.is_exhausted = end_sequence == after_sequence || end_sequence > received_sequence_;
+  continue_recovery();
+}
+
+// A saved epoch reached a majority, so one edge of any complete majority still has it.
+bool EdgeRecovery::has_quorum(bool Edge::* condition) const {
+  size_t matching_count = 0;
+  size_t complete_count = 0;
+  for (const Edge& edge : edges_) {
+    matching_count += edge.*condition ? 1 : 0;
+    complete_count += edge.*condition && edge.is_complete ? 1 : 0;
+  }
+  return matching_count == edges_.size() || 2 * complete_count > edges_.size();
+}
+
+void EdgeRecovery::continue_recovery() {
+  if (committer_.is_validating() || is_awaiting_commit_) {
+    return;
+  }
+  if (epochs_.empty() && has_quorum(&Edge::is_exhausted)) {
+    finish_recovery();
+    return;
+  }
+  if (epochs_.empty() || !has_quorum(&Edge::is_fenced)) {
+    request_epochs();
+    return;
+  }
+  // No revocation may follow a validation. Those already sent precede it on their channel.
+  are_edges_unreachable_ = false;
+  unreachable_timer_.cancel();
+  for (int count = 0; count < kMaxEpochCountPerTask && !epochs_.empty(); ++count) {
+    const std::optional<Result<void>> result = commit_next_epoch();
+    if (!result) {
+      return;
+    }
+    if (!*result) {
+      reject_remaining_epochs(result->error());
+      return;
+    }
+  }
+  continue_after_commit();
+}
+
+std::optional<Result<void>> EdgeRecovery::commit_next_epoch() {
+  PROBE("coordinator.epoch_recovered");
+  const proto::EdgeEpoch epoch = std::move(epochs_.front());
+  epochs_.pop_front();
+  proto::ChangeSet change_set;
+  if (epoch.change_set().size() > kMaxChangeSetBytes ||
+      !change_set.ParseFromString(epoch.change_set()) ||
+      change_set.last_sequence() != epoch.last_sequence()) {
+    return make_error(std::errc::bad_message, "epoch with last_sequence={} is malformed",
+                      epoch.last_sequence());
+  }
+  return committer_.commit_batch(std::move(change_set), [this](const Result<void>& result) {
+    if (result) {
+      continue_recovery();
+    } else {
+      reject_remaining_epochs(result.error());
+    }
+  });
+}
+
+void EdgeRecovery::continue_after_commit() {
+  is_awaiting_commit_ = true;
+  session_.leader.run_after_commit(lifetime_.guard_callback([this] {
+    is_awaiting_commit_ = false;
+    continue_recovery();
+  }));
+}
+
+void EdgeRecovery::reject_remaining_epochs(const Error& error) {
+  PROBE("coordinator.recovered_epoch_rejected");
+  spdlog::warn("recovery of session_id={} discards the epochs after sequence={}: {}",
+               session_.get_session_id(), session_.get_committed_sequence(), error.message);
+  finish_recovery();
+}
+
+void EdgeRecovery::finish_recovery() { std::exchange(on_finished_, nullptr)(); }
+
+void EdgeRecovery::revoke_recalled_leases(const RecallTracker::RecallId& recall_id) {
+  if (revoke_calls_.contains(recall_id)) {
+    return;
+  }
+  PROBE("coordinator.recall_revoked");
+  proto::PeerRequest request;
+  request.mutable_revoke()->set_session_id(session_.get_session_id());
+  request.mutable_revoke()->set_generation(recall_id.second);
+  revoke_calls_[recall_id] = session_.leader.call_shard(
+      recall_id.first, std::move(request),
+      [this, recall_id](const proto::PeerReply&) { revoke_calls_.erase(recall_id); });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "runtime/timer.h"
+#include "server/coordinator/batch_committer.h"
+#include "server/coordinator/edge_link.h"
+#include "server/coordinator/recall_tracker.h"
+#include "server/coordinator/session_context.h"
+
+namespace epochfs {
+
+// A session in phase RECOVERING. Fences it at its edges and commits the longest valid run of their
+// epochs. It needs all edges, or a majority whose logs are complete, and waits for them for ever.
+// While it waits, it answers the session's recalls with RevokeRequest.
+class EdgeRecovery {
+ public:
+  // `on_finished` runs once the watermark is final, and may destroy this object.
+  EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracker& recalls, Task on_finished);
+
+  void handle_recall(const RecallTracker::RecallId& recall_id);
+
+ private:
+  struct Edge {
+    std::unique_ptr<EdgeLink> link;
+    bool is_fenced = false;
+    bool is_complete = false;
+    bool is_exhausted = false;  // It has no epoch after the watermark.
+  };
+
+  void request_epochs();
+  void handle_reply(size_t edge_index, Sequence after_sequence, proto::EdgeRecoverReply reply);
+  [[nodiscard]] bool has_quorum(bool Edge::* condition) const;
+  void continue_recovery();
+  std::optional<Result<void>> commit_next_epoch();
+  void continue_after_commit();
+  void reject_remaining_epochs(const Error& error);
+  void finish_recovery();
+  void revoke_recalled_leases(const RecallTracker::RecallId& recall_id);
+
+  SessionContext& session_;
+  RecallTracker& recalls_;
+  Task on_finished_;
+  BatchCommitter committer_;
+  std::vector<Edge> edges_;
+  std::deque<proto::EdgeEpoch> epochs_;  // Consecutive, and not yet passed to the committer.
+  Sequence received_sequence_;           // The end of the epochs received so far.
+  bool is_awaiting_commit_ = false;
+  bool are_edges_unreachable_ = false;
+  Timer unreachable_timer_;
+  std::map<RecallTracker::RecallId, std::unique_ptr<PeerCall>> revoke_calls_;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/units.h"
+#include "model/identifiers.h"
+
+namespace epochfs {
+
+// The recalls that the shards keep repeating to one session.
+class RecallTracker {
+ public:
+  using RecallId = std::pair<ShardId, uint64_t>;  // With the generation.
+
+  explicit RecallTracker(Duration lease_duration) : lease_duration_(lease_duration) {}
+
+  // Returns whether the recall has been outstanding for a lease period without any progress.
+  bool record_recall(const RecallId& recall_id, TimePoint now);
+  void record_release(const RecallId& recall_id, TimePoint now);
+  void record_progress(TimePoint now) { progress_time_ = now; }
+
+  [[nodiscard]] std::vector<RecallId> list_recalls() const;
+
+ private:
+  struct Recall {
+    TimePoint first_time;
+    TimePoint latest_time;
+  };
+
+  Duration lease_duration_;
+  std::map<RecallId, Recall> recalls_;
+  TimePoint progress_time_ = TimePoint::min();
+  TimePoint next_pruning_time_ = TimePoint::min();
+};
+
+}  // namespace epochfs

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+
+#include "base/lifetime.h"
+#include "server/coordinator/batch_committer.h"
+#include "server/coordinator/session_context.h"
+#include "server/requester.h"
+
+namespace epochfs {
+
+// Relays the ShardRequests of an active session. It holds a request until the watermark reaches its
+// `after_sequence`, and a release also while its shard validates a batch. A relayed request follows
+// the committed parts on the ordered channel to its shard.
+class RequestRelay {
+ public:
+  using ReleaseObserver = std::function<void(ShardId shard_id, uint64_t generation)>;
+
+  RequestRelay(SessionContext& session, const BatchCommitter& committer,
+               ReleaseObserver on_release_relayed)
+      : session_(session),
+        committer_(committer),
+        on_release_relayed_(std::move(on_release_relayed)) {}
+
+  void handle_request(proto::ShardRequest request, const Requester& requester);
+  // Must be called between batches.
+  void relay_held_requests();
+  // Sends `reply` for every unanswered request. The relay must not be used afterwards.
+  void answer_all_requests(const proto::Message& reply);
+
+ private:
+  struct Request {
+    proto::ShardRequest held_request;  // Moved out when it is relayed.
+    RequesterGroup requesters;
+    std::unique_ptr<PeerCall> call;
+  };
+
+  [[nodiscard]] bool must_hold(const proto::ShardRequest& request) const;
+  void relay_request(uint64_t request_id);
+  void forward_reply(uint64_t request_id, proto::PeerReply reply);
+
+  SessionContext& session_;
+  const BatchCommitter& committer_;
+  ReleaseObserver on_release_relayed_;
+  std::map<uint64_t, Request> requests_;               // By request_id.
+  std::set<std::pair<Sequence, uint64_t>> held_keys_;  // after_sequence and request_id.
+  uint64_t held_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

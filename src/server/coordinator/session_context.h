@@ -1,0 +1,41 @@
+#pragma once
+
+#include "model/identifiers.h"
+#include "proto/coordinator_records.pb.h"
+#include "server/leader_context.h"
+#include "server/message_record.h"
+#include "server/participant.h"
+
+namespace epochfs {
+
+// What the components of one session share.
+struct SessionContext {
+  LeaderContext& leader;
+  Participant& home_participant;
+  proto::SessionRecord record;
+
+  [[nodiscard]] SessionId get_session_id() const { return record.state().session_id(); }
+  [[nodiscard]] Sequence get_committed_sequence() const {
+    return record.state().committed_sequence();
+  }
+  void store_record() const {
+    leader.get_records().put_record(make_numbered_key(RecordPrefix::kSession, {get_session_id()}),
+                                    record.SerializeAsString());
+  }
+};
+
+// Sends `reply` to a Requester or RequesterGroup once all earlier writes are committed.
+template <typename Recipient>
+void send_reply_after_commit(ShardContext& context, Recipient recipient, proto::Message reply) {
+  context.run_after_commit([recipient = std::move(recipient), reply = std::move(reply)]() mutable {
+    recipient.send_reply(std::move(reply));
+  });
+}
+
+inline proto::Message make_state_reply(const proto::SessionState& state) {
+  proto::Message reply;
+  *reply.mutable_session_state() = state;
+  return reply;
+}
+
+}  // namespace epochfs

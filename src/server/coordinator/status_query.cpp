@@ -1,0 +1,46 @@
+#include "server/coordinator/status_query.h"
+
+#include <utility>
+
+#include "server/space/space_pool.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kShardStatusTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+StatusQuery::StatusQuery(ShardContext& context, const proto::ClusterStatusRequest& request,
+                         Requester requester, Task on_finished)
+    : requester_(std::move(requester)),
+      on_finished_(std::move(on_finished)),
+      timer_(context.get_runtime()) {
+  const proto::ClusterMap& cluster_map = context.get_cluster_map();
+  *reply_.mutable_capacity() = encode_space(make_capacity(cluster_map.capacity_bytes()));
+  proto::PeerRequest peer_request;
+  *peer_request.mutable_status() = request;
+  for (int shard_id = 0; shard_id < cluster_map.shards_size(); ++shard_id) {
+    reply_.add_shards()->set_shard_id(shard_id);
+    calls_.push_back(
+        context.call_shard(shard_id, peer_request, [this, shard_id](proto::PeerReply reply) {
+          if (reply.status().has_cluster_capacity()) {
+            *reply_.mutable_capacity() = reply.status().cluster_capacity();
+          }
+          *reply_.mutable_shards(shard_id) = std::move(*reply.mutable_status());
+          if (++reply_count_ == calls_.size()) {
+            finish_query();
+          }
+        }));
+  }
+  timer_.start_once(kShardStatusTimeout, [this] { finish_query(); });
+}
+
+void StatusQuery::finish_query() {
+  proto::Message message;
+  *message.mutable_cluster_status_reply() = std::move(reply_);
+  requester_.send_reply(std::move(message));
+  std::exchange(on_finished_, nullptr)();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/timer.h"
+#include "server/requester.h"
+#include "server/shard_context.h"
+
+namespace epochfs {
+
+// Answers one ClusterStatusRequest with the status of the shards that reply within a timeout.
+class StatusQuery {
+ public:
+  // `on_finished` may destroy this object.
+  StatusQuery(ShardContext& context, const proto::ClusterStatusRequest& request,
+              Requester requester, Task on_finished);
+
+ private:
+  void finish_query();
+
+  Requester requester_;
+  Task on_finished_;
+  proto::ClusterStatusReply reply_;
+  std::vector<std::unique_ptr<PeerCall>> calls_;
+  size_t reply_count_ = 0;
+  Timer timer_;
+};
+
+}  // namespace epochfs

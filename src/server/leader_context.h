@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+#include "server/shard_context.h"
+
+namespace epochfs {
+
+// The context of the coordinator, which starts the tasks that write the most.
+class LeaderContext : public ShardContext {
+ public:
+  // Declares that the writes so far may commit without the `upcoming_bytes` that follow, which
+  // keeps proposals small. Runs no callback.
+  virtual void allow_proposal_split(uint64_t upcoming_bytes) = 0;
+};
+
+}  // namespace epochfs

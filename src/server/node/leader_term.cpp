@@ -1,0 +1,126 @@
+#include "server/node/leader_term.h"
+
+#include <cerrno>
+#include <utility>
+
+namespace epochfs {
+
+LeaderTerm::LeaderTerm(Runtime& runtime, Replica& replica, const KeyValueReader& store,
+                       const ShardNodeOptions& options, uint64_t term)
+    : runtime_(runtime),
+      replica_(replica),
+      options_(options),
+      term_(term),
+      group_commit_(runtime, replica, make_record_store(store, options.cache_bytes)),
+      peer_caller_(*this, group_commit_, std::bind_front(&LeaderTerm::handle_peer_request, this)),
+      peer_fence_(group_commit_),
+      space_pool_(options.shard_id == kRootShardId
+                      ? std::make_unique<SpacePool>(group_commit_, options.cluster_map)
+                      : nullptr),
+      ledger_(std::make_unique<ShardLedger>(*this)),
+      participant_(make_participant(*this, *ledger_)),
+      coordinator_(std::make_unique<Coordinator>(*this, *participant_)) {}
+
+void LeaderTerm::handle_client_message(proto::Message message, const proto::Credential& credential,
+                                       const Requester& requester) {
+  allow_proposal_split(0);
+  coordinator_->handle_message(std::move(message), credential, requester);
+}
+
+void LeaderTerm::handle_peer_message(proto::PeerRequest request, const Requester& requester) {
+  if (request.has_hello()) {
+    peer_fence_.handle_hello(request.hello(), requester);
+    return;
+  }
+  if (!peer_fence_.is_admitted(requester)) {
+    requester.close_connection();
+    return;
+  }
+  allow_proposal_split(request.has_apply() ? request.ByteSizeLong() : 0);
+  handle_peer_request(std::move(request), [this, requester](proto::PeerReply reply) {
+    proto::Message message;
+    *message.mutable_peer_reply() = std::move(reply);
+    run_after_commit([requester, message = std::move(message)]() mutable {
+      requester.send_reply(std::move(message));
+    });
+  });
+}
+
+void LeaderTerm::report_server_capacities(const std::vector<uint64_t>& capacity_bytes) {
+  ledger_->report_server_capacities(capacity_bytes);
+}
+
+void LeaderTerm::run_after_commit(Task task) { group_commit_.run_after_commit(std::move(task)); }
+
+void LeaderTerm::allow_proposal_split(uint64_t upcoming_bytes) {
+  group_commit_.allow_proposal_split(upcoming_bytes);
+}
+
+std::unique_ptr<PeerCall> LeaderTerm::call_shard(ShardId shard_id, proto::PeerRequest request,
+                                                 std::function<void(proto::PeerReply)> on_reply) {
+  return peer_caller_.call_shard(shard_id, std::move(request), std::move(on_reply));
+}
+
+void LeaderTerm::handle_peer_request(proto::PeerRequest request, PeerResponder responder) {
+  if (request.has_relayed()) {
+    participant_->handle_relayed_request(request.relayed(), std::move(responder));
+  } else if (request.has_reclaim()) {
+    ledger_->handle_reclaim_request(request.reclaim(), std::move(responder));
+  } else {
+    responder(execute_peer_request(std::move(request)));
+  }
+}
+
+proto::PeerReply LeaderTerm::execute_peer_request(proto::PeerRequest request) {
+  proto::PeerReply reply;
+  if (request.has_validate()) {
+    const proto::ValidateRequest& validate = request.validate();
+    *reply.mutable_validate() =
+        participant_->validate_part(validate.part().session_id(), validate.part().change_set(),
+                                    validate.credential(), validate.is_recovery());
+  } else if (request.has_apply()) {
+    proto::BatchPart& part = *request.mutable_apply();
+    participant_->apply_part(part.session_id(), std::move(*part.mutable_change_set()));
+  } else if (request.has_revoke()) {
+    participant_->revoke_leases(request.revoke());
+  } else if (request.has_end_session()) {
+    participant_->end_session(request.end_session().session_id());
+  } else if (request.has_notify()) {
+    *reply.mutable_notify() = coordinator_->handle_notification(request.notify());
+  } else if (request.has_status()) {
+    *reply.mutable_status() = get_status(request.status());
+  } else if (request.has_allowance() && space_pool_ != nullptr) {
+    reply = space_pool_->handle_request(request.allowance());
+  } else {
+    reply.mutable_failure()->set_error_number(EINVAL);
+    reply.mutable_failure()->set_message(
+        fmt::format("shard_id={} does not handle peer request body={}", options_.shard_id,
+                    static_cast<int>(request.body_case())));
+  }
+  return reply;
+}
+
+proto::ShardStatus LeaderTerm::get_status(const proto::ClusterStatusRequest& request) const {
+  proto::ShardStatus status;
+  status.set_shard_id(options_.shard_id);
+  status.set_leader_server_id(options_.server_id);
+  for (const ServerId server_id : replica_.get_healthy_member_ids()) {
+    status.add_healthy_server_ids(server_id);
+  }
+  *status.mutable_used() = encode_space(ledger_->get_used_space());
+  *status.mutable_granted() = encode_space(ledger_->get_granted_space());
+  if (space_pool_ != nullptr) {
+    *status.mutable_cluster_capacity() = encode_space(space_pool_->get_capacity());
+  }
+  if (request.include_waiters()) {
+    for (proto::Blocker& blocker : participant_->list_blockers()) {
+      *status.add_blockers() = std::move(blocker);
+    }
+    for (proto::SessionSummary& session : coordinator_->list_sessions()) {
+      *status.add_sessions() = std::move(session);
+    }
+  }
+  return status;
+}
+
+}  // namespace epochfs

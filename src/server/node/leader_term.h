@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "raft/replica.h"
+#include "server/coordinator/coordinator.h"
+#include "server/leader_context.h"
+#include "server/node/group_commit.h"
+#include "server/node/peer_caller.h"
+#include "server/node/peer_fence.h"
+#include "server/participant.h"
+#include "server/requester.h"
+#include "server/shard_node.h"
+#include "server/space/shard_ledger.h"
+#include "server/space/space_pool.h"
+
+namespace epochfs {
+
+// The services of a shard's leader and their context, for one term.
+class LeaderTerm final : public LeaderContext {
+ public:
+  // All references must outlive this object.
+  LeaderTerm(Runtime& runtime, Replica& replica, const KeyValueReader& store,
+             const ShardNodeOptions& options, uint64_t term);
+
+  void handle_client_message(proto::Message message, const proto::Credential& credential,
+                             const Requester& requester);
+  void handle_peer_message(proto::PeerRequest request, const Requester& requester);
+  // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
+  void report_server_capacities(const std::vector<uint64_t>& capacity_bytes);
+
+  [[nodiscard]] Runtime& get_runtime() override { return runtime_; }
+  [[nodiscard]] RecordStore& get_records() override { return group_commit_; }
+  [[nodiscard]] const proto::ClusterMap& get_cluster_map() const override {
+    return options_.cluster_map;
+  }
+  [[nodiscard]] ShardId get_shard_id() const override { return options_.shard_id; }
+  [[nodiscard]] uint64_t get_term() const override { return term_; }
+  void run_after_commit(Task task) override;
+  void allow_proposal_split(uint64_t upcoming_bytes) override;
+  [[nodiscard]] std::unique_ptr<PeerCall> call_shard(
+      ShardId shard_id, proto::PeerRequest request,
+      std::function<void(proto::PeerReply)> on_reply) override;
+
+ private:
+  void handle_peer_request(proto::PeerRequest request, PeerResponder responder);
+  // Handles a request that never waits.
+  proto::PeerReply execute_peer_request(proto::PeerRequest request);
+  [[nodiscard]] proto::ShardStatus get_status(const proto::ClusterStatusRequest& request) const;
+
+  Runtime& runtime_;
+  Replica& replica_;
+  const ShardNodeOptions& options_;
+  const uint64_t term_;
+  GroupCommit group_commit_;
+  PeerCaller peer_caller_;
+  PeerFence peer_fence_;
+  std::unique_ptr<SpacePool> space_pool_;  // Only on the root shard.
+  std::unique_ptr<ShardLedger> ledger_;
+  std::unique_ptr<Participant> participant_;
+  std::unique_ptr<Coordinator> coordinator_;
+};
+
+}  // namespace epochfs

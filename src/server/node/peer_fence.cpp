@@ -1,0 +1,41 @@
+#include "server/node/peer_fence.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/probe.h"
+#include "proto/coordinator_records.pb.h"
+#include "server/message_record.h"
+
+namespace epochfs {
+
+void PeerFence::handle_hello(const proto::PeerHello& hello, const Requester& requester) {
+  const std::string key = make_numbered_key(RecordPrefix::kPeerTerm, {hello.shard_id()});
+  proto::PeerTermRecord record =
+      load_message_record<proto::PeerTermRecord>(records_, key).value_or(proto::PeerTermRecord());
+  Peer& peer = peers_[hello.shard_id()];
+  if (std::pair(hello.term(), hello.connection_number()) <=
+      std::pair(record.term(), peer.connection_number)) {
+    PROBE("node.stale_peer_fenced");
+    requester.close_connection();
+    return;
+  }
+  if (hello.term() > record.term()) {
+    record.set_term(hello.term());
+    records_.put_record(key, record.SerializeAsString());
+  }
+  peer.requester.close_connection();
+  peer = {hello.connection_number(), requester};
+  proto::Message reply;
+  reply.mutable_peer_reply();
+  requester.send_reply(std::move(reply));
+}
+
+bool PeerFence::is_admitted(const Requester& requester) const {
+  return std::ranges::any_of(peers_, [&](const auto& element) {
+    return element.second.requester.has_same_connection(requester);
+  });
+}
+
+}  // namespace epochfs

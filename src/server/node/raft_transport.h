@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "proto/raft.pb.h"
+#include "runtime/runtime.h"
+#include "server/shard_node.h"
+
+namespace epochfs {
+
+// Sends Raft messages to the other replicas of a shard, over one connection each. The next message
+// reopens a connection that has failed.
+class RaftTransport {
+ public:
+  // `options` must outlive this object.
+  RaftTransport(Runtime& runtime, const ShardNodeOptions& options)
+      : runtime_(runtime), options_(options) {}
+
+  void send_message(ServerId destination, proto::RaftMessage raft_message);
+
+ private:
+  Connection& get_connection(ServerId destination);
+
+  Runtime& runtime_;
+  const ShardNodeOptions& options_;
+  std::map<ServerId, std::unique_ptr<Connection>> connections_;
+};
+
+}  // namespace epochfs

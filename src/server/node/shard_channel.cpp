@@ -1,0 +1,90 @@
+#include "server/node/shard_channel.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kHelloTimeout = std::chrono::seconds(1);
+constexpr Duration kRetryDelayStep = std::chrono::milliseconds(5);
+constexpr int kMaxRetryDelayStepCount = 30;
+
+}  // namespace
+
+ShardChannel::ShardChannel(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
+                           proto::PeerHello hello, ReplyHandler on_reply)
+    : runtime_(runtime),
+      cluster_map_(cluster_map),
+      shard_id_(shard_id),
+      hello_(std::move(hello)),
+      on_reply_(std::move(on_reply)),
+      server_id_(cluster_map.shards(static_cast<int>(shard_id)).server_ids(0)),
+      timer_(runtime) {}
+
+void ShardChannel::send_request(uint64_t request_id, proto::PeerRequest request) {
+  auto message = std::make_shared<proto::Message>();
+  message->set_request_id(request_id);
+  *message->mutable_peer_request() = std::move(request);
+  requests_.emplace(request_id, message);
+  if (is_leader_confirmed_) {
+    connection_->send_shared_message(std::move(message));
+  } else if (!timer_.is_pending()) {
+    open_connection();
+  }
+}
+
+void ShardChannel::open_connection() {
+  connection_ =
+      runtime_.connect({.address = cluster_map_.server_addresses(static_cast<int>(server_id_)),
+                        .service_id = shard_id_,
+                        .is_bulk = true});
+  connection_->set_handlers(
+      {.on_message = [this](proto::Message message) { handle_message(std::move(message)); },
+       .on_closed = [this](const Error&) { schedule_reconnection(std::nullopt); }});
+  hello_.set_connection_number(hello_.connection_number() + 1);
+  proto::Message message;
+  *message.mutable_peer_request()->mutable_hello() = hello_;
+  connection_->send_message(std::move(message));
+  timer_.start_once(kHelloTimeout, [this] { schedule_reconnection(std::nullopt); });
+}
+
+void ShardChannel::handle_message(proto::Message message) {
+  if (!message.has_peer_reply()) {
+    const proto::NotLeader& hint = message.not_leader();
+    schedule_reconnection(hint.has_leader_server_id() ? std::optional(hint.leader_server_id())
+                                                      : std::nullopt);
+  } else if (!is_leader_confirmed_) {
+    is_leader_confirmed_ = true;
+    failure_count_ = 0;
+    timer_.cancel();
+    for (const auto& [request_id, request] : requests_) {
+      connection_->send_shared_message(request);
+    }
+  } else if (requests_.erase(message.request_id()) != 0) {
+    on_reply_(message.request_id(), std::move(*message.mutable_peer_reply()));
+  }
+}
+
+void ShardChannel::schedule_reconnection(std::optional<ServerId> leader_id) {
+  PROBE("node.peer_reconnection");
+  connection_.reset();
+  is_leader_confirmed_ = false;
+  const auto& member_ids = cluster_map_.shards(static_cast<int>(shard_id_)).server_ids();
+  if (leader_id && std::ranges::count(member_ids, *leader_id) != 0) {
+    server_id_ = *leader_id;
+  } else {
+    member_index_ = (member_index_ + 1) % member_ids.size();
+    server_id_ = member_ids[member_index_];
+  }
+  timer_.start_once(kRetryDelayStep * failure_count_, [this] {
+    if (!requests_.empty()) {
+      open_connection();
+    }
+  });
+  failure_count_ = std::min(failure_count_ + 1, kMaxRetryDelayStepCount);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "model/identifiers.h"
+#include "proto/cluster.pb.h"
+#include "proto/peer.pb.h"
+#include "runtime/runtime.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Carries requests to the leader of one other shard, in order. It sends them only after a server
+// has answered the PeerHello as leader, and repeats the unanswered ones only on a new connection: a
+// leader that loses its term closes the connection.
+class ShardChannel {
+ public:
+  using ReplyHandler = std::function<void(uint64_t request_id, proto::PeerReply)>;
+
+  // `cluster_map` must outlive this object. `hello` identifies the sender.
+  ShardChannel(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
+               proto::PeerHello hello, ReplyHandler on_reply);
+
+  // Each `request_id` exceeds 0 and all earlier ones.
+  void send_request(uint64_t request_id, proto::PeerRequest request);
+  void abandon_request(uint64_t request_id) { requests_.erase(request_id); }
+
+ private:
+  void open_connection();
+  void handle_message(proto::Message message);
+  void schedule_reconnection(std::optional<ServerId> leader_id);
+
+  Runtime& runtime_;
+  const proto::ClusterMap& cluster_map_;
+  const ShardId shard_id_;
+  proto::PeerHello hello_;
+  ReplyHandler on_reply_;
+  std::map<uint64_t, std::shared_ptr<const proto::Message>> requests_;  // Unanswered, by id.
+  std::unique_ptr<Connection> connection_;
+  bool is_leader_confirmed_ = false;
+  ServerId server_id_ = 0;  // Of the current or next connection.
+  int member_index_ = 0;    // Of the server that was last tried without a hint.
+  int failure_count_ = 0;
+  Timer timer_;  // The timeout of the hello, or the delay before the next connection.
+};
+
+}  // namespace epochfs

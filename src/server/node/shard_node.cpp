@@ -1,0 +1,165 @@
+#include "server/shard_node.h"
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/probe.h"
+#include "raft/replica.h"
+#include "server/node/leader_term.h"
+#include "server/node/raft_transport.h"
+#include "server/requester.h"
+
+namespace epochfs {
+namespace {
+
+// Returns the only role that may send `message`. The coordinator refuses what no client may send.
+proto::Role get_required_role(const proto::Message& message) {
+  const bool is_server_message = message.has_raft() || message.has_raft_fragment() ||
+                                 message.has_replica_hello() || message.has_peer_request();
+  return is_server_message ? proto::ROLE_SERVER : proto::ROLE_CLIENT;
+}
+
+// Accepts connections and routes their messages to the replica, or to the services of its term.
+class RoutingShardNode final : public ShardNode {
+ public:
+  RoutingShardNode(Runtime& runtime, AppendLog& log, KeyValueStore& store, ShardNodeOptions options)
+      : runtime_(runtime),
+        store_(store),
+        options_(std::move(options)),
+        server_capacity_bytes_(options_.cluster_map.server_addresses_size()),
+        transport_(runtime, options_) {
+    server_capacity_bytes_.at(options_.server_id) = options_.server_capacity_bytes;
+    const auto& member_ids =
+        options_.cluster_map.shards(static_cast<int>(options_.shard_id)).server_ids();
+    replica_ =
+        make_replica(runtime, log, store,
+                     {.shard_id = options_.shard_id,
+                      .server_id = options_.server_id,
+                      .member_ids = {member_ids.begin(), member_ids.end()}},
+                     {.send_message = std::bind_front(&RaftTransport::send_message, &transport_),
+                      .on_leadership_acquired = [this](uint64_t term) { start_term(term); },
+                      .on_leadership_lost = [this] { end_term(); }});
+    runtime.set_accept_handler(
+        lifetime_.guard_callback(std::bind_front(&RoutingShardNode::accept_connection, this)));
+  }
+
+  [[nodiscard]] bool is_leader() const override { return term_ != nullptr; }
+
+ private:
+  struct Inbound : InboundConnection {
+    bool has_used_term = false;
+    std::string raft_fragments;
+  };
+
+  void start_term(uint64_t term) {
+    term_ = std::make_unique<LeaderTerm>(runtime_, *replica_, store_, options_, term);
+    term_->report_server_capacities(server_capacity_bytes_);
+  }
+
+  // Closing the connections makes their senders repeat the requests that the term left unanswered.
+  void end_term() {
+    PROBE("node.term_ended");
+    term_.reset();
+    std::erase_if(connections_, [](const auto& element) { return element.second->has_used_term; });
+  }
+
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    const uint64_t connection_id = ++last_connection_id_;
+    const auto inbound = std::make_shared<Inbound>();
+    inbound->connection = std::move(connection);
+    inbound->close = [this, connection_id] { close_connection(connection_id); };
+    inbound->connection->set_handlers(
+        {.on_message = std::bind_front(&RoutingShardNode::handle_message, this, connection_id),
+         .on_closed = [this, connection_id](const Error&) { close_connection(connection_id); }});
+    connections_.emplace(connection_id, inbound);
+  }
+
+  void close_connection(uint64_t connection_id) { connections_.erase(connection_id); }
+
+  void handle_message(uint64_t connection_id, proto::Message message) {
+    const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
+    const proto::Credential& credential = inbound->connection->get_peer_credential();
+    const Requester requester(inbound, message.request_id());
+    if (message.has_cluster_map_request()) {
+      proto::Message reply;
+      *reply.mutable_cluster_map() = options_.cluster_map;
+      requester.send_reply(std::move(reply));
+    } else if (credential.role() != get_required_role(message)) {
+      PROBE("node.role_refused");
+      requester.send_failure(
+          {std::errc::operation_not_permitted,
+           fmt::format("role={} may not send message body={}", proto::Role_Name(credential.role()),
+                       static_cast<int>(message.body_case()))});
+    } else if (message.has_raft()) {
+      replica_->receive_message(std::move(*message.mutable_raft()));
+    } else if (message.has_raft_fragment()) {
+      handle_raft_fragment(*inbound, message.raft_fragment());
+    } else if (message.has_replica_hello()) {
+      handle_replica_hello(message.replica_hello());
+    } else if (term_ == nullptr) {
+      send_leader_hint(requester);
+    } else {
+      inbound->has_used_term = true;
+      if (message.has_peer_request()) {
+        term_->handle_peer_message(std::move(*message.mutable_peer_request()), requester);
+      } else {
+        term_->handle_client_message(std::move(message), credential, requester);
+      }
+    }
+  }
+
+  void handle_raft_fragment(Inbound& inbound, const proto::RaftFragment& fragment) {
+    inbound.raft_fragments += fragment.data();
+    if (!fragment.is_last()) {
+      return;
+    }
+    proto::RaftMessage message;
+    if (message.ParseFromString(std::exchange(inbound.raft_fragments, {}))) {
+      replica_->receive_message(std::move(message));
+    } else {
+      inbound.close();
+    }
+  }
+
+  void handle_replica_hello(const proto::ReplicaHello& hello) {
+    if (hello.server_id() >= server_capacity_bytes_.size()) {
+      return;
+    }
+    server_capacity_bytes_[hello.server_id()] = hello.server_capacity_bytes();
+    if (term_ != nullptr) {
+      term_->report_server_capacities(server_capacity_bytes_);
+    }
+  }
+
+  void send_leader_hint(const Requester& requester) const {
+    proto::Message reply;
+    proto::NotLeader& hint = *reply.mutable_not_leader();
+    if (const std::optional<ServerId> leader_id = replica_->get_leader_id()) {
+      hint.set_leader_server_id(*leader_id);
+    }
+    requester.send_reply(std::move(reply));
+  }
+
+  Runtime& runtime_;
+  KeyValueStore& store_;
+  const ShardNodeOptions options_;
+  std::vector<uint64_t> server_capacity_bytes_;  // Indexed by server_id. 0 if unknown.
+  RaftTransport transport_;
+  std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
+  uint64_t last_connection_id_ = 0;
+  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<LeaderTerm> term_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<ShardNode> make_shard_node(Runtime& runtime, AppendLog& log, KeyValueStore& store,
+                                           ShardNodeOptions options) {
+  return std::make_unique<RoutingShardNode>(runtime, log, store, std::move(options));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,52 @@
+#include "server/requester.h"
+
+#include <utility>
+
+namespace epochfs {
+
+bool Requester::has_same_connection(const Requester& other) const {
+  return connection_.lock() == other.connection_.lock();
+}
+
+void Requester::send_reply(proto::Message reply) const {
+  reply.set_request_id(request_id_);
+  send_notification(std::move(reply));
+}
+
+void Requester::send_failure(const Error& error) const {
+  proto::Message reply;
+  reply.mutable_failure()->set_error_number(static_cast<int>(error.code));
+  reply.mutable_failure()->set_message(error.message);
+  send_reply(std::move(reply));
+}
+
+void Requester::send_notification(proto::Message notification) const {
+  if (const auto inbound = connection_.lock()) {
+    inbound->connection->send_message(std::move(notification));
+  }
+}
+
+void Requester::close_connection() const {
+  if (const auto inbound = connection_.lock()) {
+    inbound->close();
+  }
+}
+
+void RequesterGroup::add_requester(const Requester& requester) {
+  std::erase_if(requesters_, [&](const Requester& existing) {
+    return !existing.is_connected() || existing.has_same_connection(requester);
+  });
+  requesters_.push_back(requester);
+}
+
+void RequesterGroup::send_reply(proto::Message reply) const {
+  if (requesters_.empty()) {
+    return;
+  }
+  for (size_t index = 0; index + 1 < requesters_.size(); ++index) {
+    requesters_[index].send_reply(reply);
+  }
+  requesters_.back().send_reply(std::move(reply));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,35 @@
+#include "server/space/pool_client.h"
+
+#include <utility>
+
+namespace epochfs {
+
+void PoolClient::start_exchange(const Demand& demand) {
+  ++started_number_;
+  proto::PeerRequest peer_request;
+  proto::AllowanceRequest& request = *peer_request.mutable_allowance();
+  request.set_shard_id(context_.get_shard_id());
+  *request.mutable_returned_total() = encode_space(accounts_.get_returned_total());
+  *request.mutable_required_total() =
+      encode_space(accounts_.get_borrowed_total() + demand.required);
+  *request.mutable_desired_total() = encode_space(accounts_.get_borrowed_total() + demand.desired);
+  request.mutable_server_capacity_bytes()->Assign(server_capacity_bytes_.begin(),
+                                                  server_capacity_bytes_.end());
+  call_ = context_.call_shard(
+      kRootShardId, std::move(peer_request), [this](const proto::PeerReply& reply) {
+        call_.reset();
+        completed_number_ = started_number_;
+        accounts_.raise_borrowed_total(decode_space(reply.allowance().lent_total()));
+        available_ = decode_space(reply.allowance().available());
+        on_exchange_completed_();
+      });
+}
+
+void PoolClient::set_server_capacities(const std::vector<uint64_t>& capacity_bytes) {
+  if (server_capacity_bytes_ != capacity_bytes) {
+    server_capacity_bytes_ = capacity_bytes;
+    request_exchange();
+  }
+}
+
+}  // namespace epochfs

@@ -1,0 +1,232 @@
+#include "server/space/shard_ledger.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/probe.h"
+#include "server/space/space_pool.h"
+
+namespace epochfs {
+namespace {
+
+// A request that the shard can serve alone waits this long for the pool to enlarge its grant.
+constexpr Duration kPoolTimeout = std::chrono::milliseconds(500);
+constexpr Space kMaxSpeculativeSpace{kGiB, 1U << 20U};
+// Keeps sums of requested amounts from overflowing.
+constexpr Space kMaxRequiredSpace{uint64_t{1} << 47U, uint64_t{1} << 47U};
+
+}  // namespace
+
+ShardLedger::ShardLedger(ShardContext& context)
+    : context_(context),
+      accounts_(context.get_records()),
+      pool_(context, accounts_, [this] { update_waiters(); }),
+      reclaimer_(context, accounts_, pool_, [this] { schedule_update(); }),
+      pool_timer_(context.get_runtime()) {
+  // The previous leader may have missed a loan, or failed to report a return.
+  pool_.request_exchange();
+  schedule_update();
+}
+
+void ShardLedger::handle_reclaim_request(const proto::ReclaimRequest& request,
+                                         PeerResponder responder) {
+  std::set<SessionId> waiting_session_ids;
+  for (const Waiter& waiter : waiters_) {
+    if (get_required_space(waiter) != Space{}) {
+      waiting_session_ids.insert(waiter.session_id);
+    }
+  }
+  reclaimer_.add_request(request, std::move(responder), waiting_session_ids);
+  schedule_update();
+}
+
+void ShardLedger::report_server_capacities(const std::vector<uint64_t>& capacity_bytes) {
+  pool_.set_server_capacities(capacity_bytes);
+  schedule_update();
+}
+
+void ShardLedger::handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
+                                       PeerResponder responder) {
+  Waiter waiter{.session_id = session_id,
+                .required_total = decode_space(request.required_total()),
+                .desired_total = decode_space(request.desired_total()),
+                .responder = std::move(responder)};
+  if (!kMaxRequiredSpace.covers(get_required_space(waiter))) {
+    answer_waiter(waiter);
+    return;
+  }
+  if (!accounts_.get_free_space().covers(get_required_space(waiter) +
+                                         get_speculative_space(waiter))) {
+    waiter.exchange_number = pool_.request_exchange();
+  }
+  waiters_.push_back(std::move(waiter));
+  update_waiters();
+}
+
+Space ShardLedger::get_unused_grant(SessionId session_id) const {
+  return accounts_.get_grant(session_id).get_unused_space();
+}
+
+void ShardLedger::consume_grant(SessionId session_id, const Space& charge) {
+  accounts_.update_grant(session_id, {}, charge);
+  schedule_update();
+}
+
+void ShardLedger::update_usage(const Space& added, const Space& removed) {
+  accounts_.update_usage(added, removed);
+  schedule_update();
+}
+
+void ShardLedger::end_session(SessionId session_id) {
+  std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.session_id == session_id; });
+  accounts_.erase_grant(session_id);
+  schedule_update();
+}
+
+Space ShardLedger::get_required_space(const Waiter& waiter) const {
+  return waiter.required_total - accounts_.get_grant(waiter.session_id).granted_total;
+}
+
+Space ShardLedger::get_speculative_space(const Waiter& waiter) const {
+  // A grant that is issued during a reclaim would escape its recall.
+  if (reclaimer_.has_requests()) {
+    return {};
+  }
+  const Space base_total =
+      get_maximum(waiter.required_total, accounts_.get_grant(waiter.session_id).granted_total);
+  return get_minimum(waiter.desired_total - base_total, kMaxSpeculativeSpace);
+}
+
+Space ShardLedger::get_obtainable_space() const {
+  return accounts_.get_free_space() + pool_.get_available_space();
+}
+
+// The pool lends the required amount entirely or not at all, so it is that of a single waiter.
+PoolClient::Demand ShardLedger::get_demand() const {
+  if (waiters_.empty()) {
+    return {};
+  }
+  const auto servable = std::ranges::find_if(waiters_, [&](const Waiter& waiter) {
+    const Space required = get_required_space(waiter);
+    return !accounts_.get_free_space().covers(required) && get_obtainable_space().covers(required);
+  });
+  const Space required =
+      get_required_space(servable == waiters_.end() ? waiters_.front() : *servable);
+  Space desired = required;
+  for (const Waiter& waiter : waiters_) {
+    // Twice the amount lets the shard serve the session's next request alone.
+    desired += get_speculative_space(waiter) + get_speculative_space(waiter);
+  }
+  return {required - accounts_.get_free_space(), desired - accounts_.get_free_space()};
+}
+
+// The participant updates the accounts in several calls, so waiters are served in a later task.
+void ShardLedger::schedule_update() {
+  const bool has_work = !waiters_.empty() || round_ != nullptr || reclaimer_.has_requests() ||
+                        pool_.is_exchange_due();
+  if (has_work && !std::exchange(is_update_scheduled_, true)) {
+    context_.get_runtime().post_task(lifetime_.guard_callback([this] {
+      is_update_scheduled_ = false;
+      update_waiters();
+    }));
+  }
+}
+
+void ShardLedger::update_waiters() {
+  grant_free_space(true);
+  reclaimer_.serve_requests();
+  escalate_waiters();
+  if (pool_.is_exchange_due()) {
+    pool_.start_exchange(get_demand());
+  }
+  if (waiters_.empty()) {
+    round_.reset();
+    pool_timer_.cancel();
+  } else if (!pool_timer_.is_pending()) {
+    pool_timer_.start_once(kPoolTimeout, [this] { grant_free_space(false); });
+  }
+}
+
+void ShardLedger::grant_free_space(bool may_wait_for_pool) {
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    const Space required = get_required_space(*waiter);
+    const Space free = accounts_.get_free_space();
+    const bool awaits_pool = may_wait_for_pool && !reclaimer_.has_requests() &&
+                             !pool_.is_completed(waiter->exchange_number);
+    if (!free.covers(required) || awaits_pool) {
+      ++waiter;
+      continue;
+    }
+    const Space limit =
+        get_minimum(free - required, get_speculative_share(get_obtainable_space() - required));
+    accounts_.update_grant(waiter->session_id,
+                           required + get_minimum(get_speculative_space(*waiter), limit), {});
+    answer_waiter(*waiter);
+    waiter = waiters_.erase(waiter);
+  }
+}
+
+// Takes the next step for each waiter that the free space and the last exchange did not serve.
+void ShardLedger::escalate_waiters() {
+  Reclaimed least_reclaimed = Reclaimed::kGrants;
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    if (!pool_.is_completed(waiter->exchange_number)) {
+      ++waiter;
+    } else if (get_obtainable_space().covers(get_required_space(*waiter)) ||
+               waiter->exchange_number == 0) {
+      waiter->exchange_number = pool_.request_exchange();
+      ++waiter;
+    } else if (waiter->reclaimed == Reclaimed::kGrants) {
+      PROBE("space.request_refused");
+      answer_waiter(*waiter);
+      waiter = waiters_.erase(waiter);
+    } else {
+      least_reclaimed = std::min(least_reclaimed, waiter->reclaimed);
+      ++waiter;
+    }
+  }
+  if (round_ == nullptr && least_reclaimed != Reclaimed::kGrants) {
+    // Recalling grants includes allowances, so new waiters cannot keep an old one from that step.
+    const bool is_recall_due = std::ranges::any_of(
+        waiters_, [](const Waiter& waiter) { return waiter.reclaimed == Reclaimed::kAllowances; });
+    start_round(is_recall_due ? Reclaimed::kGrants : Reclaimed::kAllowances);
+  }
+}
+
+void ShardLedger::start_round(Reclaimed target) {
+  PROBE("space.reclaim_round");
+  Space required;
+  for (Waiter& waiter : waiters_) {
+    waiter.is_in_round = true;
+    required += get_required_space(waiter);
+  }
+  proto::ReclaimRequest request;
+  request.set_may_recall_grants(target == Reclaimed::kGrants);
+  *request.mutable_shortfall() = encode_space(required - get_obtainable_space());
+  round_target_ = target;
+  round_ = std::make_unique<ReclaimRound>(context_, request, [this] { handle_round_progress(); });
+}
+
+void ShardLedger::handle_round_progress() {
+  const bool is_exhaustive = round_->is_finished() && !round_->has_pending_recalls();
+  for (Waiter& waiter : waiters_) {
+    waiter.exchange_number = pool_.request_exchange();
+    if (is_exhaustive && waiter.is_in_round) {
+      waiter.reclaimed = std::max(waiter.reclaimed, round_target_);
+    }
+  }
+  if (round_->is_finished()) {
+    round_.reset();
+  }
+  update_waiters();
+}
+
+void ShardLedger::answer_waiter(const Waiter& waiter) {
+  proto::PeerReply reply;
+  *reply.mutable_shard()->mutable_space()->mutable_granted_total() =
+      encode_space(accounts_.get_grant(waiter.session_id).granted_total);
+  waiter.responder(std::move(reply));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "runtime/timer.h"
+#include "server/space/pool_client.h"
+#include "server/space/reclaim_round.h"
+#include "server/space/space_accounts.h"
+#include "server/space/space_reclaimer.h"
+#include "server/space_ledger.h"
+
+namespace epochfs {
+
+// Serves a space request from the shard's free space, else from the pool, else from the idle
+// allowances of all shards, else from the idle grants of all sessions. Only then is it refused.
+class ShardLedger final : public SpaceLedger {
+ public:
+  explicit ShardLedger(ShardContext& context);
+
+  void handle_reclaim_request(const proto::ReclaimRequest& request, PeerResponder responder);
+  // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
+  void report_server_capacities(const std::vector<uint64_t>& capacity_bytes);
+
+  void handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
+                            PeerResponder responder) override;
+  [[nodiscard]] Space get_unused_grant(SessionId session_id) const override;
+  void consume_grant(SessionId session_id, const Space& charge) override;
+  void update_usage(const Space& added, const Space& removed) override;
+  void end_session(SessionId session_id) override;
+  [[nodiscard]] Space get_used_space() const override { return accounts_.get_used_space(); }
+  [[nodiscard]] Space get_granted_space() const override { return accounts_.get_granted_space(); }
+
+ private:
+  // What has been reclaimed since a request arrived.
+  enum class Reclaimed : uint8_t { kNothing, kAllowances, kGrants };
+
+  struct Waiter {
+    SessionId session_id = 0;
+    Space required_total;
+    Space desired_total;
+    PeerResponder responder;
+    uint64_t exchange_number = 0;  // The exchange with the pool that it waits for, if any.
+    Reclaimed reclaimed = Reclaimed::kNothing;
+    bool is_in_round = false;
+  };
+
+  [[nodiscard]] Space get_required_space(const Waiter& waiter) const;
+  // What the waiter asks for beyond the required space.
+  [[nodiscard]] Space get_speculative_space(const Waiter& waiter) const;
+  [[nodiscard]] Space get_obtainable_space() const;
+  [[nodiscard]] PoolClient::Demand get_demand() const;
+
+  void schedule_update();
+  void update_waiters();
+  void grant_free_space(bool may_wait_for_pool);
+  void escalate_waiters();
+  void start_round(Reclaimed target);
+  void handle_round_progress();
+  void answer_waiter(const Waiter& waiter);
+
+  ShardContext& context_;
+  SpaceAccounts accounts_;
+  PoolClient pool_;
+  SpaceReclaimer reclaimer_;
+  std::list<Waiter> waiters_;  // In order of arrival.
+  std::unique_ptr<ReclaimRound> round_;
+  Reclaimed round_target_ = Reclaimed::kNothing;
+  Timer pool_timer_;
+  bool is_update_scheduled_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "model/identifiers.h"
+#include "model/space.h"
+#include "storage/record_store.h"
+
+namespace epochfs {
+
+// The stored space counters of one shard. Each update writes its record.
+class SpaceAccounts {
+ public:
+  struct Grant {
+    Space granted_total;
+    Space charged_total;
+
+    [[nodiscard]] Space get_unused_space() const { return granted_total - charged_total; }
+  };
+
+  explicit SpaceAccounts(RecordStore& records);
+
+  [[nodiscard]] Space get_used_space() const { return used_; }
+  // The sum of the unused grants.
+  [[nodiscard]] Space get_granted_space() const { return granted_; }
+  // The part of the allowance that is neither used nor granted.
+  [[nodiscard]] Space get_free_space() const {
+    return borrowed_total_ - returned_total_ - used_ - granted_;
+  }
+  [[nodiscard]] Space get_borrowed_total() const { return borrowed_total_; }
+  [[nodiscard]] Space get_returned_total() const { return returned_total_; }
+  [[nodiscard]] Grant get_grant(SessionId session_id) const;
+  [[nodiscard]] const std::map<SessionId, Grant>& get_grants() const { return grants_; }
+
+  void update_usage(const Space& added, const Space& removed);
+  void raise_borrowed_total(const Space& borrowed_total);
+  void return_free_space();
+  // Adds to the session's totals.
+  void update_grant(SessionId session_id, const Space& granted, const Space& charged);
+  void erase_grant(SessionId session_id);
+
+ private:
+  void store_shard_record();
+
+  RecordStore& records_;
+  Space used_;
+  Space granted_;
+  Space borrowed_total_;
+  Space returned_total_;
+  std::map<SessionId, Grant> grants_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,117 @@
+#include "server/space/space_pool.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <string>
+#include <utility>
+
+#include "server/message_record.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kUnlimitedCapacityBytes = uint64_t{1} << 56U;
+
+}  // namespace
+
+SpacePool::SpacePool(RecordStore& records, const proto::ClusterMap& cluster_map)
+    : records_(records),
+      cluster_map_(cluster_map),
+      record_(load_message_record<proto::SpacePoolRecord>(
+                  records, make_numbered_key(RecordPrefix::kSpacePool))
+                  .value_or(proto::SpacePoolRecord())) {
+  while (record_.loans_size() < cluster_map.shards_size()) {
+    record_.add_loans();
+  }
+  record_.mutable_server_capacity_bytes()->Resize(cluster_map.server_addresses_size(), 0);
+}
+
+proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& request) {
+  proto::PeerReply reply;
+  if (std::cmp_greater_equal(request.shard_id(), cluster_map_.shards_size()) ||
+      request.server_capacity_bytes_size() > record_.server_capacity_bytes_size()) {
+    reply.mutable_failure()->set_error_number(EINVAL);
+    reply.mutable_failure()->set_message(
+        fmt::format("shard_id={} or server_count={} is outside the cluster map", request.shard_id(),
+                    request.server_capacity_bytes_size()));
+    return reply;
+  }
+  for (int server_id = 0; server_id < request.server_capacity_bytes_size(); ++server_id) {
+    if (const uint64_t capacity_bytes = request.server_capacity_bytes(server_id)) {
+      record_.set_server_capacity_bytes(server_id, capacity_bytes);
+    }
+  }
+  const int shard_id = static_cast<int>(request.shard_id());
+  proto::Loan& loan = *record_.mutable_loans(shard_id);
+  *loan.mutable_returned_total() = encode_space(
+      get_maximum(decode_space(loan.returned_total()), decode_space(request.returned_total())));
+
+  const Space available = get_available_space(shard_id);
+  Space lent_total = decode_space(loan.lent_total());
+  if (const Space required = decode_space(request.required_total()) - lent_total;
+      available.covers(required)) {
+    lent_total += required;
+    lent_total += get_minimum(decode_space(request.desired_total()) - lent_total,
+                              get_speculative_share(available - required));
+    *loan.mutable_lent_total() = encode_space(lent_total);
+  }
+  records_.put_record(make_numbered_key(RecordPrefix::kSpacePool), record_.SerializeAsString());
+  *reply.mutable_allowance()->mutable_lent_total() = encode_space(lent_total);
+  *reply.mutable_allowance()->mutable_available() = encode_space(get_available_space(shard_id));
+  return reply;
+}
+
+Space SpacePool::get_capacity() const {
+  uint64_t capacity_bytes = get_configured_capacity_bytes();
+  for (int server_id = 0; server_id < record_.server_capacity_bytes_size(); ++server_id) {
+    uint64_t hosted_shard_count = 0;
+    for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
+      hosted_shard_count += is_hosted(shard_id, server_id) ? 1 : 0;
+    }
+    const uint64_t server_bytes =
+        std::min(record_.server_capacity_bytes(server_id), kUnlimitedCapacityBytes);
+    if (server_bytes != 0 && hosted_shard_count != 0) {
+      const uint64_t shard_count = cluster_map_.shards_size();
+      capacity_bytes = std::min(capacity_bytes, (server_bytes / hosted_shard_count * shard_count) +
+                                                    (server_bytes % hosted_shard_count));
+    }
+  }
+  return make_capacity(capacity_bytes);
+}
+
+uint64_t SpacePool::get_configured_capacity_bytes() const {
+  return cluster_map_.capacity_bytes() == 0 ? kUnlimitedCapacityBytes
+                                            : cluster_map_.capacity_bytes();
+}
+
+Space SpacePool::get_allowance(int shard_id) const {
+  const proto::Loan& loan = record_.loans(shard_id);
+  return decode_space(loan.lent_total()) - decode_space(loan.returned_total());
+}
+
+Space SpacePool::get_available_space(int shard_id) const {
+  Space available = make_capacity(get_configured_capacity_bytes());
+  for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
+    available = available - get_allowance(other_id);
+  }
+  for (const ServerId server_id : cluster_map_.shards(shard_id).server_ids()) {
+    const uint64_t server_bytes = record_.server_capacity_bytes(static_cast<int>(server_id));
+    if (server_bytes == 0) {
+      continue;
+    }
+    Space server_available = make_capacity(server_bytes);
+    for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
+      if (is_hosted(other_id, server_id)) {
+        server_available = server_available - get_allowance(other_id);
+      }
+    }
+    available = get_minimum(available, server_available);
+  }
+  return available;
+}
+
+bool SpacePool::is_hosted(int shard_id, ServerId server_id) const {
+  return std::ranges::count(cluster_map_.shards(shard_id).server_ids(), server_id) != 0;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+#include "model/identifiers.h"
+#include "model/space.h"
+#include "proto/cluster.pb.h"
+#include "proto/coordinator_records.pb.h"
+#include "proto/peer.pb.h"
+#include "storage/record_store.h"
+
+namespace epochfs {
+
+// The bytes and inodes that `capacity_bytes` of storage provide.
+constexpr Space make_capacity(uint64_t capacity_bytes) {
+  return {capacity_bytes, capacity_bytes / kKiB};
+}
+
+// The most that one request may take of `available` beyond what it requires. Grants and allowances
+// therefore shrink as the file system fills.
+constexpr Space get_speculative_share(const Space& available) {
+  return {available.bytes / 4, available.inodes / 4};
+}
+
+// Lends allowances to shards. Their sum never exceeds the cluster's capacity, nor on any server the
+// capacity that the server has reported.
+class SpacePool {
+ public:
+  // Both references must outlive this object.
+  SpacePool(RecordStore& records, const proto::ClusterMap& cluster_map);
+
+  [[nodiscard]] proto::PeerReply handle_request(const proto::AllowanceRequest& request);
+  // The usable size if all shards fill evenly.
+  [[nodiscard]] Space get_capacity() const;
+
+ private:
+  [[nodiscard]] uint64_t get_configured_capacity_bytes() const;
+  [[nodiscard]] Space get_allowance(int shard_id) const;
+  [[nodiscard]] Space get_available_space(int shard_id) const;
+  [[nodiscard]] bool is_hosted(int shard_id, ServerId server_id) const;
+
+  RecordStore& records_;
+  const proto::ClusterMap& cluster_map_;
+  proto::SpacePoolRecord record_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,104 @@
+#include "server/space/space_reclaimer.h"
+
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kRecallInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+void SpaceReclaimer::add_request(const proto::ReclaimRequest& request, PeerResponder responder,
+                                 const std::set<SessionId>& waiting_session_ids) {
+  Request& added = requests_.emplace_back(Request{
+      .responder = std::move(responder),
+      .target_returned_total = accounts_.get_returned_total() + decode_space(request.shortfall()),
+      .deadline = context_.get_runtime().get_time() + kRecallTimeout});
+  if (!request.may_recall_grants()) {
+    return;
+  }
+  for (const auto& [session_id, grant] : accounts_.get_grants()) {
+    if (grant.get_unused_space() != Space{} && !waiting_session_ids.contains(session_id)) {
+      added.recalled_totals.emplace(session_id, grant.granted_total);
+    }
+  }
+  send_recalls();
+}
+
+void SpaceReclaimer::serve_requests() {
+  for (auto request = requests_.begin(); request != requests_.end();) {
+    if (!request->exchange_number) {
+      update_request(*request);
+    }
+    if (request->exchange_number && pool_.is_completed(*request->exchange_number)) {
+      proto::PeerReply reply;
+      reply.mutable_reclaim()->set_has_pending_recalls(!request->recalled_totals.empty());
+      request->responder(std::move(reply));
+      request = requests_.erase(request);
+    } else {
+      ++request;
+    }
+  }
+}
+
+void SpaceReclaimer::update_request(Request& request) {
+  if (accounts_.get_free_space() != Space{}) {
+    accounts_.return_free_space();
+    pool_.request_exchange();
+  }
+  std::erase_if(request.recalled_totals, [&](const auto& element) {
+    const SpaceAccounts::Grant grant = accounts_.get_grant(element.first);
+    return grant.get_unused_space() == Space{} || grant.charged_total.covers(element.second);
+  });
+  if (!request.recalled_totals.empty() && context_.get_runtime().get_time() >= request.deadline) {
+    PROBE("space.recall_timeout");
+    request.recalled_totals.clear();
+  }
+  if (request.recalled_totals.empty() ||
+      accounts_.get_returned_total().covers(request.target_returned_total)) {
+    request.exchange_number = pool_.request_exchange();
+  }
+}
+
+void SpaceReclaimer::send_recalls() {
+  std::map<SessionId, Space> recalled_totals;
+  for (const Request& request : requests_) {
+    if (!request.exchange_number) {
+      for (const auto& [session_id, granted_total] : request.recalled_totals) {
+        recalled_totals[session_id] = granted_total;
+      }
+    }
+  }
+  recall_calls_.clear();
+  for (const auto& [session_id, granted_total] : recalled_totals) {
+    send_recall(session_id, granted_total);
+  }
+  if (!recalled_totals.empty() && !repeat_timer_.is_pending()) {
+    repeat_timer_.start_once(kRecallInterval, [this] {
+      send_recalls();
+      on_changed_();
+    });
+  }
+}
+
+void SpaceReclaimer::send_recall(SessionId session_id, const Space& granted_total) {
+  PROBE("space.grant_recalled");
+  proto::PeerRequest request;
+  proto::ShardNotification& notification = *request.mutable_notify();
+  notification.set_session_id(session_id);
+  notification.set_shard_id(context_.get_shard_id());
+  *notification.mutable_space_recall()->mutable_granted_total() = encode_space(granted_total);
+  recall_calls_[session_id] =
+      context_.call_shard(get_shard_id(session_id), std::move(request),
+                          [this, session_id](const proto::PeerReply& reply) {
+                            if (reply.notify().is_session_ended()) {
+                              accounts_.erase_grant(session_id);
+                              on_changed_();
+                            }
+                          });
+}
+
+}  // namespace epochfs

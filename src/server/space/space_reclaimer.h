@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "runtime/timer.h"
+#include "server/shard_context.h"
+#include "server/space/pool_client.h"
+#include "server/space/space_accounts.h"
+
+namespace epochfs {
+
+// Serves the ReclaimRequests to one shard: recalls grants, and returns free space to the pool.
+class SpaceReclaimer {
+ public:
+  // How long a request waits for holders that do not give up their grant.
+  static constexpr Duration kRecallTimeout = std::chrono::seconds(5);
+
+  // `on_changed` must arrange a call of serve_requests.
+  SpaceReclaimer(ShardContext& context, SpaceAccounts& accounts, PoolClient& pool, Task on_changed)
+      : context_(context),
+        accounts_(accounts),
+        pool_(pool),
+        on_changed_(std::move(on_changed)),
+        repeat_timer_(context.get_runtime()) {}
+
+  // The grants of `waiting_session_ids` are not idle, and are not recalled.
+  void add_request(const proto::ReclaimRequest& request, PeerResponder responder,
+                   const std::set<SessionId>& waiting_session_ids);
+  // Must be called after each change to the accounts and each exchange with the pool.
+  void serve_requests();
+  [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
+
+ private:
+  struct Request {
+    PeerResponder responder;
+    Space target_returned_total;
+    TimePoint deadline;
+    std::map<SessionId, Space> recalled_totals;  // The granted totals that are not yet charged.
+    // Set once the request waits only for this exchange with the pool.
+    std::optional<uint64_t> exchange_number;
+  };
+
+  void update_request(Request& request);
+  void send_recalls();
+  void send_recall(SessionId session_id, const Space& granted_total);
+
+  ShardContext& context_;
+  SpaceAccounts& accounts_;
+  PoolClient& pool_;
+  Task on_changed_;
+  std::list<Request> requests_;
+  std::map<SessionId, std::unique_ptr<PeerCall>> recall_calls_;
+  Timer repeat_timer_;
+};
+
+}  // namespace epochfs
