@@ -103,10 +103,14 @@ std::vector<ServerId> Leadership::get_healthy_member_ids() const {
   return member_ids;
 }
 
-bool Leadership::is_entry_needed_by_follower(uint64_t index) const {
-  return std::ranges::any_of(followers_, [index](const auto& follower) {
-    return follower.second.is_responsive() && follower.second.get_durable_index() < index;
-  });
+uint64_t Leadership::get_replicated_index() const {
+  uint64_t index = context_.get_log().get_last_index();
+  for (const auto& [peer_id, follower] : followers_) {
+    if (follower.is_responsive()) {
+      index = std::min(index, follower.get_durable_index());
+    }
+  }
+  return index;
 }
 
 uint64_t Leadership::get_majority_value(uint64_t own_value,

@@ -33,7 +33,8 @@ class Leadership {
   [[nodiscard]] bool is_transferring() const { return transfer_tick_count_ > 0; }
   [[nodiscard]] bool has_responsive_majority() const;
   [[nodiscard]] std::vector<ServerId> get_healthy_member_ids() const;
-  [[nodiscard]] bool is_entry_needed_by_follower(uint64_t index) const;
+  // The highest index that every responsive follower has synced.
+  [[nodiscard]] uint64_t get_replicated_index() const;
   // `peer_id` is one of RaftContext::get_peer_ids.
   [[nodiscard]] FollowerProgress& get_follower(ServerId peer_id) { return followers_.at(peer_id); }
 

@@ -1,5 +1,6 @@
 #include "raft/log_compactor.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -12,12 +13,14 @@ void LogCompactor::compact_log(const Leadership* leadership) {
   }
   start_flush_if_due();
   RaftLog& log = context_.get_log();
-  if (discardable_position_.index <= log.get_base_position().index) {
-    return;
+  uint64_t unneeded_index = context_.get_applied_position().index;
+  if (leadership != nullptr) {
+    unneeded_index = std::min(unneeded_index, leadership->get_replicated_index());
   }
-  if (leadership != nullptr &&
-      leadership->is_entry_needed_by_follower(discardable_position_.index) &&
-      log.get_range_bytes(0, log.get_last_index()) < context_.get_options().max_log_bytes) {
+  log.release_cached_entries(unneeded_index);
+  if (discardable_position_.index <= log.get_base_position().index ||
+      (discardable_position_.index > unneeded_index &&
+       log.get_range_bytes(0, log.get_last_index()) < context_.get_options().max_log_bytes)) {
     return;
   }
   PROBE("raft.log_compacted");

@@ -6,8 +6,8 @@
 
 namespace epochfs {
 
-// Bounds the log. It flushes the store at intervals and discards the entries before the last flush
-// but one, so that a follower that was briefly away needs no snapshot.
+// Bounds the log and its cache. It flushes the store at intervals and discards the entries before
+// the last flush but one, so that a follower that was briefly away needs no snapshot.
 class LogCompactor {
  public:
   LogCompactor(RaftContext& context, ReplicatedStore& store) : context_(context), store_(store) {}

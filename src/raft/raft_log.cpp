@@ -118,6 +118,12 @@ void RaftLog::set_base_position(LogPosition position) {
   trim_position_ = slots_.empty() ? record_position : slots_.front().record_position;
 }
 
+void RaftLog::release_cached_entries(uint64_t index) {
+  while (!cached_entries_.empty() && get_last_index() - cached_entries_.size() < index) {
+    cached_entries_.pop_front();
+  }
+}
+
 void RaftLog::begin_sync() {
   needs_sync_ = false;
   pending_syncs_.push_back({.index = get_last_index(),
@@ -183,12 +189,10 @@ void RaftLog::move_base(LogPosition position, bool discards_all_entries) {
   if (discards_all_entries) {
     discard_entries_after(base_.index);
   } else {
+    release_cached_entries(position.index);
     base_offset_ = get_end_offset(position.index);
     slots_.erase(slots_.begin(),
                  slots_.begin() + static_cast<std::ptrdiff_t>(position.index - base_.index));
-    while (cached_entries_.size() > slots_.size()) {
-      cached_entries_.pop_front();
-    }
   }
   base_ = position;
 }

@@ -41,6 +41,8 @@ class RaftLog {
   void write_entry(uint64_t index, proto::RaftEntry entry);
   // Makes `position` the base. Keeps the later entries only if the log contains `position`.
   void set_base_position(LogPosition position);
+  // Drops the entries up to `index` from the cache.
+  void release_cached_entries(uint64_t index);
 
   // The owner brackets each AppendLog::sync_records with these two calls. Syncs may overlap.
   void begin_sync();

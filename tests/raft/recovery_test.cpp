@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kAbsentMemberTimeout = std::chrono::seconds(15);
+const Duration kAbsentMemberTimeout = ReplicaOptions().absent_member_timeout;
 
 // Commits three batches on members 0 and 1 only, crashes all, and starts 1 on `disk`, and 2.
 void lose_second_copy(ReplicaGroup& group, ReplicaDisk disk) {
@@ -44,7 +44,7 @@ TEST(RaftRecovery, EmptyMemberNeverElectsLaggingMember) {
 }
 
 TEST(RaftRecovery, OldMemberWaitsForAbsentMember) {
-  ReplicaGroup group({.replica = {.absent_member_timeout = kAbsentMemberTimeout}});
+  ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());
   group.get_world().run_for(1s);
   lose_second_copy(group, group.copy_disk(1));
@@ -66,7 +66,7 @@ TEST(RaftRecovery, MemberThatIsProvablyOldWaitsWithoutTimeout) {
 }
 
 TEST(RaftRecovery, TimeoutDoesNotRunWhileMemberIsAlone) {
-  ReplicaGroup group({.replica = {.absent_member_timeout = kAbsentMemberTimeout}});
+  ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());
   group.get_world().run_for(1s);
   lose_second_copy(group, group.copy_disk(1));
@@ -77,7 +77,11 @@ TEST(RaftRecovery, TimeoutDoesNotRunWhileMemberIsAlone) {
   expect_recovery_by_member_zero(group);
 }
 
-TEST(RaftRecovery, EmptyMemberDoesNotHelpDeposedLeaderCommit) {
+// The parameter says whether the one member that remembers the new term can report it.
+class RaftForgottenTerm : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Raft, RaftForgottenTerm, ::testing::Bool());
+
+TEST_P(RaftForgottenTerm, EmptyMemberDoesNotHelpDeposedLeaderCommit) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());
   group.get_process(0).pause_process();
@@ -87,13 +91,57 @@ TEST(RaftRecovery, EmptyMemberDoesNotHelpDeposedLeaderCommit) {
   group.crash_member(1);
   group.replace_disk(1, {});
   group.start_member(1);
-  group.isolate_members({2});
+  group.set_message_filter([&](ServerId destination, proto::RaftMessage& message) {
+    return (destination != 2 && message.sender_id() != 2) ||
+           (GetParam() && (message.has_status_request() || message.has_status_reply()));
+  });
   group.get_process(0).resume_process();
   group.propose_batch(0, 10, [] { ADD_FAILURE() << "the deposed leader committed"; });
   group.get_world().run_for(60s);
   group.isolate_members({});
   ASSERT_TRUE(group.wait_for_convergence());
   EXPECT_EQ(group.get_batch_number(0), 3);
+}
+
+TEST(RaftRecovery, BatchThatCommitsWithForgottenAcknowledgementSurvives) {
+  ReplicaGroup group({.member_count = 5});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.isolate_members({0, 1});
+  bool is_applied = false;
+  group.propose_batch(0, 10, [&] { is_applied = true; });
+  group.get_world().run_for(50ms);
+  group.crash_member(1);
+  group.replace_disk(1, {});
+  group.isolate_members({0});
+  group.start_member(1);
+  group.get_world().run_for(50ms);
+
+  group.isolate_members({0, 2});
+  ASSERT_TRUE(group.get_world().run_until([&] { return is_applied; }));
+  group.get_world().run_for(60s);
+  group.isolate_members({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(1), 1);
+}
+
+TEST(RaftRecovery, EmptyMemberDoesNotCountTowardTimeoutOfOthers) {
+  ReplicaGroup group({.member_count = 5});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  const ReplicaDisk copy = group.copy_disk(2);
+  group.isolate_members({3, 4});
+  ASSERT_TRUE(group.commit_batches(3));
+  group.crash_all_members();
+  group.isolate_members({});
+  group.replace_disk(1, {});
+  group.replace_disk(2, copy);
+  for (const ServerId member_id : {1, 2, 3}) {
+    group.start_member(member_id);
+  }
+  group.get_world().run_for(10 * kAbsentMemberTimeout);
+  group.start_member(4);
+  group.get_world().run_for(kAbsentMemberTimeout / 2);
+  expect_recovery_by_member_zero(group);
 }
 
 TEST(RaftRecovery, EmptyMemberDoesNotVoteBeforeItHasCaughtUp) {
