@@ -1,0 +1,106 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulated_cluster/simulated_host.h"
+#include "simulated_cluster/test_client.h"
+#include "support/simulated_world.h"
+
+namespace epochfs {
+
+struct SimulatedClusterOptions {
+  uint64_t seed = 1;
+  uint32_t server_count = 3;
+  uint32_t shard_count = 2;
+  // At most `server_count` are used. Shard N is on consecutive servers from server N on.
+  uint32_t replica_count = 5;
+  uint32_t site_count = 1;
+  uint32_t edge_count = 3;  // Per site. May be 0.
+  Duration lease_duration = std::chrono::seconds(20);
+  uint64_t capacity_bytes = 0;  // As in the cluster map.
+  uint64_t server_capacity_bytes = 1024 * kGiB;
+  uint64_t shard_cache_bytes = 16 * kMiB;
+  EdgeNodeOptions edge_options;
+  MemoryLogOptions log_options;
+  LinkOptions lan_link;  // Within the datacenter and within a site.
+  LinkOptions wan_link = {.latency = std::chrono::milliseconds(20),
+                          .jitter = std::chrono::milliseconds(1),
+                          .bytes_per_second = 125'000'000};
+  int64_t max_clock_drift_ppm = 100;  // Each host draws its drift, in either direction.
+};
+
+struct TestClientOptions {
+  uint32_t site_index = 0;
+  // The cluster fills in the server addresses, the client name and the site name.
+  ClientOptions client;
+  ClientCallbacks callbacks;
+  std::optional<proto::Credential> credential;  // By default one that may act as root.
+};
+
+// The production servers, edges and clients in a SimulatedWorld.
+//
+//   SimulatedCluster cluster({.seed = 7});
+//   TestClient& writer = cluster.add_client();
+//   ASSERT_TRUE(writer.create_file("/main.o", "content"));
+//   ASSERT_TRUE(writer.save_mutations());
+//   writer.crash_client();
+//   cluster.wait_for_leader(kRootShardId).crash_host();
+//   EXPECT_EQ(cluster.add_client().read_file("/main.o"), "content");
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(const SimulatedClusterOptions& options = {});
+
+  // The result lives as long as the cluster. Its session opens once the world runs.
+  TestClient& add_client(TestClientOptions options = {});
+  // Adds a process with a client's credential to the datacenter, for raw protocol messages.
+  SimulatedProcess& add_raw_client();
+
+  [[nodiscard]] SimulatedHost& get_server(ServerId server_id) { return servers_.at(server_id); }
+  [[nodiscard]] SimulatedHost& get_edge(uint32_t site_index, uint32_t edge_index);
+  // Returns a running server that considers itself the leader. It may have been deposed.
+  [[nodiscard]] std::optional<ServerId> find_leader(ShardId shard_id) const;
+  // Runs the world until find_leader succeeds. Aborts on a timeout.
+  SimulatedHost& wait_for_leader(ShardId shard_id);
+  // Runs the world until a member of the shard answers `request` with anything but NotLeader.
+  Result<proto::Message> send_request(ShardId shard_id, proto::Message request,
+                                      Duration timeout = std::chrono::seconds(60));
+  Result<proto::SessionState> query_session(SessionId session_id);
+
+  // Cuts the WAN link of the site's edges and current clients.
+  void cut_site(uint32_t site_index) {
+    get_network().isolate_hosts(site_addresses_.at(site_index));
+  }
+  void isolate_host(const std::string& address) { get_network().isolate_hosts({address}); }
+  void heal_all_cuts() { get_network().heal_all_cuts(); }
+  void crash_all_servers(CrashKind kind = CrashKind::kPowerLoss);
+  void restart_all_servers();
+
+  void run_for(Duration duration) { world_.run_for(duration); }
+  [[nodiscard]] SimulatedWorld& get_world() { return world_; }
+  [[nodiscard]] SimulatedNetwork& get_network() { return world_.get_network(); }
+  [[nodiscard]] const SimulatedClusterOptions& get_options() const { return options_; }
+  [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
+
+ private:
+  void add_server(ServerId server_id);
+  void add_edge(uint32_t site_index, const std::string& address);
+  void add_to_site(uint32_t site_index, const std::string& address);
+  ProcessOptions make_process_options(const std::string& address, proto::Role role);
+
+  SimulatedClusterOptions options_;
+  proto::ClusterMap cluster_map_;
+  SimulatedWorld world_;
+  std::vector<std::vector<std::string>> site_addresses_;
+  std::deque<SimulatedHost> servers_;
+  std::deque<SimulatedHost> edges_;
+  std::deque<TestClient> clients_;
+  uint32_t raw_client_count_ = 0;
+  SimulatedProcess* request_process_ = nullptr;
+};
+
+}  // namespace epochfs
