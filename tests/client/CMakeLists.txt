@@ -1,0 +1,1 @@
+epochfs_add_test(client epochfs_simulated_cluster)

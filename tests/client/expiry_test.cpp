@@ -1,0 +1,108 @@
+#include "client/client_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(Expiry, SavedFilesSurviveTheLossOfTheClient) {
+  for (const uint32_t edge_count : {0U, 3U}) {
+    SimulatedCluster cluster({.edge_count = edge_count});
+    TestClient& writer = add_writer(cluster, "/d");
+    ASSERT_OK(writer.create_file("/d/saved", "content"));
+    ASSERT_OK(writer.save_mutations());
+    ASSERT_OK(writer.create_file("/d/unsaved"));
+    writer.crash_client();
+
+    TestClient& reader = cluster.add_client();
+    EXPECT_THAT(reader.list_directory("/d").value(), ElementsAre("saved"));
+    EXPECT_EQ(reader.read_file("/d/saved"), "content");
+  }
+}
+
+TEST(Expiry, DiscardedEpochsFailMutationsUntilTheyAreAcknowledged) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  ASSERT_OK(writer.create_file("/d/secret"));
+  ASSERT_OK(writer.save_mutations());
+  cluster.isolate_host(writer.get_address());
+  ASSERT_OK(writer.set_attributes("/d/secret", {.mode = 0600}));
+  ASSERT_OK(writer.create_file("/d/lost"));
+  cluster.run_for(30s);
+  cluster.heal_all_cuts();
+
+  EXPECT_THAT(writer.write_file("/d/secret", 0, "password"), FailsWith(std::errc::io_error));
+  EXPECT_THAT(writer.save_mutations(), FailsWith(std::errc::io_error));
+  EXPECT_EQ(writer.get_attributes("/d/secret")->access.mode(), 0644);
+  EXPECT_EQ(writer.get_client().get_discard_count(), 1);
+
+  const std::optional<DiscardedEpochs> report = writer.get_client().acknowledge_discarded_epochs();
+  ASSERT_TRUE(report);
+  EXPECT_THAT(report->paths, ElementsAre("d/lost", "d/secret"));
+  ASSERT_OK(writer.create_file("/d/later"));
+}
+
+TEST(Expiry, AnOfficeCutLosesNothingAndBlocksOnlyWhatItWasChanging) {
+  SimulatedCluster cluster({.site_count = 2});
+  TestClient& other = add_writer(cluster, "/other", {.site_index = 1});
+  ASSERT_OK(other.create_file("/other/source", "old"));
+  TestClient& builder = add_writer(cluster, "/build");
+  EXPECT_EQ(builder.read_file("/other/source"), "old");
+  cluster.cut_site(0);
+  ASSERT_OK(builder.create_file("/build/unsaved", "output"));
+
+  ASSERT_OK(other.write_file("/other/source", 0, "new"));
+  ASSERT_OK(other.create_directory("/added"));
+  EXPECT_THAT(other.list_directory("/build"), FailsWith(std::errc::timed_out));
+
+  cluster.heal_all_cuts();
+  EXPECT_EQ(builder.read_file("/other/source"), "new");
+  EXPECT_EQ(builder.get_client().get_discard_count(), 0);
+  ASSERT_OK(builder.create_file("/build/next"));
+  EXPECT_EQ(other.read_file("/build/unsaved"), "output");
+}
+
+TEST(Expiry, AnOutageOfAllServersEndsNoSession) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  const SessionId session_id = writer.get_status().session_id;
+  cluster.crash_all_servers();
+  ASSERT_OK(writer.create_file("/d/a", "content"));
+  cluster.run_for(60s);
+  EXPECT_FALSE(writer.get_status().is_lease_valid);
+
+  cluster.restart_all_servers();
+  ASSERT_OK(writer.flush_mutations());
+  EXPECT_EQ(writer.get_status().session_id, session_id);
+  EXPECT_EQ(cluster.add_client().read_file("/d/a"), "content");
+}
+
+TEST(Expiry, ShutdownFlushesAndFreesTheLeases) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  ASSERT_OK(writer.create_file("/d/a", "content"));
+  ASSERT_OK(writer.shut_down());
+  writer.crash_client();
+
+  TestClient& reader = cluster.add_client();
+  reader.set_timeout(cluster.get_options().lease_duration / 4);
+  EXPECT_EQ(reader.read_file("/d/a"), "content");
+}
+
+TEST(Expiry, ASuccessorLearnsHowFarItsPredecessorWasSaved) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  ASSERT_OK(writer.create_file("/d/a"));
+  ASSERT_OK(writer.save_mutations());
+  const ClientStatus status = writer.get_status();
+  writer.crash_client();
+
+  TestClient& successor =
+      cluster.add_client({.client = {.previous_session_id = status.session_id}});
+  cluster.run_for(30s);
+  ASSERT_TRUE(successor.get_status().previous_session);
+  EXPECT_EQ(successor.get_status().previous_session->committed_sequence(), status.saved_sequence);
+}
+
+}  // namespace
+}  // namespace epochfs

@@ -1,0 +1,1 @@
+epochfs_add_test(model epochfs_model rapidcheck)
