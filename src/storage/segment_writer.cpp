@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "base/units.h"
 
@@ -15,6 +17,8 @@ constexpr std::string_view kSpareFileName = "spare";
 // write that grows the file therefore pads it with zeros to a multiple of this size.
 constexpr uint64_t kGrowthBytes = 256 * kKiB;
 constexpr uint64_t kMaxPaddedWriteBytes = 64 * kKiB;
+// A segment that one large group has enlarged does not keep its size when it is recycled.
+constexpr uint64_t kMaxRecycledBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -23,10 +27,12 @@ Result<void> SegmentWriter::create_segment(const Segment& segment) {
   const std::filesystem::path spare_path = directory_ / kSpareFileName;
   const std::filesystem::path path = get_segment_path(directory_, segment.start_position);
   ASSIGN_OR_RETURN(const File spare_file, File::open_path(spare_path, O_WRONLY | O_CREAT));
+  ASSIGN_OR_RETURN(const uint64_t spare_bytes, spare_file.get_size());
+  file_bytes_ = std::clamp(spare_bytes, kSegmentHeaderBytes, kMaxRecycledBytes);
+  RETURN_IF_ERROR(spare_file.truncate_to(file_bytes_));
   RETURN_IF_ERROR(spare_file.write_range(0, encode_segment_header(segment)));
   RETURN_IF_ERROR(spare_file.sync_data());
   RETURN_IF_ERROR(rename_durably(spare_path, path));
-  ASSIGN_OR_RETURN(file_bytes_, spare_file.get_size());
   ASSIGN_OR_RETURN(file_, File::open_path(path, O_WRONLY));
   segment_ = segment;
   return {};

@@ -1,0 +1,1 @@
+epochfs_add_test(edge epochfs_edge epochfs_test_support)

@@ -1,0 +1,1 @@
+epochfs_add_test(storage epochfs_storage epochfs_test_support)

@@ -1,0 +1,78 @@
+#include "storage/rocksdb_store.h"
+
+#include "storage/file.h"
+#include "storage_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using storage::get_or_abort;
+
+class RocksDbStoreTest : public StorageFixture {
+ protected:
+  RocksDbStoreTest() {
+    get_or_abort(create_rocksdb_store(directory));
+    store = get_or_abort(open_rocksdb_store(directory, {.memory_bytes = 16 * kMiB}));
+  }
+
+  // Returns what a process would find after a crash at this moment.
+  RecordMap read_crash_image() {
+    const std::filesystem::path copy = root_directory / "copy";
+    std::filesystem::copy(directory, copy);
+    return read_range(*get_or_abort(open_rocksdb_store(copy, {})));
+  }
+
+  std::filesystem::path directory = root_directory / "store";
+  std::unique_ptr<KeyValueStore> store;
+};
+
+TEST_F(RocksDbStoreTest, WritesOfABatchApplyInOrder) {
+  store->apply_batch(make_batch({{"a", "1"}, {"b", "2"}, {"a", std::nullopt}, {"b", ""}}));
+
+  EXPECT_EQ(store->get_value("a"), std::nullopt);
+  EXPECT_EQ(store->get_value("b"), "");
+}
+
+TEST_F(RocksDbStoreTest, ScanHonorsBoundsAndStopsOnRequest) {
+  store->apply_batch(make_batch({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"\xff", "4"}}));
+
+  EXPECT_EQ(read_range(*store, "b", "c"), (RecordMap{{"b", "2"}}));
+  EXPECT_EQ(read_range(*store, "c"), (RecordMap{{"c", "3"}, {"\xff", "4"}}));
+  int visit_count = 0;
+  store->scan_range("", "", [&](std::string_view, std::string_view) { return ++visit_count < 2; });
+  EXPECT_EQ(visit_count, 2);
+}
+
+TEST_F(RocksDbStoreTest, FlushedBatchesSurviveACrash) {
+  const std::string block = make_random_bytes(world.get_random(), 64 * kKiB);
+  store->apply_batch(make_batch({{"block", block}, {"small", "1"}}));
+  store->flush_batches();
+  store->apply_batch(make_batch({{"small", "2"}}));
+
+  EXPECT_EQ(read_crash_image(), (RecordMap{{"block", block}, {"small", "1"}}));
+}
+
+TEST_F(RocksDbStoreTest, SnapshotIgnoresLaterChanges) {
+  store->apply_batch(make_batch({{"a", "old"}}));
+  const std::shared_ptr<const KeyValueReader> snapshot = store->create_snapshot();
+  store->erase_all();
+  store->apply_batch(make_batch({{"b", "new"}}));
+  store->flush_batches();
+
+  EXPECT_EQ(snapshot->get_value("a"), "old");
+  EXPECT_EQ(read_range(*snapshot), (RecordMap{{"a", "old"}}));
+}
+
+TEST_F(RocksDbStoreTest, EraseAllRemovesEveryEarlierKey) {
+  store->erase_all();
+  store->apply_batch(make_batch({{std::string(1, '\0'), "1"}, {"\xff\xff\xff", "2"}}));
+  store->flush_batches();
+  store->erase_all();
+  store->apply_batch(make_batch({{"later", "3"}}));
+  store->flush_batches();
+
+  EXPECT_EQ(read_crash_image(), (RecordMap{{"later", "3"}}));
+}
+
+}  // namespace
+}  // namespace epochfs

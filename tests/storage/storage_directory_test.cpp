@@ -1,0 +1,125 @@
+#include "storage/storage_directory.h"
+
+#include <gmock/gmock.h>
+#include <xxhash.h>
+
+#include "storage/file.h"
+#include "storage_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using storage::get_or_abort;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class StorageDirectoryTest : public StorageFixture {
+ protected:
+  StorageDirectoryTest() {
+    const std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+    EXPECT_THAT(replay_payloads(directory->get_log()), IsEmpty());
+    directory->get_log().append_record("record");
+    sync_log(directory->get_log());
+    directory->get_store().apply_batch(make_batch({{"block", block}, {"key", "value"}}));
+    directory->get_store().flush_batches();
+  }
+
+  Result<std::unique_ptr<StorageDirectory>> open_directory() {
+    return open_storage_directory(process, {.path = path});
+  }
+
+  std::filesystem::path find_file(std::string_view name_part) {
+    return list_files(path / "current", name_part).at(0);
+  }
+
+  void expect_original_content() {
+    const std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+    EXPECT_THAT(replay_payloads(directory->get_log()), ElementsAre("record"));
+    EXPECT_EQ(read_range(directory->get_store()), (RecordMap{{"block", block}, {"key", "value"}}));
+  }
+
+  void expect_empty_with_old_files_kept() {
+    const std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+    EXPECT_THAT(replay_payloads(directory->get_log()), IsEmpty());
+    EXPECT_THAT(read_range(directory->get_store()), IsEmpty());
+    EXPECT_FALSE(list_files(path / "damaged", "").empty());
+  }
+
+  const std::filesystem::path path = root_directory / "server" / "shard0";
+  const std::string block = make_random_bytes(world.get_random(), 64 * kKiB);
+};
+
+TEST_F(StorageDirectoryTest, ContentSurvivesReopening) { expect_original_content(); }
+
+TEST_F(StorageDirectoryTest, OnlyTheOwnerHasAccess) {
+  std::filesystem::permissions(path, std::filesystem::perms::all);
+  ASSERT_TRUE(open_directory());
+
+  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms::owner_all);
+}
+
+TEST_F(StorageDirectoryTest, SecondOpenFails) {
+  const auto directory = open_directory();
+
+  EXPECT_THAT(open_directory().error().message, HasSubstr("in use"));
+}
+
+TEST_F(StorageDirectoryTest, UnknownVersionIsRefusedAndKept) {
+  const std::filesystem::path format_path = find_file("FORMAT");
+  const std::string original = get_or_abort(storage::read_file(format_path));
+  const std::string description = "epochfs replica version 2";
+  overwrite_bytes(format_path, 0,
+                  fmt::format("{}\n{:016x}\n", description,
+                              XXH3_64bits(description.data(), description.size())));
+
+  EXPECT_THAT(open_directory().error().message, HasSubstr(description));
+  overwrite_bytes(format_path, 0, original);
+  expect_original_content();
+}
+
+TEST_F(StorageDirectoryTest, EdgeRefusesTheDirectoryOfAReplica) {
+  EXPECT_EQ(open_storage_directory(process, {.path = path, .has_store = false}).error().code,
+            std::errc::not_supported);
+  expect_original_content();
+}
+
+TEST_F(StorageDirectoryTest, InterruptedCreationIsRepeated) {
+  std::filesystem::rename(path / "current", path / "new");
+
+  EXPECT_THAT(read_range(get_or_abort(open_directory())->get_store()), IsEmpty());
+}
+
+TEST_F(StorageDirectoryTest, DamageFoundByAReadEmptiesTheDirectoryAtTheNextOpen) {
+  const std::filesystem::path blob_path = find_file(".blob");
+  flip_bit(blob_path, std::filesystem::file_size(blob_path) / 2);
+
+  std::unique_ptr<StorageDirectory> directory = get_or_abort(open_directory());
+  EXPECT_DEATH((void)directory->get_store().get_value("block"), "Corruption");
+  directory.reset();
+  expect_empty_with_old_files_kept();
+}
+
+// The parameter is part of a file name.
+class DamagedFileTest : public StorageDirectoryTest,
+                        public testing::WithParamInterface<const char*> {};
+
+TEST_P(DamagedFileTest, MissingFileEmptiesLogAndStore) {
+  std::filesystem::remove(find_file(GetParam()));
+
+  expect_empty_with_old_files_kept();
+}
+
+TEST_P(DamagedFileTest, OverwrittenFileEmptiesLogAndStore) {
+  const std::filesystem::path file_path = find_file(GetParam());
+  overwrite_bytes(file_path, 0,
+                  make_random_bytes(world.get_random(), std::filesystem::file_size(file_path)));
+
+  expect_empty_with_old_files_kept();
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest,
+                         testing::Values("FORMAT", ".segment", "CURRENT", ".sst", "MANIFEST"));
+
+}  // namespace
+}  // namespace epochfs
