@@ -40,10 +40,12 @@ std::vector<HostedReplica> list_replicas(const proto::ClusterMap& map, ServerId 
   return replicas;
 }
 
-// The reserve for logs and compaction is between a quarter and a half of the disk.
+// The reserve for logs and compaction is between a quarter and a half of the disk. The result is
+// never 0, which would mean no limit.
 uint64_t compute_capacity_bytes(uint64_t disk_bytes, size_t replica_count) {
-  return disk_bytes -
-         std::clamp(replica_count * kReserveBytesPerReplica, disk_bytes / 4, disk_bytes / 2);
+  const uint64_t reserve_bytes =
+      std::clamp(replica_count * kReserveBytesPerReplica, disk_bytes / 4, disk_bytes / 2);
+  return std::max<uint64_t>(disk_bytes - reserve_bytes, 1);
 }
 
 NodeIdentity make_identity(const ClusterConfig& config, ServerId server_id) {

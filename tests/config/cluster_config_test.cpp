@@ -1,0 +1,119 @@
+#include "config/cluster_config.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include "support/temporary_directory.h"
+
+namespace epochfs {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Result<ClusterConfig> load_text(const std::string& text) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "cluster.toml";
+  std::ofstream(path) << text;
+  return load_cluster_config(path);
+}
+
+std::string make_config_text(int server_count) {
+  std::string text = "name = 'test'\nservers = [";
+  for (int index = 0; index < server_count; ++index) {
+    text += fmt::format("'host{}:1',", index);
+  }
+  return text + "]\n";
+}
+
+TEST(ClusterConfig, LoadsTheDocumentedExample) {
+  const ClusterConfig config = load_cluster_config(EXAMPLE_CONFIG_PATH).value();
+  const proto::ClusterMap& map = config.cluster_map;
+
+  EXPECT_EQ(config.name, "example");
+  EXPECT_EQ(map.server_addresses(4), "server4.example.com:7400");
+  EXPECT_THAT(map.shards(3).server_ids(), ElementsAre(3, 4, 0, 1, 2));
+  EXPECT_EQ(map.lease_duration_ms(), 20'000U);
+  EXPECT_EQ(map.sites(0).edge_addresses_size(), 3);
+  EXPECT_EQ(map.sites(1).name(), "remote");
+}
+
+TEST(ClusterConfig, ReadsOptionalKeys) {
+  const proto::ClusterMap map =
+      load_text(make_config_text(3) +
+                "shard_count = 2\nreplica_count = 1\nlease = '1.5s'\ncapacity = '1GiB'\n"
+                "root_uid = 7\nroot_gid = 8\n")
+          .value()
+          .cluster_map;
+
+  ASSERT_EQ(map.shards_size(), 2);
+  EXPECT_THAT(map.shards(1).server_ids(), ElementsAre(1));
+  EXPECT_EQ(map.lease_duration_ms(), 1500U);
+  EXPECT_EQ(map.capacity_bytes(), 1U << 30U);
+  EXPECT_EQ(map.root_user_id(), 7U);
+  EXPECT_EQ(map.root_group_id(), 8U);
+}
+
+TEST(ClusterConfig, DefaultPlacementSpreadsLeadersAndReplicasEvenly) {
+  for (const int server_count : {1, 2, 3, 5, 7, 20}) {
+    SCOPED_TRACE(server_count);
+    const proto::ClusterMap map = load_text(make_config_text(server_count)).value().cluster_map;
+    std::vector<int> leader_counts(server_count);
+    std::vector<int> replica_counts(server_count);
+    for (const proto::ShardPlacement& shard : map.shards()) {
+      ++leader_counts.at(shard.server_ids(0));
+      for (const uint32_t server_id : shard.server_ids()) {
+        ++replica_counts.at(server_id);
+      }
+    }
+
+    EXPECT_GE(map.shards_size(), 4);
+    const int shards_per_server = map.shards_size() / server_count;
+    EXPECT_THAT(leader_counts, Each(shards_per_server));
+    EXPECT_THAT(replica_counts, Each(shards_per_server * std::min(server_count, 5)));
+  }
+}
+
+TEST(ClusterConfig, AcceptsByteOrderMarkCarriageReturnsAndIpv6) {
+  const Result<ClusterConfig> config =
+      load_text("\xEF\xBB\xBFname = \"test\"\r\nservers = [\"[::1]:7400\"]");
+
+  EXPECT_THAT(config.value().cluster_map.server_addresses(), ElementsAre("[::1]:7400"));
+}
+
+TEST(ClusterConfig, ErrorNamesFileLineKeyAndValue) {
+  const std::string valid = make_config_text(3);
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {valid + "leese = '5s'", R"(cluster.toml:3: leese = "5s": unknown key)"},
+      {valid + "lease = 5", "cluster.toml:3: lease = 5: expected a quoted string"},
+      {valid + "lease = '5'", R"(lease = "5": "5" is not a duration)"},
+      {valid + "lease = '2h'", "expected a duration from 1s to 1h"},
+      {valid + "capacity = '256'", R"(capacity = "256": expected at least 1MiB)"},
+      {valid + "replica_count = 4", "replica_count = 4: expected an integer from 1 to 3"},
+      {valid + "shard_count = -1", "shard_count = -1: expected an integer"},
+      {valid + "format_version = 2", "format_version = 2: this release supports only 1"},
+      {valid + "[site]\nname = 'a'", "expected tables that each start with [[site]]"},
+      {valid + "[[site]]\nname = 'a'\nlease = '5s'", R"(:5: site[0].lease = "5s": unknown key)"},
+      {valid + "[[site]]\nname = 'a'\n[[site]]\nname = 'a'", "another site has this name"},
+      {valid + "[[site]]\nname = 'a'\nedges = ['host1:1']", R"("host1:1" is listed twice)"},
+      {valid + "[[site]]\nname = 'a b'", R"(site[0].name = "a b": expected 1 to 63)"},
+      {valid + "lease = 5s", "cluster.toml:3:10: not valid TOML"},
+      {"name = 'a'", "cluster.toml: servers is missing"},
+      {"name = 'a'\nservers = 'host:1'", "expected an array of quoted strings"},
+      {"name = 'a'\nservers = ['host']", R"("host" is not HOST:PORT)"},
+      {"name = 'a'\nservers = ['host:65536']", R"("host:65536" is not HOST:PORT)"},
+  };
+  for (const auto& [text, expected_message] : cases) {
+    const Result<ClusterConfig> config = load_text(text);
+    ASSERT_FALSE(config) << text;
+    EXPECT_THAT(config.error().message, HasSubstr(expected_message));
+  }
+}
+
+}  // namespace
+}  // namespace epochfs
