@@ -1,14 +1,11 @@
 #include "server/coordinator/batch_committer.h"
 
-#include <limits>
 #include <utility>
 
 #include "base/probe.h"
 
 namespace epochfs {
 namespace {
-
-constexpr Sequence kMaxSequence = std::numeric_limits<int64_t>::max();
 
 uint64_t get_size_bytes(const BatchParts& parts) {
   uint64_t size_bytes = 0;
@@ -21,7 +18,11 @@ uint64_t get_size_bytes(const BatchParts& parts) {
 }  // namespace
 
 std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch, Callback on_done) {
-  RETURN_IF_ERROR(check_sequences(batch));
+  if (batch.first_sequence() != session_.get_committed_sequence() + 1) {
+    return make_error(std::errc::invalid_argument,
+                      "first_sequence={} does not follow committed_sequence={}",
+                      batch.first_sequence(), session_.get_committed_sequence());
+  }
   last_sequence_ = batch.last_sequence();
   ASSIGN_OR_RETURN(parts_,
                    split_batch(std::move(batch), session_.leader.get_cluster_map().shards_size()));
@@ -41,17 +42,6 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
 
 bool BatchCommitter::is_validating_remotely(ShardId shard_id) const {
   return shard_id != session_.leader.get_shard_id() && parts_.contains(shard_id);
-}
-
-Result<void> BatchCommitter::check_sequences(const proto::ChangeSet& batch) const {
-  if (batch.first_sequence() != session_.get_committed_sequence() + 1 ||
-      batch.last_sequence() < batch.first_sequence() || batch.last_sequence() > kMaxSequence) {
-    return make_error(
-        std::errc::invalid_argument,
-        "first_sequence={} and last_sequence={} do not continue committed_sequence={}",
-        batch.first_sequence(), batch.last_sequence(), session_.get_committed_sequence());
-  }
-  return {};
 }
 
 bool BatchCommitter::is_recovery() const {

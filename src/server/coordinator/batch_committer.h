@@ -34,7 +34,6 @@ class BatchCommitter {
  private:
   using Link = std::tuple<InodeId, InodeId, proto::FileType>;  // Parent, child and child type.
 
-  [[nodiscard]] Result<void> check_sequences(const proto::ChangeSet& batch) const;
   [[nodiscard]] bool is_recovery() const;
   void request_validation(ShardId shard_id, const proto::ChangeSet& part);
   void handle_validation(ShardId shard_id, const proto::PeerReply& reply);

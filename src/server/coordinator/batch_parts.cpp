@@ -1,9 +1,36 @@
 #include "server/coordinator/batch_parts.h"
 
+#include <limits>
 #include <optional>
 #include <utility>
 
+#include "model/limits.h"
+
 namespace epochfs {
+namespace {
+
+constexpr Sequence kMaxSequence = std::numeric_limits<int64_t>::max();
+
+}  // namespace
+
+Result<proto::ChangeSet> parse_batch(const std::string& data) {
+  if (data.size() > kMaxChangeSetBytes) {
+    return make_error(std::errc::message_size, "change_set has {} bytes, the limit is {}",
+                      data.size(), kMaxChangeSetBytes);
+  }
+  proto::ChangeSet change_set;
+  if (!change_set.ParseFromString(data)) {
+    return make_error(std::errc::bad_message, "change_set is not a serialized ChangeSet");
+  }
+  if (change_set.first_sequence() == 0 ||
+      change_set.last_sequence() < change_set.first_sequence() ||
+      change_set.last_sequence() > kMaxSequence) {
+    return make_error(std::errc::invalid_argument,
+                      "first_sequence={} and last_sequence={} are not a valid range",
+                      change_set.first_sequence(), change_set.last_sequence());
+  }
+  return change_set;
+}
 
 Result<BatchParts> split_batch(proto::ChangeSet batch, ShardId shard_count) {
   BatchParts parts;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <string>
 
 #include "base/result.h"
 #include "model/identifiers.h"
@@ -10,6 +11,9 @@ namespace epochfs {
 
 // The non-empty parts of a batch. Each carries the sequence numbers of the batch.
 using BatchParts = std::map<ShardId, proto::ChangeSet>;
+
+// Fails if `data` is too large, is not a ChangeSet, or has no valid range of sequence numbers.
+[[nodiscard]] Result<proto::ChangeSet> parse_batch(const std::string& data);
 
 // Fails unless objects and charges are strictly ascending and name existing shards. Each shard
 // checks the content of its part.

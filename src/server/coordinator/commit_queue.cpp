@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "model/limits.h"
 
 namespace epochfs {
 namespace {
@@ -11,28 +10,10 @@ namespace {
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint64_t kBatchOverheadBytes = kKiB;
 
-Result<proto::ChangeSet> parse_change_set(const std::string& data) {
-  if (data.size() > kMaxChangeSetBytes) {
-    return make_error(std::errc::message_size, "change_set has {} bytes, the limit is {}",
-                      data.size(), kMaxChangeSetBytes);
-  }
-  proto::ChangeSet change_set;
-  if (!change_set.ParseFromString(data)) {
-    return make_error(std::errc::bad_message, "change_set is not a serialized ChangeSet");
-  }
-  if (change_set.first_sequence() == 0 ||
-      change_set.last_sequence() < change_set.first_sequence()) {
-    return make_error(std::errc::invalid_argument,
-                      "first_sequence={} and last_sequence={} are not a valid range",
-                      change_set.first_sequence(), change_set.last_sequence());
-  }
-  return change_set;
-}
-
 }  // namespace
 
 void CommitQueue::handle_request(const proto::CommitRequest& request, const Requester& requester) {
-  Result<proto::ChangeSet> change_set = parse_change_set(request.change_set());
+  Result<proto::ChangeSet> change_set = parse_batch(request.change_set());
   if (!change_set) {
     send_reply_after_commit(session_.leader, requester,
                             make_reply(tl::unexpected(change_set.error())));
@@ -83,9 +64,6 @@ void CommitQueue::commit_ready_batches() {
       if (const auto result = committer_.commit_batch(std::move(change_set), on_done)) {
         finish_commit(key, *result);
       }
-    } else if (is_next_batch_rejected_) {
-      answer_batch(key, make_error(std::errc::invalid_argument,
-                                   "first_sequence={} follows a rejected batch", key.first));
     } else {
       PROBE("coordinator.batch_out_of_order");
       return;
@@ -99,7 +77,6 @@ void CommitQueue::finish_commit(const BatchKey& key, const Result<void>& result)
     spdlog::warn("rejected batch: session_id={} first_sequence={}: {}", session_.get_session_id(),
                  key.first, result.error().message);
   }
-  is_next_batch_rejected_ = !result && key.first > session_.get_committed_sequence();
   answer_batch(key, result);
   on_batch_finished_(result.has_value());
 }

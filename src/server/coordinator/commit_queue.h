@@ -11,7 +11,8 @@
 
 namespace epochfs {
 
-// Puts the CommitRequests of an active session in order, commits them and answers them.
+// Puts the CommitRequests of an active session in order, commits them and answers them. The
+// successors of a rejected batch wait until the client replaces it or the session ends.
 class CommitQueue {
  public:
   // `on_batch_finished` runs between batches, with whether the watermark advanced.
@@ -45,8 +46,6 @@ class CommitQueue {
   std::function<void(bool)> on_batch_finished_;
   std::map<BatchKey, Batch> batches_;
   uint64_t queued_bytes_ = 0;
-  // The batch after the watermark was rejected and not replaced, so no successor can commit.
-  bool is_next_batch_rejected_ = false;
 };
 
 }  // namespace epochfs

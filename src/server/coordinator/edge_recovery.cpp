@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "model/limits.h"
 #include "server/coordinator/session_edges.h"
 
 namespace epochfs {
@@ -13,8 +12,6 @@ namespace {
 
 // Revoking a lease can invalidate unsaved epochs, so reachable edges get this long to answer.
 constexpr Duration kUnreachableTimeout = std::chrono::seconds(2);
-// Bounds the time for which one task occupies the shard.
-constexpr int kMaxEpochCountPerTask = 1024;
 
 }  // namespace
 
@@ -24,7 +21,7 @@ EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracke
       recalls_(recalls),
       on_finished_(std::move(on_finished)),
       committer_(session, outbox),
-      received_sequence_(session.get_committed_sequence()),
+      epochs_(session.get_committed_sequence()),
       unreachable_timer_(session.leader.get_runtime()) {
   for (std::string& address : list_edge_addresses(session)) {
     edges_.push_back(
@@ -45,7 +42,7 @@ void EdgeRecovery::request_epochs() {
   for (size_t index = 0; index < edges_.size(); ++index) {
     Edge& edge = edges_[index];
     // Before the quorum, the epochs that an edge has returned are still in `epochs_`.
-    if (!edge.is_exhausted && !edge.link->is_waiting() && epochs_.empty()) {
+    if (!edge.is_exhausted && !edge.link->is_waiting() && epochs_.is_empty()) {
       edge.link->send_request({make_edge_recover_request(session_)},
                               std::bind_front(&EdgeRecovery::handle_reply, this, index,
                                               session_.get_committed_sequence()));
@@ -75,12 +72,9 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
       break;
     }
     end_sequence = epoch.last_sequence();
-    if (epoch.first_sequence() == received_sequence_ + 1) {
-      received_sequence_ = end_sequence;
-      epochs_.push_back(std::move(epoch));
-    }
+    epochs_.add_epoch(std::move(epoch));
   }
-  edge.is_exhausted = end_sequence == after_sequence || end_sequence > received_sequence_;
+  edge.is_exhausted = end_sequence == after_sequence || end_sequence > epochs_.get_end_sequence();
   continue_recovery();
 }
 
@@ -99,48 +93,39 @@ void EdgeRecovery::continue_recovery() {
   if (committer_.is_validating() || is_awaiting_commit_) {
     return;
   }
-  if (epochs_.empty() && has_quorum(&Edge::is_exhausted)) {
+  if (epochs_.is_empty() && has_quorum(&Edge::is_exhausted)) {
     finish_recovery();
     return;
   }
-  if (epochs_.empty() || !has_quorum(&Edge::is_fenced)) {
+  if (epochs_.is_empty() || !has_quorum(&Edge::is_fenced)) {
     request_epochs();
     return;
   }
   // No revocation may follow a validation. Those already sent precede it on their channel.
   are_edges_unreachable_ = false;
   unreachable_timer_.cancel();
-  for (int count = 0; count < kMaxEpochCountPerTask && !epochs_.empty(); ++count) {
-    const std::optional<Result<void>> result = commit_next_epoch();
-    if (!result) {
-      return;
-    }
-    if (!*result) {
-      reject_remaining_epochs(result->error());
-      return;
-    }
-  }
-  continue_after_commit();
+  commit_next_run();
 }
 
-std::optional<Result<void>> EdgeRecovery::commit_next_epoch() {
-  PROBE("coordinator.epoch_recovered");
-  const proto::EdgeEpoch epoch = std::move(epochs_.front());
-  epochs_.pop_front();
-  proto::ChangeSet change_set;
-  if (epoch.change_set().size() > kMaxChangeSetBytes ||
-      !change_set.ParseFromString(epoch.change_set()) ||
-      change_set.last_sequence() != epoch.last_sequence()) {
-    return make_error(std::errc::bad_message, "epoch with last_sequence={} is malformed",
-                      epoch.last_sequence());
+void EdgeRecovery::commit_next_run() {
+  Result<proto::ChangeSet> run = epochs_.fold_next_run();
+  if (!run) {
+    reject_remaining_epochs(run.error());
+  } else if (const auto result = committer_.commit_batch(
+                 *std::move(run), std::bind_front(&EdgeRecovery::handle_run_result, this))) {
+    handle_run_result(*result);
   }
-  return committer_.commit_batch(std::move(change_set), [this](const Result<void>& result) {
-    if (result) {
-      continue_recovery();
-    } else {
-      reject_remaining_epochs(result.error());
-    }
-  });
+}
+
+void EdgeRecovery::handle_run_result(const Result<void>& result) {
+  if (result) {
+    PROBE("coordinator.epochs_recovered");
+    epochs_.remove_committed_run();
+  } else if (!epochs_.shorten_rejected_run()) {
+    reject_remaining_epochs(result.error());
+    return;
+  }
+  continue_after_commit();
 }
 
 void EdgeRecovery::continue_after_commit() {

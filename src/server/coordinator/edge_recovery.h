@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "server/coordinator/batch_committer.h"
 #include "server/coordinator/edge_link.h"
 #include "server/coordinator/recall_tracker.h"
+#include "server/coordinator/recovered_epochs.h"
 #include "server/coordinator/session_context.h"
 
 namespace epochfs {
@@ -36,7 +36,8 @@ class EdgeRecovery {
   void handle_reply(size_t edge_index, Sequence after_sequence, proto::EdgeRecoverReply reply);
   [[nodiscard]] bool has_quorum(bool Edge::* condition) const;
   void continue_recovery();
-  std::optional<Result<void>> commit_next_epoch();
+  void commit_next_run();
+  void handle_run_result(const Result<void>& result);
   void continue_after_commit();
   void reject_remaining_epochs(const Error& error);
   void finish_recovery();
@@ -47,8 +48,7 @@ class EdgeRecovery {
   Task on_finished_;
   BatchCommitter committer_;
   std::vector<Edge> edges_;
-  std::deque<proto::EdgeEpoch> epochs_;  // Consecutive, and not yet passed to the committer.
-  Sequence received_sequence_;           // The end of the epochs received so far.
+  RecoveredEpochs epochs_;
   bool is_awaiting_commit_ = false;
   bool are_edges_unreachable_ = false;
   Timer unreachable_timer_;
