@@ -23,7 +23,13 @@ void configure_logging(CLI::App& app) {
       ->envname("EPOCHFS_LOG_LEVEL");
 }
 
-void add_commands([[maybe_unused]] CLI::App& app) {}
+void add_commands(CLI::App& app) {
+  add_credential_command(app);
+  add_cluster_command(app);
+  add_server_command(app);
+  add_edge_command(app);
+  add_credential_command(app);
+}
 
 int run_program(int argument_count, char** arguments) {
   CLI::App app("A write-back network file system for builds far from their servers.", "epochfs");

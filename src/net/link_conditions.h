@@ -12,7 +12,7 @@
 
 namespace epochfs {
 
-// Names and addresses have at most 63 bytes. Names are unique among sites and nodes together.
+// Names are unique among sites and nodes together.
 struct LinkTopology {
   struct Site {
     std::string name;
@@ -34,7 +34,7 @@ struct WanByteCounts {
   uint64_t downloaded_bytes = 0;
 };
 
-class LinkPath;
+struct LinkPath;
 
 // The emulated network of a local cluster: a memory-mapped file that its processes share. Each
 // process shapes the connections that it initiates, in both directions and below TLS. Thread-safe.

@@ -14,7 +14,7 @@ namespace epochfs {
 struct NetworkNodeOptions {
   std::filesystem::path credential_path;  // Written by CertificateAuthority::issue_credential.
   std::string listen_address;             // HOST:PORT, or empty for no listener. PORT may be 0.
-  // Threads for bulk connections, started on demand. 0 derives the number from the core count.
+  // Threads for bulk connections and handshakes. 0 derives the number from the core count.
   uint32_t bulk_thread_count = 0;
 
   // If set, outgoing connections are shaped as this LinkConditions file says.

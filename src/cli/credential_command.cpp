@@ -1,0 +1,156 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "net/certificate_authority.h"
+
+namespace epochfs {
+namespace {
+
+struct IssueOptions {
+  std::string authority_directory;
+  std::string output_path;
+  std::string name;
+  std::string role_name;
+  bool may_act_as_root = false;
+  std::vector<uint32_t> user_ids;
+  std::vector<uint32_t> group_ids;
+};
+
+struct ListOptions {
+  std::string authority_directory;
+  bool is_json = false;
+};
+
+constexpr std::string_view kRolePrefix = "ROLE_";
+
+std::string format_role(proto::Role role) {
+  const std::string& name = proto::Role_Name(role);
+  return name.empty() ? "unknown" : absl::AsciiStrToLower(name.substr(kRolePrefix.size()));
+}
+
+Result<proto::Credential> make_credential(const IssueOptions& options) {
+  proto::Role role{};
+  proto::Role_Parse(std::string(kRolePrefix) + absl::AsciiStrToUpper(options.role_name), &role);
+  const bool has_ids = !options.user_ids.empty() || !options.group_ids.empty();
+  if (role != proto::ROLE_CLIENT && (has_ids || options.may_act_as_root)) {
+    return make_error(std::errc::invalid_argument,
+                      "--root, --users and --groups do not apply to --role {}", options.role_name);
+  }
+  if (role == proto::ROLE_CLIENT && options.user_ids.empty() && !options.may_act_as_root) {
+    return make_error(std::errc::invalid_argument, "--role client needs --users or --root");
+  }
+  proto::Credential credential;
+  credential.set_name(options.name);
+  credential.set_role(role);
+  credential.set_may_act_as_root(options.may_act_as_root);
+  credential.mutable_user_ids()->Add(options.user_ids.begin(), options.user_ids.end());
+  credential.mutable_group_ids()->Add(options.group_ids.begin(), options.group_ids.end());
+  return credential;
+}
+
+Result<void> issue_credential(const IssueOptions& options) {
+  ASSIGN_OR_RETURN(proto::Credential credential, make_credential(options));
+  ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::open(options.authority_directory));
+  ASSIGN_OR_RETURN(credential, authority.issue_credential(credential, options.output_path));
+  fmt::print("Issued credential {} to {:?}.\n", credential.credential_id(), options.output_path);
+  return {};
+}
+
+void print_table(const std::vector<proto::Credential>& credentials) {
+  constexpr std::string_view kRowFormat = "{:<19}  {:<6}  {:<20}  {}\n";
+  fmt::print(kRowFormat, "ID", "ROLE", "NAME", "ACTS FOR");
+  for (const proto::Credential& credential : credentials) {
+    std::string principals = "-";
+    if (credential.may_act_as_root()) {
+      principals = "root and everyone";
+    } else if (credential.role() == proto::ROLE_CLIENT) {
+      principals = fmt::format("users={} groups={}", fmt::join(credential.user_ids(), ","),
+                               fmt::join(credential.group_ids(), ","));
+    }
+    fmt::print(kRowFormat, credential.credential_id(), format_role(credential.role()),
+               credential.name(), principals);
+  }
+}
+
+void print_json(const std::vector<proto::Credential>& credentials) {
+  nlohmann::json rows = nlohmann::json::array();
+  for (const proto::Credential& credential : credentials) {
+    rows.push_back({
+        // A string, because many JSON readers round integers above 2^53.
+        {"credential_id", std::to_string(credential.credential_id())},
+        {"name", credential.name()},
+        {"role", format_role(credential.role())},
+        {"may_act_as_root", credential.may_act_as_root()},
+        {"user_ids", credential.user_ids()},
+        {"group_ids", credential.group_ids()},
+    });
+  }
+  fmt::print("{}\n", rows.dump());
+}
+
+Result<void> list_credentials(const ListOptions& options) {
+  ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::open(options.authority_directory));
+  return authority.list_credentials().map(options.is_json ? print_json : print_table);
+}
+
+void add_directory_argument(CLI::App& command, std::string& directory) {
+  command.add_option("DIR", directory, "Directory of the certificate authority")->required();
+}
+
+void add_init_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("init", "Create a cluster's certificate authority");
+  const auto directory = std::make_shared<std::string>();
+  add_directory_argument(command, *directory);
+  set_command_action(command, [directory]() -> Result<void> {
+    RETURN_IF_ERROR(CertificateAuthority::create(*directory));
+    fmt::print("Created a certificate authority in {:?}.\n", *directory);
+    return {};
+  });
+}
+
+void add_issue_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("issue", "Write the credential file of one node");
+  command.footer(
+      "Example: epochfs credential issue authority --name alice --role client --users 1000 "
+      "--groups 100,1000 --output alice.pem");
+  const auto options = std::make_shared<IssueOptions>();
+  add_directory_argument(command, options->authority_directory);
+  command.add_option("--name", options->name, "Name of the node in logs and status")->required();
+  command.add_option("--role", options->role_name, "Role of the node")
+      ->required()
+      ->check(CLI::IsMember({"server", "edge", "client"}));
+  command.add_option("--output", options->output_path, "File to create")->required();
+  CLI::Option* root =
+      command.add_flag("--root", options->may_act_as_root, "Allow acting as root and as everyone");
+  const auto add_id_option = [&](const char* name, std::vector<uint32_t>& ids, const char* text) {
+    command.add_option(name, ids, text)->delimiter(',')->allow_extra_args(false)->excludes(root);
+  };
+  add_id_option("--users", options->user_ids, "Comma-separated user ids that it may act for");
+  add_id_option("--groups", options->group_ids, "Comma-separated group ids that it may act for");
+  set_command_action(command, [options] { return issue_credential(*options); });
+}
+
+void add_list_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("list", "List the issued credentials");
+  const auto options = std::make_shared<ListOptions>();
+  add_directory_argument(command, options->authority_directory);
+  command.add_flag("--json", options->is_json, "Print a JSON array");
+  set_command_action(command, [options] { return list_credentials(*options); });
+}
+
+}  // namespace
+
+void add_credential_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("credential", "Manage the credentials of a cluster");
+  command.require_subcommand(1);
+  add_init_command(command);
+  add_issue_command(command);
+  add_list_command(command);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,113 @@
+#include "net/event_loop.h"
+
+#include <boost/asio/post.hpp>
+
+#include "base/check.h"
+
+namespace epochfs {
+namespace {
+
+// Bounds how long tasks that post further tasks can occupy a thread other than the loop's.
+constexpr int kMaxInlineRoundCount = 3;
+
+}  // namespace
+
+void EventLoop::run_serialized(absl::FunctionRef<void()> function) {
+  if (is_locked_by_this_thread()) {
+    function();
+    return;
+  }
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) {
+    waiting_thread_count_.fetch_add(1, std::memory_order_relaxed);
+    lock.lock();
+    waiting_thread_count_.fetch_sub(1, std::memory_order_relaxed);
+  }
+  owner_thread_id_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+  function();
+  dispatch_posted_tasks();
+  owner_thread_id_.store({}, std::memory_order_relaxed);
+  if (unlock_actions_.empty()) {
+    return;
+  }
+  const std::shared_lock action_lock(unlock_action_mutex_);
+  const std::vector<Task> actions = std::exchange(unlock_actions_, {});
+  lock.unlock();
+  for (const Task& action : actions) {
+    action();
+  }
+}
+
+void EventLoop::run_callback(absl::FunctionRef<void()> callback) {
+  run_serialized([&] {
+    if (!is_stopped_) {
+      callback();
+    }
+  });
+}
+
+void EventLoop::post_task(Task task) {
+  if (check_is_running()) {
+    posted_tasks_.push_back(std::move(task));
+  }
+}
+
+void EventLoop::run_after_unlock(Task action) {
+  if (check_is_running()) {
+    unlock_actions_.push_back(std::move(action));
+  }
+}
+
+bool EventLoop::check_is_running() const {
+  if (is_stopped_) {
+    return false;
+  }
+  CHECK(is_locked_by_this_thread(),
+        "a Runtime, Timer or Connection was used outside its runtime's tasks and run_serialized");
+  return true;
+}
+
+void EventLoop::stop() {
+  CHECK(!is_locked_by_this_thread(), "NetworkNode::stop was called from a task");
+  run_serialized([this] {
+    is_stopped_ = true;
+    posted_tasks_.clear();
+  });
+  {
+    const std::scoped_lock wait_for_actions(unlock_action_mutex_);
+  }
+  thread_.join_threads();
+}
+
+bool EventLoop::is_locked_by_this_thread() const {
+  return owner_thread_id_.load(std::memory_order_relaxed) == std::this_thread::get_id();
+}
+
+// Tasks are posted in order to batch the work of pending events. If no event is known to be
+// pending, running them here saves the wake-up of the loop's thread.
+void EventLoop::dispatch_posted_tasks() {
+  for (int round_count = 0; !posted_tasks_.empty() && !is_task_run_scheduled_; ++round_count) {
+    if (round_count < kMaxInlineRoundCount && !thread_.get_executor().running_in_this_thread() &&
+        waiting_thread_count_.load(std::memory_order_relaxed) == 0) {
+      run_posted_tasks();
+      continue;
+    }
+    is_task_run_scheduled_ = true;
+    run_after_unlock([this] {
+      asio::post(thread_, [this] {
+        run_callback([this] {
+          is_task_run_scheduled_ = false;
+          run_posted_tasks();
+        });
+      });
+    });
+  }
+}
+
+void EventLoop::run_posted_tasks() {
+  for (Task& task : std::exchange(posted_tasks_, {})) {
+    std::exchange(task, nullptr)();
+  }
+}
+
+}  // namespace epochfs

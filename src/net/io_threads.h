@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <cstdint>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace epochfs {
+
+namespace asio = boost::asio;
+
+// Names the calling thread in `top` and in debuggers.
+void set_thread_name(const std::string& name);
+
+// An io_context and the threads that run it.
+//
+// A pending handler of one context may own a socket of another. So stop all instances, then discard
+// the handlers of all, and only then destroy them.
+class IoThreads : public asio::io_context {
+ public:
+  IoThreads(const std::string& name, uint32_t thread_count);
+  ~IoThreads() { join_threads(); }
+
+  // Returns once no handler runs or will run. Idempotent.
+  void join_threads();
+  // Destroys the pending handlers. Afterwards no operation may start.
+  void discard_handlers() { shutdown(); }
+
+ private:
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace epochfs

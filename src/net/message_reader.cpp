@@ -1,0 +1,67 @@
+#include "net/message_reader.h"
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr size_t kMaxRefusalBytes = 1 * kKiB;
+
+Result<void> add_frame_to_batch(const Frame& frame, ReceivedBatch& batch) {
+  batch.size_bytes += sizeof(proto::Message) + frame.payload.size();
+  switch (frame.type) {
+    case FrameType::kKeepalive:
+      return {};
+    case FrameType::kRefusal:
+      return make_error(std::errc::connection_refused, "refused by the peer: {:?}",
+                        frame.payload.substr(0, kMaxRefusalBytes));
+    case FrameType::kHello:
+      return make_error(std::errc::bad_message, "unexpected hello frame");
+    case FrameType::kMessage:
+      break;
+  }
+  proto::Message message;
+  if (!message.ParseFromArray(frame.payload.data(), static_cast<int>(frame.payload.size()))) {
+    PROBE("net.malformed_message");
+    return make_error(std::errc::bad_message, "cannot parse a message of {} bytes",
+                      frame.payload.size());
+  }
+  batch.messages.push_back(std::move(message));
+  return {};
+}
+
+Result<void> decode_buffered_frames(FrameDecoder& decoder, ReceivedBatch& batch) {
+  while (batch.size_bytes < kBatchBytes) {
+    ASSIGN_OR_RETURN(const std::optional<Frame> frame, decoder.decode_frame());
+    if (!frame) {
+      return {};
+    }
+    RETURN_IF_ERROR(add_frame_to_batch(*frame, batch));
+  }
+  batch.is_full = true;
+  return {};
+}
+
+Result<void> fill_batch(TlsStream& stream, FrameDecoder& decoder, ReceivedBatch& batch) {
+  RETURN_IF_ERROR(decode_buffered_frames(decoder, batch));
+  if (batch.is_full) {
+    return {};
+  }
+  thread_local std::vector<char> buffer(kBatchBytes);
+  ASSIGN_OR_RETURN(const size_t size_bytes, stream.read_bytes(buffer));
+  decoder.append_bytes({buffer.data(), size_bytes});
+  return decode_buffered_frames(decoder, batch);
+}
+
+}  // namespace
+
+ReceivedBatch receive_message_batch(TlsStream& stream, FrameDecoder& decoder) {
+  ReceivedBatch batch;
+  if (Result<void> result = fill_batch(stream, decoder, batch); !result) {
+    batch.error = std::move(result.error());
+  }
+  return batch;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,64 @@
+#include "net/network_connection.h"
+
+namespace epochfs {
+
+NetworkConnection::NetworkConnection(EventLoop& loop, std::string peer_address,
+                                     proto::Credential peer_credential,
+                                     std::shared_ptr<TrafficCounters> counters)
+    : loop_(loop),
+      peer_address_(std::move(peer_address)),
+      peer_credential_(std::move(peer_credential)),
+      counters_(std::move(counters)) {}
+
+NetworkConnection::~NetworkConnection() {
+  if (const std::shared_ptr<Channel> channel = find_channel()) {
+    channel->request_close();
+  }
+}
+
+std::shared_ptr<Channel> NetworkConnection::create_channel(asio::io_context& bulk_context,
+                                                           const proto::ConnectionHello& hello) {
+  Channel::Callbacks callbacks{
+      .on_established = lifetime_.guard_callback(
+          [this](proto::Credential credential) { peer_credential_ = std::move(credential); }),
+      .on_message = lifetime_.guard_callback(
+          [this](proto::Message message) { handle_message(std::move(message)); }),
+      .on_closed = lifetime_.guard_callback([this](const Error& error) { handle_close(error); }),
+  };
+  std::shared_ptr<Channel> channel =
+      Channel::create(loop_, bulk_context, hello, std::move(callbacks));
+  channel_ = channel;
+  return channel;
+}
+
+void NetworkConnection::set_handlers(Handlers handlers) {
+  handlers_ = std::make_shared<const Handlers>(std::move(handlers));
+}
+
+void NetworkConnection::send_shared_message(std::shared_ptr<const proto::Message> message) {
+  if (const std::shared_ptr<Channel> channel = find_channel()) {
+    channel->send_message(std::move(message));
+  }
+}
+
+const proto::Credential& NetworkConnection::get_peer_credential() const { return peer_credential_; }
+
+std::shared_ptr<Channel> NetworkConnection::find_channel() const {
+  return loop_.check_is_running() ? channel_.lock() : nullptr;
+}
+
+void NetworkConnection::handle_message(proto::Message message) {
+  if (const auto handlers = handlers_; handlers->on_message) {
+    handlers->on_message(std::move(message));
+  }
+}
+
+void NetworkConnection::handle_close(const Error& error) {
+  lifetime_.cancel_callbacks();
+  if (const auto handlers = handlers_; handlers->on_closed) {
+    handlers->on_closed(
+        {error.code, fmt::format("connection with {}: {}", peer_address_, error.message)});
+  }
+}
+
+}  // namespace epochfs

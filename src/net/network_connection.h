@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/lifetime.h"
+#include "net/channel.h"
+#include "runtime/connection.h"
+
+namespace epochfs {
+
+// The runtime's side of a connection. Its methods require the loop's mutex.
+class NetworkConnection final : public Connection {
+ public:
+  NetworkConnection(EventLoop& loop, std::string peer_address, proto::Credential peer_credential,
+                    std::shared_ptr<TrafficCounters> counters);
+  ~NetworkConnection() override;
+
+  // Creates the I/O side, which the caller must start. Called at most once.
+  [[nodiscard]] std::shared_ptr<Channel> create_channel(asio::io_context& bulk_context,
+                                                        const proto::ConnectionHello& hello);
+
+  void set_handlers(Handlers handlers) override;
+  void send_shared_message(std::shared_ptr<const proto::Message> message) override;
+  [[nodiscard]] const proto::Credential& get_peer_credential() const override;
+  [[nodiscard]] uint64_t get_sent_bytes() const override { return counters_->sent_bytes; }
+  [[nodiscard]] uint64_t get_received_bytes() const override { return counters_->received_bytes; }
+
+ private:
+  [[nodiscard]] std::shared_ptr<Channel> find_channel() const;
+  void handle_message(proto::Message message);
+  void handle_close(const Error& error);
+
+  EventLoop& loop_;
+  const std::string peer_address_;
+  proto::Credential peer_credential_;
+  const std::shared_ptr<TrafficCounters> counters_;
+  std::weak_ptr<Channel> channel_;
+  // Shared with a running handler, which may destroy this object.
+  std::shared_ptr<const Handlers> handlers_ = std::make_shared<const Handlers>();
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <random>
+
+#include "net/background_pool.h"
+#include "net/event_loop.h"
+#include "net/handshake.h"
+#include "net/threaded_runtime.h"
+#include "net/timer_queue.h"
+
+namespace epochfs {
+
+// What the runtimes of one node share.
+struct NodeResources {
+  TlsContext tls_context;
+  IoThreads bulk_threads;  // They also run the listener and all handshakes.
+  StreamConnector connect_stream;
+};
+
+// The runtime of one service id.
+class ServiceRuntime final : public ThreadedRuntime {
+ public:
+  ServiceRuntime(uint32_t service_id, NodeResources& resources);
+
+  // Thread-safe. Passes an incoming connection to the accept handler.
+  void accept_stream(EstablishedStream established, std::string peer_address);
+  // Thread-safe. Does this runtime's part of NetworkNode::stop, except for discarding the handlers
+  // of its context.
+  void stop();
+  [[nodiscard]] IoThreads& get_context() { return loop_.get_context(); }
+
+  void run_serialized(absl::FunctionRef<void()> function) override;
+  [[nodiscard]] TimePoint get_time() const override;
+  [[nodiscard]] int64_t get_wall_time_ns() const override;
+  uint64_t generate_random_number() override { return random_generator_(); }
+  void post_task(Task task) override { loop_.post_task(std::move(task)); }
+  TimerId start_timer(Duration delay, Task task) override;
+  void cancel_timer(TimerId timer_id) override { timers_.cancel_timer(timer_id); }
+  void run_in_background(Task work, Task on_done) override;
+  [[nodiscard]] std::unique_ptr<Connection> connect(const ConnectOptions& options) override;
+  void set_accept_handler(AcceptHandler handler) override { accept_handler_ = std::move(handler); }
+
+ private:
+  void run_accept_handler(EstablishedStream established, std::string peer_address);
+
+  const uint32_t service_id_;
+  NodeResources& resources_;
+  std::mt19937_64 random_generator_;
+  AcceptHandler accept_handler_;
+  EventLoop loop_;
+  TimerQueue timers_;
+  BackgroundPool background_pool_;
+};
+
+}  // namespace epochfs

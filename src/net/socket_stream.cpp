@@ -1,0 +1,85 @@
+#include "net/socket_stream.h"
+
+#include <fcntl.h>
+
+#include <boost/asio/ip/tcp.hpp>
+
+namespace epochfs {
+namespace {
+
+using Socket = asio::generic::stream_protocol::socket;
+
+Result<size_t> make_transfer_result(size_t size_bytes, boost::system::error_code error) {
+  if (!error || error == asio::error::would_block) {
+    return size_bytes;
+  }
+  if (error == asio::error::eof) {
+    return make_error(std::errc::connection_reset, "closed by the peer");
+  }
+  return make_socket_error("socket failed", error);
+}
+
+class SocketStream final : public ByteStream {
+ public:
+  SocketStream(Socket socket, asio::generic::stream_protocol protocol)
+      : socket_(std::move(socket)), protocol_(protocol) {}
+
+  Result<size_t> read_bytes(std::span<char> buffer) override {
+    boost::system::error_code error;
+    const size_t size_bytes = socket_.read_some(asio::buffer(buffer.data(), buffer.size()), error);
+    return make_transfer_result(size_bytes, error);
+  }
+
+  Result<size_t> write_bytes(std::string_view bytes) override {
+    boost::system::error_code error;
+    const size_t size_bytes = socket_.write_some(asio::buffer(bytes), error);
+    return make_transfer_result(size_bytes, error);
+  }
+
+  void wait_until_ready(IoDirection direction, Task task) override {
+    socket_.async_wait(direction == IoDirection::kRead ? Socket::wait_read : Socket::wait_write,
+                       [task = std::move(task)](boost::system::error_code) { task(); });
+  }
+
+  Result<void> set_executor(const asio::any_io_executor& executor) override {
+    const int descriptor = socket_.release();
+    socket_ = Socket(executor);
+    boost::system::error_code error;
+    if (socket_.assign(protocol_, descriptor, error)) {
+      ::close(descriptor);
+      return make_socket_error("cannot register the socket", error);
+    }
+    socket_.non_blocking(true);
+    return {};
+  }
+
+  void close() override {
+    boost::system::error_code ignored_error;
+    ignored_error = socket_.close(ignored_error);
+  }
+
+ private:
+  Socket socket_;
+  const asio::generic::stream_protocol protocol_;
+};
+
+}  // namespace
+
+tl::unexpected<Error> make_socket_error(std::string_view context, boost::system::error_code error) {
+  const bool is_errno = error.category() == boost::system::system_category();
+  return make_error(is_errno ? static_cast<std::errc>(error.value()) : std::errc::host_unreachable,
+                    "{}: {}", context, error.message());
+}
+
+Result<std::unique_ptr<ByteStream>> make_socket_stream(Socket socket) {
+  ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+  boost::system::error_code error;
+  const asio::generic::stream_protocol protocol = socket.local_endpoint(error).protocol();
+  if (error || socket.non_blocking(true, error) ||
+      (protocol.family() != AF_UNIX && socket.set_option(asio::ip::tcp::no_delay(true), error))) {
+    return make_socket_error("cannot configure the socket", error);
+  }
+  return std::make_unique<SocketStream>(std::move(socket), protocol);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,155 @@
+#include "net/tcp.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/strand.hpp>
+#include <limits>
+
+#include "net/socket_stream.h"
+
+namespace epochfs {
+namespace {
+
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr auto kAcceptRetryInterval = std::chrono::milliseconds(200);
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+Result<HostAndPort> parse_address(const std::string& address) {
+  const size_t colon_index = address.rfind(':');
+  uint32_t port = 0;
+  if (colon_index == std::string::npos || colon_index == 0 ||
+      !absl::SimpleAtoi(address.substr(colon_index + 1), &port) ||
+      port > std::numeric_limits<uint16_t>::max()) {
+    return make_error(std::errc::invalid_argument, "address={:?} is not of the form HOST:PORT",
+                      address);
+  }
+  std::string host = address.substr(0, colon_index);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
+  return HostAndPort{std::move(host), static_cast<uint16_t>(port)};
+}
+
+std::string format_endpoint(const tcp::endpoint& endpoint) {
+  const std::string host = endpoint.address().to_string();
+  return fmt::format("{}:{}", endpoint.address().is_v6() ? "[" + host + "]" : host,
+                     endpoint.port());
+}
+
+// Runs on one strand.
+class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
+ public:
+  ConnectAttempt(const asio::any_io_executor& strand, StreamHandler handler)
+      : resolver_(strand), socket_(strand), timer_(strand), handler_(std::move(handler)) {}
+
+  void start_connecting(const std::string& address, IoDeadline deadline) {
+    const Result<HostAndPort> target = parse_address(address);
+    if (!target) {
+      report_result(tl::unexpected(target.error()));
+      return;
+    }
+    timer_.expires_at(deadline);
+    timer_.async_wait([self = shared_from_this()](error_code) {
+      self->report_result(make_error(std::errc::timed_out, "cannot connect: timed out"));
+    });
+    // The resolver has one thread, on which a literal address must not wait behind a host name.
+    error_code error;
+    const asio::ip::address literal_address = asio::ip::make_address(target->host, error);
+    if (error) {
+      resolve_host(*target);
+    } else {
+      connect_socket(std::vector{tcp::endpoint(literal_address, target->port)});
+    }
+  }
+
+ private:
+  void resolve_host(const HostAndPort& target) {
+    resolver_.async_resolve(
+        target.host, std::to_string(target.port),
+        [self = shared_from_this()](error_code error, const tcp::resolver::results_type& results) {
+          if (error) {
+            self->report_result(make_socket_error("cannot resolve the host", error));
+          } else if (self->handler_) {
+            self->connect_socket({results.begin(), results.end()});
+          }
+        });
+  }
+
+  void connect_socket(const std::vector<tcp::endpoint>& endpoints) {
+    asio::async_connect(socket_, endpoints,
+                        [self = shared_from_this()](error_code error, const tcp::endpoint&) {
+                          self->report_result(error ? make_socket_error("cannot connect", error)
+                                                    : make_socket_stream(std::move(self->socket_)));
+                        });
+  }
+
+  void report_result(Result<std::unique_ptr<ByteStream>> result) {
+    if (handler_) {
+      timer_.cancel();
+      resolver_.cancel();
+      socket_ = tcp::socket(timer_.get_executor());
+      std::exchange(handler_, nullptr)(std::move(result));
+    }
+  }
+
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  asio::steady_timer timer_;
+  StreamHandler handler_;  // Empty once it has run.
+};
+
+}  // namespace
+
+void connect_tcp_stream(const asio::any_io_executor& strand, const std::string& address,
+                        IoDeadline deadline, StreamHandler handler) {
+  asio::post(strand, [attempt = std::make_shared<ConnectAttempt>(strand, std::move(handler)),
+                      address, deadline] { attempt->start_connecting(address, deadline); });
+}
+
+TcpListener::TcpListener(asio::io_context& context, AcceptHandler handler)
+    : context_(context), handler_(std::move(handler)), acceptor_(context), retry_timer_(context) {}
+
+Result<void> TcpListener::start_listening(const std::string& address) {
+  ASSIGN_OR_RETURN(const HostAndPort target, parse_address(address));
+  try {
+    const tcp::endpoint endpoint =
+        *tcp::resolver(context_)
+             .resolve(target.host, std::to_string(target.port), tcp::resolver::passive)
+             .begin();
+    acceptor_ = tcp::acceptor(context_, endpoint, /*reuse_addr=*/true);
+    bound_address_ = format_endpoint(acceptor_.local_endpoint());
+  } catch (const boost::system::system_error& error) {
+    return make_socket_error(fmt::format("cannot listen on {}", address), error.code());
+  }
+  ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  asio::post(context_, [this] { accept_next_socket(); });
+  return {};
+}
+
+void TcpListener::accept_next_socket() {
+  const asio::any_io_executor strand = asio::make_strand(context_);
+  acceptor_.async_accept(strand, peer_endpoint_, [this, strand](error_code error, auto socket) {
+    if (error) {
+      spdlog::warn("cannot accept a connection on {}: {}", bound_address_, error.message());
+      retry_timer_.expires_after(kAcceptRetryInterval);
+      retry_timer_.async_wait([this](error_code) { accept_next_socket(); });
+      return;
+    }
+    if (auto stream = make_socket_stream(std::move(socket))) {
+      handler_(std::move(*stream), strand, format_endpoint(peer_endpoint_));
+    }
+    asio::post(context_, [this] { accept_next_socket(); });
+  });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/byte_stream.h"
+
+// Addresses have the form HOST:PORT, with an IPv6 HOST in brackets.
+namespace epochfs {
+
+// A StreamConnector.
+void connect_tcp_stream(const asio::any_io_executor& strand, const std::string& address,
+                        IoDeadline deadline, StreamHandler handler);
+
+// Must be destroyed after the threads of its context have stopped.
+class TcpListener {
+ public:
+  // `strand` is the executor of `stream` alone.
+  using AcceptHandler =
+      std::function<void(std::unique_ptr<ByteStream> stream, const asio::any_io_executor& strand,
+                         const std::string& peer_address)>;
+
+  TcpListener(asio::io_context& context, AcceptHandler handler);
+
+  [[nodiscard]] Result<void> start_listening(const std::string& address);
+  [[nodiscard]] const std::string& get_bound_address() const { return bound_address_; }
+
+ private:
+  void accept_next_socket();
+
+  asio::io_context& context_;
+  const AcceptHandler handler_;
+  asio::ip::tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_;
+  asio::ip::tcp::endpoint peer_endpoint_;
+  std::string bound_address_;
+};
+
+}  // namespace epochfs

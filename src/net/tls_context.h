@@ -1,0 +1,21 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "net/openssl_support.h"
+#include "proto/cluster.pb.h"
+
+namespace epochfs {
+
+// A node's credential, configured for mutual TLS 1.3 with peers of the same authority.
+struct TlsContext {
+  OpenSslPointer<SSL_CTX, SSL_CTX_free> settings;
+  proto::Credential credential;
+};
+
+[[nodiscard]] Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path);
+
+}  // namespace epochfs

@@ -1,0 +1,190 @@
+#include "net/tls_stream.h"
+
+#include <boost/asio/post.hpp>
+
+#include "base/check.h"
+#include "net/certificate.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxIdleBufferBytes = 64 * kKiB;
+
+tl::unexpected<Error> make_closed_error() {
+  return make_error(std::errc::connection_aborted, "closed locally");
+}
+
+}  // namespace
+
+TlsStream::TlsStream(const TlsContext& context, Side side, std::unique_ptr<ByteStream> stream,
+                     asio::any_io_executor executor, std::shared_ptr<TrafficCounters> counters)
+    : stream_(std::move(stream)),
+      executor_(std::move(executor)),
+      counters_(std::move(counters)),
+      session_(SSL_new(context.settings.get())) {
+  BIO* bio = BIO_new(get_bio_method());
+  CHECK(session_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  if (side == Side::kConnecting) {
+    SSL_set_connect_state(session_.get());
+  } else {
+    SSL_set_accept_state(session_.get());
+  }
+}
+
+Result<std::optional<proto::Credential>> TlsStream::continue_handshake() {
+  const std::scoped_lock lock(mutex_);
+  if (!stream_) {
+    return make_closed_error();
+  }
+  ERR_clear_error();
+  const int status = SSL_do_handshake(session_.get());
+  if (status != 1) {
+    record_read_failure(status);
+  }
+  const Result<void> send_result = send_ciphertext();  // After a failure this sends the alert.
+  if (read_error_) {
+    return tl::unexpected(*read_error_);
+  }
+  RETURN_IF_ERROR(Result<void>(send_result));
+  if (status != 1 || !unsent_ciphertext_.empty()) {
+    return std::nullopt;
+  }
+  may_have_buffered_input_ = true;
+  const X509* certificate = SSL_get0_peer_certificate(session_.get());
+  if (certificate == nullptr) {
+    return make_error(std::errc::permission_denied, "the peer presented no certificate");
+  }
+  return extract_credential(*certificate);
+}
+
+Result<size_t> TlsStream::read_bytes(std::span<char> buffer) {
+  const std::scoped_lock lock(mutex_);
+  size_t total_bytes = 0;
+  ERR_clear_error();
+  while (!read_error_ && total_bytes < buffer.size()) {
+    size_t size_bytes = 0;
+    const int status = SSL_read_ex(session_.get(), buffer.data() + total_bytes,
+                                   buffer.size() - total_bytes, &size_bytes);
+    if (status == 1) {
+      total_bytes += size_bytes;
+    } else {
+      record_read_failure(status);
+    }
+    may_have_buffered_input_ = status == 1 && SSL_has_pending(session_.get()) == 1;
+    if (!may_have_buffered_input_) {
+      break;
+    }
+  }
+  if (read_error_ && total_bytes == 0) {
+    return tl::unexpected(*read_error_);
+  }
+  return total_bytes;
+}
+
+Result<void> TlsStream::write_bytes(std::string_view bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (!stream_) {
+    return make_closed_error();
+  }
+  size_t size_bytes = 0;
+  if (!bytes.empty() &&
+      SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &size_bytes) != 1) {
+    return make_openssl_error(std::errc::protocol_error, "TLS write failed");
+  }
+  return send_ciphertext();
+}
+
+bool TlsStream::has_unsent_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return !unsent_ciphertext_.empty();
+}
+
+void TlsStream::wait_until_ready(IoDirection direction, Task task) {
+  const std::scoped_lock lock(mutex_);
+  if (!stream_ || (direction == IoDirection::kRead && (may_have_buffered_input_ || read_error_))) {
+    asio::post(executor_, std::move(task));
+  } else {
+    stream_->wait_until_ready(direction, std::move(task));
+  }
+}
+
+Result<void> TlsStream::set_executor(const asio::any_io_executor& executor) {
+  const std::scoped_lock lock(mutex_);
+  executor_ = executor;
+  return stream_ ? stream_->set_executor(executor) : make_closed_error();
+}
+
+void TlsStream::close() {
+  const std::scoped_lock lock(mutex_);
+  if (stream_) {
+    std::exchange(stream_, nullptr)->close();
+    read_error_ = make_closed_error().value();
+  }
+}
+
+const BIO_METHOD* TlsStream::get_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "epochfs");
+    CHECK(created != nullptr);
+    BIO_meth_set_read(created, read_ciphertext);
+    BIO_meth_set_write(created, buffer_ciphertext);
+    BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return created;
+  }();
+  return method;
+}
+
+int TlsStream::read_ciphertext(BIO* bio, char* buffer, int capacity_bytes) {
+  auto& self = *static_cast<TlsStream*>(BIO_get_data(bio));
+  BIO_clear_retry_flags(bio);
+  Result<size_t> size_bytes = self.stream_->read_bytes({buffer, buffer + capacity_bytes});
+  if (!size_bytes) {
+    self.read_error_ = std::move(size_bytes.error());
+    return -1;
+  }
+  if (*size_bytes == 0) {
+    BIO_set_retry_read(bio);
+    return -1;
+  }
+  self.counters_->received_bytes += *size_bytes;
+  return static_cast<int>(*size_bytes);
+}
+
+int TlsStream::buffer_ciphertext(BIO* bio, const char* bytes, int size_bytes) {
+  static_cast<TlsStream*>(BIO_get_data(bio))->unsent_ciphertext_.append(bytes, size_bytes);
+  return size_bytes;
+}
+
+Result<void> TlsStream::send_ciphertext() {
+  if (unsent_ciphertext_.empty()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const size_t size_bytes, stream_->write_bytes(unsent_ciphertext_));
+  counters_->sent_bytes += size_bytes;
+  unsent_ciphertext_.erase(0, size_bytes);
+  if (unsent_ciphertext_.empty() && unsent_ciphertext_.capacity() > kMaxIdleBufferBytes) {
+    unsent_ciphertext_.shrink_to_fit();
+  }
+  return {};
+}
+
+void TlsStream::record_read_failure(int status) {
+  if (read_error_ || SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ) {
+    return;
+  }
+  const long verify_result = SSL_get_verify_result(session_.get());
+  if (verify_result == X509_V_OK) {
+    read_error_ = make_openssl_error(std::errc::protocol_error, "TLS failed").value();
+  } else {
+    read_error_ = Error{std::errc::permission_denied,
+                        fmt::format("the peer's certificate is not from this node's authority: {}",
+                                    X509_verify_cert_error_string(verify_result))};
+  }
+}
+
+}  // namespace epochfs
