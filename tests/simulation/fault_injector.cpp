@@ -1,0 +1,262 @@
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/probe.h"
+#include "simulation/trace.h"
+
+namespace epochfs {
+namespace {
+
+using proto::Message;
+using std::chrono::milliseconds;
+
+constexpr Duration kMaxTriggerDelay = milliseconds(4);
+constexpr Duration kMaxClockStep = std::chrono::hours(1);
+constexpr std::array kTriggers = {
+    Message::kOpenSession,       Message::kCommitRequest,      Message::kCommitRequest,
+    Message::kCommitReply,       Message::kShardRequest,       Message::kShardReply,
+    Message::kShardNotification, Message::kEdgeAppend,         Message::kEdgeProgress,
+    Message::kSetEdgeAttachment, Message::kEdgeRecoverRequest, Message::kEdgeRecoverReply,
+    Message::kPeerRequest,       Message::kPeerRequest,        Message::kPeerReply};
+constexpr std::array kFaultNames = {
+    "crash",      "pause",     "isolation", "one_way_cut",     "pair_cut",       "connection_reset",
+    "clock_step", "disk_loss", "site_cut",  "site_power_loss", "cluster_restart"};
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario,
+                             std::deque<WorkloadClient>& clients, ClientFactory add_client)
+    : cluster_(cluster),
+      world_(cluster.get_world()),
+      random_(world_.get_random()),
+      scenario_(scenario),
+      clients_(clients),
+      add_client_(std::move(add_client)) {
+  register_hosts();
+  for (uint32_t index = 0; index < scenario.fault_count; ++index) {
+    schedule_fault();
+  }
+}
+
+void FaultInjector::observe_message(const SimulatedProcess& sender,
+                                    const SimulatedProcess& receiver, const Message& message) {
+  const auto trigger = triggers_.find(message.body_case());
+  if (trigger != triggers_.end() && random_.draw_chance(50)) {
+    triggers_.erase(trigger);
+    const std::string& address =
+        (random_.draw_chance(50) ? sender : receiver).get_options().address;
+    world_.schedule_task(random_.draw_duration(Duration(0), kMaxTriggerDelay),
+                         [this, address] { inject_fault(address); });
+  }
+}
+
+void FaultInjector::stop_faults() {
+  TRACE_SIMULATION(spdlog::level::debug, world_, "all faults end");
+  is_stopped_ = true;
+  for (const auto& [id, undo] : std::exchange(pending_undos_, {})) {
+    undo();
+  }
+}
+
+void FaultInjector::register_hosts() {
+  const auto register_group = [this](const std::vector<SimulatedHost*>& hosts, size_t copy_count) {
+    const size_t first_index = random_.draw_below(hosts.size());
+    for (size_t index = 0; index < hosts.size(); ++index) {
+      SimulatedHost* host = hosts[(first_index + index) % hosts.size()];
+      hosts_[host->get_address()] = host;
+      if (index < (copy_count - 1) / 2) {
+        backups_[host->get_address()];
+      }
+    }
+  };
+  const SimulatedClusterOptions& options = scenario_.cluster;
+  std::vector<SimulatedHost*> hosts;
+  for (ServerId server_id = 0; server_id < options.server_count; ++server_id) {
+    hosts.push_back(&cluster_.get_server(server_id));
+  }
+  register_group(hosts, std::min(options.server_count, options.replica_count));
+  for (uint32_t site_index = 0; site_index < options.site_count && options.edge_count > 0;
+       ++site_index) {
+    hosts.clear();
+    for (uint32_t edge_index = 0; edge_index < options.edge_count; ++edge_index) {
+      hosts.push_back(&cluster_.get_edge(site_index, edge_index));
+    }
+    register_group(hosts, hosts.size());
+  }
+}
+
+void FaultInjector::schedule_fault() {
+  world_.schedule_task(random_.draw_duration(Duration(0), scenario_.duration), [this] {
+    if (random_.draw_chance(50)) {
+      inject_fault(draw_address());
+    } else {
+      triggers_.insert(random_.draw_element(kTriggers));
+    }
+    if (!backups_.empty() && random_.draw_chance(50)) {
+      auto& [address, backup] = random_.draw_element(backups_);
+      TRACE_SIMULATION(spdlog::level::debug, world_, "backup of {}", address);
+      backup = hosts_.at(address)->back_up_disk();
+    }
+  });
+}
+
+void FaultInjector::inject_fault(const std::string& address) {
+  if (is_stopped_) {
+    return;
+  }
+  const FaultKind kind = random_.draw_element(scenario_.faults);
+  const Duration duration = draw_fault_duration();
+  const std::string other_address = draw_address();
+  const auto site_index = static_cast<uint32_t>(random_.draw_below(scenario_.cluster.site_count));
+  const char* name = kFaultNames.at(static_cast<size_t>(kind));
+  ++get_probe_counter(fmt::format("simulation.fault.{}", name));
+  TRACE_SIMULATION(spdlog::level::debug, world_,
+                   "fault={} duration_ms={} address={} other_address={} site_index={}", name,
+                   duration / milliseconds(1), address, other_address, site_index);
+  SimulatedNetwork& network = cluster_.get_network();
+  switch (kind) {
+    case FaultKind::kCrash:
+      return crash_node(address, random_.draw_chance(50) ? CrashKind::kKill : CrashKind::kPowerLoss,
+                        duration);
+    case FaultKind::kPause:
+      return pause_node(address, duration);
+    case FaultKind::kIsolation:
+      return cut_network([this, address] { cluster_.isolate_host(address); }, duration);
+    case FaultKind::kOneWayCut:
+      return cut_network([=, &network] { network.cut_one_way(address, other_address); }, duration);
+    case FaultKind::kPairCut:
+      return cut_network([=, &network] { network.cut_between({address}, {other_address}); },
+                         duration);
+    case FaultKind::kConnectionReset:
+      return network.reset_connections(address);
+    case FaultKind::kClockStep:
+      return step_wall_clock(address);
+    case FaultKind::kDiskLoss:
+      return lose_disk(duration);
+    case FaultKind::kSiteCut:
+      return cut_network([this, site_index] { cluster_.cut_site(site_index); }, duration);
+    case FaultKind::kSitePowerLoss:
+      return cut_site_power(site_index, duration);
+    case FaultKind::kClusterRestart:
+      for (const std::string& server_address : cluster_.get_cluster_map().server_addresses()) {
+        crash_node(server_address, CrashKind::kPowerLoss,
+                   random_.draw_duration(duration / 2, duration));
+      }
+  }
+}
+
+void FaultInjector::crash_node(const std::string& address, CrashKind kind, Duration duration) {
+  if (const auto entry = hosts_.find(address); entry != hosts_.end()) {
+    SimulatedHost& host = *entry->second;
+    TRACE_SIMULATION(spdlog::level::debug, world_, "{} crashes", address);
+    host.crash_host(kind);
+    schedule_undo(duration, [this, &host] {
+      TRACE_SIMULATION(spdlog::level::debug, world_, "{} restarts", host.get_address());
+      host.restart_host();
+    });
+  } else if (WorkloadClient* client = find_running_client(address)) {
+    // A client that lost its disk does not know its previous session.
+    const SessionId session_id =
+        random_.draw_chance(50) ? client->get_test_client().get_status().session_id : 0;
+    TRACE_SIMULATION(spdlog::level::debug, world_, "{} crashes", address);
+    client->get_test_client().crash_client(kind);
+    schedule_undo(duration, [this, session_id, home_index = client->get_home_index()] {
+      add_client_(home_index, session_id);
+    });
+  }
+}
+
+void FaultInjector::pause_node(const std::string& address, Duration duration) {
+  if (const auto entry = hosts_.find(address); entry != hosts_.end()) {
+    entry->second->pause_host();
+    schedule_undo(duration, [host = entry->second] { host->resume_host(); });
+  } else if (WorkloadClient* client = find_running_client(address)) {
+    SimulatedProcess& process = client->get_test_client().get_process();
+    process.pause_process();
+    schedule_undo(duration, [&process] { process.resume_process(); });
+  }
+}
+
+void FaultInjector::lose_disk(Duration duration) {
+  if (backups_.empty()) {
+    return;
+  }
+  const auto& [address, backup] = random_.draw_element(backups_);
+  const bool is_wiped = random_.draw_chance(40);
+  crash_node(address, CrashKind::kPowerLoss, duration);
+  TRACE_SIMULATION(spdlog::level::debug, world_, "{} gets an {} disk", address,
+                   is_wiped ? "empty" : "old");
+  hosts_.at(address)->replace_disk(is_wiped ? SimulatedHost::Disk() : backup);
+}
+
+void FaultInjector::cut_network(Task apply_cut, Duration duration) {
+  apply_cut();
+  const uint64_t cut_id = ++last_id_;
+  active_cuts_.emplace(cut_id, std::move(apply_cut));
+  schedule_undo(duration, [this, cut_id] {
+    active_cuts_.erase(cut_id);
+    cluster_.heal_all_cuts();
+    for (const auto& [id, apply_other_cut] : active_cuts_) {
+      apply_other_cut();
+    }
+  });
+}
+
+void FaultInjector::cut_site_power(uint32_t site_index, Duration duration) {
+  for (const std::string& address : cluster_.get_cluster_map().sites(site_index).edge_addresses()) {
+    crash_node(address, CrashKind::kPowerLoss, random_.draw_duration(duration / 2, duration));
+  }
+  for (WorkloadClient& client : clients_) {
+    if (client.get_site_index() == site_index && random_.draw_chance(70)) {
+      crash_node(client.get_test_client().get_address(), CrashKind::kPowerLoss, duration);
+    }
+  }
+}
+
+void FaultInjector::step_wall_clock(const std::string& address) {
+  const Duration step = random_.draw_duration(Duration(0), 2 * kMaxClockStep) - kMaxClockStep;
+  if (const auto entry = hosts_.find(address); entry != hosts_.end()) {
+    entry->second->step_wall_clock(step);
+  } else if (WorkloadClient* client = find_running_client(address)) {
+    client->get_test_client().get_process().step_wall_clock(step);
+  }
+}
+
+void FaultInjector::schedule_undo(Duration duration, Task undo) {
+  const uint64_t undo_id = ++last_id_;
+  pending_undos_.emplace(undo_id, std::move(undo));
+  world_.schedule_task(duration, [this, undo_id] {
+    if (const auto node = pending_undos_.extract(undo_id)) {
+      node.mapped()();
+    }
+  });
+}
+
+WorkloadClient* FaultInjector::find_running_client(const std::string& address) {
+  for (WorkloadClient& client : clients_) {
+    if (client.get_test_client().is_running() &&
+        client.get_test_client().get_address() == address) {
+      return &client;
+    }
+  }
+  return nullptr;
+}
+
+std::string FaultInjector::draw_address() {
+  TestClient& client = random_.draw_element(clients_).get_test_client();
+  if (client.is_running() && random_.draw_chance(50)) {
+    return client.get_address();
+  }
+  return random_.draw_element(hosts_).first;
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  const Duration lease_duration = scenario_.cluster.lease_duration;
+  const std::array<Duration, 3> limits = {milliseconds(300), lease_duration, 3 * lease_duration};
+  return random_.draw_duration(milliseconds(1), random_.draw_element(limits));
+}
+
+}  // namespace epochfs

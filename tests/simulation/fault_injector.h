@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulation/scenario.h"
+#include "simulation/workload_client.h"
+
+namespace epochfs {
+
+// Injects the faults of a scenario, each for a random duration, and replaces crashed clients. Disks
+// are lost only on a fixed minority of the replicas and of each site's edges, as P1 requires.
+class FaultInjector {
+ public:
+  using ClientFactory = std::function<void(uint32_t home_index, SessionId previous_session_id)>;
+
+  FaultInjector(SimulatedCluster& cluster, const Scenario& scenario,
+                std::deque<WorkloadClient>& clients, ClientFactory add_client);
+
+  // Half of the faults wait for a message and then strike its sender or its receiver, because
+  // random times would seldom fall within the steps of a protocol.
+  void observe_message(const SimulatedProcess& sender, const SimulatedProcess& receiver,
+                       const proto::Message& message);
+  // Ends all faults and injects no more.
+  void stop_faults();
+
+ private:
+  void register_hosts();
+  void schedule_fault();
+  void inject_fault(const std::string& address);
+  void crash_node(const std::string& address, CrashKind kind, Duration duration);
+  void pause_node(const std::string& address, Duration duration);
+  void lose_disk(Duration duration);
+  void cut_network(Task apply_cut, Duration duration);
+  void cut_site_power(uint32_t site_index, Duration duration);
+  void step_wall_clock(const std::string& address);
+  // Runs `undo` after `duration`, or in stop_faults.
+  void schedule_undo(Duration duration, Task undo);
+
+  [[nodiscard]] WorkloadClient* find_running_client(const std::string& address);
+  [[nodiscard]] std::string draw_address();
+  [[nodiscard]] Duration draw_fault_duration();
+
+  SimulatedCluster& cluster_;
+  SimulatedWorld& world_;
+  SeededRandom& random_;
+  const Scenario& scenario_;
+  std::deque<WorkloadClient>& clients_;
+  ClientFactory add_client_;
+  std::map<std::string, SimulatedHost*> hosts_;
+  // The hosts that may lose their disks, with the latest backup of each.
+  std::map<std::string, SimulatedHost::Disk> backups_;
+  std::multiset<proto::Message::BodyCase> triggers_;
+  std::map<uint64_t, Task> active_cuts_;
+  std::map<uint64_t, Task> pending_undos_;
+  uint64_t last_id_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <system_error>
+#include <vector>
+
+#include "client/operation.h"
+#include "simulated_cluster/test_client.h"
+
+namespace epochfs {
+
+enum class CallKind : uint8_t {
+  kGetAttributes,
+  kLookUp,
+  kList,
+  kRead,
+  // The remaining kinds are mutations.
+  kCreate,
+  kLink,
+  kUnlink,
+  kRemoveDirectory,
+  kRename,
+  kSetAttributes,
+  kWrite,
+};
+
+// The arguments of one call of class Operation. Its string views refer to static strings.
+struct FileSystemCall {
+  CallKind kind = CallKind::kGetAttributes;
+  InodeId inode_id = 0;  // The parent, if the call has a `name`.
+  std::string name;
+  InodeId other_id = 0;  // The linked object, or the target parent of a rename.
+  std::string other_name;
+  uint64_t offset = 0;  // For a listing, the first position.
+  uint64_t size_bytes = 0;
+  uint64_t data_seed = 0;
+  RenameMode rename_mode = RenameMode::kReplace;
+  CreateOptions create_options;
+  AttributeChanges changes;
+  WriteOptions write_options;
+
+  [[nodiscard]] bool is_mutation() const { return kind >= CallKind::kCreate; }
+};
+
+struct ListedEntry {
+  uint64_t position = 0;
+  std::string name;
+  InodeId child_id = 0;
+  proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
+
+  friend auto operator<=>(const ListedEntry&, const ListedEntry&) = default;
+};
+
+struct CallOutcome {
+  std::errc error{};
+  std::string error_message;
+  InodeId inode_id = 0;  // The object that was found, created or changed.
+  std::optional<ObjectAttributes> attributes;
+  std::vector<ListedEntry> entries;
+  std::string data;
+  uint64_t write_offset = 0;
+
+  [[nodiscard]] bool is_success() const { return error == std::errc{}; }
+};
+
+// Returns the bytes of a write. None is zero, so data differs from a hole.
+[[nodiscard]] std::string generate_data(uint64_t data_seed, uint64_t size_bytes);
+
+[[nodiscard]] CallOutcome execute_call(Operation& operation, const FileSystemCall& call);
+
+[[nodiscard]] std::string describe_error(std::errc error);
+[[nodiscard]] std::string describe_call(const FileSystemCall& call, const CallOutcome& outcome);
+
+}  // namespace epochfs

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+
+#include "simulation/recording_client.h"
+
+namespace epochfs {
+
+// The checks of a cluster without faults and without other clients. They block.
+
+// Repeats `check` until it succeeds. Returns its last error on a timeout.
+Result<void> poll_until_success(SimulatedCluster& cluster, Duration timeout,
+                                const std::function<Result<void>()>& check);
+
+// Reads every object into the history, where the model compares it, and then deletes it. The walk
+// ends only on a tree, and checks the link count of each object against the entries that it found.
+Result<void> read_and_delete_tree(RecordingClient& client);
+
+// An empty file system accepts 80% of `capacity_bytes`, so no grant or allowance has leaked.
+Result<void> check_usable_capacity(TestClient& client, uint64_t capacity_bytes);
+
+// Waits until the shards account for the root directory and for nothing else.
+Result<void> wait_until_space_is_free(SimulatedCluster& cluster, Space root_cost, Duration timeout);
+
+// Waits until the replicas of each shard hold the same records.
+Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, Duration timeout);
+
+}  // namespace epochfs

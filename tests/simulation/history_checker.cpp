@@ -1,0 +1,156 @@
+#include "simulation/history_checker.h"
+
+#include <algorithm>
+#include <chrono>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "base/probe.h"
+#include "simulation/reference_model.h"
+#include "simulation/violation.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kNever = std::numeric_limits<size_t>::max();
+
+// The lost mutations of one session.
+struct Loss {
+  SessionId session_id = 0;
+  Sequence first_sequence = 0;
+  Sequence last_sequence = 0;
+  size_t first_event_index = 0;
+  size_t acknowledgement_index = kNever;
+};
+
+class HistoryChecker {
+ public:
+  explicit HistoryChecker(const HistoryFacts& facts) : facts_(facts) {}
+
+  Result<void> check_event(const HistoryEvent& event) {
+    if (event.saved_sequence > get_committed_sequence(event.session_id)) {
+      return make_violation("P1: saved_sequence={} exceeds the final committed_sequence={}",
+                            event.saved_sequence, get_committed_sequence(event.session_id));
+    }
+    RETURN_IF_ERROR(
+        std::visit([&](const auto& body) { return check_body(event, body); }, event.body));
+    ++event_index_;
+    return {};
+  }
+
+ private:
+  Result<void> check_body(const HistoryEvent& event, const CallEvent& call) {
+    const Loss* loss = find_unacknowledged_loss(event);
+    const PermittedErrors permitted_errors = {.is_stale_permitted = call.uses_expired_reference,
+                                              .is_no_space_permitted = facts_.capacity_bytes != 0,
+                                              .is_io_error_permitted = loss != nullptr};
+    if (call.sequence != 0 && loss != nullptr && loss->session_id != event.session_id) {
+      return make_violation("P3: accepted although session_id={} lost sequence={}",
+                            loss->session_id, loss->first_sequence);
+    }
+    if (call.sequence > get_committed_sequence(event.session_id)) {
+      record_lost_mutation(event, call.sequence);
+    }
+    if (const auto view = private_views_.find(event.session_id); view != private_views_.end()) {
+      if (!view->second) {
+        return make_violation("P4: answered after another session overtook its lost mutations: {}",
+                              view->second.error().message);
+      }
+      return view->second->apply_call(call.call, call.outcome, permitted_errors);
+    }
+    RETURN_IF_ERROR(model_.apply_call(call.call, call.outcome, permitted_errors));
+    return call.sequence == 0 ? Result<void>() : publish_mutation(event, call);
+  }
+
+  Result<void> check_body(const HistoryEvent& event, const SaveEvent& save) {
+    bool may_fail = false;
+    for (const Loss& loss : losses_[event.client_name]) {
+      if (loss.acknowledgement_index < save.start_index) {
+        continue;
+      }
+      may_fail = true;
+      if (save.error == std::errc{} && loss.first_event_index < save.start_index) {
+        return make_violation("P1: session_id={} lost the earlier sequence={}", loss.session_id,
+                              loss.first_sequence);
+      }
+    }
+    if (save.error != std::errc{} && (save.error != std::errc::io_error || !may_fail)) {
+      return make_violation("expected success, or EIO after a loss");
+    }
+    return {};
+  }
+
+  Result<void> check_body(const HistoryEvent& event, const DiscardAcknowledgedEvent& body) {
+    Loss* loss = find_unacknowledged_loss(event);
+    if (loss == nullptr) {
+      return make_violation("P4: no mutation was lost");
+    }
+    const DiscardedEpochs& discarded = body.discarded;
+    if (discarded.session_id != loss->session_id ||
+        discarded.first_sequence <= get_committed_sequence(loss->session_id) ||
+        discarded.first_sequence > loss->first_sequence ||
+        discarded.last_sequence < loss->last_sequence) {
+      return make_violation("P4: session_id={} lost sequences {} to {}", loss->session_id,
+                            loss->first_sequence, loss->last_sequence);
+    }
+    PROBE("simulation.loss_acknowledged");
+    loss->acknowledgement_index = event_index_;
+    return {};
+  }
+
+  void record_lost_mutation(const HistoryEvent& event, Sequence sequence) {
+    std::vector<Loss>& losses = losses_[event.client_name];
+    if (private_views_.try_emplace(event.session_id, model_).second) {
+      PROBE("simulation.session_lost_mutations");
+      losses.push_back({event.session_id, sequence, sequence, event_index_});
+    }
+    losses.back().last_sequence = sequence;
+  }
+
+  Result<void> publish_mutation(const HistoryEvent& event, const CallEvent& call) {
+    for (auto& [session_id, view] : private_views_) {
+      if (view && !view->apply_call(call.call, call.outcome, {})) {
+        view = make_violation("{}", describe_event(event));
+      }
+    }
+    if (facts_.capacity_bytes != 0 && model_.get_minimum_used_bytes() > facts_.capacity_bytes) {
+      return make_violation("P5: used_bytes={} exceeds capacity_bytes={}",
+                            model_.get_minimum_used_bytes(), facts_.capacity_bytes);
+    }
+    return {};
+  }
+
+  Loss* find_unacknowledged_loss(const HistoryEvent& event) {
+    std::vector<Loss>& losses = losses_[event.client_name];
+    return losses.empty() || losses.back().acknowledgement_index != kNever ? nullptr
+                                                                           : &losses.back();
+  }
+
+  [[nodiscard]] Sequence get_committed_sequence(SessionId session_id) const {
+    return session_id == 0 ? 0 : facts_.committed_sequences.at(session_id);
+  }
+
+  const HistoryFacts& facts_;
+  size_t event_index_ = 0;
+  ReferenceModel model_;
+  // For each session from its first lost mutation on: the model with its lost mutations. It becomes
+  // an error once another session makes a conflicting mutation.
+  std::map<SessionId, Result<ReferenceModel>> private_views_;
+  std::map<std::string, std::vector<Loss>> losses_;  // By client name.
+};
+
+}  // namespace
+
+Result<void> check_history(const History& history, const HistoryFacts& facts) {
+  HistoryChecker checker(facts);
+  for (const HistoryEvent& event : history) {
+    if (const Result<void> result = checker.check_event(event); !result) {
+      return make_violation("[{:.6f}] {}: {}", std::chrono::duration<double>(event.time).count(),
+                            describe_event(event), result.error().message);
+    }
+  }
+  return {};
+}
+
+}  // namespace epochfs

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "base/result.h"
+#include "simulation/history.h"
+
+namespace epochfs {
+
+struct HistoryFacts {
+  // The final watermark of each session. A mutation after it is lost.
+  std::map<SessionId, Sequence> committed_sequences;
+  uint64_t capacity_bytes = 0;  // 0 if space cannot run out.
+};
+
+// Checks the promises:
+//
+// P1: No mutation is lost that a save, or the status, reported as saved.
+// P2, P3, P4: Each answer is that of one sequential file system which holds exactly the earlier
+//   mutations that are not lost, and the answering session's own lost ones.
+// P3, P4: After a loss, a client reports it exactly and accepts nothing until it is acknowledged.
+//   Without a loss, it reports none.
+// P5: The accepted state fits the capacity, and only growth fails with ENOSPC.
+[[nodiscard]] Result<void> check_history(const History& history, const HistoryFacts& facts);
+
+}  // namespace epochfs

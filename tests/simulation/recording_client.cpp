@@ -1,0 +1,94 @@
+#include "simulation/recording_client.h"
+
+#include <utility>
+
+#include "simulation/trace.h"
+
+namespace epochfs {
+
+RecordingClient::RecordingClient(SimulatedCluster& cluster, Recording& recording,
+                                 TestClientOptions options, Duration max_invalidation_delay)
+    : world_(cluster.get_world()),
+      recording_(recording),
+      upper_cache_(world_, max_invalidation_delay,
+                   {[this](SessionId session_id, CallEvent event) {
+                      record_event(session_id, 0, std::move(event));
+                    },
+                    [this](const std::vector<KeyRange>& ranges) { on_write_back_(ranges); }}),
+      client_(cluster.add_client(add_callbacks(std::move(options)))) {
+  upper_cache_.set_process(client_.get_process());
+}
+
+CallOutcome RecordingClient::perform_call(Operation& operation, const FileSystemCall& call,
+                                          SessionId reference_session_id) {
+  const Sequence earlier_sequence = call.is_mutation() ? client_.get_status().accepted_sequence : 0;
+  CallOutcome outcome = execute_call(operation, call);
+  if (outcome.error == kWouldBlock) {
+    TRACE_SIMULATION(spdlog::level::trace, world_, "{} {}", client_.get_address(),
+                     describe_call(call, outcome));
+    return outcome;
+  }
+  const ClientStatus status = client_.get_status();
+  CallEvent event{.call = call,
+                  .outcome = outcome,
+                  .uses_expired_reference =
+                      reference_session_id != 0 && reference_session_id != status.session_id};
+  if (call.is_mutation() && outcome.is_success() && status.accepted_sequence != earlier_sequence) {
+    event.sequence = status.accepted_sequence;
+  }
+  upper_cache_.observe_call(status.session_id, event,
+                            client_.get_client().get_remaining_lease_duration());
+  record_event(status.session_id, status.saved_sequence, std::move(event));
+  return outcome;
+}
+
+Result<void> RecordingClient::perform_save(Operation& operation, bool is_flush,
+                                           std::optional<size_t>& start_index) {
+  start_index = start_index.value_or(recording_.history.size());
+  Result<void> result = is_flush ? operation.flush_mutations() : operation.save_mutations();
+  if (const std::errc error = result ? std::errc{} : result.error().code; error != kWouldBlock) {
+    const ClientStatus status = client_.get_status();
+    record_event(status.session_id, status.saved_sequence, SaveEvent{*start_index, error});
+  }
+  return result;
+}
+
+void RecordingClient::acknowledge_discarded_epochs() {
+  if (auto discarded = client_.get_client().acknowledge_discarded_epochs()) {
+    record_event(0, 0, DiscardAcknowledgedEvent{std::move(*discarded)});
+  }
+}
+
+Result<void> RecordingClient::flush_and_shut_down() {
+  std::optional<size_t> start_index;
+  const Result<void> result = client_.run_attempt([&](Operation& operation) {
+    return perform_save(operation, /*is_flush=*/true, start_index);
+  });
+  // The history checker decides whether an EIO was right.
+  if (!result && result.error().code != std::errc::io_error) {
+    return result;
+  }
+  acknowledge_discarded_epochs();
+  RETURN_IF_ERROR(client_.shut_down());
+  client_.crash_client();
+  return {};
+}
+
+TestClientOptions RecordingClient::add_callbacks(TestClientOptions options) {
+  options.callbacks.upper_cache = &upper_cache_;
+  options.callbacks.on_session_opened = [this](SessionId session_id) {
+    TRACE_SIMULATION(spdlog::level::debug, world_, "{} opens session_id={}", client_.get_address(),
+                     session_id);
+    recording_.session_ids.insert(session_id);
+  };
+  return options;
+}
+
+void RecordingClient::record_event(SessionId session_id, Sequence saved_sequence,
+                                   decltype(HistoryEvent::body) body) {
+  recording_.history.push_back({world_.get_elapsed_time(), client_.get_address(), session_id,
+                                saved_sequence, std::move(body)});
+  TRACE_SIMULATION(spdlog::level::debug, world_, "{}", describe_event(recording_.history.back()));
+}
+
+}  // namespace epochfs

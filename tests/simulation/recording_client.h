@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "simulated_cluster/simulated_cluster.h"
+#include "simulation/history.h"
+#include "simulation/upper_cache_stub.h"
+
+namespace epochfs {
+
+// What the clients of one simulation record.
+struct Recording {
+  History history;
+  std::set<SessionId> session_ids;
+};
+
+// A client under an UpperCacheStub that appends all its answers to a history. It must live until
+// the world has run for the last time.
+class RecordingClient {
+ public:
+  using WriteBackHandler = std::function<void(const std::vector<KeyRange>&)>;
+
+  RecordingClient(SimulatedCluster& cluster, Recording& recording, TestClientOptions options,
+                  Duration max_invalidation_delay);
+
+  // Calls that block are not recorded. `reference_session_id` is the earliest session in which a
+  // reference to one of the call's objects was added, or 0 if this attempt looked up all of them.
+  CallOutcome perform_call(Operation& operation, const FileSystemCall& call,
+                           SessionId reference_session_id = 0);
+  // `start_index` is the caller's state across the attempts of one operation.
+  Result<void> perform_save(Operation& operation, bool is_flush,
+                            std::optional<size_t>& start_index);
+  void acknowledge_discarded_epochs();
+  // Blocks like the methods of TestClient. Acknowledges any loss, flushes and ends the session.
+  Result<void> flush_and_shut_down();
+
+  void set_write_back_handler(WriteBackHandler handler) { on_write_back_ = std::move(handler); }
+  [[nodiscard]] bool is_running() const { return client_.is_running(); }
+  [[nodiscard]] TestClient& get_test_client() { return client_; }
+
+ private:
+  TestClientOptions add_callbacks(TestClientOptions options);
+  void record_event(SessionId session_id, Sequence saved_sequence,
+                    decltype(HistoryEvent::body) body);
+
+  SimulatedWorld& world_;
+  Recording& recording_;
+  WriteBackHandler on_write_back_ = [](const std::vector<KeyRange>&) {};
+  UpperCacheStub upper_cache_;
+  TestClient& client_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/result.h"
+#include "simulation/file_system_call.h"
+
+namespace epochfs {
+
+// The errors that the circumstances of a call permit, besides those that the state requires.
+struct PermittedErrors {
+  bool is_stale_permitted = false;     // ESTALE for an orphan that no reference protects.
+  bool is_no_space_permitted = false;  // ENOSPC for a mutation that can add to the usage.
+  bool is_io_error_permitted = false;  // EIO for a mutation.
+};
+
+// A sequential POSIX file system that shares no logic with the product. It takes inode ids and
+// timestamps from the outcomes, and from then on requires them to stay the same.
+class ReferenceModel {
+ public:
+  ReferenceModel();
+
+  // Applies `call` if it succeeded. Fails unless `outcome` is a correct result of it, and then
+  // leaves the model in an unspecified state.
+  Result<void> apply_call(const FileSystemCall& call, const CallOutcome& outcome,
+                          const PermittedErrors& permitted_errors);
+
+  // A lower bound on the space that the reachable objects use.
+  [[nodiscard]] uint64_t get_minimum_used_bytes() const;
+
+ private:
+  using ErrorSet = std::set<std::errc>;
+
+  // Orphans are kept for ever.
+  struct Object {
+    proto::Access access;
+    // Each is unknown from a mutation that sets it until it is next observed.
+    std::optional<int64_t> access_time_ns;
+    std::optional<int64_t> modification_time_ns;
+    std::optional<int64_t> change_time_ns;
+    std::map<std::string, InodeId> entries;
+    std::string content;
+    uint64_t written_bytes = 0;  // The part of `content` that is not a hole.
+
+    [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
+    [[nodiscard]] bool is_orphan() const { return access.parent_ids().empty(); }
+    void mark_modified() { modification_time_ns = change_time_ns = std::nullopt; }
+  };
+
+  // reference_model_errors.cpp. A call with several defects may report any of them.
+  [[nodiscard]] ErrorSet get_required_errors(const FileSystemCall& call) const;
+  [[nodiscard]] ErrorSet get_entry_errors(const FileSystemCall& call) const;
+  [[nodiscard]] ErrorSet get_rename_errors(const FileSystemCall& call) const;
+  [[nodiscard]] bool is_error_permitted(const FileSystemCall& call, std::errc error,
+                                        const PermittedErrors& permitted_errors) const;
+  [[nodiscard]] bool is_ancestor_or_self(InodeId ancestor_id, InodeId directory_id) const;
+
+  // reference_model_mutations.cpp. The call has no required error.
+  Result<void> apply_mutation(const FileSystemCall& call, const CallOutcome& outcome);
+  Result<void> create_object(const FileSystemCall& call, InodeId inode_id);
+  void rename_entry(const FileSystemCall& call);
+  void set_attributes(const FileSystemCall& call);
+  Result<void> write_data(const FileSystemCall& call, uint64_t reported_offset);
+  void add_entry(InodeId parent_id, const std::string& name, InodeId child_id);
+  void remove_entry(InodeId parent_id, const std::string& name);
+
+  // reference_model.cpp.
+  Result<void> check_attributes(const FileSystemCall& call, const CallOutcome& outcome);
+  [[nodiscard]] Result<void> check_listing(const FileSystemCall& call,
+                                           const CallOutcome& outcome) const;
+  [[nodiscard]] Result<void> check_data(const FileSystemCall& call,
+                                        const CallOutcome& outcome) const;
+  // Returns 0 for an absent name.
+  [[nodiscard]] InodeId find_child(InodeId parent_id, const std::string& name) const;
+
+  std::map<InodeId, Object> objects_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,136 @@
+#include "simulation/scenario.h"
+
+#include <initializer_list>
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+template <typename Value>
+Value draw_one_of(SeededRandom& random, std::initializer_list<Value> values) {
+  return random.draw_element(values);
+}
+
+// Scales each weight by a random factor, which may be 0.
+template <typename Kind>
+std::vector<Kind> draw_mix(SeededRandom& random,
+                           std::initializer_list<std::pair<Kind, int>> weights) {
+  std::vector<Kind> mix;
+  for (const auto& [kind, weight] : weights) {
+    mix.insert(mix.end(), weight * draw_one_of(random, {0, 1, 1, 1, 3}), kind);
+  }
+  return mix;
+}
+
+SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
+  SimulatedClusterOptions options;
+  options.seed = random.draw_number();
+  options.server_count = draw_one_of(random, {1, 3, 3, 3, 3, 4, 5});
+  options.replica_count = options.server_count == 5 ? draw_one_of(random, {3, 5}) : 3;
+  options.shard_count = draw_one_of(random, {1, 2, 2, 3});
+  options.site_count = random.draw_between(1, 2);
+  options.edge_count = draw_one_of(random, {0, 1, 3, 3, 3});
+  options.lease_duration = seconds(draw_one_of(random, {2, 3, 5, 5, 20}));
+  options.capacity_bytes = draw_one_of<uint64_t>(random, {0, 0, 0, 0, 256 * kKiB, kMiB});
+  options.shard_cache_bytes = draw_one_of(random, {4 * kKiB, 16 * kMiB});
+  options.edge_options.capacity_bytes = draw_one_of(random, {64 * kKiB, kGiB, kGiB, kGiB});
+  options.edge_options.log_slack_bytes = draw_one_of(random, {kKiB, kMiB});
+  options.edge_options.recover_reply_bytes = draw_one_of(random, {kKiB, kMiB});
+  options.log_options.max_sync_latency = milliseconds(draw_one_of(random, {1, 2, 20}));
+  options.lan_link.jitter = microseconds(draw_one_of(random, {50, 500, 5000}));
+  options.wan_link.latency = milliseconds(draw_one_of(random, {1, 20, 20, 30}));
+  options.wan_link.jitter = milliseconds(draw_one_of(random, {1, 10, 40}));
+  options.wan_link.bytes_per_second = draw_one_of(random, {4 * kMiB, 125 * kMiB});
+  options.max_clock_drift_ppm = draw_one_of(random, {0, 100, 1000});
+  return options;
+}
+
+ClientOptions draw_client_options(SeededRandom& random) {
+  ClientOptions options;
+  options.memory_limit_bytes = draw_one_of(random, {16 * kKiB, 256 * kKiB, kGiB, kGiB});
+  options.fold_duration = milliseconds(draw_one_of(random, {10, 500, 5000, 5000}));
+  options.epoch_bytes = draw_one_of(random, {kKiB, 64 * kKiB, 4 * kMiB});
+  options.epoch_duration = milliseconds(draw_one_of(random, {5, 100, 500}));
+  options.exclusive_idle_timeout = milliseconds(draw_one_of(random, {300, 3000, 30'000}));
+  return options;
+}
+
+WorkloadOptions draw_workload_options(SeededRandom& random, Duration duration) {
+  using enum ActionKind;
+  WorkloadOptions options;
+  options.actions = draw_mix<ActionKind>(random, {{kStat, 3},
+                                                  {kList, 2},
+                                                  {kRead, 4},
+                                                  {kCreateFile, 3},
+                                                  {kCreateDirectory, 2},
+                                                  {kCreateSpecialFile, 1},
+                                                  {kLink, 2},
+                                                  {kRemove, 3},
+                                                  {kRename, 4},
+                                                  {kChangeAttributes, 3},
+                                                  {kTruncate, 2},
+                                                  {kWrite, 5},
+                                                  {kOpen, 2},
+                                                  {kClose, 1},
+                                                  {kSave, 4},
+                                                  {kFlush, 1}});
+  options.actions.insert(options.actions.end(), {kCreateFile, kCreateDirectory});
+  options.client_count = random.draw_between(2, 4);
+  options.thread_count = random.draw_between(1, 3);
+  options.name_count = draw_one_of(random, {2, 3, 4, 8});
+  options.private_percent = draw_one_of(random, {0, 50, 90, 98});
+  options.max_file_bytes = draw_one_of(random, {2 * kKiB, 8 * kKiB, 200 * kKiB});
+  options.max_burst_length = draw_one_of(random, {4, 16, 32});
+  options.max_idle_duration = duration / draw_one_of(random, {3, 6, 12});
+  options.max_invalidation_delay = milliseconds(draw_one_of(random, {1, 100}));
+  return options;
+}
+
+std::vector<FaultKind> draw_faults(SeededRandom& random) {
+  using enum FaultKind;
+  if (random.draw_chance(10)) {
+    return {};
+  }
+  return draw_mix<FaultKind>(random, {{kCrash, 5},
+                                      {kPause, 2},
+                                      {kIsolation, 3},
+                                      {kOneWayCut, 1},
+                                      {kPairCut, 1},
+                                      {kConnectionReset, 2},
+                                      {kClockStep, 1},
+                                      {kDiskLoss, 2},
+                                      {kSiteCut, 2},
+                                      {kSitePowerLoss, 1},
+                                      {kClusterRestart, 1}});
+}
+
+}  // namespace
+
+Scenario draw_scenario(uint64_t seed) {
+  SeededRandom random(seed);
+  Scenario scenario;
+  scenario.cluster = draw_cluster_options(random);
+  scenario.client = draw_client_options(random);
+  scenario.duration = seconds(5) + scenario.cluster.lease_duration * random.draw_between(2, 4);
+  scenario.workload = draw_workload_options(random, scenario.duration);
+  scenario.faults = draw_faults(random);
+  scenario.fault_count = scenario.faults.empty() ? 0 : draw_one_of(random, {2, 5, 10, 20});
+  return scenario;
+}
+
+std::string describe_scenario(const Scenario& scenario) {
+  const SimulatedClusterOptions& cluster = scenario.cluster;
+  return fmt::format(
+      "server_count={} replica_count={} shard_count={} site_count={} edge_count={} lease_s={} "
+      "capacity_bytes={} memory_limit_bytes={} client_count={} thread_count={} fault_count={}",
+      cluster.server_count, cluster.replica_count, cluster.shard_count, cluster.site_count,
+      cluster.edge_count, cluster.lease_duration / seconds(1), cluster.capacity_bytes,
+      scenario.client.memory_limit_bytes, scenario.workload.client_count,
+      scenario.workload.thread_count, scenario.fault_count);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "simulated_cluster/simulated_cluster.h"
+#include "support/seeded_random.h"
+
+namespace epochfs {
+
+enum class ActionKind : uint8_t {
+  kStat,
+  kList,
+  kRead,
+  kCreateFile,
+  kCreateDirectory,
+  kCreateSpecialFile,
+  kLink,
+  kRemove,
+  kRename,
+  kChangeAttributes,
+  kTruncate,
+  kWrite,
+  kOpen,
+  kClose,
+  kSave,
+  kFlush,
+};
+
+enum class FaultKind : uint8_t {
+  kCrash,
+  kPause,
+  kIsolation,
+  kOneWayCut,
+  kPairCut,
+  kConnectionReset,
+  kClockStep,
+  kDiskLoss,  // The disk is wiped, or restored from a backup.
+  kSiteCut,
+  kSitePowerLoss,
+  kClusterRestart,
+};
+
+struct WorkloadOptions {
+  std::vector<ActionKind> actions;  // Drawn uniformly, so repetition is weight.
+  uint32_t client_count = 0;
+  uint32_t thread_count = 0;  // Per client.
+  uint32_t name_count = 0;    // Per directory.
+  // How often a client works in its own directory, where its leases stay edge-backed.
+  uint32_t private_percent = 0;
+  uint64_t max_file_bytes = 0;
+  uint32_t max_burst_length = 0;
+  Duration max_idle_duration{0};  // Between bursts.
+  Duration max_invalidation_delay{0};
+};
+
+// Everything about a simulation that is fixed at its start. Each seed enables only some kinds of
+// actions and faults, which reaches states that an even mix of all of them would not.
+struct Scenario {
+  SimulatedClusterOptions cluster;
+  ClientOptions client;
+  WorkloadOptions workload;
+  std::vector<FaultKind> faults;  // Like `actions`. Empty for a run without faults.
+  uint32_t fault_count = 0;
+  Duration duration{0};
+};
+
+[[nodiscard]] Scenario draw_scenario(uint64_t seed);
+[[nodiscard]] std::string describe_scenario(const Scenario& scenario);
+
+}  // namespace epochfs

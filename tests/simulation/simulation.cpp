@@ -1,0 +1,204 @@
+#include "simulation/simulation.h"
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "simulation/fault_injector.h"
+#include "simulation/final_audit.h"
+#include "simulation/history_checker.h"
+#include "simulation/trace.h"
+#include "simulation/violation.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxTracedMessageLength = 2000;
+// No operation may wait longer in a run without faults, however contended.
+constexpr Duration kMaxWaitWithoutFaults = std::chrono::seconds(20);
+
+std::string describe_message(const proto::Message& message) {
+  std::string text = message.ShortDebugString();
+  if (proto::ChangeSet change_set;
+      message.has_commit_request() &&
+      change_set.ParseFromString(message.commit_request().change_set())) {
+    for (proto::ObjectChange& object : *change_set.mutable_objects()) {
+      for (proto::DataWrite& write : *object.mutable_writes()) {
+        write.set_data(fmt::format("<{} bytes>", write.data().size()));
+      }
+    }
+    text = fmt::format("request_id: {} commit {{ {} }}", message.request_id(),
+                       change_set.ShortDebugString());
+  }
+  return text.substr(0, kMaxTracedMessageLength);
+}
+
+std::string describe_status(const ClientStatus& status) {
+  return fmt::format(
+      "session_id={} is_lease_valid={} connection_error={:?} accepted_sequence={} "
+      "saved_sequence={} committed_sequence={} blocked_operation_count={}",
+      status.session_id, status.is_lease_valid, status.connection_error, status.accepted_sequence,
+      status.saved_sequence, status.committed_sequence, status.blocked_operation_count);
+}
+
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed)
+      : scenario_(draw_scenario(seed)),
+        liveness_timeout_(std::chrono::seconds(60) + 4 * scenario_.cluster.lease_duration),
+        cluster_(scenario_.cluster),
+        world_(cluster_.get_world()),
+        injector_(cluster_, scenario_, clients_,
+                  [this](uint32_t home_index, SessionId previous_session_id) {
+                    clients_.emplace_back(cluster_, recording_, scenario_, home_index,
+                                          previous_session_id);
+                  }) {
+    TRACE_SIMULATION(spdlog::level::debug, world_, "{}", describe_scenario(scenario_));
+    cluster_.get_network().set_message_filter(
+        [this](const auto& sender, const auto& receiver, const proto::Message& message) {
+          observe_message(sender, receiver, message);
+          return true;
+        });
+    for (uint32_t home_index = 0; home_index < scenario_.workload.client_count; ++home_index) {
+      clients_.emplace_back(cluster_, recording_, scenario_, home_index, 0);
+    }
+  }
+
+  Result<SimulationSummary> run_all_phases() {
+    world_.run_for(scenario_.duration);
+    injector_.stop_faults();
+    const Result<void> result = finish_clients().and_then([this] { return audit_cluster(); });
+    // A wrong answer is closer to the cause than the failure of a later phase.
+    RETURN_IF_ERROR(message_check_);
+    const Result<HistoryFacts> facts = end_all_sessions();
+    if (facts) {
+      RETURN_IF_ERROR(check_history(recording_.history, *facts));
+    }
+    RETURN_IF_ERROR(result);
+    RETURN_IF_ERROR(facts);
+    RETURN_IF_ERROR(wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_));
+    RETURN_IF_ERROR(wait_until_replicas_agree(cluster_, liveness_timeout_));
+    const EventScheduler& scheduler = world_.get_scheduler();
+    return SimulationSummary{scheduler.get_trace_hash(), scheduler.get_event_count(),
+                             recording_.history.size()};
+  }
+
+ private:
+  void observe_message(const SimulatedProcess& sender, const SimulatedProcess& receiver,
+                       const proto::Message& message) {
+    const auto describe_delivery = [&] {
+      return fmt::format("{}/{} > {}/{} {}", sender.get_options().address,
+                         sender.get_options().service_id, receiver.get_options().address,
+                         receiver.get_options().service_id, describe_message(message));
+    };
+    TRACE_SIMULATION(spdlog::level::trace, world_, "{}", describe_delivery());
+    if (message_check_ && (message.commit_reply().has_rejection() || message.has_failure())) {
+      message_check_ = make_violation("an honest request was refused: {}", describe_delivery());
+    }
+    injector_.observe_message(sender, receiver, message);
+  }
+
+  // Once the faults have ended, every operation completes.
+  Result<void> finish_clients() {
+    for (WorkloadClient& client : clients_) {
+      client.stop_threads();
+    }
+    for (WorkloadClient& client : clients_) {
+      if (!world_.run_until([&] { return !client.has_pending_operation(); }, liveness_timeout_)) {
+        return make_violation("an operation of {} is stuck: {}",
+                              client.get_test_client().get_address(),
+                              describe_status(client.get_test_client().get_status()));
+      }
+    }
+    if (scenario_.faults.empty()) {
+      RETURN_IF_ERROR(check_run_without_faults());
+    }
+    for (WorkloadClient& client : clients_) {
+      TestClient& test_client = client.get_test_client();
+      if (!test_client.is_running() || world_.get_random().draw_chance(20)) {
+        TRACE_SIMULATION(spdlog::level::debug, world_, "{} is down", test_client.get_address());
+        test_client.crash_client();
+      } else if (const auto result = client.get_recording_client().flush_and_shut_down(); !result) {
+        return make_violation("shutdown failed: {}: {}", result.error().message,
+                              describe_status(test_client.get_status()));
+      }
+    }
+    return {};
+  }
+
+  Result<void> check_run_without_faults() const {
+    if (recording_.session_ids.size() > clients_.size()) {
+      return make_violation("a session expired without a fault");
+    }
+    for (const WorkloadClient& client : clients_) {
+      if (client.get_longest_wait() > kMaxWaitWithoutFaults) {
+        return make_violation("an operation took duration_s={} without a fault",
+                              client.get_longest_wait() / std::chrono::seconds(1));
+      }
+    }
+    return {};
+  }
+
+  Result<void> audit_cluster() {
+    TRACE_SIMULATION(spdlog::level::debug, world_, "the audit starts");
+    RecordingClient& auditor = auditor_.emplace(cluster_, recording_, TestClientOptions(),
+                                                scenario_.workload.max_invalidation_delay);
+    auditor.get_test_client().set_timeout(liveness_timeout_);
+    RETURN_IF_ERROR(read_and_delete_tree(auditor));
+    ASSIGN_OR_RETURN(const ObjectAttributes root, auditor.get_test_client().get_attributes("/"));
+    root_cost_ = get_object_cost(root.access);
+    RETURN_IF_ERROR(auditor.flush_and_shut_down());
+    if (scenario_.cluster.capacity_bytes == 0) {
+      return {};
+    }
+    RETURN_IF_ERROR(end_all_sessions());
+    RETURN_IF_ERROR(wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_));
+    TestClient& writer = cluster_.add_client();
+    RETURN_IF_ERROR(check_usable_capacity(writer, scenario_.cluster.capacity_bytes));
+    RETURN_IF_ERROR(writer.shut_down());
+    writer.crash_client();
+    return {};
+  }
+
+  // Crashes the remaining clients and waits for the final watermarks.
+  Result<HistoryFacts> end_all_sessions() {
+    for (WorkloadClient& client : clients_) {
+      client.get_test_client().crash_client();
+    }
+    if (auditor_) {
+      auditor_->get_test_client().crash_client();
+    }
+    HistoryFacts facts{.capacity_bytes = scenario_.cluster.capacity_bytes};
+    for (const SessionId session_id : recording_.session_ids) {
+      RETURN_IF_ERROR(poll_until_success(cluster_, liveness_timeout_, [&]() -> Result<void> {
+        ASSIGN_OR_RETURN(const proto::SessionState state, cluster_.query_session(session_id));
+        if (state.phase() != proto::SESSION_PHASE_ENDED) {
+          return make_violation("a session does not end: {}", state.ShortDebugString());
+        }
+        facts.committed_sequences[session_id] = state.committed_sequence();
+        return {};
+      }));
+    }
+    return facts;
+  }
+
+  Scenario scenario_;
+  Duration liveness_timeout_;
+  Recording recording_;
+  SimulatedCluster cluster_;
+  SimulatedWorld& world_;
+  std::deque<WorkloadClient> clients_;
+  std::optional<RecordingClient> auditor_;
+  FaultInjector injector_;
+  Result<void> message_check_;
+  Space root_cost_;
+};
+
+}  // namespace
+
+Result<SimulationSummary> run_simulation(uint64_t seed) {
+  return Simulation(seed).run_all_phases();
+}
+
+}  // namespace epochfs

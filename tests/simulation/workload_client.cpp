@@ -1,0 +1,151 @@
+#include "simulation/workload_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxHandleCount = 4;
+constexpr Duration kMaxActionInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxInterruptDelay = std::chrono::milliseconds(200);
+
+TestClientOptions draw_client_options(SeededRandom& random, const Scenario& scenario,
+                                      uint32_t site_index, SessionId previous_session_id) {
+  TestClientOptions options{.site_index = site_index, .client = scenario.client};
+  options.client.previous_session_id = previous_session_id;
+  if (random.draw_chance(70)) {
+    options.client.home_shard_id = random.draw_below(scenario.cluster.shard_count);
+  }
+  return options;
+}
+
+}  // namespace
+
+WorkloadClient::WorkloadClient(SimulatedCluster& cluster, Recording& recording,
+                               const Scenario& scenario, uint32_t home_index,
+                               SessionId previous_session_id)
+    : world_(cluster.get_world()),
+      options_(scenario.workload),
+      home_index_(home_index),
+      site_index_(home_index % scenario.cluster.site_count),
+      client_(cluster, recording,
+              draw_client_options(world_.get_random(), scenario, site_index_, previous_session_id),
+              options_.max_invalidation_delay),
+      threads_(options_.thread_count) {
+  client_.set_write_back_handler([this](const auto& ranges) { write_back_pages(ranges); });
+  for (Thread& thread : threads_) {
+    thread.remaining_burst_length = options_.max_burst_length;
+    schedule_action(thread);
+  }
+}
+
+bool WorkloadClient::has_pending_operation() const {
+  return client_.is_running() && pending_operation_count_ > 0;
+}
+
+void WorkloadClient::schedule_action(Thread& thread) {
+  SeededRandom& random = world_.get_random();
+  Duration max_delay = random.draw_chance(50) ? Duration(0) : kMaxActionInterval;
+  if (thread.remaining_burst_length-- == 0) {
+    thread.remaining_burst_length = random.draw_below(options_.max_burst_length);
+    max_delay = options_.max_idle_duration;
+  }
+  get_test_client().get_process().start_timer(random.draw_duration(Duration(0), max_delay),
+                                              [this, &thread] { start_action(thread); });
+}
+
+void WorkloadClient::start_action(Thread& thread) {
+  if (is_stopped_) {
+    return;
+  }
+  SeededRandom& random = world_.get_random();
+  if (random.draw_chance(20)) {
+    client_.acknowledge_discarded_epochs();
+  }
+  const RandomAction action{random.draw_element(options_.actions), random.draw_number(),
+                            home_index_};
+  if (action.kind == ActionKind::kClose || thread.handles.size() > kMaxHandleCount) {
+    close_handle(thread);
+    schedule_action(thread);
+    return;
+  }
+  thread.save_start_index.reset();
+  const auto attempt = [this, &thread, action](Operation& operation) {
+    if (action.kind != ActionKind::kSave && action.kind != ActionKind::kFlush) {
+      return attempt_random_action(action, options_, client_, operation, thread.handles);
+    }
+    const Result<void> result =
+        client_.perform_save(operation, action.kind == ActionKind::kFlush, thread.save_start_index);
+    return result || result.error().code != kWouldBlock;
+  };
+  start_operation(attempt, [this, &thread] { schedule_action(thread); });
+}
+
+void WorkloadClient::start_operation(std::function<bool(Operation&)> attempt, const Task& on_done) {
+  const Task finish_operation = [this, on_done, start_time = world_.get_elapsed_time()] {
+    --pending_operation_count_;
+    longest_wait_ = std::max(longest_wait_, world_.get_elapsed_time() - start_time);
+    on_done();
+  };
+  ++pending_operation_count_;
+  Client& client = get_test_client().get_client();
+  const Client::OperationId operation_id =
+      client.run_operation([attempt = std::move(attempt), finish_operation](Operation& operation) {
+        if (attempt(operation)) {
+          finish_operation();
+        }
+      });
+  SeededRandom& random = world_.get_random();
+  if (operation_id != 0 && random.draw_chance(5)) {
+    get_test_client().get_process().start_timer(
+        random.draw_duration(Duration(0), kMaxInterruptDelay),
+        [&client, operation_id, finish_operation] {
+          if (client.cancel_operation(operation_id)) {
+            PROBE("simulation.operation_interrupted");
+            finish_operation();
+          }
+        });
+  }
+}
+
+void WorkloadClient::close_handle(Thread& thread) {
+  if (!thread.handles.empty()) {
+    std::swap(world_.get_random().draw_element(thread.handles), thread.handles.back());
+    get_test_client().get_client().drop_references(thread.handles.back().inode_id, 1);
+    thread.handles.pop_back();
+  }
+}
+
+void WorkloadClient::write_back_pages(const std::vector<KeyRange>& ranges) {
+  for (const ObjectHandle& handle : threads_.front().handles) {
+    const bool is_in_range = std::ranges::any_of(ranges, [&](const KeyRange& range) {
+      return range.contains(Key{handle.inode_id, kStatusPosition});
+    });
+    if (is_stopped_ || !is_in_range || handle.type != proto::FILE_TYPE_REGULAR) {
+      continue;
+    }
+    PROBE("simulation.page_written_back");
+    const FileSystemCall call{.kind = CallKind::kWrite,
+                              .inode_id = handle.inode_id,
+                              .size_bytes = 100,
+                              .data_seed = world_.get_random().draw_number()};
+    // The thread may close its handle while the write waits.
+    Client& client = get_test_client().get_client();
+    client.add_reference(handle.inode_id);
+    start_operation(
+        [this, call, handle](Operation& operation) {
+          return client_.perform_call(operation, call, handle.reference_session_id).error !=
+                 kWouldBlock;
+        },
+        [this, &client, handle] {
+          get_test_client().get_process().post_task(
+              [&client, handle] { client.drop_references(handle.inode_id, 1); });
+        });
+    return;
+  }
+}
+
+}  // namespace epochfs
