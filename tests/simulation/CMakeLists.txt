@@ -1,7 +1,12 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER sources EXCLUDE REGEX "_main\\.cpp$")
+list(FILTER sources EXCLUDE REGEX "_(main|test)\\.cpp$")
 add_library(epochfs_simulation STATIC ${sources})
 target_link_libraries(epochfs_simulation PUBLIC epochfs_simulated_cluster)
 
 add_executable(simulate simulate_main.cpp)
 target_link_libraries(simulate PRIVATE epochfs_simulation CLI11::CLI11)
+
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
+add_executable(simulation_test ${test_sources})
+target_link_libraries(simulation_test PRIVATE epochfs_simulation GTest::gmock GTest::gtest_main)
+gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)

@@ -1,0 +1,129 @@
+#include "support/simulated_world.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+namespace epochfs {
+namespace {
+
+using std::chrono::hours;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using testing::ElementsAre;
+
+class SimulatedConnection : public testing::Test {
+ protected:
+  SimulatedConnection() {
+    world_.get_network().set_default_link({.latency = milliseconds(1), .jitter = milliseconds(50)});
+    server_.set_accept_handler([this](std::unique_ptr<Connection> connection) {
+      accepted_ = std::move(connection);
+      accepted_->set_handlers(
+          {[this](const proto::Message& message) { received_ids_.push_back(message.request_id()); },
+           [](const Error&) {}});
+    });
+    connection_ = client_.connect({.address = "server"});
+    connection_->set_handlers(
+        {[](const proto::Message&) {}, [this](const Error& error) { close_reason_ = error.code; }});
+    world_.run_for(seconds(1));
+  }
+
+  void send_message(uint64_t request_id) {
+    proto::Message message;
+    message.set_request_id(request_id);
+    connection_->send_message(message);
+  }
+
+  SimulatedWorld world_{1};
+  SimulatedProcess& server_ = world_.add_process({.address = "server"});
+  SimulatedProcess& client_ = world_.add_process({.address = "client"});
+  std::unique_ptr<Connection> accepted_;
+  std::unique_ptr<Connection> connection_;
+  std::vector<uint64_t> received_ids_;
+  std::optional<std::errc> close_reason_;
+};
+
+TEST_F(SimulatedConnection, KeepsOrderAcrossJitterAndAShortCut) {
+  send_message(1);
+  send_message(2);
+  world_.get_network().cut_one_way("client", "server");
+  send_message(3);
+  world_.run_for(seconds(1));
+  EXPECT_THAT(received_ids_, ElementsAre());
+
+  world_.get_network().heal_all_cuts();
+  world_.run_for(hours(1));
+  EXPECT_THAT(received_ids_, ElementsAre(1, 2, 3));
+  EXPECT_EQ(close_reason_, std::nullopt);
+}
+
+TEST_F(SimulatedConnection, CostsNoEventsWhileIdle) {
+  const uint64_t event_count = world_.get_scheduler().get_event_count();
+  world_.run_for(hours(1));
+  EXPECT_EQ(world_.get_scheduler().get_event_count(), event_count);
+}
+
+TEST_F(SimulatedConnection, IsResetWhenThePeerIsKilled) {
+  server_.crash_process(CrashKind::kKill);
+  world_.run_for(seconds(10));
+  EXPECT_EQ(close_reason_, std::errc::connection_reset);
+}
+
+TEST_F(SimulatedConnection, TimesOutWhenThePeerLosesPower) {
+  server_.crash_process(CrashKind::kPowerLoss);
+  world_.run_for(seconds(10));
+  EXPECT_EQ(close_reason_, std::errc::timed_out);
+}
+
+TEST_F(SimulatedConnection, TimesOutWhileThePeerIsPaused) {
+  server_.pause_process();
+  send_message(1);
+  world_.run_for(seconds(10));
+  EXPECT_EQ(close_reason_, std::errc::timed_out);
+  EXPECT_THAT(received_ids_, ElementsAre());
+
+  server_.resume_process();
+  world_.run_for(seconds(1));
+  EXPECT_THAT(received_ids_, ElementsAre(1));
+}
+
+TEST_F(SimulatedConnection, IsClosedByAnOversizedMessage) {
+  proto::Message message;
+  message.mutable_commit_request()->mutable_change_set()->resize(kMaxMessageBytes);
+  connection_->send_message(std::move(message));
+  world_.run_for(seconds(1));
+  EXPECT_EQ(close_reason_, std::errc::message_size);
+}
+
+TEST(SimulatedClock, TimerFollowsTheDriftingClock) {
+  SimulatedWorld world(1);
+  SimulatedProcess& process = world.add_process({.address = "slow", .clock_drift_ppm = -200'000});
+  const TimePoint start_time = process.get_time();
+  bool has_fired = false;
+  process.start_timer(seconds(8), [&] { has_fired = true; });
+
+  ASSERT_TRUE(world.run_until([&] { return has_fired; }));
+  EXPECT_EQ(process.get_time() - start_time, seconds(8));
+  EXPECT_EQ(world.get_elapsed_time(), seconds(10));
+}
+
+TEST(SimulatedCrash, DropsAllCallbacks) {
+  SimulatedWorld world(1);
+  SimulatedProcess& process = world.add_process({.address = "server"});
+  int callback_count = 0;
+  const Task count_callback = [&] { ++callback_count; };
+  process.post_task(count_callback);
+  process.start_timer(seconds(1), count_callback);
+  process.run_in_background(count_callback, count_callback);
+
+  process.crash_process();
+  process.restart_process();
+  world.run_for(seconds(10));
+  EXPECT_EQ(callback_count, 0);
+}
+
+}  // namespace
+}  // namespace epochfs
