@@ -21,15 +21,6 @@ const RangeMap<LeaseMode>& LeaseIntervalTable::get_leases(SessionId session_id) 
   return session == sessions_.end() ? no_leases_ : session->second.leases;
 }
 
-bool LeaseIntervalTable::holds_lease(SessionId session_id, const KeyRange& range,
-                                     LeaseMode mode) const {
-  bool is_held = true;
-  get_leases(session_id).visit_runs(range, [&](const KeyRange&, LeaseMode held_mode) {
-    is_held = is_held && held_mode >= mode;
-  });
-  return is_held;
-}
-
 bool LeaseIntervalTable::has_conflict(SessionId session_id, const KeyRange& range,
                                       LeaseMode mode) const {
   if (!is_readable(mode)) {

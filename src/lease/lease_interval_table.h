@@ -29,8 +29,6 @@ class LeaseIntervalTable {
 
   // The reference is valid until the next update.
   [[nodiscard]] const RangeMap<LeaseMode>& get_leases(SessionId session_id) const;
-  // Whether the session holds every key of `range` in at least `mode`.
-  [[nodiscard]] bool holds_lease(SessionId session_id, const KeyRange& range, LeaseMode mode) const;
 
   // Whether another session's lease prevents `session_id` from holding `range` in `mode`.
   [[nodiscard]] bool has_conflict(SessionId session_id, const KeyRange& range,

@@ -1,0 +1,1 @@
+epochfs_add_test(lease epochfs_lease epochfs_test_support)

@@ -1,0 +1,1 @@
+epochfs_add_test(participant epochfs_server epochfs_test_support)

@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cerrno>
+#include <string>
+
+#include "model/limits.h"
+#include "participant/change_recorder.h"
+
+namespace epochfs {
+namespace {
+
+constexpr SessionId kWriter = 1;
+
+class FileData : public testing::Test {
+ protected:
+  std::string read_content() {
+    const proto::Object object =
+        shard.acquire_range(kWriter, make_object_range(file_id), kShared).objects().at(0);
+    const uint64_t size_bytes = object.status().size_bytes();
+    std::string content(size_bytes, '\0');
+    const proto::PeerReply reply = shard.read_blocks(kWriter, file_id, 0, UINT32_MAX);
+    for (const proto::Block& block : reply.shard().read_blocks().blocks()) {
+      content.replace(block.block_index() * kBlockBytes, block.data().size(), block.data());
+    }
+    EXPECT_EQ(object.has_inline_data(), size_bytes <= kMaxInlineDataBytes);
+    EXPECT_TRUE(content.starts_with(object.inline_data()));
+    return content;
+  }
+
+  FakeShard shard;
+  ChangeRecorder writer{shard, kWriter};
+  InodeId file_id = writer.create_object(kRootInodeId, "file");
+};
+
+TEST_F(FileData, RandomWritesAndTruncationsMatchAStringAndAreAccountedExactly) {
+  constexpr std::array<uint64_t, 6> kOffsets = {
+      0, 500, kMaxInlineDataBytes - 1, kBlockBytes - 1, (2 * kBlockBytes) - 1, 200000};
+  SeededRandom random(1);
+  const auto draw_offset = [&] { return random.draw_element(kOffsets) + random.draw_below(3); };
+  std::string expected;
+  for (int step = 0; step < 1500; ++step) {
+    if (random.draw_chance(50)) {
+      expected.resize(draw_offset());
+      writer.truncate_file(file_id, expected.size());
+    }
+    uint64_t offset = 0;
+    for (uint64_t write_count = random.draw_below(3); write_count > 0; --write_count) {
+      offset += draw_offset();
+      const std::string data(1 + draw_offset() / random.draw_between(1, 2),
+                             static_cast<char>('a' + (step % 26)));
+      expected.resize(std::max(expected.size(), offset + data.size()));
+      expected.replace(offset, data.size(), data);
+      writer.write_data(file_id, offset, data);
+      offset += data.size();
+    }
+    writer.commit_changes();
+    if (random.draw_chance(5)) {
+      shard.start_next_term();
+    }
+    ASSERT_TRUE(read_content() == expected) << "step=" << step;
+    ASSERT_EQ(shard.ledger.used, shard.measure_stored_space()) << "step=" << step;
+    ASSERT_EQ(shard.count_records(RecordPrefix::kBlock),
+              shard.count_records(RecordPrefix::kBlockLength));
+  }
+}
+
+TEST_F(FileData, SparseFileOfTheMaximumSizeStoresOneBlock) {
+  writer.write_data(file_id, kMaxFileBytes - 1, "x");
+  writer.commit_changes();
+  const proto::PeerReply reply =
+      shard.read_blocks(kWriter, file_id, kMaxFileBytes / kBlockBytes, 9);
+  EXPECT_EQ(reply.shard().read_blocks().blocks().at(0).data(),
+            std::string(kBlockBytes - 2, '\0') + "x");
+  EXPECT_EQ(shard.count_records(RecordPrefix::kBlock), 1);
+  writer.truncate_file(file_id, 0);
+  writer.commit_changes();
+  EXPECT_EQ(shard.count_records(RecordPrefix::kBlock), 0);
+}
+
+TEST_F(FileData, ReadingRequiresALeaseOnTheStatusKey) {
+  writer.write_data(file_id, 0, "secret");
+  writer.commit_changes();
+  const proto::ReadBlocksReply reply = shard.read_blocks(2, file_id, 0, 1).shard().read_blocks();
+  EXPECT_EQ(reply.blocks_size(), 0);
+  EXPECT_EQ(reply.unleased_inode_ids().at(0), file_id);
+}
+
+TEST_F(FileData, ReadAboveTheLimitFails) {
+  constexpr uint32_t kBlockCount = kMaxReadBytes / kBlockBytes;
+  writer.write_data(file_id, 0, std::string(kMaxReadBytes + 1, 'x'));
+  writer.commit_changes();
+  EXPECT_EQ(shard.read_blocks(kWriter, file_id, 0, kBlockCount).shard().read_blocks().blocks_size(),
+            kBlockCount);
+  EXPECT_EQ(shard.read_blocks(kWriter, file_id, 0, kBlockCount + 1).failure().error_number(),
+            E2BIG);
+}
+
+}  // namespace
+}  // namespace epochfs
