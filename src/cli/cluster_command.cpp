@@ -1,0 +1,173 @@
+#include <algorithm>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "config/cluster_config.h"
+#include "config/quantity.h"
+#include "local_cluster/lifecycle.h"
+#include "local_cluster/process.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint32_t kMaxSiteCount = 32;
+
+struct ClusterArguments {
+  std::string directory;
+  LocalClusterOptions options;
+  Duration flush_timeout = std::chrono::minutes(2);
+  std::vector<std::string> names;
+  bool is_json = false;
+};
+
+template <typename Value>
+CLI::Validator make_validator(Result<Value> (*parse_value)(std::string_view)) {
+  return {[parse_value](const std::string& text) {
+            const Result<Value> value = parse_value(text);
+            return value ? std::string() : value.error().message;
+          },
+          ""};
+}
+
+Result<void> start_cluster(const ClusterArguments& arguments, bool has_options) {
+  const ClusterLayout layout = make_cluster_layout(arguments.directory);
+  if (has_options && std::filesystem::exists(layout.get_settings_path())) {
+    fmt::print(stderr, "epochfs: the cluster exists, so the settings saved in {} and {} apply\n",
+               layout.get_config_path().string(), layout.get_settings_path().string());
+  }
+  ASSIGN_OR_RETURN(const LocalCluster cluster, start_local_cluster(layout, arguments.options));
+  for (const LocalNode& node : cluster.nodes) {
+    if (node.role == proto::ROLE_CLIENT) {
+      fmt::print("{} is mounted at {}\n", node.name, node.mount_point.string());
+    }
+  }
+  return {};
+}
+
+Result<void> partition_cluster(const ClusterArguments& arguments) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster,
+                   load_local_cluster(make_cluster_layout(arguments.directory)));
+  const LinkTopology& topology = cluster.topology;
+  for (const std::string& name : arguments.names) {
+    if (std::ranges::count(topology.nodes, name, &LinkTopology::Node::name) == 0 &&
+        std::ranges::count(topology.sites, name, &LinkTopology::Site::name) == 0) {
+      return make_error(std::errc::invalid_argument,
+                        "the cluster has no node or site {:?} (see `epochfs cluster status`)",
+                        name);
+    }
+  }
+  ASSIGN_OR_RETURN(const LinkConditions links,
+                   LinkConditions::open(cluster.layout.get_links_path()));
+  for (const std::string& name : arguments.names) {
+    RETURN_IF_ERROR(links.set_partition(name));
+  }
+  return {};
+}
+
+Result<void> heal_cluster(const ClusterArguments& arguments) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster,
+                   load_local_cluster(make_cluster_layout(arguments.directory)));
+  return LinkConditions::open(cluster.layout.get_links_path()).map([](const LinkConditions& links) {
+    links.clear_partitions();
+  });
+}
+
+Result<void> print_cluster_status(const ClusterArguments& arguments) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster,
+                   load_local_cluster(make_cluster_layout(arguments.directory)));
+  ASSIGN_OR_RETURN(const LinkConditions links,
+                   LinkConditions::open(cluster.layout.get_links_path()));
+  nlohmann::ordered_json json;
+  std::string text;
+  for (const LocalNode& node : cluster.nodes) {
+    const std::optional<Process> process = Process::find(node.pid_path);
+    json["nodes"][node.name] = {{"running", process.has_value()}};
+    text += fmt::format("{:<12}{}\n", node.name,
+                        process ? fmt::format("running as PID {}", process->get_pid()) : "stopped");
+  }
+  for (const LinkTopology::Site& site : cluster.topology.sites) {
+    ASSIGN_OR_RETURN(const WanByteCounts counts, links.get_wan_byte_counts(site.name));
+    json["sites"][site.name] = {{"uploaded_bytes", counts.uploaded_bytes},
+                                {"downloaded_bytes", counts.downloaded_bytes}};
+    text += fmt::format("{:<12}uploaded {}, downloaded {}\n", site.name,
+                        format_size_bytes(counts.uploaded_bytes),
+                        format_size_bytes(counts.downloaded_bytes));
+  }
+  fmt::print("{}", arguments.is_json ? json.dump() + "\n" : text);
+  return {};
+}
+
+void add_up_options(CLI::App& command, LocalClusterOptions& options) {
+  command.add_option("--shards", options.shard_count, "Number of shards (default: at least 4)")
+      ->check(CLI::Range(1U, kMaxShardCount));
+  command.add_option("--replicas", options.replica_count, "Replicas per shard (default: up to 5)")
+      ->check(CLI::Range(1U, kMaxServerCount));
+  command.add_option("--capacity", options.capacity, "Limit on the usable size, such as 256MiB")
+      ->type_name("SIZE")
+      ->check(make_validator(parse_size_bytes));
+  command.add_option("-o", options.mount_options, "Options for every mount")
+      ->type_name("OPTIONS")
+      ->allow_extra_args(false);
+  command.option_defaults()->always_capture_default();
+  command.add_option("--servers", options.server_count, "Number of servers")
+      ->check(CLI::Range(1U, kMaxServerCount));
+  command.add_option("--sites", options.site_count, "Number of sites")
+      ->check(CLI::Range(1U, kMaxSiteCount));
+  command.add_option("--edges", options.edges_per_site, "Number of edges per site")
+      ->check(CLI::Range(0U, kMaxEdgesPerSite));
+  command.add_option("--mounts", options.mount_count, "Number of mounts")
+      ->check(CLI::Range(0U, kMaxLocalMountCount));
+  command
+      .add_option("--rtt", options.round_trip_time, "Round-trip time from a site to the servers")
+      ->type_name("DURATION")
+      ->check(make_validator(parse_duration));
+  command.add_option("--bandwidth", options.bandwidth, "Rate of each site's link; 0 is unlimited")
+      ->type_name("RATE")
+      ->check(make_validator(parse_bits_per_second));
+  command.add_option("--lease", options.lease, "How long an unreachable mount keeps its leases")
+      ->type_name("DURATION")
+      ->check(make_validator(parse_duration));
+}
+
+}  // namespace
+
+void add_cluster_command(CLI::App& parent) {
+  CLI::App& cluster = *parent.add_subcommand("cluster", "Run a whole cluster on this machine");
+  cluster.require_subcommand(1);
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto add_subcommand = [&](const std::string& name, const std::string& description) {
+    CLI::App* command = cluster.add_subcommand(name, description);
+    command->add_option("DIR", arguments->directory, "The cluster's directory")->required();
+    return command;
+  };
+
+  CLI::App* up = add_subcommand("up", "Create the cluster, or start its stopped nodes");
+  add_up_options(*up, arguments->options);
+  set_command_action(
+      *up, [arguments, up] { return start_cluster(*arguments, up->parse_order().size() > 1); });
+
+  CLI::App* down = add_subcommand("down", "Flush, unmount and stop every node; keep the data");
+  add_duration_option(*down, "--timeout", arguments->flush_timeout, "Limit on the flush")
+      ->default_str("2min");
+  set_command_action(*down, [arguments] {
+    return stop_local_cluster(make_cluster_layout(arguments->directory), arguments->flush_timeout);
+  });
+
+  CLI::App* partition = add_subcommand("partition", "Drop the traffic of nodes or sites");
+  partition->add_option("NAME", arguments->names, "server-N, edge-N, mount-N or site-N")
+      ->required();
+  set_command_action(*partition, [arguments] { return partition_cluster(*arguments); });
+
+  set_command_action(*add_subcommand("heal", "End all partitions"),
+                     [arguments] { return heal_cluster(*arguments); });
+
+  CLI::App* status = add_subcommand("status", "List the nodes and each site's WAN traffic");
+  status->add_flag("--json", arguments->is_json, "Print one JSON object");
+  set_command_action(*status, [arguments] { return print_cluster_status(*arguments); });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,1 @@
+epochfs_add_library(local_cluster epochfs_config epochfs_fuse epochfs_net absl::cleanup)

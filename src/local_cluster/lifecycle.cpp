@@ -1,0 +1,100 @@
+#include "local_cluster/lifecycle.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "local_cluster/node_launcher.h"
+#include "local_cluster/node_shutdown.h"
+#include "net/certificate_authority.h"
+
+namespace epochfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<FileDescriptor> lock_directory(const fs::path& directory) {
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_valid() || flock(descriptor.get(), LOCK_EX) != 0) {
+    return make_system_error(fmt::format("cannot open cluster directory {:?}", directory.string()));
+  }
+  return descriptor;
+}
+
+Result<void> issue_missing_credentials(const LocalCluster& cluster) {
+  const fs::path directory = cluster.layout.get_authority_directory();
+  Result<CertificateAuthority> authority = CertificateAuthority::open(directory);
+  if (!authority && authority.error().code == std::errc::no_such_file_or_directory) {
+    authority = CertificateAuthority::create(directory);
+  }
+  if (!authority) {
+    return tl::unexpected(authority.error());
+  }
+  for (const LocalNode& node : cluster.nodes) {
+    if (!fs::exists(node.credential_path)) {
+      proto::Credential credential;
+      credential.set_name(node.name);
+      credential.set_role(node.role);
+      credential.set_may_act_as_root(node.role == proto::ROLE_CLIENT);
+      fs::create_directories(node.credential_path.parent_path());
+      RETURN_IF_ERROR(authority->issue_credential(credential, node.credential_path));
+    }
+  }
+  return {};
+}
+
+Result<LocalCluster> start_existing_cluster(const ClusterLayout& layout) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(layout));
+  RETURN_IF_ERROR(issue_missing_credentials(cluster));
+  fs::create_directories(layout.get_links_path().parent_path());
+  RETURN_IF_ERROR(LinkConditions::create(layout.get_links_path(), cluster.topology));
+  RETURN_IF_ERROR(start_missing_nodes(cluster));
+  return cluster;
+}
+
+// Undoes a failed first start, so that the next one can have other options. Removes nothing that
+// existed before.
+Result<LocalCluster> start_new_cluster(const ClusterLayout& layout,
+                                       const LocalClusterOptions& options) {
+  if (fs::exists(layout.get_config_path())) {
+    return make_error(std::errc::file_exists, "{:?} exists, but {:?} is missing",
+                      layout.get_config_path().string(), layout.get_settings_path().string());
+  }
+  RETURN_IF_ERROR(write_cluster_files(layout, options));
+  std::vector<fs::path> new_paths = {layout.get_settings_path(), layout.get_config_path()};
+  const Result<LocalCluster> cluster = load_local_cluster(layout);
+  if (cluster) {
+    for (const LocalNode& node : cluster->nodes) {
+      if (!fs::exists(node.data_directory)) {
+        new_paths.push_back(node.data_directory);
+      }
+    }
+  }
+  Result<LocalCluster> result = start_existing_cluster(layout);
+  if (!result && (!cluster || stop_nodes(*cluster, Duration::zero()))) {
+    for (const fs::path& path : new_paths) {
+      fs::remove_all(path);
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<LocalCluster> start_local_cluster(const ClusterLayout& layout,
+                                         const LocalClusterOptions& options) {
+  fs::create_directories(layout.directory);
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(layout.directory));
+  return fs::exists(layout.get_settings_path()) ? start_existing_cluster(layout)
+                                                : start_new_cluster(layout, options);
+}
+
+Result<void> stop_local_cluster(const ClusterLayout& layout, Duration flush_timeout) {
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(layout.directory));
+  ASSIGN_OR_RETURN(const LocalCluster cluster, load_local_cluster(layout));
+  return stop_nodes(cluster, flush_timeout);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,135 @@
+#include "local_cluster/local_cluster.h"
+
+#include <unistd.h>
+
+#include <utility>
+
+#include "config/cluster_config.h"
+#include "config/config_table.h"
+#include "config/quantity.h"
+
+namespace epochfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kFormatVersion = 1;
+
+struct Settings {
+  uint64_t mount_count = 0;
+  std::vector<std::string> mount_options;
+  Duration round_trip_time{};
+  uint64_t bandwidth_bits_per_second = 0;
+  uint64_t disk_limit_bytes = 0;
+};
+
+Result<Settings> load_settings(const fs::path& path) {
+  ASSIGN_OR_RETURN(const ConfigTable table, ConfigTable::load(path));
+  RETURN_IF_ERROR(table.check_format_version(kFormatVersion));
+  RETURN_IF_ERROR(table.check_keys(
+      {"format_version", "mounts", "mount_options", "rtt", "bandwidth", "disk_limit"}));
+  Settings settings;
+  ASSIGN_OR_RETURN(settings.mount_count, table.get_integer("mounts", 0, kMaxLocalMountCount));
+  ASSIGN_OR_RETURN(settings.mount_options, table.get_strings("mount_options"));
+  ASSIGN_OR_RETURN(settings.round_trip_time, table.get_quantity("rtt", parse_duration));
+  ASSIGN_OR_RETURN(settings.bandwidth_bits_per_second,
+                   table.get_quantity("bandwidth", parse_bits_per_second));
+  ASSIGN_OR_RETURN(settings.disk_limit_bytes, table.get_quantity("disk_limit", parse_size_bytes));
+  return settings;
+}
+
+void append_option(LocalNode& node, const std::string& name, const std::string& value) {
+  node.arguments.insert(node.arguments.end(), {name, value});
+}
+
+// `subcommand` is also the prefix of the node's name.
+LocalNode& add_node(LocalCluster& cluster, proto::Role role, const std::string& subcommand,
+                    size_t index, const std::string& address, const std::string& site_name) {
+  const fs::path& directory = cluster.layout.directory;
+  const std::string name = fmt::format("{}-{}", subcommand, index);
+  LocalNode node{.name = name,
+                 .role = role,
+                 .arguments = {subcommand},
+                 .credential_path = directory / "credentials" / (name + ".pem"),
+                 .data_directory = directory / "data" / name,
+                 .log_path = directory / "log" / (name + ".log"),
+                 .pid_path = directory / "run" / (name + ".pid")};
+  append_option(node, "--name", name);
+  append_option(node, "--credential", node.credential_path);
+  append_option(node, "--link-conditions", cluster.layout.get_links_path());
+  if (!site_name.empty()) {
+    append_option(node, "--site", site_name);
+  }
+  cluster.topology.nodes.push_back({name, address, site_name});
+  return cluster.nodes.emplace_back(std::move(node));
+}
+
+void append_daemon_options(LocalNode& node, int id, const ClusterLayout& layout,
+                           const Settings& settings) {
+  append_option(node, "--id", std::to_string(id));
+  append_option(node, "--config", layout.get_config_path());
+  append_option(node, "--data-directory", node.data_directory);
+  append_option(node, "--disk-limit", std::to_string(settings.disk_limit_bytes));
+}
+
+void add_servers_and_edges(LocalCluster& cluster, const Settings& settings) {
+  const proto::ClusterMap& map = cluster.cluster_map;
+  for (int id = 0; id < map.server_addresses_size(); ++id) {
+    LocalNode& node =
+        add_node(cluster, proto::ROLE_SERVER, "server", id, map.server_addresses(id), "");
+    append_daemon_options(node, id, cluster.layout, settings);
+  }
+  size_t edge_count = 0;
+  for (const proto::Site& site : map.sites()) {
+    cluster.topology.sites.push_back(
+        {site.name(), settings.round_trip_time, settings.bandwidth_bits_per_second});
+    for (int id = 0; id < site.edge_addresses_size(); ++id) {
+      LocalNode& node = add_node(cluster, proto::ROLE_EDGE, "edge", edge_count++,
+                                 site.edge_addresses(id), site.name());
+      append_daemon_options(node, id, cluster.layout, settings);
+    }
+  }
+}
+
+void add_mounts(LocalCluster& cluster, const Settings& settings) {
+  const proto::ClusterMap& map = cluster.cluster_map;
+  const bool is_root = geteuid() == 0;
+  for (size_t index = 0; index < settings.mount_count; ++index) {
+    const std::string site_name =
+        map.sites().empty() ? "" : map.sites(index % map.sites_size()).name();
+    LocalNode& node = add_node(cluster, proto::ROLE_CLIENT, "mount", index, "", site_name);
+    node.mount_point = cluster.layout.directory / "mnt" / std::to_string(index);
+    node.arguments.insert(node.arguments.end(), {node.mount_point, "--foreground"});
+    append_option(node, "--state-directory", node.data_directory);
+    for (const std::string& address : map.server_addresses()) {
+      append_option(node, "--server", address);
+    }
+    // Only root can admit other users, or observe sync(2).
+    append_option(node, "-o", is_root ? "allow_other" : "sync=ignore");
+    for (const std::string& mount_option : settings.mount_options) {
+      append_option(node, "-o", mount_option);
+    }
+  }
+}
+
+}  // namespace
+
+ClusterLayout make_cluster_layout(const fs::path& directory) {
+  return {fs::weakly_canonical(fs::absolute(directory))};
+}
+
+Result<LocalCluster> load_local_cluster(const ClusterLayout& layout) {
+  if (!fs::exists(layout.get_settings_path())) {
+    return make_error(std::errc::no_such_file_or_directory,
+                      "{:?} is not the directory of a local cluster: it has no {}",
+                      layout.directory.string(), layout.get_settings_path().filename().string());
+  }
+  ASSIGN_OR_RETURN(const Settings settings, load_settings(layout.get_settings_path()));
+  ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(layout.get_config_path()));
+  LocalCluster cluster{.layout = layout, .cluster_map = std::move(config.cluster_map)};
+  add_servers_and_edges(cluster, settings);
+  add_mounts(cluster, settings);
+  return cluster;
+}
+
+}  // namespace epochfs

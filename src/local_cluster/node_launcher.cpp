@@ -1,0 +1,176 @@
+#include "local_cluster/node_launcher.h"
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <chrono>
+#include <csignal>
+#include <fstream>
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "local_cluster/mount_point.h"
+#include "local_cluster/process.h"
+
+namespace epochfs {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kStartTimeout = std::chrono::seconds(90);
+
+// The receiving end of sd_notify(3).
+struct ReadinessSocket {
+  FileDescriptor descriptor;
+  std::string address;
+};
+
+struct StartingNode {
+  const LocalNode* node;
+  Process process;
+  ReadinessSocket readiness;
+  uint64_t log_offset;  // Where the output of this process starts.
+};
+
+Result<ReadinessSocket> open_readiness_socket() {
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof(address);
+  // Binding without a name makes the kernel choose an abstract one.
+  if (bind(descriptor.get(), generic_address, sizeof(address.sun_family)) != 0 ||
+      getsockname(descriptor.get(), generic_address, &size) != 0) {
+    return make_system_error("cannot create a socket for readiness notification");
+  }
+  return ReadinessSocket{std::move(descriptor), fmt::format("@{}", &address.sun_path[1])};
+}
+
+bool is_running(const LocalNode& node) {
+  const std::optional<Process> process = Process::find(node.pid_path);
+  if (!process || !process->is_being_killed()) {
+    return process.has_value();
+  }
+  if (!node.mount_point.empty()) {
+    // A thread of the daemon may be waiting for its own mount.
+    std::ignore = detach_mount(node.mount_point);
+  }
+  return !process->wait_for_exit(kStartTimeout);
+}
+
+Result<StartingNode> spawn_node(const LocalNode& node) {
+  fs::create_directories(node.log_path.parent_path());
+  if (!node.mount_point.empty()) {
+    RETURN_IF_ERROR(detach_mount(node.mount_point));
+    fs::create_directories(node.mount_point);
+  }
+  const uint64_t log_offset = fs::exists(node.log_path) ? fs::file_size(node.log_path) : 0;
+  std::vector<std::string> arguments = node.arguments;
+  arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe"));
+  ASSIGN_OR_RETURN(ReadinessSocket readiness, open_readiness_socket());
+  ASSIGN_OR_RETURN(Process process, Process::spawn(std::move(arguments), node.log_path,
+                                                   {"NOTIFY_SOCKET=" + readiness.address}));
+  if (Result<void> result = process.write_pid_file(node.pid_path); !result) {
+    process.send_signal(SIGKILL);
+    return tl::unexpected(std::move(result.error()));
+  }
+  return StartingNode{&node, std::move(process), std::move(readiness), log_offset};
+}
+
+tl::unexpected<Error> make_start_error(const StartingNode& starting, std::string_view problem) {
+  std::ifstream log(starting.node->log_path);
+  log.seekg(static_cast<std::streamoff>(starting.log_offset));
+  std::string last_line = "no output";
+  for (std::string line; std::getline(log, line);) {
+    last_line = line.empty() ? last_line : line;
+  }
+  return make_error(std::errc::io_error, "{} {}: {} (log: {})", starting.node->name, problem,
+                    last_line, starting.node->log_path.string());
+}
+
+// Starts nodes in parallel, and watches all of them while it waits for any.
+class NodeLauncher {
+ public:
+  // A restarted mount may have to wait for the lease of its predecessor.
+  explicit NodeLauncher(const LocalCluster& cluster)
+      : cluster_(cluster),
+        timeout_(kStartTimeout +
+                 2 * std::chrono::milliseconds(cluster.cluster_map.lease_duration_ms())) {}
+
+  Result<void> start_nodes(const std::function<bool(const LocalNode&)>& is_selected) {
+    const size_t first_index = started_nodes_.size();
+    for (const LocalNode& node : cluster_.nodes) {
+      if (is_selected(node) && !is_running(node)) {
+        ASSIGN_OR_RETURN(StartingNode starting, spawn_node(node));
+        started_nodes_.push_back(std::move(starting));
+      }
+    }
+    for (size_t index = first_index; index < started_nodes_.size(); ++index) {
+      const StartingNode& starting = started_nodes_[index];
+      RETURN_IF_ERROR(wait_for_notification(starting));
+      if (starting.node->role == proto::ROLE_CLIENT) {
+        RETURN_IF_ERROR(probe_mount(starting));
+      }
+    }
+    return {};
+  }
+
+ private:
+  Result<void> wait_for_notification(const StartingNode& starting) const {
+    return wait_until(starting, "did not become ready", [&] {
+      return recv(starting.readiness.descriptor.get(), nullptr, 0, 0) >= 0;
+    });
+  }
+
+  Result<void> probe_mount(const StartingNode& starting) const {
+    const LocalNode& node = *starting.node;
+    // In another process, because the call can block indefinitely.
+    ASSIGN_OR_RETURN(const Process probe,
+                     Process::spawn({"stat", "--printf=", node.mount_point}, node.log_path));
+    Result<void> result =
+        wait_until(starting, "did not answer stat", [&] { return probe.has_exited(); });
+    probe.send_signal(SIGKILL);
+    if (result && probe.get_failure()) {
+      return make_start_error(starting, "does not work");
+    }
+    return result;
+  }
+
+  Result<void> wait_until(const StartingNode& starting, std::string_view problem,
+                          const std::function<bool()>& is_done) const {
+    const Clock::time_point deadline = Clock::now() + timeout_;
+    while (!is_done()) {
+      std::ignore = starting.process.wait_for_exit(kPollInterval);
+      for (const StartingNode& other : started_nodes_) {
+        if (other.process.has_exited()) {
+          return make_start_error(other, other.process.get_failure().value_or("exited"));
+        }
+      }
+      if (Clock::now() > deadline) {
+        const auto seconds = std::chrono::round<std::chrono::seconds>(timeout_).count();
+        return make_start_error(starting, fmt::format("{} within {} s", problem, seconds));
+      }
+    }
+    return {};
+  }
+
+  const LocalCluster& cluster_;
+  const Duration timeout_;
+  std::vector<StartingNode> started_nodes_;
+};
+
+}  // namespace
+
+Result<void> start_missing_nodes(const LocalCluster& cluster) {
+  NodeLauncher launcher(cluster);
+  RETURN_IF_ERROR(
+      launcher.start_nodes([](const LocalNode& node) { return node.role != proto::ROLE_CLIENT; }));
+  return launcher.start_nodes(
+      [](const LocalNode& node) { return node.role == proto::ROLE_CLIENT; });
+}
+
+}  // namespace epochfs
