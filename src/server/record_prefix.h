@@ -7,7 +7,7 @@ enum class RecordPrefix : char {
   kShardState = 'c',   // Counters of the participant.
   kObject = 'o',       // Attributes, inline data and entries.
   kBlock = 'b',        // File data.
-  kBlockLength = 'e',  // The length of each block.
+  kBlockLength = 'f',  // The length of each block.
   kGarbage = 'd',      // Destroyed files whose blocks remain.
   kOrphan = 'n',       // Objects without a parent.
   kLease = 'l',        // Leases, by session.
