@@ -24,6 +24,10 @@ void configure_logging(CLI::App& app) {
 }
 
 void add_commands(CLI::App& app) {
+  add_mount_command(app);
+  add_status_command(app);
+  add_flush_command(app);
+  add_recover_command(app);
   add_cluster_command(app);
   add_server_command(app);
   add_edge_command(app);

@@ -1,0 +1,32 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "fuse/control_socket.h"
+#include "fuse/status_report.h"
+
+namespace epochfs {
+namespace {
+
+Result<void> recover_mount(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(path));
+  ASSIGN_OR_RETURN(const nlohmann::json report, send_control_request(mount, "recover"));
+  if (const nlohmann::json& discarded = report.at("discarded"); discarded.is_null()) {
+    fmt::print("No epoch was discarded.\n");
+  } else {
+    fmt::print("{}The mount is writable again. Files that were open must be reopened.\n",
+               format_discarded_epochs(discarded));
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_recover_command(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand(
+      "recover", "Report a mount's discarded epochs and make it writable again");
+  const auto path = std::make_shared<std::filesystem::path>();
+  command->add_option("path", *path, "A path in the mount")->type_name("PATH")->required();
+  set_command_action(*command, [path] { return recover_mount(*path); });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,35 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "fuse/control_socket.h"
+#include "fuse/status_report.h"
+
+namespace epochfs {
+namespace {
+
+struct StatusArguments {
+  std::filesystem::path path;
+  bool is_json = false;
+};
+
+Result<void> print_status(const StatusArguments& arguments) {
+  ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(arguments.path));
+  ASSIGN_OR_RETURN(const nlohmann::json status, send_control_request(mount, "status"));
+  fmt::print("{}", arguments.is_json ? status.dump() + '\n' : format_status(status));
+  return {};
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand(
+      "status", "Show a mount's session, unsaved work and waits, and the health of the cluster");
+  const auto arguments = std::make_shared<StatusArguments>();
+  command->add_option("path", arguments->path, "A path in the mount")
+      ->type_name("PATH")
+      ->required();
+  command->add_flag("--json", arguments->is_json, "Print one JSON object");
+  set_command_action(*command, [arguments] { return print_status(*arguments); });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,164 @@
+// GETATTR, SETATTR and STATFS.
+
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <optional>
+
+#include "fuse/attribute_conversion.h"
+#include "fuse/handlers.h"
+#include "model/limits.h"
+#include "model/range_map.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kStatfsBlockBytes = 4 * kKiB;
+
+std::optional<uint64_t> get_file_handle(const fuse_file_info* info) {
+  return info == nullptr ? std::nullopt : std::optional(info->fh);
+}
+
+Result<void> get_attributes(FuseRequest& request, Operation& operation, InodeId inode_id,
+                            std::optional<uint64_t> file_handle) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (file_handle) {
+    RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
+  }
+  if (adapter.get_fences().has_stale_data(inode_id)) {
+    adapter.get_fences().wait_for_data(inode_id, [&adapter, held = request.shared_from_this()] {
+      adapter.get_runner().run_request(held);
+    });
+    return tl::unexpected(Error{kPostponed});
+  }
+  ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
+  adapter.reply_with_attributes(request, inode);
+  return {};
+}
+
+// Stale names are checked only on arrival: a system call that began before their lease was released
+// may still use them.
+void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
+  FuseAdapter& adapter = get_adapter(handle);
+  RequestRunner& runner = adapter.get_runner();
+  const FuseRequestPointer request = adapter.make_request(
+      handle,
+      [inode_id, file_handle = get_file_handle(info)](FuseRequest& current, Operation& operation) {
+        return get_attributes(current, operation, inode_id, file_handle);
+      });
+  if (!adapter.get_fences().has_stale_names(inode_id)) {
+    runner.run_request(request);
+    return;
+  }
+  runner.hold_request(request);
+  adapter.get_fences().wait_for_names(inode_id, request->caller.get_thread_id(),
+                                      [&runner, request](InodeFences::Verdict verdict) {
+                                        if (verdict == InodeFences::Verdict::kRestart) {
+                                          runner.fail_request(request, std::errc{ESTALE});
+                                        } else {
+                                          runner.run_request(request);
+                                        }
+                                      });
+}
+
+AttributeChanges decode_changes(const struct stat& attributes, int field_mask) {
+  const auto has_field = [&](int field) { return (field_mask & field) != 0; };
+  AttributeChanges changes;
+  if (has_field(FUSE_SET_ATTR_MODE)) {
+    changes.mode = attributes.st_mode & kModeMask;
+  }
+  if (has_field(FUSE_SET_ATTR_UID)) {
+    changes.user_id = attributes.st_uid;
+  }
+  if (has_field(FUSE_SET_ATTR_GID)) {
+    changes.group_id = attributes.st_gid;
+  }
+  if (has_field(FUSE_SET_ATTR_SIZE)) {
+    changes.size_bytes = attributes.st_size;
+  }
+  if (has_field(FUSE_SET_ATTR_ATIME)) {
+    changes.access_time_ns =
+        has_field(FUSE_SET_ATTR_ATIME_NOW) ? kCurrentTime : get_time_ns(attributes.st_atim);
+  }
+  if (has_field(FUSE_SET_ATTR_MTIME)) {
+    changes.modification_time_ns =
+        has_field(FUSE_SET_ATTR_MTIME_NOW) ? kCurrentTime : get_time_ns(attributes.st_mtim);
+  }
+  return changes;
+}
+
+Result<void> set_attributes(FuseRequest& request, Operation& operation, InodeId inode_id,
+                            AttributeChanges changes, int field_mask,
+                            std::optional<uint64_t> file_handle) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (file_handle) {
+    RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
+  }
+  const Caller& caller = request.caller;
+  const bool needs_check = !file_handle && needs_permission_check(request, operation);
+  const bool has_clear_flag = (field_mask & FUSE_SET_ATTR_KILL_SUID) != 0;
+  if (needs_check || has_clear_flag || field_mask == 0) {
+    ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+    if (needs_check) {
+      RETURN_IF_ERROR(caller.check_changes(*access, changes));
+    }
+    // An empty request stands for chown(-1, -1), or precedes a write to a set-id file.
+    if (has_clear_flag ||
+        (field_mask == 0 && (caller.is_owner(*access) || caller.check_access(*access, W_OK)))) {
+      clear_set_id_bits(caller, *access, changes);
+    }
+  }
+  ASSIGN_OR_RETURN(const InodeView inode, operation.set_attributes(inode_id, changes));
+  adapter.record_change(inode_id);
+  adapter.reply_with_attributes(request, inode);
+  return {};
+}
+
+void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* attributes, int field_mask,
+                    fuse_file_info* info) {
+  FuseAdapter& adapter = get_adapter(handle);
+  const AttributeChanges changes = decode_changes(*attributes, field_mask);
+  const FuseRequestPointer request = adapter.make_request(
+      handle, [=, file_handle = get_file_handle(info)](FuseRequest& current, Operation& operation) {
+        return set_attributes(current, operation, inode_id, changes, field_mask, file_handle);
+      });
+  // A truncation suspends the write-back of the file, so it must not wait for one.
+  if (changes.size_bytes) {
+    request->locked_file_id = inode_id;
+    adapter.get_runner().run_request(request);
+    return;
+  }
+  // Earlier stores to mapped pages must precede a loosening, and must not replace a given time.
+  const KernelInode* inode = adapter.get_cache().find_inode(inode_id);
+  const bool may_loosen_subtree = inode != nullptr && inode->is_directory &&
+                                  (changes.mode || changes.user_id || changes.group_id);
+  adapter.run_after_write_back(may_loosen_subtree ? kAllKeys : make_object_range(inode_id), 0,
+                               request);
+}
+
+void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {
+  get_adapter(handle).run_request(
+      handle, [](FuseRequest& request, Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const SpaceUsage usage, operation.get_space_usage());
+        const Space free_space = usage.capacity - usage.used;
+        struct statvfs result{};
+        result.f_bsize = result.f_frsize = kStatfsBlockBytes;
+        result.f_blocks = usage.capacity.bytes / kStatfsBlockBytes;
+        result.f_bfree = result.f_bavail = free_space.bytes / kStatfsBlockBytes;
+        result.f_files = usage.capacity.inodes;
+        result.f_ffree = result.f_favail = free_space.inodes;
+        result.f_namemax = kMaxNameBytes;
+        fuse_reply_statfs(request.handle, &result);
+        return {};
+      });
+}
+
+}  // namespace
+
+void add_attribute_handlers(fuse_lowlevel_ops& operations) {
+  operations.getattr = handle_getattr;
+  operations.setattr = handle_setattr;
+  operations.statfs = handle_statfs;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,206 @@
+#include "fuse/cache_invalidator.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+// Time without progress after which a batch counts as stalled, if a request may be blocking it.
+constexpr Duration kStallTimeout = std::chrono::milliseconds(2);
+// The same if only unrelated requests are blocked. Those can occupy all notification threads.
+constexpr Duration kUnrelatedStallTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+CacheInvalidator::CacheInvalidator(Runtime& runtime, Notifier& notifier, KernelCache& cache,
+                                   InodeFences& fences, RecentReplies& recent_replies)
+    : runtime_(runtime),
+      notifier_(notifier),
+      cache_(cache),
+      fences_(fences),
+      recent_replies_(recent_replies),
+      timer_(runtime) {}
+
+void CacheInvalidator::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
+  const TimePoint now = runtime_.get_time();
+  StaleState state = cache_.take_stale_state(ranges, now);
+  const auto batch = std::make_shared<Batch>();
+  batch->on_done = std::move(on_done);
+  invalidations_.push_back(batch);
+  for (const InodeNotification& inode : state.inodes) {
+    fences_.begin_data_invalidation(inode.inode_id);
+  }
+  for (const InodeId file_id : state.files_with_pages) {
+    if (batch->file_ids.insert(file_id).second) {
+      fences_.begin_data_invalidation(file_id);
+    }
+  }
+  for (const auto& [directory_id, stale] : state.live_names) {
+    batch->directory_ids.insert(directory_id);
+    fences_.begin_name_invalidation(directory_id, stale.expiry_time);
+  }
+  std::vector<InodeNotification> inodes = state.inodes;
+  Task on_invalidated = [this, batch, state = std::move(state)]() mutable {
+    start_blocking_jobs(batch, std::move(state));
+  };
+  if (inodes.empty()) {
+    runtime_.post_task(std::move(on_invalidated));
+  } else {
+    notifier_.invalidate_inodes(std::move(inodes), recent_replies_.find_threads(ranges, now),
+                                std::move(on_invalidated));
+  }
+}
+
+void CacheInvalidator::start_blocking_jobs(const BatchPointer& batch, StaleState state) {
+  batch->has_invalidated_inodes = true;
+  for (const InodeNotification& inode : state.inodes) {
+    fences_.end_data_invalidation(inode.inode_id);
+  }
+  for (const InodeId file_id : batch->file_ids) {
+    notifier_.invalidate_pages(file_id, [this, batch, file_id] {
+      fences_.end_data_invalidation(file_id);
+      batch->file_ids.erase(file_id);
+      record_progress(*batch);
+    });
+  }
+  for (auto& entry : state.live_names) {
+    const InodeId directory_id = entry.first;
+    notifier_.invalidate_names(directory_id, std::move(entry.second.names),
+                               [this, batch, directory_id] {
+                                 fences_.end_name_invalidation(directory_id, !batch->on_done);
+                                 batch->directory_ids.erase(directory_id);
+                                 record_progress(*batch);
+                               });
+  }
+  drop_unused_names();
+  record_progress(*batch);
+}
+
+bool CacheInvalidator::write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) {
+  const std::vector<InodeId> file_ids = cache_.find_mapped_files(ranges);
+  if (file_ids.empty()) {
+    return false;
+  }
+  const auto batch = std::make_shared<Batch>(Batch{.on_done = std::move(on_done),
+                                                   .has_invalidated_inodes = true,
+                                                   .file_ids = {file_ids.begin(), file_ids.end()},
+                                                   .progress_time = runtime_.get_time()});
+  write_backs_.push_back(batch);
+  for (const InodeId file_id : file_ids) {
+    write_back_files({file_id}, [this, batch, file_id] {
+      batch->file_ids.erase(file_id);
+      record_progress(*batch);
+    });
+  }
+  timer_.start_once(kStallTimeout, [this] { review_batches(); });
+  return true;
+}
+
+void CacheInvalidator::write_back_files(const std::vector<InodeId>& inode_ids, Task on_done) {
+  PROBE("fuse.mapping_write_back");
+  const auto remaining_count = std::make_shared<size_t>(inode_ids.size());
+  for (const InodeId inode_id : inode_ids) {
+    KernelInode& inode = *cache_.find_inode(inode_id);
+    inode.has_pages = false;
+    ++inode.write_back_count;
+    notifier_.invalidate_pages(inode_id, [this, inode_id, remaining_count, on_done] {
+      KernelInode* current = cache_.find_inode(inode_id);
+      if (current != nullptr && current->write_back_count != 0) {
+        --current->write_back_count;
+      }
+      if (--*remaining_count == 0) {
+        on_done();
+      }
+    });
+  }
+}
+
+void CacheInvalidator::invalidate_file(InodeId inode_id) {
+  fences_.begin_data_invalidation(inode_id);
+  notifier_.invalidate_attributes(inode_id);
+  notifier_.invalidate_pages(inode_id,
+                             [this, inode_id] { fences_.end_data_invalidation(inode_id); });
+}
+
+void CacheInvalidator::invalidate_name(InodeId parent_id, std::string_view name,
+                                       TimePoint expiry_time) {
+  fences_.begin_name_invalidation(parent_id, expiry_time);
+  fences_.raise_name_fence(parent_id);
+  notifier_.invalidate_attributes(parent_id);
+  notifier_.invalidate_names(
+      parent_id, {{.name = std::string(name), .is_expire_only = true}},
+      [this, parent_id] { fences_.end_name_invalidation(parent_id, /*has_raised_fence=*/true); });
+}
+
+void CacheInvalidator::drop_unused_names() {
+  if (cache_.has_unused_names()) {
+    for (auto& [parent_id, names] : cache_.take_unused_names()) {
+      notifier_.invalidate_names(parent_id, std::move(names), [] {});
+    }
+  }
+}
+
+void CacheInvalidator::add_blocked_request(InodeId file_id) { ++blocked_request_counts_[file_id]; }
+
+void CacheInvalidator::remove_blocked_request(InodeId file_id) {
+  if (--blocked_request_counts_.at(file_id) == 0) {
+    blocked_request_counts_.erase(file_id);
+  }
+}
+
+bool CacheInvalidator::is_finished_or_stalled(const Batch& batch) const {
+  if (!batch.has_invalidated_inodes) {
+    return false;
+  }
+  if (batch.file_ids.empty() && batch.directory_ids.empty()) {
+    return true;
+  }
+  const Duration idle_duration = runtime_.get_time() - batch.progress_time;
+  if (idle_duration < kStallTimeout ||
+      (blocked_request_counts_.empty() && !fences_.has_name_waiters())) {
+    return false;
+  }
+  // Any blocked request can block a directory, because a rename waits for one lock with another.
+  return idle_duration >= kUnrelatedStallTimeout ||
+         std::ranges::all_of(batch.file_ids, [this](InodeId file_id) {
+           return blocked_request_counts_.contains(file_id);
+         });
+}
+
+void CacheInvalidator::record_progress(Batch& batch) {
+  batch.progress_time = runtime_.get_time();
+  review_batches();
+}
+
+void CacheInvalidator::review_batches() {
+  std::vector<Task> completions;
+  while (!invalidations_.empty() && is_finished_or_stalled(*invalidations_.front())) {
+    Batch& batch = *invalidations_.front();
+    for (const InodeId directory_id : batch.directory_ids) {
+      fences_.raise_name_fence(directory_id);
+    }
+    if (!batch.file_ids.empty()) {
+      PROBE("fuse.page_fence");
+    }
+    completions.push_back(std::exchange(batch.on_done, nullptr));
+    invalidations_.pop_front();
+  }
+  for (const BatchPointer& batch : write_backs_) {
+    if (is_finished_or_stalled(*batch)) {
+      completions.push_back(std::exchange(batch->on_done, nullptr));
+    }
+  }
+  std::erase_if(write_backs_, [](const BatchPointer& batch) { return !batch->on_done; });
+  if ((!invalidations_.empty() || !write_backs_.empty()) && !timer_.is_pending()) {
+    timer_.start_once(kStallTimeout, [this] { review_batches(); });
+  }
+  for (const Task& on_done : completions) {
+    on_done();
+  }
+}
+
+}  // namespace epochfs

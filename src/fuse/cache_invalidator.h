@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "client/client.h"
+#include "fuse/inode_fences.h"
+#include "fuse/kernel_cache.h"
+#include "fuse/notifier.h"
+#include "fuse/recent_replies.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Makes the kernel's caches follow the client's leases.
+//
+// An invalidation can wait for a kernel lock whose holder waits for a lease, and that lease can
+// wait for this invalidation or for one on another client. So a recall never waits for a blocked
+// request: once the invalidation stalls, the affected inodes are fenced, the lease is released, and
+// the invalidation completes in the background.
+class CacheInvalidator final : public UpperCache {
+ public:
+  // The references must outlive this object, and `notifier` must run no callback after it.
+  CacheInvalidator(Runtime& runtime, Notifier& notifier, KernelCache& cache, InodeFences& fences,
+                   RecentReplies& recent_replies);
+
+  void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
+  // Gives up on a file whose write-back waits for a blocked request.
+  bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override;
+  // Writes back the mapped pages of `inode_ids`, however long that takes.
+  void write_back_files(const std::vector<InodeId>& inode_ids, Task on_done);
+
+  // Each corrects what the kernel will wrongly infer from the reply that is being made.
+  void invalidate_file(InodeId inode_id);
+  void invalidate_name(InodeId parent_id, std::string_view name, TimePoint expiry_time);
+
+  // Drops the names that KernelCache no longer needs. Nothing waits for that.
+  void drop_unused_names();
+
+  // Brackets the time in which a request waits for the client. `file_id` is the file whose pages it
+  // may have locked, or 0.
+  void add_blocked_request(InodeId file_id);
+  void remove_blocked_request(InodeId file_id);
+
+ private:
+  struct Batch {
+    Task on_done;  // Empty once it has run.
+    bool has_invalidated_inodes = false;
+    absl::btree_set<InodeId> file_ids;       // With an incomplete page invalidation.
+    absl::btree_set<InodeId> directory_ids;  // With an incomplete name invalidation.
+    TimePoint progress_time;
+  };
+  using BatchPointer = std::shared_ptr<Batch>;
+
+  void start_blocking_jobs(const BatchPointer& batch, StaleState state);
+  [[nodiscard]] bool is_finished_or_stalled(const Batch& batch) const;
+  void record_progress(Batch& batch);
+  void review_batches();
+
+  Runtime& runtime_;
+  Notifier& notifier_;
+  KernelCache& cache_;
+  InodeFences& fences_;
+  RecentReplies& recent_replies_;
+  // Completed in order, because an earlier batch may hold names that a later one also covers.
+  std::deque<BatchPointer> invalidations_;
+  std::vector<BatchPointer> write_backs_;
+  absl::flat_hash_map<InodeId, uint32_t> blocked_request_counts_;
+  Timer timer_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,104 @@
+#include "fuse/control_handlers.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "fuse/status_report.h"
+#include "model/range_map.h"
+
+namespace epochfs {
+namespace {
+
+using nlohmann::json;
+
+// Runs as a task.
+using CommandFunction = void (*)(FuseAdapter&, const ControlRequest&, ControlReplyCallback);
+
+void handle_flush(FuseAdapter& adapter, const ControlRequest& /*request*/,
+                  ControlReplyCallback on_reply) {
+  flush_mount(adapter, [on_reply = std::move(on_reply)](Result<void> result) {
+    on_reply(result.map([] { return json::object(); }));
+  });
+}
+
+// The client's part is read first, so that it describes the time of the request.
+void handle_status(FuseAdapter& adapter, const ControlRequest& request,
+                   ControlReplyCallback on_reply) {
+  adapter.get_client().get_cluster_status(
+      [&adapter, status = adapter.get_client().get_status(), is_from_owner = request.is_from_owner,
+       on_reply = std::move(on_reply)](const Result<proto::ClusterStatusReply>& cluster) {
+        json report = encode_status(status, cluster, /*includes_paths=*/is_from_owner);
+        report["kernel"] = {{"inode_count", adapter.get_cache().get_inode_count()},
+                            {"name_count", adapter.get_cache().get_name_count()}};
+        report["probes"] = get_probe_counts();
+        on_reply(std::move(report));
+      });
+}
+
+void handle_recover(FuseAdapter& adapter, const ControlRequest& request,
+                    ControlReplyCallback on_reply) {
+  if (!request.is_from_owner) {
+    on_reply(make_error(std::errc::operation_not_permitted,
+                        "only root and the user who mounted may recover"));
+    return;
+  }
+  json report = {{"discarded", nullptr}};
+  if (const auto discarded = adapter.get_client().acknowledge_discarded_epochs()) {
+    spdlog::info("{} discarded epochs were acknowledged", discarded->epoch_count);
+    report["discarded"] = encode_discarded_epochs(*discarded, /*includes_paths=*/true);
+  }
+  on_reply(std::move(report));
+}
+
+// The flush comes first, so that the check covers this mount's mutations. A failed flush is no
+// reason to leave the committed state unchecked.
+void handle_fsck(FuseAdapter& adapter, const ControlRequest& request,
+                 ControlReplyCallback on_reply) {
+  if (!request.is_from_owner) {
+    on_reply(make_error(std::errc::operation_not_permitted,
+                        "only root and the user who mounted may run a check"));
+    return;
+  }
+  const auto encode_report = [](const CheckReport& report) {
+    return json{{"object_count", report.object_count},
+                {"used_bytes", report.used.bytes},
+                {"compared_replica_count", report.compared_replica_count},
+                {"defects", report.defects},
+                {"warnings", report.warnings}};
+  };
+  flush_mount(adapter, [&adapter, encode_report, on_reply = std::move(on_reply)](Result<void>) {
+    adapter.get_client().check_file_system([encode_report, on_reply](Result<CheckReport> report) {
+      on_reply(report.map(encode_report));
+    });
+  });
+}
+
+}  // namespace
+
+void flush_mount(FuseAdapter& adapter, std::function<void(Result<void>)> on_done) {
+  adapter.run_after_write_back(kAllKeys, 0, [&adapter, on_done = std::move(on_done)] {
+    adapter.get_client().run_operation([on_done](Operation& operation) {
+      Result<void> result = operation.flush_mutations();
+      if (result || result.error().code != kWouldBlock) {
+        on_done(std::move(result));
+      }
+    });
+  });
+}
+
+ControlHandlers make_control_handlers(ThreadedRuntime& runtime, FuseAdapter& adapter) {
+  const auto make_handler = [&](CommandFunction function) -> ControlHandler {
+    return [&runtime, &adapter, function](const ControlRequest& request,
+                                          ControlReplyCallback on_reply) {
+      runtime.run_serialized([&] { function(adapter, request, std::move(on_reply)); });
+    };
+  };
+  return {
+      {"flush", make_handler(handle_flush)},
+      {"fsck", make_handler(handle_fsck)},
+      {"recover", make_handler(handle_recover)},
+      {"status", make_handler(handle_status)},
+  };
+}
+
+}  // namespace epochfs

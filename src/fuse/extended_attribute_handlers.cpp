@@ -1,0 +1,126 @@
+// GETXATTR, LISTXATTR, SETXATTR and REMOVEXATTR.
+
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <string>
+
+#include "fuse/handlers.h"
+
+namespace epochfs {
+namespace {
+
+constexpr std::string_view kUserPrefix = "user.";
+constexpr std::string_view kTrustedPrefix = "trusted.";
+constexpr std::string_view kSecurityPrefix = "security.";
+
+// Excludes the "system." namespace: an ACL that is stored but not enforced would mislead.
+Result<void> validate_namespace(std::string_view name) {
+  if (name.starts_with(kUserPrefix) || name.starts_with(kTrustedPrefix) ||
+      name.starts_with(kSecurityPrefix)) {
+    return {};
+  }
+  return make_error(std::errc::not_supported, "extended attribute {:?} has an unknown namespace",
+                    name);
+}
+
+const std::string* find_value(const proto::Access& access, std::string_view name) {
+  const auto& attributes = access.extended_attributes();
+  const auto attribute = std::ranges::find(attributes, name, &proto::ExtendedAttribute::name);
+  return attribute == attributes.end() ? nullptr : &attribute->value();
+}
+
+// A request with `capacity_bytes` of 0 asks only for the size.
+Result<void> reply_with_value(const FuseRequest& request, std::string_view value,
+                              size_t capacity_bytes) {
+  if (capacity_bytes == 0) {
+    fuse_reply_xattr(request.handle, value.size());
+  } else if (value.size() > capacity_bytes) {
+    fuse_reply_err(request.handle, ERANGE);
+  } else {
+    fuse_reply_buf(request.handle, value.data(), value.size());
+  }
+  return {};
+}
+
+Result<const proto::Access*> get_checked_access(const FuseRequest& request, Operation& operation,
+                                                InodeId inode_id, std::string_view name,
+                                                uint32_t mask) {
+  RETURN_IF_ERROR(validate_namespace(name));
+  if (name.starts_with(kUserPrefix)) {
+    RETURN_IF_ERROR(recheck_access(request, operation, inode_id, mask));
+  }
+  return operation.get_access(inode_id);
+}
+
+void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_name,
+                     size_t capacity_bytes) {
+  get_adapter(handle).run_request(
+      handle,
+      [=, name = std::string(raw_name)](FuseRequest& request,
+                                        Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const proto::Access* access,
+                         get_checked_access(request, operation, inode_id, name, R_OK));
+        const std::string* value = find_value(*access, name);
+        if (value == nullptr) {
+          return tl::unexpected(Error{std::errc::no_message_available});
+        }
+        return reply_with_value(request, *value, capacity_bytes);
+      });
+}
+
+void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_bytes) {
+  get_adapter(handle).run_request(
+      handle, [=](FuseRequest& request, Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+        std::string names;
+        for (const proto::ExtendedAttribute& attribute : access->extended_attributes()) {
+          if (request.caller.is_root() || !attribute.name().starts_with(kTrustedPrefix)) {
+            names.append(attribute.name()).push_back('\0');
+          }
+        }
+        return reply_with_value(request, names, capacity_bytes);
+      });
+}
+
+// Removes the attribute if `value` is absent.
+void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
+                      std::optional<std::string> value, int flags) {
+  get_adapter(handle).run_request(
+      handle,
+      [inode_id, flags, name = std::string(raw_name), value = std::move(value)](
+          FuseRequest& request, Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const proto::Access* access,
+                         get_checked_access(request, operation, inode_id, name, W_OK));
+        const bool exists = find_value(*access, name) != nullptr;
+        if ((flags & (exists ? XATTR_CREATE : XATTR_REPLACE)) != 0) {
+          return make_error(exists ? std::errc::file_exists : std::errc::no_message_available,
+                            "extended attribute {:?} conflicts with flags={}", name, flags);
+        }
+        RETURN_IF_ERROR(operation.set_attributes(
+            inode_id, {.extended_attribute = ExtendedAttributeChange{name, value}}));
+        get_adapter(request.handle).record_change(inode_id);
+        return reply_with_success(request);
+      });
+}
+
+void handle_setxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name, const char* value,
+                     size_t size_bytes, int flags) {
+  change_attribute(handle, inode_id, name, std::string(value, size_bytes), flags);
+}
+
+void handle_removexattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name) {
+  change_attribute(handle, inode_id, name, std::nullopt, XATTR_REPLACE);
+}
+
+}  // namespace
+
+void add_extended_attribute_handlers(fuse_lowlevel_ops& operations) {
+  operations.getxattr = handle_getxattr;
+  operations.listxattr = handle_listxattr;
+  operations.setxattr = handle_setxattr;
+  operations.removexattr = handle_removexattr;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,166 @@
+#include "fuse/fuse_adapter.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "fuse/attribute_conversion.h"
+#include "fuse/handlers.h"
+
+namespace epochfs {
+namespace {
+
+// The kernel starts a timeout when the requesting thread runs again, and rounds it up.
+constexpr Duration kTimeoutMargin = std::chrono::milliseconds(250);
+
+double get_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+FuseAdapter::FuseAdapter(Runtime& runtime, Notifier& notifier, const FuseAdapterOptions& options)
+    : runtime_(runtime),
+      notifier_(notifier),
+      options_(options),
+      cache_(options.max_name_count),
+      fences_(runtime, read_system_call),
+      invalidator_(runtime, notifier, cache_, fences_, recent_replies_) {}
+
+void FuseAdapter::attach_client(Client& client) {
+  client_ = &client;
+  runner_ = std::make_unique<RequestRunner>(runtime_, client, invalidator_);
+}
+
+fuse_lowlevel_ops FuseAdapter::make_operations() {
+  fuse_lowlevel_ops operations{};
+  add_attribute_handlers(operations);
+  add_data_handlers(operations);
+  add_entry_handlers(operations);
+  add_extended_attribute_handlers(operations);
+  add_lookup_handlers(operations);
+  add_open_file_handlers(operations);
+  return operations;
+}
+
+FuseRequestPointer FuseAdapter::make_request(fuse_req_t handle, FuseRequest::Body body) {
+  const fuse_ctx& context = *fuse_req_ctx(handle);
+  recent_replies_.record_request(context.pid);
+  return std::make_shared<FuseRequest>(handle, Caller(context.uid, context.gid, context.pid),
+                                       std::move(body));
+}
+
+void FuseAdapter::run_request(fuse_req_t handle, FuseRequest::Body body) {
+  runner_->run_request(make_request(handle, std::move(body)));
+}
+
+void FuseAdapter::run_after_write_back(const KeyRange& range, InodeId excluded_id, Task task) {
+  std::vector<InodeId> file_ids = cache_.find_mapped_files({range});
+  std::erase(file_ids, excluded_id);
+  if (file_ids.empty()) {
+    task();
+  } else {
+    invalidator_.write_back_files(file_ids, std::move(task));
+  }
+}
+
+void FuseAdapter::run_after_write_back(const KeyRange& range, InodeId excluded_id,
+                                       const FuseRequestPointer& request) {
+  run_after_write_back(range, excluded_id, [this, request] { runner_->run_request(request); });
+  if (request->handle != nullptr) {
+    runner_->hold_request(request);
+  }
+}
+
+fuse_entry_param FuseAdapter::make_entry(const FuseRequest& request, InodeId parent_id,
+                                         std::string_view name, const InodeView* child) {
+  const Duration timeout = get_cache_timeout();
+  fuse_entry_param entry{};
+  if (child != nullptr) {
+    entry.ino = child->inode_id;
+    entry.attr = make_stat(*child);
+    entry.attr_timeout = get_attribute_timeout_seconds(entry.ino, timeout);
+    if (cache_.add_lookup(entry.ino, S_ISDIR(entry.attr.st_mode))) {
+      client_->add_reference(entry.ino);
+    }
+  }
+  const bool is_cached = timeout > Duration::zero() && !fences_.is_contended(parent_id) &&
+                         (child != nullptr || !cache_.is_full());
+  entry.entry_timeout = is_cached ? get_seconds(timeout) : 0;
+  const TimePoint now = runtime_.get_time();
+  cache_.record_name(parent_id, name, entry.ino, now,
+                     is_cached ? now + timeout + kTimeoutMargin : now);
+  recent_replies_.record_reply(request.caller.get_thread_id(), parent_id, entry.ino, now);
+  invalidator_.drop_unused_names();
+  return entry;
+}
+
+void FuseAdapter::reply_with_attributes(const FuseRequest& request, const InodeView& inode) {
+  const struct stat attributes = make_stat(inode);
+  recent_replies_.record_reply(request.caller.get_thread_id(), 0, inode.inode_id,
+                               runtime_.get_time());
+  fuse_reply_attr(request.handle, &attributes,
+                  get_attribute_timeout_seconds(inode.inode_id, get_cache_timeout()));
+}
+
+void FuseAdapter::record_listing(const FuseRequest& request, InodeId directory_id) {
+  recent_replies_.record_reply(request.caller.get_thread_id(), directory_id,
+                               RecentReplies::kAnyInodeId, runtime_.get_time());
+}
+
+void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
+  if (cache_.drop_lookups(inode_id, lookup_count)) {
+    client_->drop_references(inode_id, 1);
+  }
+}
+
+void FuseAdapter::open_file(InodeId inode_id, fuse_file_info& info) {
+  const int access_mode = info.flags & O_ACCMODE;
+  const KernelInode* inode = cache_.find_inode(inode_id);
+  // The page cache would split an append at a page boundary, and store it at a stale offset.
+  const OpenFile file{.discard_count = client_->get_discard_count(),
+                      .saved_change_count = inode == nullptr ? 0 : inode->change_count,
+                      .is_read_write = access_mode == O_RDWR,
+                      .is_direct = access_mode == O_WRONLY && (info.flags & O_APPEND) != 0};
+  cache_.open_file(inode_id, file.is_read_write);
+  info.fh = ++last_file_handle_;
+  info.keep_cache = 1;
+  info.direct_io = file.is_direct ? 1 : 0;
+  info.noflush = access_mode == O_RDONLY && (info.flags & (O_CREAT | O_TRUNC)) == 0 ? 1 : 0;
+  open_files_.emplace(info.fh, file);
+}
+
+void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
+  if (const auto node = open_files_.extract(file_handle)) {
+    cache_.close_file(inode_id, node.mapped().is_read_write);
+    invalidator_.drop_unused_names();
+  }
+}
+
+Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {
+  const auto file = open_files_.find(file_handle);
+  if (file == open_files_.end()) {
+    return make_error(std::errc::bad_file_descriptor, "file_handle={} is not open", file_handle);
+  }
+  if (file->second.discard_count != client_->get_discard_count()) {
+    return make_error(std::errc::io_error, "epochs were discarded since file_handle={} was opened",
+                      file_handle);
+  }
+  return &file->second;
+}
+
+void FuseAdapter::record_change(InodeId inode_id) {
+  if (KernelInode* inode = cache_.find_inode(inode_id)) {
+    ++inode->change_count;
+  }
+}
+
+Duration FuseAdapter::get_cache_timeout() const {
+  return std::max(client_->get_remaining_lease_duration(), kTimeoutMargin) - kTimeoutMargin;
+}
+
+double FuseAdapter::get_attribute_timeout_seconds(InodeId inode_id, Duration timeout) const {
+  return fences_.is_invalidating(inode_id) ? 0 : get_seconds(timeout);
+}
+
+}  // namespace epochfs

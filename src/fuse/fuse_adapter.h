@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "client/client.h"
+#include "fuse/cache_invalidator.h"
+#include "fuse/inode_fences.h"
+#include "fuse/kernel_cache.h"
+#include "fuse/libfuse.h"
+#include "fuse/recent_replies.h"
+#include "fuse/request_runner.h"
+
+namespace epochfs {
+
+struct FuseAdapterOptions {
+  bool is_close_durable = true;
+  uint64_t max_name_count = 0;  // See KernelCache.
+};
+
+struct OpenFile {
+  uint64_t discard_count = 0;       // Client::get_discard_count() when it was opened.
+  uint64_t saved_change_count = 0;  // KernelInode::change_count when it was opened or saved.
+  bool is_read_write = false;
+  bool is_direct = false;  // Its writes bypass the page cache.
+};
+
+// The state that the request handlers share, and the steps that they have in common. Follows the
+// threading rule of its Runtime.
+class FuseAdapter {
+ public:
+  FuseAdapter(Runtime& runtime, Notifier& notifier, const FuseAdapterOptions& options);
+
+  // Must precede the first request. `client` must use get_invalidator() as its UpperCache.
+  void attach_client(Client& client);
+
+  // Returns the handlers, which expect this object in the FuseChannel of their session.
+  [[nodiscard]] static fuse_lowlevel_ops make_operations();
+
+  [[nodiscard]] const FuseAdapterOptions& get_options() const { return options_; }
+  [[nodiscard]] Runtime& get_runtime() { return runtime_; }
+  [[nodiscard]] Notifier& get_notifier() { return notifier_; }
+  [[nodiscard]] Client& get_client() { return *client_; }
+  [[nodiscard]] KernelCache& get_cache() { return cache_; }
+  [[nodiscard]] InodeFences& get_fences() { return fences_; }
+  [[nodiscard]] CacheInvalidator& get_invalidator() { return invalidator_; }
+  [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
+
+  [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body);
+  void run_request(fuse_req_t handle, FuseRequest::Body body);
+  // Runs `task` once the dirty mapped pages of the files in `range`, except `excluded_id`, have
+  // been passed to the client: at once if there can be none.
+  void run_after_write_back(const KeyRange& range, InodeId excluded_id, Task task);
+  void run_after_write_back(const KeyRange& range, InodeId excluded_id,
+                            const FuseRequestPointer& request);
+
+  // Returns the reply for a name, which is absent if `child` is nullptr, and records that the
+  // kernel caches it. The reply must be sent.
+  [[nodiscard]] fuse_entry_param make_entry(const FuseRequest& request, InodeId parent_id,
+                                            std::string_view name, const InodeView* child);
+  void reply_with_attributes(const FuseRequest& request, const InodeView& inode);
+  void record_listing(const FuseRequest& request, InodeId directory_id);
+  void forget_inode(InodeId inode_id, uint64_t lookup_count);
+
+  // Fills `info` for the reply to an OPEN or CREATE.
+  void open_file(InodeId inode_id, fuse_file_info& info);
+  void close_file(InodeId inode_id, uint64_t file_handle);
+  // Fails with EIO if epochs were discarded since the file was opened.
+  [[nodiscard]] Result<OpenFile*> find_open_file(uint64_t file_handle);
+  // Makes the next close of each writable descriptor of the inode save.
+  void record_change(InodeId inode_id);
+
+ private:
+  [[nodiscard]] Duration get_cache_timeout() const;
+  [[nodiscard]] double get_attribute_timeout_seconds(InodeId inode_id, Duration timeout) const;
+
+  Runtime& runtime_;
+  Notifier& notifier_;
+  FuseAdapterOptions options_;
+  KernelCache cache_;
+  InodeFences fences_;
+  RecentReplies recent_replies_;
+  CacheInvalidator invalidator_;
+  Client* client_ = nullptr;
+  std::unique_ptr<RequestRunner> runner_;
+  absl::flat_hash_map<uint64_t, OpenFile> open_files_;
+  uint64_t last_file_handle_ = 0;
+};
+
+}  // namespace epochfs

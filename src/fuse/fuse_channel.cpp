@@ -1,0 +1,198 @@
+#include "fuse/fuse_channel.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <chrono>
+
+#include "fuse/kernel_protocol.h"
+
+namespace epochfs {
+namespace {
+
+// A worker that finds this many requests in a row without waiting activates another one. One caller
+// alone queues up to three: a RELEASE, a FORGET and its next request.
+constexpr uint32_t kBacklogRequestCount = 4;
+
+ssize_t read_message(int descriptor, void* buffer, size_t size_bytes, void* /*context*/) {
+  return read(descriptor, buffer, size_bytes);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FuseChannel>> FuseChannel::create(ThreadedRuntime& runtime,
+                                                         fuse_lowlevel_ops operations,
+                                                         FuseChannelOptions options) {
+  std::unique_ptr<FuseChannel> channel(new FuseChannel(runtime, std::move(options)));
+  if (!channel->stop_event_.is_valid()) {
+    return make_system_error("cannot create an eventfd");
+  }
+  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
+  for (const char* argument : {"epochfs", "-o", channel->options_.mount_options.c_str()}) {
+    fuse_opt_add_arg(&arguments, argument);
+  }
+  operations.init = negotiate_capabilities;
+  channel->session_ = fuse_session_new(&arguments, &operations, sizeof(operations), channel.get());
+  fuse_opt_free_args(&arguments);
+  if (channel->session_ == nullptr) {
+    return make_error(std::errc::invalid_argument, "libfuse rejected mount_options={:?}",
+                      channel->options_.mount_options);
+  }
+  return channel;
+}
+
+FuseChannel::FuseChannel(ThreadedRuntime& runtime, FuseChannelOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      stop_event_(eventfd(0, EFD_CLOEXEC)),
+      workers_(options_.max_worker_count) {}
+
+FuseChannel::~FuseChannel() {
+  stop_workers();
+  for (Worker& worker : workers_) {
+    if (worker.thread.joinable()) {
+      worker.thread.join();
+    }
+  }
+  if (session_ != nullptr) {
+    fuse_session_unmount(session_);
+    fuse_session_destroy(session_);
+  }
+}
+
+Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_context) {
+  handler_context_ = handler_context;
+  if (fuse_session_mount(session_, mount_path.c_str()) != 0) {
+    return make_error(std::errc::io_error, "cannot mount {:?} with options {:?}", mount_path,
+                      options_.mount_options);
+  }
+  const int descriptor = fuse_session_fd(session_);
+  const fuse_custom_io io{.writev = DispatchScope::write_message, .read = read_message};
+  if (fuse_session_custom_io(session_, &io, descriptor) != 0 ||
+      fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
+    return make_system_error("cannot configure the FUSE device");
+  }
+  for (Worker& worker : workers_) {
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  }
+  activate_worker();
+  return {};
+}
+
+void FuseChannel::wait_for_replies() const {
+  for (const Worker& worker : workers_) {
+    const uint64_t phase = worker.reply_phase;
+    while (phase % 2 == 1 && worker.reply_phase == phase) {
+      std::this_thread::sleep_for(std::chrono::microseconds(20));
+    }
+  }
+}
+
+void* FuseChannel::get_handler_context(fuse_req_t handle) {
+  return static_cast<FuseChannel*>(fuse_req_userdata(handle))->handler_context_;
+}
+
+bool FuseChannel::must_clear_set_id_bits() { return DispatchScope::has_clear_set_id_flag(); }
+
+// Idle workers wait here and not on the device, where each request would wake one of them.
+void FuseChannel::run_worker(Worker& worker) {
+  pthread_setname_np(pthread_self(), "fuse-worker");
+
+  const auto buffer = std::make_unique_for_overwrite<char[]>(kRequestBufferBytes);
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      activation_.wait(lock, [this] { return is_stopping_ || pending_activation_count_ != 0; });
+      if (is_stopping_) {
+        return;
+      }
+      --pending_activation_count_;
+    }
+    serve_requests(worker, buffer.get());
+  }
+}
+
+void FuseChannel::serve_requests(Worker& worker, char* buffer) {
+  const int descriptor = fuse_session_fd(session_);
+  uint32_t consecutive_count = 0;
+  auto poll_deadline = std::chrono::steady_clock::now() + options_.busy_poll_duration;
+  while (!is_stopping_) {
+    const ssize_t size_bytes = read(descriptor, buffer, kRequestBufferBytes);
+    if (size_bytes > 0) {
+      if (++consecutive_count % kBacklogRequestCount == 0) {
+        activate_worker();
+      }
+      dispatch_request(worker, buffer);
+      poll_deadline = std::chrono::steady_clock::now() + options_.busy_poll_duration;
+      continue;
+    }
+    if (errno != EAGAIN && errno != EINTR && errno != ENOENT) {
+      stop_workers();
+      if (options_.on_unmounted) {
+        options_.on_unmounted();
+      }
+      return;
+    }
+    consecutive_count = 0;
+    if (std::chrono::steady_clock::now() >= poll_deadline) {
+      if (try_to_deactivate_worker()) {
+        return;
+      }
+      std::array<pollfd, 2> events{{{descriptor, POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
+      poll(events.data(), events.size(), -1);
+    }
+  }
+}
+
+void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
+  {
+    DispatchScope scope(fuse_session_fd(session_), buffer);
+    const fuse_buf request{.size = scope.translate_request(), .mem = buffer};
+    runtime_.run_serialized([&] {
+      ++worker.reply_phase;
+      if (is_refusing_) {
+        scope.refuse_request();
+      } else {
+        fuse_session_process_buf(session_, &request);
+      }
+    });
+  }
+  ++worker.reply_phase;
+}
+
+void FuseChannel::activate_worker() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (active_worker_count_ == workers_.size() || pending_activation_count_ != 0) {
+      return;
+    }
+    ++active_worker_count_;
+    ++pending_activation_count_;
+  }
+  activation_.notify_one();
+}
+
+bool FuseChannel::try_to_deactivate_worker() {
+  const std::lock_guard lock(mutex_);
+  if (active_worker_count_ - pending_activation_count_ == 1) {
+    return false;
+  }
+  --active_worker_count_;
+  return true;
+}
+
+void FuseChannel::stop_workers() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  activation_.notify_all();
+  eventfd_write(stop_event_.get(), 1);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+#include "fuse/libfuse.h"
+#include "net/threaded_runtime.h"
+
+namespace epochfs {
+
+struct FuseChannelOptions {
+  std::string mount_options;  // Comma-separated, as libfuse takes them.
+  uint32_t max_worker_count = 1;
+  // How long a worker polls for the next request before it sleeps. Most of the cost of a request is
+  // the wake-up of a sleeping thread.
+  Duration busy_poll_duration{};
+  Task on_unmounted;  // Optional. Runs on a worker thread.
+};
+
+// A libfuse session and the threads that serve it.
+//
+// Handlers run serialized with the tasks of the runtime. The system calls that read a request and
+// write its reply run outside that lock. SYNCFS and DESTROY, for which libfuse has no asynchronous
+// handlers, are dispatched as FSYNCDIR of the root.
+class FuseChannel {
+ public:
+  [[nodiscard]] static Result<std::unique_ptr<FuseChannel>> create(ThreadedRuntime& runtime,
+                                                                   fuse_lowlevel_ops operations,
+                                                                   FuseChannelOptions options);
+  // Aborts the connection and unmounts. Every request must have been answered.
+  ~FuseChannel();
+
+  // Mounts and starts serving. Handlers obtain `handler_context` from get_handler_context.
+  [[nodiscard]] Result<void> mount_at(const std::string& mount_path, void* handler_context);
+  // Fails all further requests with ENOTCONN. Must be called from a task.
+  void refuse_requests() { is_refusing_ = true; }
+  // Returns once every reply that a handler has made so far is written. Must not be called from a
+  // task.
+  void wait_for_replies() const;
+
+  [[nodiscard]] fuse_session* get_session() const { return session_; }
+
+  [[nodiscard]] static void* get_handler_context(fuse_req_t handle);
+  // Whether the OPEN, CREATE or WRITE that is being dispatched asks to clear set-id bits.
+  [[nodiscard]] static bool must_clear_set_id_bits();
+
+ private:
+  struct Worker {
+    std::thread thread;
+    std::atomic<uint64_t> reply_phase = 0;  // Odd while it may hold unwritten replies.
+  };
+
+  FuseChannel(ThreadedRuntime& runtime, FuseChannelOptions options);
+
+  void run_worker(Worker& worker);
+  // Returns when another worker is active and this one is idle, or when the channel stops.
+  void serve_requests(Worker& worker, char* buffer);
+  void dispatch_request(Worker& worker, char* buffer);
+  void activate_worker();
+  [[nodiscard]] bool try_to_deactivate_worker();
+  void stop_workers();
+
+  ThreadedRuntime& runtime_;
+  FuseChannelOptions options_;
+  fuse_session* session_ = nullptr;
+  void* handler_context_ = nullptr;
+  bool is_refusing_ = false;
+  FileDescriptor stop_event_;
+  std::deque<Worker> workers_;
+
+  std::mutex mutex_;
+  std::condition_variable activation_;
+  uint32_t active_worker_count_ = 0;  // Includes pending activations.
+  uint32_t pending_activation_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,233 @@
+#include "fuse/kernel_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+// The sweep visits names twice as fast as they are inserted.
+constexpr uint32_t kInsertionsPerSweep = 128;
+constexpr uint32_t kNamesPerSweep = 2 * kInsertionsPerSweep;
+
+Key make_entry_key(InodeId parent_id, std::string_view name) {
+  return {parent_id, get_entry_position(name)};
+}
+
+}  // namespace
+
+KernelCache::KernelCache(uint64_t max_name_count) : max_name_count_(max_name_count) {
+  add_lookup(kRootInodeId, /*is_directory=*/true);
+}
+
+KernelInode* KernelCache::find_inode(InodeId inode_id) {
+  const auto inode = inodes_.find(inode_id);
+  return inode == inodes_.end() ? nullptr : &inode->second;
+}
+
+bool KernelCache::add_lookup(InodeId inode_id, bool is_directory) {
+  KernelInode& inode = inodes_[inode_id];
+  inode.is_directory = is_directory;
+  return inode.lookup_count++ == 0;
+}
+
+bool KernelCache::drop_lookups(InodeId inode_id, uint64_t count) {
+  const auto inode = inodes_.find(inode_id);
+  if (inode == inodes_.end() || inode_id == kRootInodeId) {
+    return false;
+  }
+  if (inode->second.lookup_count > count) {
+    inode->second.lookup_count -= count;
+    return false;
+  }
+  inodes_.erase(inode);
+  read_write_files_.erase(inode_id);
+  open_file_names_.erase(inode_id);
+  return true;
+}
+
+void KernelCache::open_file(InodeId inode_id, bool is_read_write) {
+  if (KernelInode* inode = find_inode(inode_id)) {
+    inode->was_opened = true;
+    ++inode->open_count;
+    if (is_read_write && inode->read_write_count++ == 0) {
+      read_write_files_.insert(inode_id);
+    }
+  }
+}
+
+void KernelCache::close_file(InodeId inode_id, bool is_read_write) {
+  KernelInode* inode = find_inode(inode_id);
+  if (inode == nullptr) {
+    return;
+  }
+  if (is_read_write && --inode->read_write_count == 0) {
+    read_write_files_.erase(inode_id);
+  }
+  if (--inode->open_count != 0) {
+    return;
+  }
+  if (const auto node = open_file_names_.extract(inode_id)) {
+    for (const auto& [parent_id, name] : node.mapped()) {
+      // A name that is recorded again was looked up after its recall.
+      if (find_name(make_entry_key(parent_id, name), name) == names_.end()) {
+        unused_names_[parent_id].push_back({.name = name});
+      }
+    }
+  }
+}
+
+void KernelCache::record_name(InodeId parent_id, std::string_view name, InodeId child_id,
+                              TimePoint now, TimePoint expiry_time) {
+  const Key key = make_entry_key(parent_id, name);
+  if (const auto cached = find_name(key, name); cached != names_.end()) {
+    cached->second.child_id = child_id;
+    // Concurrent replies take effect in any order.
+    cached->second.expiry_time = std::max(cached->second.expiry_time, expiry_time);
+    return;
+  }
+  if (child_id == 0 && expiry_time <= now) {
+    return;
+  }
+  names_.emplace(key, CachedName{std::string(name), child_id, expiry_time});
+  if (++insertions_since_sweep_ == kInsertionsPerSweep) {
+    insertions_since_sweep_ = 0;
+    sweep_names(now);
+  }
+}
+
+void KernelCache::remove_name(InodeId parent_id, std::string_view name) {
+  std::ignore = take_name(parent_id, name);
+}
+
+void KernelCache::move_name(InodeId source_parent_id, std::string_view source_name,
+                            InodeId target_parent_id, std::string_view target_name,
+                            bool is_exchange) {
+  const auto insert_name = [this](InodeId parent_id, std::string_view name, CachedName cached) {
+    cached.name = name;
+    names_.emplace(make_entry_key(parent_id, name), std::move(cached));
+  };
+  std::optional<CachedName> source = take_name(source_parent_id, source_name);
+  std::optional<CachedName> target = take_name(target_parent_id, target_name);
+  if (source) {
+    insert_name(target_parent_id, target_name, std::move(*source));
+  }
+  if (target && is_exchange) {
+    insert_name(source_parent_id, source_name, std::move(*target));
+  }
+}
+
+StaleState KernelCache::take_stale_state(const std::vector<KeyRange>& ranges, TimePoint now) {
+  StaleState state;
+  for (const KeyRange& range : ranges) {
+    collect_inodes(range, state);
+    auto cached = names_.lower_bound(range.begin);
+    while (cached != names_.end() && cached->first < range.end) {
+      collect_name(cached->first.inode_id, std::move(cached->second), now, state);
+      cached = names_.erase(cached);
+    }
+  }
+  return state;
+}
+
+absl::btree_map<InodeId, std::vector<NameNotification>> KernelCache::take_unused_names() {
+  return std::exchange(unused_names_, {});
+}
+
+std::vector<InodeId> KernelCache::find_mapped_files(const std::vector<KeyRange>& ranges) const {
+  std::vector<InodeId> inode_ids;
+  for (const InodeId inode_id : read_write_files_) {
+    const KernelInode& inode = inodes_.at(inode_id);
+    const auto contains_file = [&](const KeyRange& range) {
+      return range.contains(Key{inode_id, kStatusPosition});
+    };
+    if ((inode.has_pages || inode.write_back_count != 0) &&
+        std::ranges::any_of(ranges, contains_file)) {
+      inode_ids.push_back(inode_id);
+    }
+  }
+  return inode_ids;
+}
+
+KernelCache::Names::iterator KernelCache::find_name(const Key& key, std::string_view name) {
+  for (auto cached = names_.lower_bound(key); cached != names_.end() && cached->first == key;
+       ++cached) {
+    if (cached->second.name == name) {
+      return cached;
+    }
+  }
+  return names_.end();
+}
+
+std::optional<KernelCache::CachedName> KernelCache::take_name(InodeId parent_id,
+                                                              std::string_view name) {
+  const auto cached = find_name(make_entry_key(parent_id, name), name);
+  if (cached == names_.end()) {
+    return std::nullopt;
+  }
+  CachedName result = std::move(cached->second);
+  names_.erase(cached);
+  return result;
+}
+
+bool KernelCache::is_idle_file(InodeId inode_id) {
+  const KernelInode* inode = find_inode(inode_id);
+  return inode != nullptr && !inode->is_directory && inode->open_count == 0;
+}
+
+void KernelCache::sweep_names(TimePoint now) {
+  auto cached = names_.lower_bound(sweep_key_);
+  for (uint32_t count = 0; count < kNamesPerSweep && cached != names_.end(); ++count) {
+    CachedName& name = cached->second;
+    if (is_full() && is_idle_file(name.child_id)) {
+      unused_names_[cached->first.inode_id].push_back({.name = name.name});
+      name.child_id = 0;  // Stays recorded until it expires, because the drop is asynchronous.
+    }
+    const bool is_gone = name.expiry_time <= now && !inodes_.contains(name.child_id);
+    cached = is_gone ? names_.erase(cached) : std::next(cached);
+  }
+  sweep_key_ = cached == names_.end() ? Key{} : cached->first;
+}
+
+void KernelCache::collect_inodes(const KeyRange& range, StaleState& state) const {
+  for (auto entry = inodes_.lower_bound(range.begin.inode_id);
+       entry != inodes_.end() && Key{entry->first, 0} < range.end; ++entry) {
+    const auto& [inode_id, inode] = *entry;
+    const bool has_access = range.contains(Key{inode_id, kAccessPosition});
+    const bool has_status = range.contains(Key{inode_id, kStatusPosition});
+    // The access key holds the parent, which a listing shows as "..".
+    const bool has_listing =
+        inode.is_directory &&
+        (has_access || range.overlaps(make_object_range(inode_id, kFirstEntryPosition)));
+    if (has_access || has_status || has_listing) {
+      state.inodes.push_back({.inode_id = inode_id, .drops_listing = has_listing});
+    }
+    if (has_status && inode.was_opened) {
+      state.files_with_pages.push_back(inode_id);
+    }
+  }
+}
+
+// Dropping a dentry makes getcwd fail below it and marks it "(deleted)" in /proc/PID/exe, so only
+// those of idle files are dropped. The others are expired.
+void KernelCache::collect_name(InodeId parent_id, CachedName cached, TimePoint now,
+                               StaleState& state) {
+  if (!inodes_.contains(parent_id)) {
+    return;
+  }
+  const KernelInode* child = find_inode(cached.child_id);
+  if (child != nullptr && child->open_count != 0) {
+    open_file_names_[cached.child_id].emplace(parent_id, cached.name);
+  }
+  NameNotification notification{.name = std::move(cached.name),
+                                .is_expire_only = !is_idle_file(cached.child_id)};
+  if (cached.expiry_time > now) {
+    StaleNames& stale = state.live_names[parent_id];
+    stale.names.push_back(std::move(notification));
+    stale.expiry_time = std::max(stale.expiry_time, cached.expiry_time);
+  } else if (!notification.is_expire_only) {
+    unused_names_[parent_id].push_back(std::move(notification));
+  }
+}
+
+}  // namespace epochfs

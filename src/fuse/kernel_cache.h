@@ -1,0 +1,105 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/units.h"
+#include "fuse/notifier.h"
+#include "model/key.h"
+
+namespace epochfs {
+
+struct KernelInode {
+  uint64_t lookup_count = 0;
+  uint64_t change_count = 0;  // Local mutations of its data or attributes.
+  uint32_t open_count = 0;
+  uint32_t read_write_count = 0;  // Descriptors that allow a writable shared mapping.
+  uint32_t write_back_count = 0;  // Write-backs in progress.
+  bool is_directory = false;
+  bool was_opened = false;
+  bool has_pages = false;  // A page was filled since the last write-back started.
+};
+
+// The names of one directory that must leave the kernel's cache.
+struct StaleNames {
+  std::vector<NameNotification> names;
+  TimePoint expiry_time;  // When the last of them times out by itself.
+};
+
+// What the kernel may have derived from some keys.
+struct StaleState {
+  std::vector<InodeNotification> inodes;  // Includes the directories of `live_names`.
+  std::vector<InodeId> files_with_pages;
+  absl::btree_map<InodeId, StaleNames> live_names;
+};
+
+// Records what the kernel may cache: inodes with their lookup counts, and present and absent names
+// with their expiry. Performs no I/O. Not thread-safe.
+class KernelCache {
+ public:
+  // Above `max_name_count`, absent names are not cached and idle files are dropped from the kernel.
+  explicit KernelCache(uint64_t max_name_count);
+
+  // Returns nullptr if the kernel does not know the inode. Valid until the next other call.
+  [[nodiscard]] KernelInode* find_inode(InodeId inode_id);
+  // Returns whether the inode is new to the kernel.
+  bool add_lookup(InodeId inode_id, bool is_directory);
+  // Returns whether the kernel has forgotten the inode. It never forgets the root.
+  bool drop_lookups(InodeId inode_id, uint64_t count);
+  void open_file(InodeId inode_id, bool is_read_write);
+  void close_file(InodeId inode_id, bool is_read_write);
+
+  // `child_id` is 0 for an absent name.
+  void record_name(InodeId parent_id, std::string_view name, InodeId child_id, TimePoint now,
+                   TimePoint expiry_time);
+  void remove_name(InodeId parent_id, std::string_view name);
+  // The kernel moves a dentry together with its timeout.
+  void move_name(InodeId source_parent_id, std::string_view source_name, InodeId target_parent_id,
+                 std::string_view target_name, bool is_exchange);
+  [[nodiscard]] bool is_full() const { return names_.size() >= max_name_count_; }
+
+  // Returns what must be invalidated for `ranges`, and forgets the names among it.
+  [[nodiscard]] StaleState take_stale_state(const std::vector<KeyRange>& ranges, TimePoint now);
+  // Returns, by directory, names that are harmless but keep the kernel from forgetting a file.
+  [[nodiscard]] absl::btree_map<InodeId, std::vector<NameNotification>> take_unused_names();
+  [[nodiscard]] bool has_unused_names() const { return !unused_names_.empty(); }
+  // Returns the files whose status keys are in `ranges` and that may have dirty mapped pages.
+  [[nodiscard]] std::vector<InodeId> find_mapped_files(const std::vector<KeyRange>& ranges) const;
+
+  [[nodiscard]] uint64_t get_inode_count() const { return inodes_.size(); }
+  [[nodiscard]] uint64_t get_name_count() const { return names_.size(); }
+
+ private:
+  struct CachedName {
+    std::string name;
+    InodeId child_id = 0;
+    TimePoint expiry_time;
+  };
+  using Names = absl::btree_multimap<Key, CachedName>;
+
+  [[nodiscard]] Names::iterator find_name(const Key& key, std::string_view name);
+  [[nodiscard]] std::optional<CachedName> take_name(InodeId parent_id, std::string_view name);
+  [[nodiscard]] bool is_idle_file(InodeId inode_id);
+  void sweep_names(TimePoint now);
+  void collect_inodes(const KeyRange& range, StaleState& state) const;
+  void collect_name(InodeId parent_id, CachedName cached, TimePoint now, StaleState& state);
+
+  uint64_t max_name_count_;
+  absl::btree_map<InodeId, KernelInode> inodes_;
+  absl::btree_set<InodeId> read_write_files_;
+  Names names_;
+  Key sweep_key_;
+  uint32_t insertions_since_sweep_ = 0;
+  absl::btree_map<InodeId, std::vector<NameNotification>> unused_names_;
+  // The recalled (parent_id, name) pairs of each open file, to be dropped when it is closed.
+  absl::flat_hash_map<InodeId, absl::btree_set<std::pair<InodeId, std::string>>> open_file_names_;
+};
+
+}  // namespace epochfs

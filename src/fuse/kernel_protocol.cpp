@@ -1,0 +1,131 @@
+#include "fuse/kernel_protocol.h"
+
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <span>
+
+namespace epochfs {
+namespace {
+
+// Read-ahead that waits for a lease must not hold up the RELEASE and write-back requests behind it.
+constexpr uint32_t kMaxBackgroundRequestCount = 4096;
+
+thread_local DispatchScope* current_scope = nullptr;
+thread_local std::string buffered_replies;
+
+template <typename T>
+T load_struct(const char* bytes) {
+  T value;
+  std::memcpy(&value, bytes, sizeof(value));
+  return value;
+}
+
+template <typename T>
+T load_arguments(const char* request) {
+  return load_struct<T>(request + sizeof(fuse_in_header));
+}
+
+void write_parts(int descriptor, std::span<const iovec> parts) {
+  if (writev(descriptor, parts.data(), static_cast<int>(parts.size())) < 0 && errno == EINVAL) {
+    const auto header = load_struct<fuse_out_header>(static_cast<const char*>(parts[0].iov_base));
+    spdlog::warn("the kernel rejected a FUSE message with unique={} error={}", header.unique,
+                 header.error);
+  }
+}
+
+// HANDLE_KILLPRIV_V2 removes a GETXATTR from each write. PARALLEL_DIROPS keeps a LOOKUP that waits
+// for a lease from blocking the other lookups in its directory.
+void add_init_flags(const char* request, std::span<iovec> reply_parts) {
+  if (reply_parts.size() == 2) {
+    static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags |=
+        load_arguments<fuse_init_in>(request).flags &
+        (FUSE_HANDLE_KILLPRIV_V2 | FUSE_PARALLEL_DIROPS);
+  }
+}
+
+}  // namespace
+
+void negotiate_capabilities(void* /*context*/, fuse_conn_info* connection) {
+  // AUTO_INVAL_DATA makes each read check the attributes, on which InodeFences relies.
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                      FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
+  connection->max_background = kMaxBackgroundRequestCount;
+}
+
+DispatchScope::DispatchScope(int device_descriptor, char* buffer)
+    : device_descriptor_(device_descriptor), buffer_(buffer) {
+  current_scope = this;
+}
+
+DispatchScope::~DispatchScope() {
+  current_scope = nullptr;
+  for (size_t offset = 0; offset < buffered_replies.size();) {
+    char* reply = buffered_replies.data() + offset;
+    const iovec part{reply, load_struct<fuse_out_header>(reply).len};
+    write_parts(device_descriptor_, {&part, 1});
+    offset += part.iov_len;
+  }
+  buffered_replies.clear();
+}
+
+size_t DispatchScope::translate_request() {
+  auto header = load_struct<fuse_in_header>(buffer_);
+  if (header.opcode == FUSE_SYNCFS || header.opcode == FUSE_DESTROY) {
+    header.opcode = FUSE_FSYNCDIR;
+    header.nodeid = FUSE_ROOT_ID;
+    header.len = sizeof(header) + sizeof(fuse_fsync_in);
+    std::memcpy(buffer_, &header, sizeof(header));
+    std::memset(buffer_ + sizeof(header), 0, sizeof(fuse_fsync_in));
+  }
+  return header.len;
+}
+
+void DispatchScope::refuse_request() {
+  const auto header = load_struct<fuse_in_header>(buffer_);
+  if (header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET &&
+      header.opcode != FUSE_INTERRUPT) {
+    fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = header.unique};
+    iovec part{&reply, sizeof(reply)};
+    write_message(device_descriptor_, &part, 1, nullptr);
+  }
+}
+
+bool DispatchScope::has_clear_set_id_flag() {
+  const char* request = current_scope->buffer_;
+  switch (load_struct<fuse_in_header>(request).opcode) {
+    case FUSE_OPEN:
+      return (load_arguments<fuse_open_in>(request).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
+    case FUSE_CREATE:
+      return (load_arguments<fuse_create_in>(request).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
+    case FUSE_WRITE:
+      return (load_arguments<fuse_write_in>(request).write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
+    default:
+      return false;
+  }
+}
+
+ssize_t DispatchScope::write_message(int descriptor, iovec* parts, int part_count,
+                                     void* /*context*/) {
+  const std::span all_parts(parts, part_count);
+  const auto header = load_struct<fuse_out_header>(static_cast<const char*>(parts[0].iov_base));
+  const bool is_notification = header.unique == 0;
+  if (is_notification || current_scope == nullptr ||
+      current_scope->device_descriptor_ != descriptor) {
+    write_parts(descriptor, all_parts);
+    return header.len;
+  }
+  if (load_struct<fuse_in_header>(current_scope->buffer_).opcode == FUSE_INIT) {
+    add_init_flags(current_scope->buffer_, all_parts);
+  }
+  for (const iovec& part : all_parts) {
+    buffered_replies.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  }
+  return header.len;
+}
+
+}  // namespace epochfs

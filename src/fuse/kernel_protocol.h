@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <cstddef>
+#include <string>
+
+#include "base/units.h"
+#include "fuse/libfuse.h"
+
+// The parts of the FUSE wire protocol that libfuse 3.14 does not expose.
+
+namespace epochfs {
+
+// Holds the largest WRITE that libfuse negotiates.
+inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
+
+// The INIT handler of every session.
+void negotiate_capabilities(void* context, fuse_conn_info* connection);
+
+// While an instance exists, libfuse dispatches one request on this thread, and the replies that the
+// thread makes are buffered. The destructor writes them.
+class DispatchScope {
+ public:
+  // `buffer` holds a request, and has kRequestBufferBytes of capacity.
+  DispatchScope(int device_descriptor, char* buffer);
+  DispatchScope(const DispatchScope&) = delete;
+  DispatchScope& operator=(const DispatchScope&) = delete;
+  ~DispatchScope();
+
+  // Turns a SYNCFS or DESTROY into an FSYNCDIR. Returns the size of the request.
+  size_t translate_request();
+  // Fails the request with ENOTCONN, unless it takes no reply.
+  void refuse_request();
+
+  // Whether the request of this thread's scope has a flag that asks to clear set-id bits.
+  [[nodiscard]] static bool has_clear_set_id_flag();
+  // The write function of every session. It never reports an error, because a failed reply or
+  // notification means only that the kernel no longer has the request or inode.
+  static ssize_t write_message(int descriptor, iovec* parts, int part_count, void* context);
+
+ private:
+  int device_descriptor_;
+  char* buffer_;
+};
+
+}  // namespace epochfs

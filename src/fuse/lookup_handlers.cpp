@@ -1,0 +1,163 @@
+// LOOKUP, FORGET, READLINK and directory listings.
+
+#include <unistd.h>
+
+#include <span>
+#include <string>
+
+#include "fuse/attribute_conversion.h"
+#include "fuse/handlers.h"
+
+namespace epochfs {
+namespace {
+
+// The offsets at which a listing continues after "." and after "..".
+constexpr uint64_t kAfterSelfOffset = 1;
+constexpr uint64_t kAfterParentOffset = 2;
+
+// Assembles the reply to one READDIR or READDIRPLUS.
+class ListingBuilder {
+ public:
+  ListingBuilder(FuseRequest& request, Operation& operation, InodeId directory_id,
+                 size_t capacity_bytes, bool has_attributes)
+      : request_(request),
+        operation_(operation),
+        directory_id_(directory_id),
+        has_attributes_(has_attributes),
+        buffer_(capacity_bytes, '\0') {}
+
+  // Returns false if the entry does not fit.
+  bool add_entry(const EntryView& entry, uint64_t next_offset) {
+    name_ = entry.name;
+    fuse_entry_param parameters{};
+    parameters.attr.st_ino = entry.child_id;
+    parameters.attr.st_mode = get_type_bits(entry.child_type);
+    const size_t entry_bytes = encode_entry(parameters, next_offset, 0);
+    if (entry_bytes > buffer_.size() - used_bytes_) {
+      return false;
+    }
+    if (has_attributes_ && entry.position >= kFirstEntryPosition) {
+      if (const std::optional<InodeView> child = operation_.peek_attributes(entry.child_id)) {
+        parameters =
+            get_adapter(request_.handle).make_entry(request_, directory_id_, name_, &*child);
+      }
+    }
+    used_bytes_ += encode_entry(parameters, next_offset, entry_bytes);
+    return true;
+  }
+
+  void send_reply() {
+    get_adapter(request_.handle).record_listing(request_, directory_id_);
+    fuse_reply_buf(request_.handle, buffer_.data(), used_bytes_);
+  }
+
+ private:
+  // Returns the size of the entry, and stores it only if that is at most `limit_bytes`.
+  size_t encode_entry(const fuse_entry_param& parameters, uint64_t next_offset,
+                      size_t limit_bytes) {
+    char* output = buffer_.data() + used_bytes_;
+    const auto offset = static_cast<off_t>(next_offset);
+    return has_attributes_ ? fuse_add_direntry_plus(request_.handle, output, limit_bytes,
+                                                    name_.c_str(), &parameters, offset)
+                           : fuse_add_direntry(request_.handle, output, limit_bytes, name_.c_str(),
+                                               &parameters.attr, offset);
+  }
+
+  FuseRequest& request_;
+  Operation& operation_;
+  InodeId directory_id_;
+  bool has_attributes_;
+  std::string buffer_;
+  size_t used_bytes_ = 0;
+  std::string name_;
+};
+
+Result<void> add_dot_entries(ListingBuilder& builder, Operation& operation, InodeId directory_id,
+                             uint64_t offset) {
+  if (offset >= kAfterParentOffset) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(directory_id));
+  const auto& parent_ids = access->parent_ids();
+  if (offset < kAfterSelfOffset) {
+    builder.add_entry({".", directory_id, proto::FILE_TYPE_DIRECTORY}, kAfterSelfOffset);
+  }
+  builder.add_entry(
+      {"..", parent_ids.empty() ? directory_id : parent_ids[0], proto::FILE_TYPE_DIRECTORY},
+      kAfterParentOffset);
+  return {};
+}
+
+template <bool HasAttributes>
+void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_bytes, off_t offset,
+                    fuse_file_info* /*info*/) {
+  get_adapter(handle).run_request(
+      handle, [=](FuseRequest& request, Operation& operation) -> Result<void> {
+        const auto position = static_cast<uint64_t>(offset);
+        ListingBuilder builder(request, operation, directory_id, size_bytes, HasAttributes);
+        RETURN_IF_ERROR(add_dot_entries(builder, operation, directory_id, position));
+        RETURN_IF_ERROR(operation.list_entries(
+            directory_id, std::max(position, kFirstEntryPosition),
+            [&](const EntryView& entry) { return builder.add_entry(entry, entry.position + 1); }));
+        builder.send_reply();
+        return {};
+      });
+}
+
+// The kernel then stops sending OPENDIR and RELEASEDIR, and caches listings.
+void handle_opendir(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* /*info*/) {
+  fuse_reply_err(handle, ENOSYS);
+}
+
+void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* raw_name) {
+  get_adapter(handle).run_request(
+      handle,
+      [parent_id, name = std::string(raw_name)](FuseRequest& request,
+                                                Operation& operation) -> Result<void> {
+        RETURN_IF_ERROR(recheck_access(request, operation, parent_id, X_OK));
+        Result<InodeView> child = operation.look_up_entry(parent_id, name);
+        if (!child && child.error().code != std::errc::no_such_file_or_directory) {
+          return tl::unexpected(std::move(child.error()));
+        }
+        const fuse_entry_param entry =
+            get_adapter(request.handle)
+                .make_entry(request, parent_id, name, child ? &*child : nullptr);
+        fuse_reply_entry(request.handle, &entry);
+        return {};
+      });
+}
+
+void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, uint64_t lookup_count) {
+  get_adapter(handle).forget_inode(inode_id, lookup_count);
+  fuse_reply_none(handle);
+}
+
+void handle_batch_forget(fuse_req_t handle, size_t count, fuse_forget_data* items) {
+  for (const fuse_forget_data& item : std::span(items, count)) {
+    get_adapter(handle).forget_inode(item.ino, item.nlookup);
+  }
+  fuse_reply_none(handle);
+}
+
+void handle_readlink(fuse_req_t handle, fuse_ino_t inode_id) {
+  get_adapter(handle).run_request(
+      handle, [inode_id](FuseRequest& request, Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+        fuse_reply_readlink(request.handle, access->symlink_target().c_str());
+        return {};
+      });
+}
+
+}  // namespace
+
+void add_lookup_handlers(fuse_lowlevel_ops& operations) {
+  operations.lookup = handle_lookup;
+  operations.forget = handle_forget;
+  operations.forget_multi = handle_batch_forget;
+  operations.readlink = handle_readlink;
+  operations.opendir = handle_opendir;
+  operations.readdir = handle_listing<false>;
+  operations.readdirplus = handle_listing<true>;
+}
+
+}  // namespace epochfs

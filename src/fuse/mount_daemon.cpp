@@ -1,0 +1,300 @@
+#include "fuse/mount_daemon.h"
+
+#include <absl/strings/str_join.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+
+#include "base/check.h"
+#include "fuse/control_handlers.h"
+#include "fuse/event_waiter.h"
+#include "fuse/host_resources.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/state_directory.h"
+#include "fuse/sync_relay.h"
+
+namespace epochfs {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = EventWaiter::Outcome;
+using CompletionCallback = std::function<void(Result<void>)>;
+
+constexpr Duration kStateLockTimeout = 10s;
+constexpr uint32_t kMaxWorkerCount = 8;
+constexpr Duration kDefaultBusyPollDuration = 50us;
+// With fewer CPUs, a polling thread takes the time of its callers.
+constexpr uint32_t kMinBusyPollCpuCount = 4;
+// Of the memory limit, the client gets 6/8 and KernelCache 1/8. The rest is for code and buffers.
+constexpr uint64_t kMemoryShareCount = 8;
+constexpr uint64_t kClientMemoryShareCount = 6;
+constexpr uint64_t kBytesPerKernelName = 256;
+
+uint32_t get_cpu_count() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus)
+                                                        : std::thread::hardware_concurrency();
+}
+
+tl::unexpected<Error> make_sync_error(std::string_view reason) {
+  return make_error(std::errc::operation_not_permitted,
+                    "this mount cannot observe sync(2): {}. With -o sync=ignore it mounts anyway, "
+                    "and only close, fsync and `epochfs flush` save",
+                    reason);
+}
+
+class MountDaemon {
+ public:
+  MountDaemon(const MountDaemonOptions& options, StateDirectory state)
+      : options_(options), state_(std::move(state)) {}
+  MountDaemon(const MountDaemon&) = delete;
+  MountDaemon& operator=(const MountDaemon&) = delete;
+  ~MountDaemon();
+
+  Result<void> start_client();
+  Result<void> wait_for_session();
+  Result<void> mount_file_system(const std::filesystem::path& mount_path);
+  void wait_for_termination();
+  Result<void> shut_down();
+
+ private:
+  Result<FuseChannelOptions> make_channel_options();
+  Result<ClientOptions> make_client_options() const;
+  ClientCallbacks make_client_callbacks();
+  // Runs `start` as a task, and waits for its completion or a signal.
+  Result<void> run_step(const std::function<void(CompletionCallback)>& start);
+  bool evaluate_serialized(const std::function<bool()>& condition);
+  void stop_requests();
+
+  const MountDaemonOptions& options_;
+  StateDirectory state_;
+  EventWaiter waiter_;
+  bool uses_sync_relay_ = false;
+  LoopDevice source_device_;
+  std::unique_ptr<NetworkNode> network_;
+  ThreadedRuntime* runtime_ = nullptr;
+  std::unique_ptr<FuseChannel> channel_;
+  std::unique_ptr<KernelNotifier> notifier_;
+  std::unique_ptr<FuseAdapter> adapter_;
+  std::unique_ptr<Client> client_;
+  std::unique_ptr<SyncRelay> sync_relay_;
+  std::unique_ptr<ControlServer> control_server_;
+
+  std::atomic<bool> is_unmounted_ = false;
+  std::optional<Result<void>> session_result_;  // Accessed only in tasks.
+};
+
+MountDaemon::~MountDaemon() {
+  control_server_.reset();
+  if (client_) {
+    stop_requests();
+  }
+  sync_relay_.reset();
+  if (notifier_) {
+    notifier_->stop_threads();
+  }
+  if (network_) {
+    network_->stop();
+  }
+  channel_.reset();
+}
+
+Result<void> MountDaemon::start_client() {
+  ASSIGN_OR_RETURN(FuseChannelOptions channel_options, make_channel_options());
+  ASSIGN_OR_RETURN(ClientOptions client_options, make_client_options());
+  ASSIGN_OR_RETURN(network_, NetworkNode::create(options_.network));
+  runtime_ = &network_->create_runtime(0);
+  ASSIGN_OR_RETURN(channel_, FuseChannel::create(*runtime_, FuseAdapter::make_operations(),
+                                                 std::move(channel_options)));
+  notifier_ = std::make_unique<KernelNotifier>(*runtime_, *channel_);
+  const FuseAdapterOptions adapter_options{
+      .is_close_durable = options_.mount.is_close_durable,
+      .max_name_count =
+          options_.mount.memory_limit_bytes / kMemoryShareCount / kBytesPerKernelName};
+  Result<void> result;
+  runtime_->run_serialized([&] {
+    adapter_ = std::make_unique<FuseAdapter>(*runtime_, *notifier_, adapter_options);
+    result = make_client(*runtime_, std::move(client_options), make_client_callbacks())
+                 .map([&](std::unique_ptr<Client> client) {
+                   client_ = std::move(client);
+                   adapter_->attach_client(*client_);
+                 });
+  });
+  return result;
+}
+
+Result<void> MountDaemon::wait_for_session() {
+  const Outcome outcome = waiter_.wait_until(
+      [this] { return evaluate_serialized([this] { return session_result_.has_value(); }); },
+      options_.mount.connect_timeout);
+  Result<void> result;
+  runtime_->run_serialized([&] {
+    result = session_result_.value_or(
+        make_error(std::errc::timed_out, "{} before a session was open with {}: {}",
+                   outcome == Outcome::kSignal ? "interrupted" : "connect_timeout passed",
+                   absl::StrJoin(options_.client.server_addresses, ", "),
+                   client_->get_status().connection_error));
+  });
+  return result;
+}
+
+Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_path) {
+  if (uses_sync_relay_) {
+    Result<std::unique_ptr<SyncRelay>> relay = SyncRelay::start(*runtime_, *adapter_);
+    if (!relay) {
+      return make_sync_error(relay.error().message);
+    }
+    sync_relay_ = std::move(*relay);
+    spdlog::warn("sync(2) is observed through a relay, and syncfs(2) returns without saving");
+  }
+  RETURN_IF_ERROR(channel_->mount_at(mount_path, adapter_.get()));
+  ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(mount_path));
+  ASSIGN_OR_RETURN(control_server_,
+                   ControlServer::start(mount, options_.mount.admits_all_users,
+                                        make_control_handlers(*runtime_, *adapter_)));
+  spdlog::info("mounted {:?}", mount_path.string());
+  options_.on_mounted(state_.get_log_path());
+  return {};
+}
+
+void MountDaemon::wait_for_termination() {
+  const Outcome outcome = waiter_.wait_until([this] { return is_unmounted_.load(); });
+  spdlog::info("{}; flushing", outcome == Outcome::kSignal ? "stopping on a signal" : "unmounted");
+  if (is_unmounted_) {
+    control_server_.reset();  // The next mount may get the same device number.
+  }
+}
+
+// The first flush runs while saves are still served.
+Result<void> MountDaemon::shut_down() {
+  const Result<void> flush_result =
+      run_step([this](CompletionCallback on_done) { flush_mount(*adapter_, std::move(on_done)); });
+  if (!flush_result && flush_result.error().code == std::errc::interrupted) {
+    return flush_result;
+  }
+  control_server_.reset();
+  stop_requests();
+  RETURN_IF_ERROR(
+      run_step([this](CompletionCallback on_done) { client_->shut_down(std::move(on_done)); }));
+  return state_.write_session_id(0);
+}
+
+Result<FuseChannelOptions> MountDaemon::make_channel_options() {
+  const MountOptions& mount = options_.mount;
+  std::vector<std::string> kernel_options = mount.kernel_options;
+  kernel_options.emplace_back("default_permissions,noatime,subtype=epochfs");
+  if (mount.sync_mode != SyncMode::kIgnore && geteuid() != 0) {
+    return make_sync_error("that needs root");
+  }
+  if (mount.sync_mode == SyncMode::kAutomatic && has_syncfs_support()) {
+    Result<LoopDevice> device = attach_placeholder_device();
+    if (!device) {
+      return make_sync_error(device.error().message);
+    }
+    source_device_ = std::move(*device);
+    kernel_options.push_back("blkdev,fsname=" + source_device_.path);
+  } else {
+    uses_sync_relay_ = mount.sync_mode != SyncMode::kIgnore;
+  }
+  const uint32_t cpu_count = get_cpu_count();
+  return FuseChannelOptions{
+      .mount_options = absl::StrJoin(kernel_options, ","),
+      .max_worker_count = std::clamp(cpu_count / 2, 1U, kMaxWorkerCount),
+      .busy_poll_duration = mount.busy_poll_duration.value_or(
+          cpu_count >= kMinBusyPollCpuCount ? kDefaultBusyPollDuration : Duration::zero()),
+      .on_unmounted = [this] {
+        is_unmounted_ = true;
+        waiter_.notify_waiter();
+      }};
+}
+
+Result<ClientOptions> MountDaemon::make_client_options() const {
+  const MountOptions& mount = options_.mount;
+  ClientOptions client = options_.client;
+  ASSIGN_OR_RETURN(client.previous_session_id, state_.read_session_id());
+  client.memory_limit_bytes =
+      mount.memory_limit_bytes / kMemoryShareCount * kClientMemoryShareCount;
+  client.fold_duration = mount.fold_duration.value_or(client.fold_duration);
+  client.disk_cache_bytes = mount.disk_cache_bytes.value_or(client.disk_cache_bytes);
+  if (client.disk_cache_bytes != 0) {
+    client.disk_cache_path = state_.get_disk_cache_path();
+  }
+  return client;
+}
+
+ClientCallbacks MountDaemon::make_client_callbacks() {
+  const auto report_session = [this](Result<void> result) {
+    if (!session_result_) {
+      session_result_ = std::move(result);
+      waiter_.notify_waiter();
+    }
+  };
+  return {.upper_cache = &adapter_->get_invalidator(),
+          .on_session_opened =
+              [this, report_session](SessionId session_id) {
+                if (const Result<void> result = state_.write_session_id(session_id); !result) {
+                  spdlog::warn("cannot record session {}: {}", session_id, result.error().message);
+                }
+                report_session({});
+              },
+          .on_session_refused =
+              [report_session](const Error& error) {
+                report_session(
+                    make_error(error.code, "the servers refused a session: {}", error.message));
+              }};
+}
+
+Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>& start) {
+  const auto result = std::make_shared<std::optional<Result<void>>>();
+  runtime_->run_serialized([&] {
+    start([this, result](Result<void> value) {
+      *result = std::move(value);
+      waiter_.notify_waiter();
+    });
+  });
+  if (waiter_.wait_until([&] {
+        return evaluate_serialized([&] { return result->has_value(); });
+      }) == Outcome::kSignal) {
+    return make_error(std::errc::interrupted, "a signal abandoned the flush; unsaved work is lost");
+  }
+  return **result;
+}
+
+bool MountDaemon::evaluate_serialized(const std::function<bool()>& condition) {
+  bool value = false;
+  runtime_->run_serialized([&] { value = condition(); });
+  return value;
+}
+
+void MountDaemon::stop_requests() {
+  runtime_->run_serialized([this] {
+    channel_->refuse_requests();
+    if (sync_relay_) {
+      sync_relay_->stop_relaying();
+    }
+    adapter_->get_runner().fail_all_requests(std::errc::not_connected);
+  });
+}
+
+}  // namespace
+
+Result<void> run_mount_daemon(const MountDaemonOptions& options) {
+  CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  ASSIGN_OR_RETURN(const std::filesystem::path mount_path, prepare_mount_point(options.mount_path));
+  ASSIGN_OR_RETURN(StateDirectory state,
+                   StateDirectory::open_path(options.state_directory, kStateLockTimeout));
+  MountDaemon daemon(options, std::move(state));
+  RETURN_IF_ERROR(daemon.start_client());
+  RETURN_IF_ERROR(daemon.wait_for_session());
+  if (Result<void> result = daemon.mount_file_system(mount_path); !result) {
+    std::ignore = daemon.shut_down();
+    return result;
+  }
+  daemon.wait_for_termination();
+  return daemon.shut_down();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace epochfs {
+
+// How sync(2) reaches the daemon.
+enum class SyncMode : uint8_t {
+  kAutomatic,  // A fuseblk mount on Linux 6.18 or later, and otherwise kRelay. Needs root.
+  kRelay,      // See SyncRelay. Needs root.
+  kIgnore,     // sync and syncfs return without saving.
+};
+
+// The values of `epochfs mount -o`.
+struct MountOptions {
+  bool is_close_durable = true;
+  SyncMode sync_mode = SyncMode::kAutomatic;
+  uint64_t memory_limit_bytes = kGiB;
+  std::optional<uint64_t> disk_cache_bytes;
+  std::optional<Duration> fold_duration;
+  std::optional<Duration> busy_poll_duration;
+  Duration connect_timeout = std::chrono::seconds(60);
+  bool admits_all_users = false;
+  std::vector<std::string> kernel_options;  // Passed to libfuse.
+};
+
+// Describes the options for --help.
+extern const char* const kMountOptionsHelp;
+
+// Each element of `lists` is a comma-separated list. A later option overrides an earlier one.
+[[nodiscard]] Result<MountOptions> parse_mount_options(const std::vector<std::string>& lists);
+
+}  // namespace epochfs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+// None of these functions accesses an epochfs mount, which may be blocked or dead.
+
+namespace epochfs {
+
+struct MountEntry {
+  std::string device_number;  // MAJOR:MINOR.
+  std::filesystem::path mount_path;
+  std::string type;
+  uid_t owner_id = 0;  // The user who mounted a FUSE file system.
+
+  [[nodiscard]] bool is_epochfs() const {
+    return type == "fuse.epochfs" || type == "fuseblk.epochfs";
+  }
+};
+
+// Parses the format of /proc/PID/mountinfo, and skips malformed lines.
+[[nodiscard]] std::vector<MountEntry> parse_mount_table(std::string_view text);
+[[nodiscard]] Result<std::vector<MountEntry>> read_mount_table();
+
+// Returns the topmost entry that holds the resolved `path`, or nullptr.
+[[nodiscard]] const MountEntry* find_mount_entry(const std::vector<MountEntry>& table,
+                                                 const std::filesystem::path& path);
+
+// Returns the absolute form of `path`. Follows symlinks, except those within an epochfs mount.
+[[nodiscard]] Result<std::filesystem::path> resolve_path(const std::vector<MountEntry>& table,
+                                                         const std::filesystem::path& path);
+
+// Returns the epochfs mount that holds `path`, which need not exist.
+[[nodiscard]] Result<MountEntry> find_epochfs_mount(const std::filesystem::path& path);
+
+}  // namespace epochfs

@@ -1,0 +1,127 @@
+#include "fuse/thread_state.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+
+constexpr uint64_t kTerminationSignalMask = get_signal_bit(SIGHUP) | get_signal_bit(SIGINT) |
+                                            get_signal_bit(SIGQUIT) | get_signal_bit(SIGABRT) |
+                                            get_signal_bit(SIGKILL) | get_signal_bit(SIGTERM);
+
+std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
+  return std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
+}
+
+uint64_t read_mask(std::istream& stream) {
+  uint64_t mask = 0;
+  stream >> std::hex >> mask;
+  return mask;
+}
+
+SystemCallKind classify_open(uint64_t flags) {
+  return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kOther;
+}
+
+SystemCallKind classify_system_call(int64_t number, const std::array<uint64_t, 3>& arguments) {
+  switch (number) {
+    case SYS_openat:
+      return classify_open(arguments[2]);
+#ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
+    case SYS_open:
+      return classify_open(arguments[1]);
+    case SYS_creat:
+    case SYS_link:
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_rename:
+    case SYS_rmdir:
+    case SYS_symlink:
+    case SYS_unlink:
+#endif
+#ifdef SYS_renameat
+    case SYS_renameat:
+#endif
+    case SYS_linkat:
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_openat2:
+    case SYS_renameat2:
+    case SYS_symlinkat:
+    case SYS_unlinkat:
+      return SystemCallKind::kEntryMutation;
+#ifdef SYS_getdents
+    case SYS_getdents:
+#endif
+    case SYS_getdents64:
+      return SystemCallKind::kDirectoryRead;
+    default:
+      return SystemCallKind::kOther;
+  }
+}
+
+}  // namespace
+
+// Reads "status" and not "stat", which takes a lock that a thread holds while execve waits for the
+// replies to its FLUSH requests.
+std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
+  std::ifstream file = open_thread_file(thread_id, "status");
+  if (!file) {
+    return std::nullopt;
+  }
+  ThreadStatus status;
+  uint64_t pending_mask = 0;
+  uint64_t blocked_mask = 0;
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream values(line);
+    std::string field;
+    values >> field;
+    if (field == "State:") {
+      status.is_runnable = (values >> std::ws).peek() == 'R';
+    } else if (field == "Groups:") {
+      status.group_ids.assign(std::istream_iterator<uint32_t>(values), {});
+    } else if (field == "SigPnd:" || field == "ShdPnd:") {
+      pending_mask |= read_mask(values);
+    } else if (field == "SigBlk:") {
+      blocked_mask = read_mask(values);
+    } else if (field == "CapEff:") {
+      status.capability_mask = read_mask(values);
+      break;
+    }
+  }
+  status.has_termination_signal = (pending_mask & ~blocked_mask & kTerminationSignalMask) != 0;
+  return status;
+}
+
+std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {
+  int64_t cpu_time_ns = 0;
+  if (!(open_thread_file(thread_id, "schedstat") >> cpu_time_ns)) {
+    return std::nullopt;
+  }
+  return Duration(cpu_time_ns);
+}
+
+std::optional<SystemCall> read_system_call(pid_t thread_id) {
+  SystemCall call;
+  std::getline(open_thread_file(thread_id, "syscall"), call.registers);
+  std::istringstream values(call.registers);
+  int64_t number = 0;
+  std::array<uint64_t, 3> arguments{};
+  if (!(values >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2])) {
+    return std::nullopt;
+  }
+  call.kind = classify_system_call(number, arguments);
+  return call;
+}
+
+}  // namespace epochfs
