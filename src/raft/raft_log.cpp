@@ -65,6 +65,12 @@ void RaftLog::set_term_and_vote(uint64_t term, std::optional<uint32_t> voted_for
   set_hard_state(std::move(hard_state));
 }
 
+void RaftLog::mark_incomplete() {
+  proto::RaftHardState hard_state = hard_state_;
+  hard_state.set_is_complete(false);
+  set_hard_state(std::move(hard_state));
+}
+
 LogPosition RaftLog::get_position(uint64_t index) const {
   return index == base_.index ? base_ : LogPosition{.term = get_slot(index).term, .index = index};
 }

@@ -21,8 +21,12 @@ class RaftLog {
   [[nodiscard]] const proto::RaftHardState& get_hard_state() const { return hard_state_; }
   void set_hard_state(proto::RaftHardState hard_state);
   void set_term_and_vote(uint64_t term, std::optional<uint32_t> voted_for);
+  // Records that this disk has lost data.
+  void mark_incomplete();
 
   [[nodiscard]] LogPosition get_base_position() const { return base_; }
+  // False if records were lost from the front, so that the replay found no term for the base.
+  [[nodiscard]] bool is_base_known() const { return base_.index == 0 || base_.term != 0; }
   [[nodiscard]] uint64_t get_last_index() const { return base_.index + slots_.size(); }
   [[nodiscard]] LogPosition get_last_position() const { return get_position(get_last_index()); }
   // `index` is between the base index and the last index.

@@ -195,7 +195,7 @@ void Recovery::adopt_evidence(uint64_t term, LogPosition position) {
 }
 
 void Recovery::mark_disk_old(ServerId peer_id) {
-  proto::RaftHardState hard_state = context_.get_log().get_hard_state();
+  const proto::RaftHardState& hard_state = context_.get_log().get_hard_state();
   if (!hard_state.is_complete()) {
     return;
   }
@@ -204,8 +204,7 @@ void Recovery::mark_disk_old(ServerId peer_id) {
       "shard_id={} server_id={}: the disk is old: it has incarnation={}, but server {} has seen {}",
       context_.get_options().shard_id, context_.get_server_id(), hard_state.incarnation(), peer_id,
       highest_own_incarnation_);
-  hard_state.set_is_complete(false);
-  context_.get_log().set_hard_state(std::move(hard_state));
+  context_.get_log().mark_incomplete();
 }
 
 uint64_t Recovery::get_peer_incarnation(ServerId peer_id) const {

@@ -19,6 +19,12 @@ ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context, KeyValu
     : runtime_(runtime), context_(context), store_(store) {
   RaftLog& log = context.get_log();
   const std::optional<LogPosition> position = load_applied_position();
+  if (!log.is_base_known()) {
+    PROBE("raft.log_prefix_lost");
+    store_.flush_batches();
+    log.mark_incomplete();
+    log.set_base_position(position.value_or(LogPosition{}));
+  }
   if (!position || position->index < log.get_base_position().index) {
     PROBE("raft.snapshot_interrupted");
     return;

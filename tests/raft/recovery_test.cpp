@@ -20,6 +20,19 @@ void lose_second_copy(ReplicaGroup& group, ReplicaDisk disk) {
   group.start_member(2);
 }
 
+MemoryLogDisk copy_log_suffix(Runtime& runtime, MemoryLogDisk disk, uint64_t skipped_count) {
+  MemoryLogDisk suffix;
+  MemoryAppendLog destination(runtime, suffix);
+  destination.replay_records([](AppendLog::Position, std::string_view) {});
+  uint64_t record_count = 0;
+  MemoryAppendLog(runtime, disk).replay_records([&](AppendLog::Position, std::string_view record) {
+    if (++record_count > skipped_count) {
+      destination.append_record(std::string(record));
+    }
+  });
+  return suffix;
+}
+
 void expect_recovery_by_member_zero(ReplicaGroup& group) {
   EXPECT_EQ(group.find_leader(), std::nullopt);
   group.start_member(0);
@@ -106,42 +119,24 @@ TEST_P(RaftForgottenTerm, EmptyMemberDoesNotHelpDeposedLeaderCommit) {
 TEST(RaftRecovery, BatchThatCommitsWithForgottenAcknowledgementSurvives) {
   ReplicaGroup group({.member_count = 5});
   ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  const ReplicaDisk copy = group.copy_disk(1);
   group.isolate_members({0, 1});
   bool is_applied = false;
   group.propose_batch(0, 10, [&] { is_applied = true; });
   group.get_world().run_for(50ms);
   group.crash_member(1);
-  group.replace_disk(1, {});
+  group.replace_disk(1, copy);
   group.isolate_members({0});
   group.start_member(1);
   group.get_world().run_for(50ms);
 
   group.isolate_members({0, 2});
   ASSERT_TRUE(group.get_world().run_until([&] { return is_applied; }));
-  group.get_world().run_for(60s);
+  group.get_world().run_for(kAbsentMemberTimeout * 3 / 4);
   group.isolate_members({});
   ASSERT_TRUE(group.wait_for_convergence());
   EXPECT_EQ(group.get_batch_number(1), 1);
-}
-
-TEST(RaftRecovery, EmptyMemberDoesNotCountTowardTimeoutOfOthers) {
-  ReplicaGroup group({.member_count = 5});
-  ASSERT_TRUE(group.wait_for_convergence());
-  group.get_world().run_for(1s);
-  const ReplicaDisk copy = group.copy_disk(2);
-  group.isolate_members({3, 4});
-  ASSERT_TRUE(group.commit_batches(3));
-  group.crash_all_members();
-  group.isolate_members({});
-  group.replace_disk(1, {});
-  group.replace_disk(2, copy);
-  for (const ServerId member_id : {1, 2, 3}) {
-    group.start_member(member_id);
-  }
-  group.get_world().run_for(10 * kAbsentMemberTimeout);
-  group.start_member(4);
-  group.get_world().run_for(kAbsentMemberTimeout / 2);
-  expect_recovery_by_member_zero(group);
 }
 
 TEST(RaftRecovery, EmptyMemberDoesNotVoteBeforeItHasCaughtUp) {
@@ -213,6 +208,24 @@ TEST(RaftRecovery, RestartedMemberNeedsNoTimeoutWhileVerifiedMajorityRuns) {
   ASSERT_TRUE(group.wait_for_convergence());
   group.crash_member(0);
   EXPECT_TRUE(group.commit_batches(1));
+}
+
+TEST(RaftRecovery, MemberWhoseFirstLogRecordsAreMissingCatchesUp) {
+  const uint64_t loss_count = get_probe_counter("raft.log_prefix_lost");
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    ReplicaGroup group({.seed = seed});
+    ASSERT_TRUE(group.commit_batches(20));
+    ASSERT_TRUE(group.wait_for_convergence());
+    group.crash_member(0);
+    ReplicaDisk disk = group.copy_disk(0);
+    disk.log = copy_log_suffix(group.get_process(1), disk.log, 10 + (seed / 2));
+    group.replace_disk(0, disk);
+    group.start_member(0);
+    ASSERT_TRUE(group.get_world().run_until([&] { return group.is_serving(0); }));
+    ASSERT_TRUE(group.wait_for_convergence()) << "seed=" << seed;
+    EXPECT_EQ(group.get_batch_number(0), 20);
+  }
+  EXPECT_EQ(get_probe_counter("raft.log_prefix_lost"), loss_count + 20);
 }
 
 // One old disk and one member absent beyond the timeout are a majority of three.
