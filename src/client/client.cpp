@@ -3,12 +3,14 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <list>
 #include <span>
 #include <utility>
 
 #include "base/check.h"
 #include "base/lifetime.h"
 #include "base/probe.h"
+#include "client/check/file_system_check.h"
 #include "client/epoch/discard_report.h"
 #include "client/link/reply_error.h"
 #include "client/link/session_watcher.h"
@@ -113,6 +115,22 @@ class SessionClient final : public Client {
         });
   }
 
+  void check_file_system(std::function<void(Result<CheckReport>)> on_done) override {
+    if (cluster_map_.shards().empty()) {
+      runtime_.post_task([on_done = std::move(on_done)] {
+        on_done(make_error(std::errc::not_connected, "no session was opened yet"));
+      });
+      return;
+    }
+    const auto check = checks_.emplace(checks_.end());
+    *check = std::make_unique<FileSystemCheck>(
+        runtime_, cluster_map_,
+        [this, check, on_done = std::move(on_done)](Result<CheckReport> report) {
+          checks_.erase(check);
+          on_done(std::move(report));
+        });
+  }
+
   void shut_down(std::function<void(Result<void>)> on_done) override {
     CHECK(!gate_.is_shutting_down);
     gate_.is_shutting_down = true;
@@ -148,6 +166,7 @@ class SessionClient final : public Client {
       previous_session_ =
           std::make_unique<SessionWatcher>(runtime_, opened.cluster_map, previous_id);
     }
+    cluster_map_ = opened.cluster_map;
     end_reason_.reset();
     session_ = std::make_unique<Session>(
         SessionEnvironment{
@@ -276,6 +295,8 @@ class SessionClient final : public Client {
   std::unique_ptr<SessionOpener> opener_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<SessionWatcher> previous_session_;
+  proto::ClusterMap cluster_map_;
+  std::list<std::unique_ptr<FileSystemCheck>> checks_;
   std::optional<std::string> end_reason_;  // Set once this client closes the session.
   std::optional<DiscardedEpochs> discarded_;
   uint64_t discard_count_ = 0;

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "client/check/check_report.h"
 #include "client/client_status.h"
 #include "client/operation.h"
 #include "model/key.h"
@@ -57,8 +58,8 @@ class UpperCache {
 };
 
 // The file system client. It opens a session at once, and a new one whenever a session ends. All
-// methods follow the threading rule of its Runtime. An attempt may call only the const methods and
-// add_reference.
+// methods follow the threading rule of its Runtime. An attempt may call only the const methods,
+// add_reference and check_file_system.
 class Client {
  public:
   using OperationId = uint64_t;
@@ -87,6 +88,10 @@ class Client {
   // Fails if the coordinator does not answer within a few seconds.
   virtual void get_cluster_status(
       std::function<void(Result<proto::ClusterStatusReply>)> on_reply) = 0;
+
+  // Checks the committed state of all shards. Needs a session and a credential that may act as
+  // root.
+  virtual void check_file_system(std::function<void(Result<CheckReport>)> on_done) = 0;
 
   // Flushes, then ends the session, which frees its leases. Fails if epochs were discarded.
   virtual void shut_down(std::function<void(Result<void>)> on_done) = 0;

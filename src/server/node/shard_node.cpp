@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "raft/replica.h"
+#include "server/check/checked_store.h"
 #include "server/node/leader_term.h"
 #include "server/node/raft_transport.h"
 #include "server/requester.h"
@@ -27,7 +28,7 @@ class RoutingShardNode final : public ShardNode {
  public:
   RoutingShardNode(Runtime& runtime, AppendLog& log, KeyValueStore& store, ShardNodeOptions options)
       : runtime_(runtime),
-        store_(store),
+        store_(runtime, store, options.shard_id),
         options_(std::move(options)),
         server_capacity_bytes_(options_.cluster_map.server_addresses_size()),
         transport_(runtime, options_) {
@@ -35,7 +36,7 @@ class RoutingShardNode final : public ShardNode {
     const auto& member_ids =
         options_.cluster_map.shards(static_cast<int>(options_.shard_id)).server_ids();
     replica_ =
-        make_replica(runtime, log, store,
+        make_replica(runtime, log, store_,
                      {.shard_id = options_.shard_id,
                       .server_id = options_.server_id,
                       .member_ids = {member_ids.begin(), member_ids.end()}},
@@ -99,16 +100,32 @@ class RoutingShardNode final : public ShardNode {
       handle_raft_fragment(*inbound, message.raft_fragment());
     } else if (message.has_replica_hello()) {
       handle_replica_hello(message.replica_hello());
+    } else if ((message.has_start_check() || message.has_replica_check_request()) &&
+               !credential.may_act_as_root()) {
+      requester.send_failure(
+          {std::errc::operation_not_permitted, "a check needs a credential that may act as root"});
+    } else if (message.has_replica_check_request()) {
+      store_.handle_check_request(message.replica_check_request(), requester);
     } else if (term_ == nullptr) {
       send_leader_hint(requester);
     } else {
       inbound->has_used_term = true;
       if (message.has_peer_request()) {
         term_->handle_peer_message(std::move(*message.mutable_peer_request()), requester);
+      } else if (message.has_start_check()) {
+        start_check(message.start_check().check_id(), requester);
       } else {
         term_->handle_client_message(std::move(message), credential, requester);
       }
     }
+  }
+
+  void start_check(uint64_t check_id, const Requester& requester) {
+    replica_->propose_batch(CheckedStore::make_marker_batch(check_id), [requester] {
+      proto::Message reply;
+      reply.mutable_replica_check_reply();
+      requester.send_reply(std::move(reply));
+    });
   }
 
   void handle_raft_fragment(Inbound& inbound, const proto::RaftFragment& fragment) {
@@ -144,7 +161,7 @@ class RoutingShardNode final : public ShardNode {
   }
 
   Runtime& runtime_;
-  KeyValueStore& store_;
+  CheckedStore store_;
   const ShardNodeOptions options_;
   std::vector<uint64_t> server_capacity_bytes_;  // Indexed by server_id. 0 if unknown.
   RaftTransport transport_;

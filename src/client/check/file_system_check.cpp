@@ -1,0 +1,94 @@
+#include "client/check/file_system_check.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "model/tree_check.h"
+
+namespace epochfs {
+namespace {
+
+constexpr int kMaxRoundCount = 3;
+// Far longer than a committed batch takes to reach its other shards, even across an election.
+constexpr Duration kRoundDelay = std::chrono::seconds(3);
+
+std::string append_version(const std::string& defect, const proto::Version& version) {
+  return fmt::format("{} (version {}:{})", defect, version.session_id(), version.sequence());
+}
+
+}  // namespace
+
+std::set<std::string> find_remote_link_defects(const std::vector<proto::RemoteLink>& links) {
+  absl::btree_map<std::tuple<InodeId, InodeId, int>, int64_t> balances;
+  absl::btree_map<InodeId, InodeId> ancestor_ids;
+  const auto get_balance = [&](const proto::RemoteLink& link) -> int64_t& {
+    return balances[{link.parent_id(), link.child_id(), link.child_type()}];
+  };
+  for (const proto::RemoteLink& link : links) {
+    get_balance(link) += link.count();
+    if (link.top_id() != 0) {
+      ancestor_ids[link.child_id()] = link.top_id();
+    }
+  }
+  std::set<std::string> defects;
+  for (const proto::RemoteLink& link : links) {
+    if (const int64_t balance = get_balance(link); balance * link.count() > 0) {
+      defects.insert(append_version(
+          describe_link_imbalance(link.parent_id(), link.child_id(), balance), link.version()));
+    } else if (link.top_id() != 0 && find_top_directory(ancestor_ids, link.child_id()) == 0) {
+      defects.insert(append_version(
+          fmt::format("directory inode_id={} is on or beneath a cycle", link.child_id()),
+          link.version()));
+    }
+  }
+  return defects;
+}
+
+FileSystemCheck::FileSystemCheck(Runtime& runtime, proto::ClusterMap cluster_map,
+                                 std::function<void(Result<CheckReport>)> on_done)
+    : runtime_(runtime),
+      cluster_map_(std::move(cluster_map)),
+      on_done_(std::move(on_done)),
+      timer_(runtime) {
+  start_round();
+}
+
+void FileSystemCheck::start_round() {
+  shards_.clear();
+  running_shard_count_ = static_cast<size_t>(cluster_map_.shards_size());
+  for (ShardId shard_id = 0; shard_id < running_shard_count_; ++shard_id) {
+    shards_.push_back(std::make_unique<ShardCheck>(runtime_, cluster_map_, shard_id, [this] {
+      if (--running_shard_count_ == 0) {
+        finish_round();
+      }
+    }));
+  }
+}
+
+void FileSystemCheck::finish_round() {
+  CheckReport report;
+  std::vector<proto::RemoteLink> links;
+  for (const auto& shard : shards_) {
+    if (const Result<void> result = shard->collect_findings(report, links); !result) {
+      std::exchange(on_done_, nullptr)(tl::unexpected(result.error()));
+      return;
+    }
+  }
+  std::set<std::string> defects = find_remote_link_defects(links);
+  if (round_count_++ > 0) {
+    std::erase_if(defects,
+                  [&](const std::string& defect) { return !suspected_defects_.contains(defect); });
+  }
+  suspected_defects_ = std::move(defects);
+  if (!suspected_defects_.empty() && round_count_ < kMaxRoundCount) {
+    timer_.start_once(kRoundDelay, [this] { start_round(); });
+    return;
+  }
+  report.defects.insert(report.defects.end(), suspected_defects_.begin(), suspected_defects_.end());
+  std::exchange(on_done_, nullptr)(std::move(report));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,148 @@
+#include "client/check/shard_check.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "client/link/reply_error.h"
+#include "client/link/session_opener.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+// A scan may take any time, so only a failing connection ends the wait.
+constexpr int kMaxLeaderPollCount = 40;
+constexpr int kMaxReplicaPollCount = 6;
+
+}  // namespace
+
+ShardCheck::ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
+                       Task on_done)
+    : runtime_(runtime),
+      link_options_(make_link_options(cluster_map, shard_id)),
+      check_id_(runtime.generate_random_number()),
+      on_done_(std::move(on_done)),
+      timer_(runtime) {
+  timer_.start_periodic(kPollInterval, [this] { abandon_unreachable_servers(); });
+  leader_.link = std::make_unique<ShardLink>(runtime, link_options_);
+  proto::Message request;
+  request.mutable_start_check()->set_check_id(check_id_);
+  leader_.link->send_request(std::move(request), Channel::kControl,
+                             [this](const proto::Message& reply) {
+                               leader_.link.reset();
+                               if (reply.has_replica_check_reply()) {
+                                 request_digests();
+                               } else {
+                                 leader_.error = get_reply_error(reply).message;
+                                 continue_check();
+                               }
+                             });
+}
+
+void ShardCheck::request_digests() {
+  replicas_.resize(link_options_.member_ids.size());
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    replicas_[index].server_id = link_options_.member_ids[index];
+    send_request(replicas_[index], index == 0);
+  }
+}
+
+void ShardCheck::send_request(Replica& replica, bool includes_records) {
+  ShardLinkOptions options = link_options_;
+  options.member_ids = {replica.server_id};
+  replica.link = std::make_unique<ShardLink>(runtime_, std::move(options));
+  proto::Message message;
+  proto::ReplicaCheckRequest& request = *message.mutable_replica_check_request();
+  request.set_check_id(check_id_);
+  request.set_includes_records(includes_records);
+  request.set_first_link_index(findings_ ? static_cast<uint64_t>(findings_->links_size()) : 0);
+  replica.link->send_request(std::move(message), Channel::kControl,
+                             [this, &replica, includes_records](proto::Message reply) {
+                               receive_reply(replica, includes_records, std::move(reply));
+                             });
+}
+
+void ShardCheck::receive_reply(Replica& replica, bool includes_records, proto::Message reply) {
+  replica.link.reset();
+  if (!reply.has_replica_check_reply()) {
+    replica.error = get_reply_error(reply).message;
+  } else {
+    proto::ReplicaCheckReply& findings = *reply.mutable_replica_check_reply();
+    replica.digest = findings.digest();
+    if (includes_records && findings_) {
+      findings_->mutable_links()->MergeFrom(findings.links());
+    } else if (includes_records) {
+      findings_ = std::move(findings);
+    }
+    if (includes_records && std::cmp_less(findings_->links_size(), findings_->link_count())) {
+      send_request(replica, true);
+    }
+  }
+  continue_check();
+}
+
+void ShardCheck::abandon_unreachable_servers() {
+  const auto poll_server = [](Replica& replica, int max_poll_count) {
+    if (replica.link && !replica.link->get_connection_error().empty() &&
+        ++replica.unreachable_count > max_poll_count) {
+      replica.error = replica.link->get_connection_error();
+      replica.link.reset();
+    }
+  };
+  poll_server(leader_, kMaxLeaderPollCount);
+  for (Replica& replica : replicas_) {
+    poll_server(replica, kMaxReplicaPollCount);
+  }
+  continue_check();
+}
+
+void ShardCheck::continue_check() {
+  if (leader_.link || std::ranges::any_of(replicas_, [](const Replica& replica) {
+        return replica.link != nullptr;
+      })) {
+    return;
+  }
+  if (findings_ && std::cmp_less(findings_->links_size(), findings_->link_count())) {
+    findings_.reset();
+  }
+  const auto substitute = std::ranges::find_if(
+      replicas_, [](const Replica& replica) { return replica.digest && replica.error.empty(); });
+  if (!findings_ && substitute != replicas_.end()) {
+    send_request(*substitute, true);
+    return;
+  }
+  timer_.start_once(Duration::zero(), on_done_);
+}
+
+Result<void> ShardCheck::collect_findings(CheckReport& report,
+                                          std::vector<proto::RemoteLink>& links) {
+  const ShardId shard_id = link_options_.shard_id;
+  if (!findings_) {
+    return make_error(std::errc::io_error, "cannot check shard_id={}: {}", shard_id,
+                      replicas_.empty() ? leader_.error : replicas_.front().error);
+  }
+  report.object_count += findings_->object_count();
+  report.used += decode_space(findings_->used());
+  for (const std::string& defect : findings_->defects()) {
+    report.defects.push_back(fmt::format("shard_id={}: {}", shard_id, defect));
+  }
+  for (const Replica& replica : replicas_) {
+    if (!replica.digest) {
+      report.warnings.push_back(
+          fmt::format("shard_id={}: the replica on server_id={} was not compared: {}", shard_id,
+                      replica.server_id, replica.error));
+      continue;
+    }
+    ++report.compared_replica_count;
+    if (replica.digest != findings_->digest()) {
+      report.defects.push_back(
+          fmt::format("shard_id={}: the replica on server_id={} differs from the checked one",
+                      shard_id, replica.server_id));
+    }
+  }
+  std::ranges::move(*findings_->mutable_links(), std::back_inserter(links));
+  return {};
+}
+
+}  // namespace epochfs

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/check/check_report.h"
+#include "client/link/shard_link.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Has one replica of a shard check its records, and compares the digests of all replicas.
+class ShardCheck {
+ public:
+  // `on_done` runs once, as a task.
+  ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
+             Task on_done);
+
+  // Adds the shard's findings to `report` and its remote links to `links`. Fails if no replica
+  // could check the records.
+  Result<void> collect_findings(CheckReport& report, std::vector<proto::RemoteLink>& links);
+
+ private:
+  struct Replica {
+    ServerId server_id = 0;
+    std::unique_ptr<ShardLink> link;  // Null once it has answered or failed.
+    std::optional<std::string> digest;
+    std::string error;
+    int unreachable_count = 0;
+  };
+
+  void request_digests();
+  void send_request(Replica& replica, bool includes_records);
+  void receive_reply(Replica& replica, bool includes_records, proto::Message reply);
+  void abandon_unreachable_servers();
+  void continue_check();
+
+  Runtime& runtime_;
+  ShardLinkOptions link_options_;
+  uint64_t check_id_;
+  Task on_done_;
+  Replica leader_;
+  std::vector<Replica> replicas_;
+  std::optional<proto::ReplicaCheckReply> findings_;
+  Timer timer_;
+};
+
+}  // namespace epochfs

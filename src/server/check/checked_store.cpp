@@ -1,0 +1,181 @@
+#include "server/check/checked_store.h"
+
+#define XXH_STATIC_LINKING_ONLY
+#include <xxhash.h>
+
+#include <algorithm>
+#include <mutex>
+#include <stop_token>
+#include <utility>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "runtime/timer.h"
+#include "server/check/record_checker.h"
+#include "server/participant/record_format.h"
+
+namespace epochfs {
+namespace {
+
+// Keys that start with byte 0 are outside the records and the digest.
+constexpr std::string_view kMarkerKey("\0check", 6);
+constexpr Duration kMarkerTimeout = std::chrono::seconds(10);
+constexpr Duration kRetentionDuration = std::chrono::seconds(30);
+constexpr uint64_t kMaxReplyLinkCount = 200'000;
+
+std::string compute_digest(const KeyValueReader& snapshot, const std::stop_token& stop_token) {
+  XXH3_state_t state;
+  XXH3_INITSTATE(&state);
+  XXH3_128bits_reset(&state);
+  snapshot.scan_range("\1", {}, [&](std::string_view key, std::string_view value) {
+    const std::string sizes = encode_record_fields({key.size(), value.size()});
+    for (const std::string_view part : {std::string_view(sizes), key, value}) {
+      XXH3_128bits_update(&state, part.data(), part.size());
+    }
+    return !stop_token.stop_requested();
+  });
+  const XXH128_hash_t hash = XXH3_128bits_digest(&state);
+  return encode_record_fields({hash.high64, hash.low64});
+}
+
+}  // namespace
+
+// One check on this replica: its snapshot, its result and the requests that wait for it.
+class CheckedStore::Check {
+ public:
+  Check(Runtime& runtime, ShardId shard_id, Task on_expired)
+      : runtime_(runtime),
+        shard_id_(shard_id),
+        on_expired_(std::move(on_expired)),
+        timer_(runtime) {
+    timer_.start_once(kMarkerTimeout, on_expired_);
+  }
+
+  // Waits for a running scan, because the snapshot must not outlive the store.
+  ~Check() {
+    stop_source_.request_stop();
+    const std::scoped_lock lock(scan_->mutex);
+    scan_->snapshot.reset();
+    for (const auto& [request, requester] : requests_) {
+      requester.send_failure({std::errc::timed_out, "the replica has not reached the check"});
+    }
+  }
+
+  void set_snapshot(KeyValueStore& store) {
+    if (!std::exchange(has_snapshot_, true)) {
+      scan_->snapshot = store.create_snapshot();
+      serve_requests();
+    }
+  }
+
+  void add_request(const proto::ReplicaCheckRequest& request, const Requester& requester) {
+    requests_.emplace_back(request, requester);
+    serve_requests();
+  }
+
+ private:
+  struct Scan {
+    std::mutex mutex;
+    std::shared_ptr<const KeyValueReader> snapshot;
+    proto::ReplicaCheckReply report;
+  };
+
+  void serve_requests() {
+    if (!has_snapshot_ || is_scanning_) {
+      return;
+    }
+    const bool needs_records = std::ranges::any_of(
+        requests_, [](const auto& element) { return element.first.includes_records(); });
+    if (!requests_.empty() &&
+        (scan_->report.digest().empty() || (needs_records && !has_records_))) {
+      start_scan(needs_records);
+      return;
+    }
+    for (const auto& [request, requester] : std::exchange(requests_, {})) {
+      requester.send_reply(build_reply(request.first_link_index()));
+    }
+    timer_.start_once(kRetentionDuration, on_expired_);
+  }
+
+  void start_scan(bool includes_records) {
+    is_scanning_ = true;
+    has_records_ = includes_records;
+    timer_.cancel();
+    runtime_.run_in_background(
+        [scan = scan_, shard_id = shard_id_, includes_records, token = stop_source_.get_token()] {
+          const std::scoped_lock lock(scan->mutex);
+          if (scan->snapshot) {
+            if (includes_records) {
+              scan->report = check_shard_records(*scan->snapshot, shard_id, token);
+            }
+            scan->report.set_digest(compute_digest(*scan->snapshot, token));
+          }
+        },
+        lifetime_.guard_callback([this] {
+          is_scanning_ = false;
+          serve_requests();
+        }));
+  }
+
+  [[nodiscard]] proto::Message build_reply(uint64_t first_link_index) {
+    google::protobuf::RepeatedPtrField<proto::RemoteLink> links;
+    links.Swap(scan_->report.mutable_links());
+    proto::Message message;
+    proto::ReplicaCheckReply& reply = *message.mutable_replica_check_reply() = scan_->report;
+    const uint64_t begin = std::min(first_link_index, reply.link_count());
+    const uint64_t end = std::min(begin + kMaxReplyLinkCount, reply.link_count());
+    reply.mutable_links()->Add(links.begin() + static_cast<int>(begin),
+                               links.begin() + static_cast<int>(end));
+    links.Swap(scan_->report.mutable_links());
+    return message;
+  }
+
+  Runtime& runtime_;
+  ShardId shard_id_;
+  Task on_expired_;
+  std::shared_ptr<Scan> scan_ = std::make_shared<Scan>();
+  std::stop_source stop_source_;
+  std::vector<std::pair<proto::ReplicaCheckRequest, Requester>> requests_;
+  bool has_snapshot_ = false;
+  bool is_scanning_ = false;
+  bool has_records_ = false;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+CheckedStore::CheckedStore(Runtime& runtime, KeyValueStore& store, ShardId shard_id)
+    : runtime_(runtime), store_(store), shard_id_(shard_id) {}
+
+CheckedStore::~CheckedStore() = default;
+
+proto::WriteBatch CheckedStore::make_marker_batch(uint64_t check_id) {
+  proto::WriteBatch batch;
+  proto::KeyValueWrite& write = *batch.add_writes();
+  write.set_key(std::string(kMarkerKey));
+  write.set_value(encode_record_fields({check_id}));
+  return batch;
+}
+
+void CheckedStore::apply_batch(const proto::WriteBatch& batch) {
+  store_.apply_batch(batch);
+  if (!batch.writes().empty() && batch.writes(0).key() == kMarkerKey) {
+    get_check(require_well_formed(decode_record_field(batch.writes(0).value(), 0)))
+        .set_snapshot(store_);
+  }
+}
+
+void CheckedStore::handle_check_request(const proto::ReplicaCheckRequest& request,
+                                        const Requester& requester) {
+  get_check(request.check_id()).add_request(request, requester);
+}
+
+CheckedStore::Check& CheckedStore::get_check(uint64_t check_id) {
+  std::unique_ptr<Check>& check = checks_[check_id];
+  if (!check) {
+    check =
+        std::make_unique<Check>(runtime_, shard_id_, [this, check_id] { checks_.erase(check_id); });
+  }
+  return *check;
+}
+
+}  // namespace epochfs

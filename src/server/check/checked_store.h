@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "model/identifiers.h"
+#include "runtime/runtime.h"
+#include "server/requester.h"
+#include "storage/key_value_store.h"
+
+namespace epochfs {
+
+// A replica's store that takes a snapshot whenever it applies a check marker, and answers check
+// requests from that snapshot. All replicas therefore report on the same point of the log.
+class CheckedStore final : public KeyValueStore {
+ public:
+  CheckedStore(Runtime& runtime, KeyValueStore& store, ShardId shard_id);
+  ~CheckedStore() override;
+
+  // The batch that the leader proposes to start a check.
+  [[nodiscard]] static proto::WriteBatch make_marker_batch(uint64_t check_id);
+  void handle_check_request(const proto::ReplicaCheckRequest& request, const Requester& requester);
+
+  [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
+    return store_.get_value(key);
+  }
+  void scan_range(std::string_view begin, std::string_view end,
+                  const KeyValueVisitor& visitor) const override {
+    store_.scan_range(begin, end, visitor);
+  }
+  void apply_batch(const proto::WriteBatch& batch) override;
+  void flush_batches() override { store_.flush_batches(); }
+  [[nodiscard]] std::shared_ptr<const KeyValueReader> create_snapshot() override {
+    return store_.create_snapshot();
+  }
+  void erase_all() override { store_.erase_all(); }
+
+ private:
+  class Check;
+
+  Check& get_check(uint64_t check_id);
+
+  Runtime& runtime_;
+  KeyValueStore& store_;
+  ShardId shard_id_;
+  std::map<uint64_t, std::unique_ptr<Check>> checks_;
+};
+
+}  // namespace epochfs

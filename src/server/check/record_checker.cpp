@@ -1,0 +1,220 @@
+#include "server/check/record_checker.h"
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "model/limits.h"
+#include "model/name.h"
+#include "model/space.h"
+#include "server/check/defect_list.h"
+#include "server/check/link_checker.h"
+#include "server/participant/record_format.h"
+#include "server/space/space_accounts.h"
+#include "storage/record_store.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kCacheBytes = 16 * kMiB;
+
+class RecordChecker {
+ public:
+  RecordChecker(const KeyValueReader& snapshot, ShardId shard_id, const std::stop_token& stop_token)
+      : records_(make_record_store(snapshot, kCacheBytes)),
+        shard_id_(shard_id),
+        stop_token_(stop_token),
+        links_(shard_id) {}
+
+  proto::ReplicaCheckReply check_records() && {
+    scan_prefix(RecordPrefix::kObject, &RecordChecker::check_object_record);
+    finish_object();
+    scan_prefix(RecordPrefix::kBlock, &RecordChecker::check_block);
+    scan_prefix(RecordPrefix::kBlockLength, &RecordChecker::count_block_length);
+    scan_prefix(RecordPrefix::kOrphan, &RecordChecker::check_orphan_marker);
+    if (unmatched_length_count_ != 0) {
+      add_defect(report_, "{} block lengths have no block", unmatched_length_count_);
+    }
+    if (shard_id_ == kRootShardId && !records_->get_value(encode_inode_key(kRootInodeId))) {
+      add_defect(report_, "the root directory is missing");
+    }
+    links_.finish_check(report_);
+    check_space();
+    return std::move(report_);
+  }
+
+ private:
+  using RecordCheck = Result<void> (RecordChecker::*)(std::string_view key, std::string_view value);
+
+  void scan_prefix(RecordPrefix prefix, RecordCheck check) {
+    records_->scan_range(encode_record_key(prefix), encode_record_prefix_end(prefix),
+                         [&](std::string_view key, std::string_view value) {
+                           if (const Result<void> result = (this->*check)(key, value); !result) {
+                             add_defect(report_, "inode_id={}: {}",
+                                        decode_record_key_field(key, 0).value_or(0),
+                                        result.error().message);
+                           }
+                           return !stop_token_.stop_requested();
+                         });
+  }
+
+  template <typename... Arguments>
+  static tl::unexpected<Error> make_defect(fmt::format_string<Arguments...> format,
+                                           Arguments&&... arguments) {
+    return make_error(std::errc::bad_message, format, std::forward<Arguments>(arguments)...);
+  }
+
+  Result<void> check_object_record(std::string_view key, std::string_view value) {
+    if (is_entry_key(key)) {
+      return check_entry(key, value);
+    }
+    finish_object();
+    ASSIGN_OR_RETURN(const InodeId inode_id, decode_record_key_field(key, 0));
+    RETURN_IF_ERROR(decode_inode_record(value, object_));
+    object_id_ = inode_id;
+    report_.set_object_count(report_.object_count() + 1);
+    used_ += get_object_cost(object_.access()) + get_block_cost(object_.inline_data().size());
+    links_.add_object(inode_id, object_);
+
+    const int parent_count = object_.access().parent_ids_size();
+    if (get_shard_id(inode_id) != shard_id_) {
+      return make_defect("the object belongs to shard_id={}", get_shard_id(inode_id));
+    }
+    if (object_.access().type() == proto::FILE_TYPE_DIRECTORY && parent_count > 1) {
+      return make_defect("the directory has {} parents", parent_count);
+    }
+    if (parent_count == 0 && !has_marker(RecordPrefix::kOrphan, inode_id)) {
+      return make_defect("the object has no parent and is not listed as an orphan");
+    }
+    const uint64_t size_bytes = object_.status().size_bytes();
+    if (object_.inline_data().size() >
+        (is_stored_inline(object_.access().type(), size_bytes) ? size_bytes : 0)) {
+      return make_defect("{} inline bytes do not fit size_bytes={}", object_.inline_data().size(),
+                         size_bytes);
+    }
+    return {};
+  }
+
+  Result<void> check_entry(std::string_view key, std::string_view value) {
+    ASSIGN_OR_RETURN(const EntryRecord entry, decode_entry_record(key, value));
+    used_ += get_entry_cost(entry.name);
+    if (entry.key.inode_id != object_id_ || object_.access().type() != proto::FILE_TYPE_DIRECTORY ||
+        object_.access().parent_ids().empty()) {
+      return make_defect("entry name={:?} is not in a linked directory", entry.name);
+    }
+    ++entry_count_;
+    subdirectory_count_ += entry.child_type == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
+    links_.add_entry(object_id_, object_, entry.child_id, entry.child_type);
+    if (entry.key.position != get_entry_position(entry.name)) {
+      return make_defect("entry name={:?} is at the wrong position", entry.name);
+    }
+    return validate_name(entry.name);
+  }
+
+  void finish_object() {
+    const proto::Status& status = object_.status();
+    if (object_id_ != 0 && (status.entry_count() != entry_count_ ||
+                            status.subdirectory_count() != subdirectory_count_)) {
+      add_defect(report_,
+                 "inode_id={}: entry_count={} and subdirectory_count={}, but found {} and {}",
+                 object_id_, status.entry_count(), status.subdirectory_count(), entry_count_,
+                 subdirectory_count_);
+    }
+    object_id_ = 0;
+    entry_count_ = 0;
+    subdirectory_count_ = 0;
+  }
+
+  Result<void> check_block(std::string_view key, std::string_view data) {
+    ASSIGN_OR_RETURN(const InodeId inode_id, decode_record_key_field(key, 0));
+    ASSIGN_OR_RETURN(const uint64_t block_index, decode_record_key_field(key, 1));
+    used_ += get_block_cost(data.size());
+    const std::optional<std::string> length =
+        records_->get_value(encode_record_key(RecordPrefix::kBlockLength, {inode_id, block_index}));
+    unmatched_length_count_ -= length ? 1 : 0;
+    if (length != encode_record_fields({data.size()}) || data.size() > kBlockBytes) {
+      return make_defect("block_index={} has {} bytes, which is not its recorded length",
+                         block_index, data.size());
+    }
+    if (has_marker(RecordPrefix::kGarbage, inode_id)) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const proto::Object owner, read_object(inode_id));
+    const uint64_t size_bytes = owner.status().size_bytes();
+    if (size_bytes <= kMaxInlineDataBytes ||
+        (block_index * kBlockBytes) + data.size() > size_bytes) {
+      return make_defect("block_index={} is not part of a file of size_bytes={}", block_index,
+                         size_bytes);
+    }
+    return {};
+  }
+
+  Result<void> count_block_length(std::string_view /*key*/, std::string_view /*value*/) {
+    ++unmatched_length_count_;
+    return {};
+  }
+
+  Result<void> check_orphan_marker(std::string_view key, std::string_view /*value*/) {
+    ASSIGN_OR_RETURN(const InodeId inode_id, decode_record_key_field(key, 0));
+    ASSIGN_OR_RETURN(const proto::Object orphan, read_object(inode_id));
+    if (!orphan.access().parent_ids().empty()) {
+      return make_defect("the object has a parent but is listed as an orphan");
+    }
+    return {};
+  }
+
+  void check_space() {
+    const SpaceAccounts accounts(*records_);
+    const Space recorded = accounts.get_used_space();
+    *report_.mutable_used() = encode_space(used_);
+    if (recorded != used_) {
+      add_defect(report_, "the records use {} bytes and {} inodes, but the counters say {} and {}",
+                 used_.bytes, used_.inodes, recorded.bytes, recorded.inodes);
+    }
+    // The root directory exists before the shard has borrowed anything.
+    const Space allowance = get_maximum(
+        accounts.get_borrowed_total() - accounts.get_returned_total(), get_object_cost({}));
+    if (const Space promised = recorded + accounts.get_granted_space();
+        !allowance.covers(promised)) {
+      add_defect(report_,
+                 "{} bytes and {} inodes are used or granted, but the allowance is {} and {}",
+                 promised.bytes, promised.inodes, allowance.bytes, allowance.inodes);
+    }
+  }
+
+  [[nodiscard]] bool has_marker(RecordPrefix prefix, InodeId inode_id) const {
+    return records_->get_value(encode_record_key(prefix, {inode_id})).has_value();
+  }
+
+  [[nodiscard]] Result<proto::Object> read_object(InodeId inode_id) const {
+    const std::optional<std::string> value = records_->get_value(encode_inode_key(inode_id));
+    if (!value) {
+      return make_defect("a block or an orphan marker refers to an object that does not exist");
+    }
+    proto::Object record;
+    RETURN_IF_ERROR(decode_inode_record(*value, record));
+    return record;
+  }
+
+  std::unique_ptr<RecordStore> records_;
+  ShardId shard_id_;
+  const std::stop_token& stop_token_;
+  LinkChecker links_;
+  proto::ReplicaCheckReply report_;
+  Space used_;
+  int64_t unmatched_length_count_ = 0;
+  // The object whose entries are being scanned.
+  InodeId object_id_ = 0;
+  proto::Object object_;
+  uint64_t entry_count_ = 0;
+  uint64_t subdirectory_count_ = 0;
+};
+
+}  // namespace
+
+proto::ReplicaCheckReply check_shard_records(const KeyValueReader& snapshot, ShardId shard_id,
+                                             const std::stop_token& stop_token) {
+  return RecordChecker(snapshot, shard_id, stop_token).check_records();
+}
+
+}  // namespace epochfs
