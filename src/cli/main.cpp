@@ -32,10 +32,6 @@ void add_commands(CLI::App& app) {
   add_server_command(app);
   add_edge_command(app);
   add_fsck_command(app);
-  add_mount_command(app);
-  add_flush_command(app);
-  add_status_command(app);
-  add_recover_command(app);
   add_credential_command(app);
 }
 
