@@ -1,5 +1,7 @@
 #include "net/event_loop.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <boost/asio/post.hpp>
 
 #include "base/check.h"
@@ -24,9 +26,13 @@ void EventLoop::run_serialized(absl::FunctionRef<void()> function) {
     waiting_thread_count_.fetch_sub(1, std::memory_order_relaxed);
   }
   owner_thread_id_.store(std::this_thread::get_id(), std::memory_order_relaxed);
-  function();
-  dispatch_posted_tasks();
-  owner_thread_id_.store({}, std::memory_order_relaxed);
+  {
+    const absl::Cleanup clear_owner = [this] {
+      owner_thread_id_.store({}, std::memory_order_relaxed);
+    };
+    function();
+    dispatch_posted_tasks();
+  }
   if (unlock_actions_.empty()) {
     return;
   }

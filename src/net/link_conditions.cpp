@@ -1,6 +1,5 @@
 #include "net/link_conditions.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 #include <set>
 #include <span>
 
+#include "base/file_descriptor.h"
 #include "net/link_path.h"
 #include "net/whole_file.h"
 #include "proto/transport.pb.h"
@@ -146,13 +146,12 @@ Result<LinkConditions> LinkConditions::create(const std::filesystem::path& path,
 
 Result<LinkConditions> LinkConditions::open(const std::filesystem::path& path) {
   const std::string context = fmt::format("cannot map {:?}", path.string());
-  const int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
-  if (descriptor < 0) {
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file.is_valid()) {
     return make_system_error(context);
   }
-  const absl::Cleanup close_file = [descriptor] { ::close(descriptor); };
-  const size_t size_bytes = ::lseek(descriptor, 0, SEEK_END);
-  void* address = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  const size_t size_bytes = ::lseek(file.get(), 0, SEEK_END);
+  void* address = ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) {
     return make_system_error(context);
   }

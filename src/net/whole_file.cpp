@@ -1,24 +1,39 @@
 #include "net/whole_file.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdlib>
 
+#include "base/file_descriptor.h"
+
 namespace epochfs {
+namespace {
+
+// Returns false, with errno set, on failure.
+bool write_and_sync(const FileDescriptor& file, std::string_view contents) {
+  while (!contents.empty()) {
+    const ssize_t size_bytes = ::write(file.get(), contents.data(), contents.size());
+    if (size_bytes < 0) {
+      return false;
+    }
+    contents.remove_prefix(size_bytes);
+  }
+  return ::fsync(file.get()) == 0;
+}
+
+}  // namespace
 
 Result<std::string> read_whole_file(const std::filesystem::path& path) {
   const std::string context = fmt::format("cannot read {:?}", path.string());
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) {
     return make_system_error(context);
   }
-  const absl::Cleanup close_file = [descriptor] { ::close(descriptor); };
   std::string contents;
   std::array<char, 4096> buffer{};
-  while (const ssize_t size_bytes = ::read(descriptor, buffer.data(), buffer.size())) {
+  while (const ssize_t size_bytes = ::read(file.get(), buffer.data(), buffer.size())) {
     if (size_bytes < 0) {
       return make_system_error(context);
     }
@@ -29,34 +44,23 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
 
 Result<void> create_private_file(const std::filesystem::path& path, std::string_view contents) {
   const std::string context = fmt::format("cannot create {:?}", path.string());
+  const std::filesystem::path directory_path = path.has_parent_path() ? path.parent_path() : ".";
+  const FileDescriptor directory(::open(directory_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!directory.is_valid()) {
+    return make_system_error(context);
+  }
   std::string temporary_path = path.string() + ".XXXXXX";
-  const int descriptor = ::mkostemp(temporary_path.data(), O_CLOEXEC);
-  if (descriptor < 0) {
+  const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.is_valid()) {
     return make_system_error(context);
   }
-  const absl::Cleanup remove_temporary_file = [&] {
-    ::close(descriptor);
-    ::unlink(temporary_path.c_str());
-  };
-  while (!contents.empty()) {
-    const ssize_t size_bytes = ::write(descriptor, contents.data(), contents.size());
-    if (size_bytes < 0) {
-      return make_system_error(context);
-    }
-    contents.remove_prefix(size_bytes);
+  Result<void> result;
+  if (!write_and_sync(file, contents) || ::link(temporary_path.c_str(), path.c_str()) != 0 ||
+      ::fsync(directory.get()) != 0) {
+    result = make_system_error(context);
   }
-  if (::fsync(descriptor) != 0 || ::link(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error(context);
-  }
-  const int directory = ::open(absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
-  if (directory < 0) {
-    return make_system_error(context);
-  }
-  const absl::Cleanup close_directory = [directory] { ::close(directory); };
-  if (::fsync(directory) != 0) {
-    return make_system_error(context);
-  }
-  return {};
+  ::unlink(temporary_path.c_str());
+  return result;
 }
 
 }  // namespace epochfs

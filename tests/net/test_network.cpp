@@ -1,19 +1,12 @@
 #include "net/test_network.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <random>
 
 namespace epochfs {
 namespace {
 
 constexpr std::string_view kLinkConditionsFileName = "links";
-
-std::filesystem::path create_temporary_directory() {
-  std::string path = std::filesystem::temp_directory_path() / "epochfs-net-XXXXXX";
-  CHECK(mkdtemp(path.data()) != nullptr);
-  return path;
-}
 
 }  // namespace
 
@@ -89,8 +82,7 @@ TestEndpoint& TestNode::add_endpoint(ThreadedRuntime& runtime,
 }
 
 TestNetwork::TestNetwork()
-    : directory(create_temporary_directory()),
-      authority(get_value(CertificateAuthority::create(directory / "authority"))) {}
+    : authority(get_value(CertificateAuthority::create(directory / "authority"))) {}
 
 NetworkNodeOptions TestNetwork::make_node_options(const std::string& name, proto::Role role) const {
   proto::Credential credential;

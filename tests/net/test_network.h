@@ -13,6 +13,7 @@
 #include "net/certificate_authority.h"
 #include "net/link_conditions.h"
 #include "net/network_node.h"
+#include "support/temporary_directory.h"
 
 namespace epochfs {
 
@@ -100,7 +101,6 @@ class TestNode {
 class TestNetwork {
  public:
   TestNetwork();
-  ~TestNetwork() { std::filesystem::remove_all(directory); }
 
   // Issues a credential for a node that listens on a free loopback port.
   NetworkNodeOptions make_node_options(const std::string& name, proto::Role role) const;
@@ -108,7 +108,8 @@ class TestNetwork {
   NetworkNodeOptions make_emulated_node_options(const std::string& name, proto::Role role) const;
   LinkConditions create_link_conditions(const LinkTopology& topology) const;
 
-  const std::filesystem::path directory;
+  const TemporaryDirectory temporary_directory;
+  const std::filesystem::path directory = temporary_directory.get_path();
   const CertificateAuthority authority;
 };
 
