@@ -1,40 +1,16 @@
 #include "server/node/raft_transport.h"
 
-#include <string>
 #include <utility>
 
-#include "base/probe.h"
-
 namespace epochfs {
-namespace {
-
-constexpr uint64_t kMaxFragmentBytes = kMaxMessageBytes / 2;
-
-// A batch commits in one entry, and can grow beyond a frame: each small write rewrites its block.
-void send_fragments(Connection& connection, const std::string& data) {
-  PROBE("node.raft_message_fragmented");
-  for (size_t offset = 0; offset < data.size(); offset += kMaxFragmentBytes) {
-    proto::Message message;
-    message.mutable_raft_fragment()->set_data(data.substr(offset, kMaxFragmentBytes));
-    message.mutable_raft_fragment()->set_is_last(offset + kMaxFragmentBytes >= data.size());
-    connection.send_message(std::move(message));
-  }
-}
-
-}  // namespace
 
 void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_message) {
   if (std::cmp_greater_equal(destination, options_.cluster_map.server_addresses_size())) {
     return;
   }
-  Connection& connection = get_connection(destination);
-  if (raft_message.ByteSizeLong() > kMaxFragmentBytes) {
-    send_fragments(connection, raft_message.SerializeAsString());
-    return;
-  }
   proto::Message message;
   *message.mutable_raft() = std::move(raft_message);
-  connection.send_message(std::move(message));
+  get_connection(destination).send_message(std::move(message));
 }
 
 Connection& RaftTransport::get_connection(ServerId destination) {

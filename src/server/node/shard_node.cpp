@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <string>
 #include <utility>
 #include <vector>
 
@@ -18,8 +17,8 @@ namespace {
 
 // Returns the only role that may send `message`. The coordinator refuses what no client may send.
 proto::Role get_required_role(const proto::Message& message) {
-  const bool is_server_message = message.has_raft() || message.has_raft_fragment() ||
-                                 message.has_replica_hello() || message.has_peer_request();
+  const bool is_server_message =
+      message.has_raft() || message.has_replica_hello() || message.has_peer_request();
   return is_server_message ? proto::ROLE_SERVER : proto::ROLE_CLIENT;
 }
 
@@ -52,7 +51,7 @@ class RoutingShardNode final : public ShardNode {
  private:
   struct Inbound : InboundConnection {
     bool has_used_term = false;
-    std::string raft_fragments;
+    std::optional<ServerId> replica_server_id;  // From its ReplicaHello.
   };
 
   void start_term(uint64_t term) {
@@ -95,11 +94,12 @@ class RoutingShardNode final : public ShardNode {
            fmt::format("role={} may not send message body={}", proto::Role_Name(credential.role()),
                        static_cast<int>(message.body_case()))});
     } else if (message.has_raft()) {
-      replica_->receive_message(std::move(*message.mutable_raft()));
-    } else if (message.has_raft_fragment()) {
-      handle_raft_fragment(*inbound, message.raft_fragment());
+      if (message.raft().sender_id() == inbound->replica_server_id) {
+        replica_->receive_message(std::move(*message.mutable_raft()));
+      }
     } else if (message.has_replica_hello()) {
-      handle_replica_hello(message.replica_hello());
+      inbound->replica_server_id = message.replica_hello().server_id();
+      record_server_capacity(message.replica_hello());
     } else if ((message.has_start_check() || message.has_replica_check_request()) &&
                !credential.may_act_as_root()) {
       requester.send_failure(
@@ -128,20 +128,7 @@ class RoutingShardNode final : public ShardNode {
     });
   }
 
-  void handle_raft_fragment(Inbound& inbound, const proto::RaftFragment& fragment) {
-    inbound.raft_fragments += fragment.data();
-    if (!fragment.is_last()) {
-      return;
-    }
-    proto::RaftMessage message;
-    if (message.ParseFromString(std::exchange(inbound.raft_fragments, {}))) {
-      replica_->receive_message(std::move(message));
-    } else {
-      inbound.close();
-    }
-  }
-
-  void handle_replica_hello(const proto::ReplicaHello& hello) {
+  void record_server_capacity(const proto::ReplicaHello& hello) {
     if (hello.server_id() >= server_capacity_bytes_.size()) {
       return;
     }

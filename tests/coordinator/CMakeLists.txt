@@ -1,0 +1,1 @@
+epochfs_add_test(coordinator epochfs_simulated_cluster)
