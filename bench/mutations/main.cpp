@@ -97,6 +97,7 @@ void measure_mutation(const Mutation& mutation, const std::vector<std::vector<Ta
   Clock::time_point start_time;
   std::barrier start_barrier(std::ssize(targets), [&]() noexcept { start_time = Clock::now(); });
   std::vector<std::jthread> threads;
+  threads.reserve(targets.size());
   for (size_t thread_index = 0; thread_index < targets.size(); ++thread_index) {
     threads.emplace_back([&, thread_index] {
       start_barrier.arrive_and_wait();
@@ -126,6 +127,7 @@ void run_benchmark(const fs::path& parent, size_t operation_count) {
   const fs::path directory = parent / fmt::format("mutations-{:08x}", std::random_device{}());
   for (const size_t thread_count : kThreadCounts) {
     std::vector<std::vector<Target>> targets;
+    targets.reserve(thread_count);
     for (size_t index = 0; index < thread_count; ++index) {
       targets.push_back(prepare_targets(directory / std::to_string(index), operation_count));
     }

@@ -56,8 +56,9 @@ Result<void> ConfigTable::check_keys(std::initializer_list<std::string_view> val
 
 Result<void> ConfigTable::check_format_version(uint64_t supported_version) const {
   if (!get_integer("format_version", supported_version, supported_version, supported_version)) {
-    return make_value_error("format_version",
-                            fmt::format("this release supports only {}", supported_version));
+    return make_value_error(
+        "format_version",
+        fmt::format("this release supports only the integer {}", supported_version));
   }
   return {};
 }

@@ -91,7 +91,7 @@ Result<void> stop_nodes(const LocalCluster& cluster, Duration flush_timeout) {
   if (!has_quorums(cluster.cluster_map, daemons)) {
     flush_timeout = std::min(flush_timeout, kFlushTimeoutWithoutQuorum);
   }
-  const Result<void> mount_result = terminate_nodes(mounts, flush_timeout);
+  Result<void> mount_result = terminate_nodes(mounts, flush_timeout);
   RETURN_IF_ERROR(terminate_nodes(daemons, kExitTimeout));
   return mount_result;
 }
