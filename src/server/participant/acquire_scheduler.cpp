@@ -37,6 +37,7 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   }
   waiter.origin = origin;
   waiter.request = request.request().acquire();
+  waiter.credential = request.credential();
   waiter.start_time = context_.get_runtime().get_time();
   uint64_t record_budget = kMaxGrantRecordCount;
   if (is_grantable(waiter, claims_) && serve_waiter(waiter, record_budget)) {
@@ -192,11 +193,13 @@ bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft
 
 bool AcquireScheduler::serve_waiter(Waiter& waiter, uint64_t& record_budget) {
   const bool may_recall = waiter.request.prefetch().may_recall() && !waiter.prefetch_wait;
-  GrantDraft draft(tables_.objects);
+  const CredentialRights rights(waiter.credential);
+  GrantDraft draft(tables_.objects, rights);
   GrantPlanner planner({.tables = tables_,
                         .recalls = recalls_,
                         .claims = claims_,
                         .contention = contention_,
+                        .rights = rights,
                         .now = context_.get_runtime().get_time(),
                         .session_id = waiter.get_session_id(),
                         .record_limit = std::max(record_budget, kMinGrantRecordLimit),

@@ -48,6 +48,7 @@ class AcquireScheduler {
 
     RecallOrigin origin;
     proto::AcquireRequest request;
+    proto::Credential credential;
     PeerResponder responder;
     TimePoint start_time;
     std::optional<PrefetchWait> prefetch_wait;

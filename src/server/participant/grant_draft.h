@@ -9,6 +9,7 @@
 #include "model/lease_mode.h"
 #include "model/range_map.h"
 #include "proto/shard.pb.h"
+#include "server/participant/credential_rights.h"
 #include "server/participant/shard_object_store.h"
 
 namespace epochfs {
@@ -21,7 +22,9 @@ class GrantDraft {
   // A directory with at most this many entries is not split to meet kTargetBytes.
   static constexpr uint64_t kSmallDirectoryEntryCount = 1024;
 
-  explicit GrantDraft(const ShardObjectStore& store) : store_(store) {}
+  // Omits the inline data that `rights` may not read.
+  GrantDraft(const ShardObjectStore& store, CredentialRights rights)
+      : store_(store), rights_(rights) {}
 
   // Returns the inode record with the entries added so far, or null if the object does not exist.
   // The pointer is valid until move_objects.
@@ -52,6 +55,7 @@ class GrantDraft {
   Key add_entries(LoadedObject& loaded, const KeyRange& range, uint64_t entry_limit);
 
   const ShardObjectStore& store_;
+  CredentialRights rights_;
   absl::btree_map<InodeId, LoadedObject> objects_;
   RangeMap<LeaseMode> modes_;
   uint64_t record_count_ = 0;

@@ -29,12 +29,28 @@ struct ObjectParts {
   KeyRange entries;
 };
 
+bool is_single_entry_key(const KeyRange& range) {
+  return range.begin.position >= kFirstEntryPosition &&
+         range == make_key_range(range.begin.inode_id, range.begin.position);
+}
+
+bool requires_single_entry(const proto::AcquireRequest& request, InodeId directory_id) {
+  return std::ranges::any_of(request.required(), [&](const proto::Lease& lease) {
+    return lease.begin_inode_id() == directory_id && is_single_entry_key(get_range(lease));
+  });
+}
+
+bool requires_exclusive_access(const proto::AcquireRequest& request, InodeId inode_id) {
+  return std::ranges::any_of(request.required(), [&](const proto::Lease& lease) {
+    return is_exclusive(lease.mode()) && get_range(lease).begin == Key{inode_id, kAccessPosition};
+  });
+}
+
 }  // namespace
 
 Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
   for (const proto::Lease& lease : request.required()) {
-    draft_.add_range(get_range(lease), lower_if_contended(lease.begin_inode_id(), lease.mode()),
-                     std::max<uint64_t>(get_remaining_count(kRequiredRecordLimit), 1));
+    RETURN_IF_ERROR(add_required_range(request, lease));
     if (draft_.get_size_bytes() > kMaxRequiredBytes) {
       return make_error(std::errc::argument_list_too_long,
                         "the required ranges hold more than {} bytes", kMaxRequiredBytes);
@@ -42,7 +58,7 @@ Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
   }
   for (const proto::Lease& lease : request.desired()) {
     if (inputs_.tables.inode_ids.is_allocated(lease.begin_inode_id())) {
-      add_desired_range(get_range(lease), lower_if_contended(lease.begin_inode_id(), lease.mode()));
+      add_desired_range(get_range(lease), lease.mode());
     }
   }
   if (!request.prefetch().root_inode_ids().empty()) {
@@ -52,9 +68,41 @@ Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
   return {};
 }
 
+Result<void> GrantPlanner::add_required_range(const proto::AcquireRequest& request,
+                                              const proto::Lease& lease) {
+  const KeyRange range = get_range(lease);
+  const InodeId inode_id = range.begin.inode_id;
+  const proto::Object* object = draft_.load_object(inode_id);
+  if (range.overlaps(ObjectParts(inode_id).entries) && !may_list(object)) {
+    if (!inputs_.rights.may_search(object->access()) || !requires_single_entry(request, inode_id)) {
+      return make_error(std::errc::permission_denied,
+                        "the credential may not read the entries of inode_id={}", inode_id);
+    }
+    if (!is_single_entry_key(range)) {
+      return {};  // The range only widens a lookup, which succeeds without it.
+    }
+  }
+  // Renaming or unlinking an object needs no permission on it, and also requires its access key.
+  if (object != nullptr && is_exclusive(lease.mode()) &&
+      !inputs_.rights.may_write(object->access()) &&
+      !requires_exclusive_access(request, inode_id)) {
+    return make_error(std::errc::permission_denied, "the credential may not write to inode_id={}",
+                      inode_id);
+  }
+  draft_.add_range(range, lower_if_contended(inode_id, lease.mode()),
+                   std::max<uint64_t>(get_remaining_count(kRequiredRecordLimit), 1));
+  return {};
+}
+
 void GrantPlanner::add_desired_range(const KeyRange& range, LeaseMode mode) {
+  if (get_remaining_count(inputs_.record_limit) == 0) {
+    return;
+  }
+  const proto::Object* object = draft_.load_object(range.begin.inode_id);
+  mode = limit_optional_mode(range.begin.inode_id, object, mode);
   const ObjectParts parts(range.begin.inode_id);
-  for (const KeyRange& part : {parts.access, parts.status, parts.entries}) {
+  for (const KeyRange& part :
+       {parts.access, parts.status, may_list(object) ? parts.entries : KeyRange{}}) {
     const KeyRange overlap{std::max(part.begin, range.begin), std::min(part.end, range.end)};
     const uint64_t remaining_count = get_remaining_count(inputs_.record_limit);
     if (!overlap.is_empty() && remaining_count > 0 && is_available(overlap, mode, false)) {
@@ -99,14 +147,14 @@ const proto::Object* GrantPlanner::add_prefetched_object(const proto::Prefetch& 
     return nullptr;
   }
   const bool is_directory = object->access().type() == proto::FILE_TYPE_DIRECTORY;
-  LeaseMode content_mode = lower_if_contended(inode_id, prefetch.mode());
+  LeaseMode content_mode = limit_optional_mode(inode_id, object, prefetch.mode());
   LeaseMode access_mode = content_mode;
   if (prefetch.is_directories_only() && is_exclusive(content_mode)) {
     access_mode = is_directory ? proto::LEASE_MODE_PINNED : proto::LEASE_MODE_SHARED;
     content_mode = is_directory ? content_mode : proto::LEASE_MODE_SHARED;
   }
   const KeyRange whole_range = make_object_range(inode_id);
-  if (access_mode == content_mode &&
+  if (access_mode == content_mode && may_list(object) &&
       is_available(whole_range, content_mode, inputs_.ignores_holders)) {
     draft_.add_range(whole_range, content_mode, entry_limit);
     return object;
@@ -125,7 +173,7 @@ const proto::Object* GrantPlanner::add_prefetched_object(const proto::Prefetch& 
   }
   const LeaseMode entries_mode =
       choose_prefetch_mode(parts.entries, std::max(status_mode, proto::LEASE_MODE_SHARED));
-  if (!is_readable(entries_mode)) {
+  if (!is_readable(entries_mode) || !may_list(object)) {
     return nullptr;
   }
   draft_.add_range(parts.entries, entries_mode, entry_limit);
@@ -166,6 +214,19 @@ LeaseMode GrantPlanner::choose_prefetch_mode(const KeyRange& range, LeaseMode mo
     }
   }
   return proto::LEASE_MODE_NONE;
+}
+
+LeaseMode GrantPlanner::limit_optional_mode(InodeId inode_id, const proto::Object* object,
+                                            LeaseMode mode) const {
+  if (object != nullptr && is_exclusive(mode) && !inputs_.rights.may_write(object->access())) {
+    return proto::LEASE_MODE_SHARED;
+  }
+  return lower_if_contended(inode_id, mode);
+}
+
+bool GrantPlanner::may_list(const proto::Object* object) const {
+  return object == nullptr || object->access().type() != proto::FILE_TYPE_DIRECTORY ||
+         inputs_.rights.may_read(object->access());
 }
 
 LeaseMode GrantPlanner::lower_if_contended(InodeId inode_id, LeaseMode mode) const {

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "proto/shard.pb.h"
 #include "server/participant/contention_tracker.h"
+#include "server/participant/credential_rights.h"
 #include "server/participant/grant_draft.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
@@ -21,6 +22,7 @@ class GrantPlanner {
     const RecallDispatcher& recalls;
     const WaiterClaims& claims;
     const ContentionTracker& contention;
+    CredentialRights rights;
     TimePoint now;
     SessionId session_id = 0;
     // Optional ranges are added only while the draft has fewer records.
@@ -31,10 +33,12 @@ class GrantPlanner {
 
   GrantPlanner(const Inputs& inputs, GrantDraft& draft) : inputs_(inputs), draft_(draft) {}
 
-  // The required ranges of `request` must be available. Fails if their records exceed a message.
+  // The required ranges of `request` must be available. Fails if their records exceed a message, or
+  // the rights do not allow them.
   [[nodiscard]] Result<void> plan_grant(const proto::AcquireRequest& request);
 
  private:
+  Result<void> add_required_range(const proto::AcquireRequest& request, const proto::Lease& lease);
   void add_desired_range(const KeyRange& range, LeaseMode mode);
   void add_prefetch(const proto::Prefetch& prefetch);
   // Returns the object if it was added with entries, whose children the walk then visits.
@@ -47,6 +51,11 @@ class GrantPlanner {
                                   bool ignores_holders) const;
   // Returns `mode`, SHARED or NONE, whichever is the first that the prefetch may take.
   [[nodiscard]] LeaseMode choose_prefetch_mode(const KeyRange& range, LeaseMode mode) const;
+  // Returns the strongest mode up to `mode` in which the object is granted unless required.
+  [[nodiscard]] LeaseMode limit_optional_mode(InodeId inode_id, const proto::Object* object,
+                                              LeaseMode mode) const;
+  // Whether the credential may see all entries of `object`, which may be null.
+  [[nodiscard]] bool may_list(const proto::Object* object) const;
   [[nodiscard]] LeaseMode lower_if_contended(InodeId inode_id, LeaseMode mode) const;
   // Returns how many more optional records fit.
   [[nodiscard]] uint64_t get_remaining_count(uint64_t record_limit) const;

@@ -71,6 +71,7 @@ Result<void> PartValidator::check_object_change(const proto::ObjectChange& chang
   // The leases come first, so that a rejection reveals nothing about an unleased object.
   RETURN_IF_ERROR(check_leases(change));
   RETURN_IF_ERROR(load_expected_record(change));
+  RETURN_IF_ERROR(rights_.authorize_change(record_, change));
   RETURN_IF_ERROR(
       check_resulting_state(change.has_access() ? change.access() : record_.access(), change));
   RETURN_IF_ERROR(check_access_change(change));

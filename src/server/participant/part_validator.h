@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "proto/peer.pb.h"
+#include "server/participant/credential_rights.h"
 #include "server/participant/file_data.h"
 #include "server/participant/orphan_collector.h"
 #include "server/participant/shard_tables.h"
@@ -16,8 +17,12 @@ namespace epochfs {
 class PartValidator {
  public:
   PartValidator(const ShardTables& tables, const OrphanCollector& orphans, ShardId shard_id,
-                SessionId session_id)
-      : tables_(tables), orphans_(orphans), shard_id_(shard_id), session_id_(session_id) {}
+                SessionId session_id, CredentialRights rights)
+      : tables_(tables),
+        orphans_(orphans),
+        shard_id_(shard_id),
+        session_id_(session_id),
+        rights_(rights) {}
 
   // Returns the imbalances of the links that have one end on another shard.
   [[nodiscard]] Result<proto::ValidateReply> validate_part(const proto::ChangeSet& part,
@@ -44,6 +49,7 @@ class PartValidator {
   const OrphanCollector& orphans_;
   ShardId shard_id_;
   SessionId session_id_;
+  CredentialRights rights_;
   proto::Object record_;  // Of the current object, before its change.
   UsageChange usage_;
   std::vector<LinkChange> link_changes_;

@@ -45,7 +45,8 @@ class ShardParticipant final : public Participant {
     } else if (request.has_space()) {
       ledger_.handle_space_request(session_id, request.space(), std::move(responder));
     } else if (request.has_read_blocks()) {
-      responder(read_blocks(session_id, request.read_blocks()));
+      responder(
+          read_blocks(session_id, request.read_blocks(), CredentialRights(relayed.credential())));
     } else {
       if (request.has_release()) {
         leases_.release_leases(session_id, request.release());
@@ -59,14 +60,15 @@ class ShardParticipant final : public Participant {
   }
 
   proto::ValidateReply validate_part(SessionId session_id, const proto::ChangeSet& change_set,
-                                     const proto::Credential& /*credential*/,
+                                     const proto::Credential& credential,
                                      bool is_recovery) override {
     SessionProgress progress = read_session_progress(records_, session_id);
     if (is_recovery && !progress.is_recovering) {
       progress.is_recovering = true;
       write_session_progress(records_, session_id, progress);
     }
-    Result<proto::ValidateReply> result = check_part(session_id, progress, change_set);
+    Result<proto::ValidateReply> result =
+        check_part(session_id, progress, change_set, CredentialRights(credential));
     if (result) {
       return *std::move(result);
     }
@@ -110,7 +112,8 @@ class ShardParticipant final : public Participant {
  private:
   [[nodiscard]] Result<proto::ValidateReply> check_part(SessionId session_id,
                                                         const SessionProgress& progress,
-                                                        const proto::ChangeSet& part) const {
+                                                        const proto::ChangeSet& part,
+                                                        CredentialRights rights) const {
     if (progress.is_ended) {
       return make_error(std::errc::invalid_argument, "session_id={} has ended", session_id);
     }
@@ -119,26 +122,39 @@ class ShardParticipant final : public Participant {
                         "first_sequence={} is not after applied_sequence={}", part.first_sequence(),
                         progress.applied_sequence);
     }
-    return PartValidator(tables_, orphans_, shard_id_, session_id)
+    return PartValidator(tables_, orphans_, shard_id_, session_id, rights)
         .validate_part(part, ledger_.get_unused_grant(session_id));
   }
 
   [[nodiscard]] proto::PeerReply read_blocks(SessionId session_id,
-                                             const proto::ReadBlocksRequest& request) const {
+                                             const proto::ReadBlocksRequest& request,
+                                             CredentialRights rights) const {
     proto::PeerReply reply;
     proto::ReadBlocksReply& blocks = *reply.mutable_shard()->mutable_read_blocks();
     const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
     proto::Object record;
     uint64_t total_bytes = 0;
+    int denied_count = 0;
     for (const proto::BlockRange& range : request.ranges()) {
       if (!is_readable(leases.get_value({range.inode_id(), kStatusPosition}))) {
         blocks.add_unleased_inode_ids(range.inode_id());
-      } else if (tables_.objects.read_inode(range.inode_id(), record)) {
-        const auto result = read_file_blocks(tables_.blocks, record, range, blocks, total_bytes);
-        if (!result) {
-          return make_shard_request_failure(result.error());
-        }
+      } else if (!tables_.objects.read_inode(range.inode_id(), record)) {
+        continue;
+      } else if (!rights.may_read(record.access())) {
+        // One unreadable file must not fail the read-ahead of the others.
+        blocks.add_unleased_inode_ids(range.inode_id());
+        ++denied_count;
+      } else if (const auto result =
+                     read_file_blocks(tables_.blocks, record, range, blocks, total_bytes);
+                 !result) {
+        return make_shard_request_failure(result.error());
       }
+    }
+    if (denied_count != 0 && denied_count == request.ranges_size()) {
+      return make_shard_request_failure(make_error(std::errc::permission_denied,
+                                                   "the credential may not read inode_id={}",
+                                                   request.ranges(0).inode_id())
+                                            .value());
     }
     return reply;
   }

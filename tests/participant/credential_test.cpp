@@ -1,0 +1,181 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cerrno>
+#include <functional>
+#include <string>
+
+#include "participant/change_recorder.h"
+
+namespace epochfs {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr SessionId kAdministrator = 1;
+constexpr SessionId kRestricted = 2;
+constexpr uint32_t kUserId = 100;
+constexpr uint32_t kGroupId = 50;
+
+void add_attribute(proto::Access& access, const std::string& name, const std::string& value) {
+  proto::ExtendedAttribute& attribute = *access.add_extended_attributes();
+  attribute.set_name(name);
+  attribute.set_value(value);
+}
+
+// Holds /directory/file, both owned by user 0, under a root that everyone may write.
+class RestrictedCredential : public testing::Test {
+ protected:
+  RestrictedCredential() {
+    shard.credentials[kRestricted].add_user_ids(kUserId);
+    shard.credentials[kRestricted].add_group_ids(kGroupId);
+    administrator.change_access(kRootInodeId).set_mode(0777);
+    administrator.write_data(file_id, 0, "secret");
+  }
+
+  void commit_modes(uint32_t directory_mode, uint32_t file_mode) {
+    administrator.change_access(directory_id).set_mode(directory_mode);
+    administrator.change_access(file_id).set_mode(file_mode);
+    administrator.commit_changes();
+    shard.end_session(kAdministrator);
+  }
+
+  int get_error_number(const KeyRange& range, LeaseMode mode) {
+    return shard.await_acquire(kRestricted, make_acquire(range, mode)).failure().error_number();
+  }
+
+  // Returns the rejection of a part that the restricted session records with `mutate`.
+  std::string validate_mutations(const std::function<void(ChangeRecorder&)>& mutate) {
+    ChangeRecorder writer(shard, kRestricted);
+    writer.acquire_object(directory_id);
+    writer.acquire_object(file_id);
+    mutate(writer);
+    return shard.validate_part(kRestricted, writer.take_part()).rejection();
+  }
+
+  std::string validate_creation(const std::function<void(proto::Access&)>& change) {
+    return validate_mutations([&](ChangeRecorder& writer) {
+      proto::Access& access = writer.change_access(writer.create_object(kRootInodeId, "new"));
+      access.set_user_id(kUserId);
+      change(access);
+    });
+  }
+
+  FakeShard shard;
+  ChangeRecorder administrator{shard, kAdministrator};
+  InodeId directory_id = administrator.create_directory(kRootInodeId, "directory");
+  InodeId file_id = administrator.create_object(directory_id, "file");
+};
+
+TEST_F(RestrictedCredential, GetsTheAttributesButNotTheDataOfAPrivateFile) {
+  commit_modes(0755, 0600);
+  const proto::PeerReply reply =
+      shard.await_acquire(kRestricted, make_prefetch(kRootInodeId, kExclusive));
+  const proto::AcquireReply& grant = reply.shard().acquire();
+  EXPECT_EQ(grant.objects().at(2).status().size_bytes(), 6);
+  EXPECT_FALSE(grant.objects().at(2).has_inline_data());
+  EXPECT_EQ(find_mode(grant.leases(), {file_id, kStatusPosition}), kShared);
+  EXPECT_EQ(shard.read_blocks(kRestricted, file_id, 0, 1).failure().error_number(), EACCES);
+  EXPECT_EQ(get_error_number(make_key_range(file_id, kStatusPosition), kExclusive), EACCES);
+}
+
+TEST_F(RestrictedCredential, ReadsThroughAnAclEntryWithinTheMask) {
+  // Version 2, then ACL_USER with rw- for user 100.
+  add_attribute(administrator.change_access(file_id), "system.posix_acl_access",
+                std::string("\2\0\0\0\2\0\6\0\x64\0\0\0", 12));
+  commit_modes(0755, 0640);
+  EXPECT_EQ(shard.acquire_range(kRestricted, make_object_range(file_id), kShared)
+                .objects()
+                .at(0)
+                .inline_data(),
+            "secret");
+  EXPECT_EQ(get_error_number(make_key_range(file_id, kStatusPosition), kExclusive), EACCES);
+}
+
+TEST_F(RestrictedCredential, GetsNoEntryOfAPrivateDirectory) {
+  commit_modes(0700, 0644);
+  proto::AcquireRequest request = make_prefetch(kRootInodeId, kShared);
+  *request.add_desired() = make_lease(make_object_range(directory_id), kShared);
+  const proto::AcquireReply grant = shard.await_acquire(kRestricted, request).shard().acquire();
+  ASSERT_EQ(list_object_ids(grant), (std::vector{kRootInodeId, directory_id}));
+  EXPECT_EQ(grant.objects(1).entries_size(), 0);
+  EXPECT_EQ(find_mode(grant.leases(), {directory_id, get_entry_position("file")}), kNone);
+  EXPECT_EQ(get_error_number(make_key_range(directory_id, get_entry_position("file")), kShared),
+            EACCES);
+}
+
+TEST_F(RestrictedCredential, LooksUpButDoesNotListASearchOnlyDirectory) {
+  administrator.create_object(directory_id, "hidden");
+  commit_modes(0711, 0644);
+  const KeyRange entries = make_object_range(directory_id, kFirstEntryPosition);
+  EXPECT_EQ(get_error_number(entries, kShared), EACCES);
+  proto::AcquireRequest request = make_acquire(entries, kShared);
+  *request.add_required() =
+      make_lease(make_key_range(directory_id, get_entry_position("file")), kShared);
+  const proto::Object directory =
+      shard.await_acquire(kRestricted, request).shard().acquire().objects().at(0);
+  ASSERT_EQ(directory.entries_size(), 1);
+  EXPECT_EQ(directory.entries(0).child_id(), file_id);
+}
+
+TEST_F(RestrictedCredential, CannotChangeWhatAnotherUserProtects) {
+  commit_modes(0755, 0644);
+  EXPECT_THAT(validate_mutations([&](auto& writer) { writer.write_data(file_id, 0, "x"); }),
+              HasSubstr("may not write"));
+  EXPECT_THAT(validate_mutations(
+                  [&](auto& writer) { writer.unlink_object(directory_id, "file", file_id); }),
+              HasSubstr("may not write"));
+  EXPECT_THAT(
+      validate_mutations([&](auto& writer) { writer.change_access(file_id).set_mode(0666); }),
+      HasSubstr("only user_id=0"));
+  EXPECT_THAT(
+      validate_mutations([&](auto& writer) { writer.change_access(file_id).set_user_id(kUserId); }),
+      HasSubstr("only user_id=0"));
+  EXPECT_THAT(validate_mutations([&](auto& writer) {
+                add_attribute(writer.change_access(file_id), "user.a", "");
+              }),
+              HasSubstr("may not change attribute"));
+}
+
+TEST_F(RestrictedCredential, CannotCreatePrivilegedObjects) {
+  commit_modes(0755, 0644);
+  EXPECT_EQ(validate_creation([](auto& access) {
+              access.set_mode(06755);
+              access.set_group_id(kGroupId);
+            }),
+            "");
+  EXPECT_THAT(validate_creation([](auto& access) { access.set_user_id(0); }),
+              HasSubstr("user_id=0"));
+  EXPECT_THAT(validate_creation([](auto& access) { access.set_mode(02755); }),
+              HasSubstr("group_id=0"));
+  EXPECT_THAT(validate_creation([](auto& access) { access.set_device_number(1); }),
+              HasSubstr("device_number"));
+  EXPECT_THAT(
+      validate_creation([](auto& access) { add_attribute(access, "security.capability", "x"); }),
+      HasSubstr("may not change attribute"));
+}
+
+TEST_F(RestrictedCredential, WritesAnotherUsersSetUserIdFileOnlyByClearingTheBit) {
+  commit_modes(0755, 04777);
+  EXPECT_THAT(validate_mutations([&](auto& writer) { writer.write_data(file_id, 0, "x"); }),
+              HasSubstr("privileged program"));
+  EXPECT_EQ(validate_mutations([&](auto& writer) {
+              writer.write_data(file_id, 0, "x");
+              writer.change_access(file_id).set_mode(0777);
+            }),
+            "");
+}
+
+TEST_F(RestrictedCredential, MovesAnotherUsersFileOutOfItsOwnReadOnlyDirectory) {
+  // This is the net effect of `chmod u+w directory; mv directory/file /; chmod u-w directory`.
+  administrator.change_access(directory_id).set_user_id(kUserId);
+  commit_modes(0555, 0600);
+  EXPECT_EQ(validate_mutations([&](auto& writer) {
+              writer.unlink_object(directory_id, "file", file_id);
+              writer.link_object(kRootInodeId, "file", file_id);
+            }),
+            "");
+}
+
+}  // namespace
+}  // namespace epochfs
