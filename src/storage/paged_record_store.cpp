@@ -18,8 +18,8 @@ namespace {
 
 // A scan reads twice as many pages after each page that it visits, up to this count.
 constexpr size_t kMaxReadAheadPageCount = 64;
-// Estimate of the key and framing of one physical write.
-constexpr uint64_t kWriteOverheadBytes = 32;
+// Estimate of the framing of one physical write.
+constexpr uint64_t kWriteOverheadBytes = 16;
 
 class PagedRecordStore final : public RecordStore {
  public:
@@ -170,7 +170,7 @@ class PagedRecordStore final : public RecordStore {
     if (!std::exchange(external.is_dirty, true)) {
       ++external.pin_count;
       pending_changes_.external_values.push_back(entry);
-      pending_bytes_ += kWriteOverheadBytes;
+      pending_bytes_ += kWriteOverheadBytes + key.size();
     } else if (external.value) {
       pending_bytes_ -= external.value->size();
     }
@@ -182,7 +182,8 @@ class PagedRecordStore final : public RecordStore {
     if (!std::exchange(page.is_dirty, true)) {
       cache_.pin_page(page);
       pending_changes_.pages.push_back(&page);
-      pending_bytes_ += kWriteOverheadBytes + page.records.get_encoding().size();
+      pending_bytes_ +=
+          kWriteOverheadBytes + page.upper_bound.size() + page.records.get_encoding().size();
     }
   }
 

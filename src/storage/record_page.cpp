@@ -1,5 +1,7 @@
 #include "storage/record_page.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "storage/binary_struct.h"
 
@@ -14,6 +16,21 @@ struct RecordHeader {
   uint16_t key_bytes;
   uint16_t value_bytes;
 };
+
+// Equivalent to `left < right`, but compares whole words without calling memcmp.
+bool is_less(std::string_view left, std::string_view right) {
+  while (left.size() >= sizeof(uint64_t) && right.size() >= sizeof(uint64_t)) {
+    const auto left_word = decode_struct<uint64_t>(left);
+    const auto right_word = decode_struct<uint64_t>(right);
+    if (left_word != right_word) {
+      return __builtin_bswap64(left_word) < __builtin_bswap64(right_word);
+    }
+    left.remove_prefix(sizeof(uint64_t));
+    right.remove_prefix(sizeof(uint64_t));
+  }
+  return std::lexicographical_compare(left.begin(), left.end(), right.begin(), right.end(),
+                                      std::char_traits<char>::lt);
+}
 
 }  // namespace
 
@@ -41,10 +58,17 @@ std::optional<RecordPage::Record> RecordPage::get_record(size_t offset) const {
   return record;
 }
 
+// The hot loop of every access, so it decodes only the headers and keys.
 size_t RecordPage::find_offset(std::string_view key) const {
+  const std::string_view encoding = encoding_;
   size_t offset = kFirstOffset;
-  for (auto record = get_record(offset); record && record->key < key; record = get_record(offset)) {
-    offset = record->end_offset;
+  while (offset < encoding.size()) {
+    const auto header = decode_struct<RecordHeader>(encoding.substr(offset));
+    if (!is_less(encoding.substr(offset + sizeof(header), header.key_bytes), key)) {
+      break;
+    }
+    offset += sizeof(header) + header.key_bytes +
+              (header.value_bytes == kExternalValue ? 0 : header.value_bytes);
   }
   return offset;
 }

@@ -152,7 +152,7 @@ class ModelComparison {
     static constexpr std::array kAlphabet = {'\0', 'a', 'b', '\xff'};
     std::string key;
     for (uint64_t count = random_.draw_between(1, 5); count > 0; --count) {
-      key += random_.draw_element(kAlphabet);
+      key.append(key_byte_repeat_count_, random_.draw_element(kAlphabet));
     }
     return key;
   }
@@ -196,7 +196,7 @@ class ModelComparison {
     const uint64_t pending_bytes = records_->get_pending_bytes();
     const proto::WriteBatch batch = records_->take_write_batch();
     EXPECT_GE(pending_bytes, batch.ByteSizeLong());
-    EXPECT_LE(pending_bytes, batch.ByteSizeLong() + (32 * batch.writes_size()));
+    EXPECT_LE(pending_bytes, batch.ByteSizeLong() + (16 * batch.writes_size()));
     for (const proto::KeyValueWrite& write : batch.writes()) {
       EXPECT_NE(write.key().at(0), '\0');
     }
@@ -224,6 +224,7 @@ class ModelComparison {
   std::deque<std::pair<proto::WriteBatch, RecordMap>> batches_;
   size_t applied_count_ = 0;
   uint64_t erase_percent_ = 20;
+  const uint64_t key_byte_repeat_count_ = random_.draw_between(1, 5);
 };
 
 TEST(RecordStoreModel, MatchesAnOrderedMapWhileTheStoreLags) {

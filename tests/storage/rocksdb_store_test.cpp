@@ -74,5 +74,29 @@ TEST_F(RocksDbStoreTest, EraseAllRemovesEveryEarlierKey) {
   EXPECT_EQ(read_crash_image(), (RecordMap{{"later", "3"}}));
 }
 
+// One block of each flush stays, so no blob file can be freed without copying.
+TEST_F(RocksDbStoreTest, SpaceOfDeletedBlocksIsReclaimed) {
+  constexpr uint64_t kBlocksPerFlush = 8;
+  const std::string block = make_random_bytes(world.get_random(), 64 * kKiB);
+  for (uint64_t flush_count = 1; flush_count <= 400; ++flush_count) {
+    store->apply_batch(make_batch({{fmt::format("0/{}", flush_count), block}}));
+    for (uint64_t index = 1; index < kBlocksPerFlush; ++index) {
+      store->apply_batch(make_batch({{fmt::format("{}/{}", index, flush_count - 1), std::nullopt},
+                                     {fmt::format("{}/{}", index, flush_count), block}}));
+    }
+    store->flush_batches();
+    uint64_t blob_bytes = 0;
+    for (const std::filesystem::path& path : list_files(directory, ".blob")) {
+      std::error_code error;  // A compaction may have removed the file.
+      const uint64_t size_bytes = std::filesystem::file_size(path, error);
+      blob_bytes += error ? 0 : size_bytes;
+    }
+    if (blob_bytes < flush_count * kBlocksPerFlush * block.size() / 3) {
+      return;
+    }
+  }
+  FAIL() << "the blob files hold more than a third of the written bytes";
+}
+
 }  // namespace
 }  // namespace epochfs

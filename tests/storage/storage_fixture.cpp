@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "storage/file.h"
 
@@ -11,14 +10,6 @@ namespace epochfs {
 
 using storage::File;
 using storage::get_or_abort;
-
-StorageFixture::StorageFixture() {
-  std::string path = testing::TempDir() + "epochfs-storage-XXXXXX";
-  CHECK(::mkdtemp(path.data()) != nullptr);
-  root_directory = path;
-}
-
-StorageFixture::~StorageFixture() { std::filesystem::remove_all(root_directory); }
 
 void StorageFixture::sync_log(AppendLog& log) {
   bool is_synced = false;

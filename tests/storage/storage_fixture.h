@@ -11,6 +11,7 @@
 #include "storage/append_log.h"
 #include "storage/key_value_store.h"
 #include "support/simulated_world.h"
+#include "support/temporary_directory.h"
 
 namespace epochfs {
 
@@ -19,14 +20,12 @@ using RecordMap = std::map<std::string, std::string>;
 // A simulated runtime and an empty directory on the real disk.
 class StorageFixture : public testing::Test {
  protected:
-  StorageFixture();
-  ~StorageFixture() override;
-
   void sync_log(AppendLog& log);
 
   SimulatedWorld world{1};
   SimulatedProcess& process = world.add_process({.address = "node:1"});
-  std::filesystem::path root_directory;
+  TemporaryDirectory temporary_directory;
+  std::filesystem::path root_directory = temporary_directory.get_path();
 };
 
 [[nodiscard]] std::vector<std::string> replay_payloads(AppendLog& log);
