@@ -103,6 +103,18 @@ TEST_F(Recall, LaterRequestsDoNotOvertakeAWaitingWriter) {
   EXPECT_TRUE(*reader);
 }
 
+TEST_F(Recall, WaiterBehindAConflictingOneCausesNone) {
+  shard.acquire_range(kHolder, kRoot, kShared);
+  shard.send_acquire(kFirst, kRootStatus, kExclusive, 1);
+  const PendingReply younger = shard.send_acquire(kSecond, kRoot, kExclusive, 2);
+  const proto::Recall recall = take_only_recall(kHolder);
+  EXPECT_EQ(get_range(recall.limits(0)), kRootStatus);
+  EXPECT_EQ(recall.waiter_session_id(), kFirst);
+  shard.send_release(kHolder, recall.generation());
+  shard.release_recalled_leases();
+  EXPECT_TRUE(*younger);
+}
+
 TEST_F(Recall, WaitersAreServedByPriorityAndNotByArrival) {
   shard.acquire_range(kHolder, kRoot, kExclusive);
   const PendingReply younger = shard.send_acquire(kFirst, kRoot, kExclusive, 9);

@@ -23,6 +23,13 @@ void claim_required_ranges(SessionId session_id, const proto::AcquireRequest& re
   }
 }
 
+bool conflicts_with_claims(SessionId session_id, const proto::AcquireRequest& request,
+                           const WaiterClaims& claims) {
+  return std::ranges::any_of(request.required(), [&](const proto::Lease& lease) {
+    return claims.has_conflict(session_id, get_range(lease), lease.mode());
+  });
+}
+
 }  // namespace
 
 void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
@@ -40,7 +47,8 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   waiter.credential = request.credential();
   waiter.start_time = context_.get_runtime().get_time();
   uint64_t record_budget = kMaxGrantRecordCount;
-  if (is_grantable(waiter, claims_) && serve_waiter(waiter, record_budget)) {
+  if (!conflicts_with_claims(waiter.get_session_id(), waiter.request, claims_) &&
+      is_grantable(waiter) && serve_waiter(waiter, record_budget)) {
     waiters_.erase(element);
     return;
   }
@@ -95,24 +103,28 @@ void AcquireScheduler::run_pass() {
     if (is_waiting_for_recovery(waiter)) {
       PROBE("participant.waiter_awaits_recovery");
       ++element;
-    } else if (is_grantable(waiter, earlier_claims) && !is_waiting_for_prefetch(waiter) &&
-               serve_waiter(waiter, record_budget)) {
-      element = waiters_.erase(element);
-    } else {
-      recall_required_ranges(waiter);
-      claim_required_ranges(waiter.get_session_id(), waiter.request, earlier_claims);
-      ++element;
+      continue;
     }
+    // A waiter behind a conflicting one recalls nothing yet, because it could not use the result.
+    if (!conflicts_with_claims(waiter.get_session_id(), waiter.request, earlier_claims)) {
+      if (!is_grantable(waiter)) {
+        recall_required_ranges(waiter);
+      } else if (!is_waiting_for_prefetch(waiter) && serve_waiter(waiter, record_budget)) {
+        element = waiters_.erase(element);
+        continue;
+      }
+    }
+    claim_required_ranges(waiter.get_session_id(), waiter.request, earlier_claims);
+    ++element;
   }
   claims_ = std::move(earlier_claims);
 }
 
-bool AcquireScheduler::is_grantable(const Waiter& waiter, const WaiterClaims& claims) const {
+bool AcquireScheduler::is_grantable(const Waiter& waiter) const {
   const SessionId session_id = waiter.get_session_id();
   return std::ranges::none_of(waiter.request.required(), [&](const proto::Lease& lease) {
     const KeyRange range = get_range(lease);
-    return claims.has_conflict(session_id, range, lease.mode()) ||
-           recalls_.overlaps_recall(session_id, range) ||
+    return recalls_.overlaps_recall(session_id, range) ||
            tables_.leases.get_table().has_conflict(session_id, range, lease.mode());
   });
 }

@@ -56,7 +56,8 @@ class AcquireScheduler {
   using LimitsByHolder = std::map<SessionId, LeaseLimits>;
 
   void run_pass();
-  [[nodiscard]] bool is_grantable(const Waiter& waiter, const WaiterClaims& claims) const;
+  // Whether no lease and no recall blocks the required ranges.
+  [[nodiscard]] bool is_grantable(const Waiter& waiter) const;
   [[nodiscard]] bool is_waiting_for_recovery(const Waiter& waiter) const;
   [[nodiscard]] bool is_waiting_for_prefetch(const Waiter& waiter) const;
   void collect_conflicts(SessionId session_id, const KeyRange& range, LeaseMode mode,
