@@ -32,17 +32,21 @@ Result<void> issue_missing_credentials(const LocalCluster& cluster) {
   if (!authority) {
     return tl::unexpected(authority.error());
   }
-  for (const LocalNode& node : cluster.nodes) {
-    if (!fs::exists(node.credential_path)) {
+  const auto issue_if_missing = [&](std::string_view name, proto::Role role) -> Result<void> {
+    if (const fs::path path = cluster.layout.get_credential_path(name); !fs::exists(path)) {
       proto::Credential credential;
-      credential.set_name(node.name);
-      credential.set_role(node.role);
-      credential.set_may_act_as_root(node.role == proto::ROLE_CLIENT);
-      fs::create_directories(node.credential_path.parent_path());
-      RETURN_IF_ERROR(authority->issue_credential(credential, node.credential_path));
+      credential.set_name(std::string(name));
+      credential.set_role(role);
+      credential.set_may_act_as_root(role == proto::ROLE_CLIENT);
+      fs::create_directories(path.parent_path());
+      RETURN_IF_ERROR(authority->issue_credential(credential, path));
     }
+    return {};
+  };
+  for (const LocalNode& node : cluster.nodes) {
+    RETURN_IF_ERROR(issue_if_missing(node.name, node.role));
   }
-  return {};
+  return issue_if_missing(kAdminName, proto::ROLE_CLIENT);
 }
 
 Result<LocalCluster> start_existing_cluster(const ClusterLayout& layout) {

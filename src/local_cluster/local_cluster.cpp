@@ -50,12 +50,11 @@ LocalNode& add_node(LocalCluster& cluster, proto::Role role, const std::string& 
   LocalNode node{.name = name,
                  .role = role,
                  .arguments = {subcommand},
-                 .credential_path = directory / "credentials" / (name + ".pem"),
                  .data_directory = directory / "data" / name,
                  .log_path = directory / "log" / (name + ".log"),
                  .pid_path = directory / "run" / (name + ".pid")};
   append_option(node, "--name", name);
-  append_option(node, "--credential", node.credential_path);
+  append_option(node, "--credential", cluster.layout.get_credential_path(name));
   append_option(node, "--link-conditions", cluster.layout.get_links_path());
   if (!site_name.empty()) {
     append_option(node, "--site", site_name);

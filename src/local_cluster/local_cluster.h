@@ -28,6 +28,8 @@ struct LocalClusterOptions {
 };
 
 inline constexpr uint32_t kMaxLocalMountCount = 1000;
+// The name of a client credential that belongs to no node.
+inline constexpr std::string_view kAdminName = "admin";
 
 // The files of a cluster whose nodes all run on this machine.
 struct ClusterLayout {
@@ -39,6 +41,9 @@ struct ClusterLayout {
   [[nodiscard]] std::filesystem::path get_authority_directory() const {
     return directory / "authority";
   }
+  [[nodiscard]] std::filesystem::path get_credential_path(std::string_view name) const {
+    return directory / "credentials" / fmt::format("{}.pem", name);
+  }
   [[nodiscard]] std::filesystem::path get_links_path() const { return directory / "run" / "links"; }
 };
 
@@ -46,7 +51,6 @@ struct LocalNode {
   std::string name;
   proto::Role role = proto::ROLE_UNSPECIFIED;
   std::vector<std::string> arguments;  // Of the epochfs program.
-  std::filesystem::path credential_path;
   std::filesystem::path data_directory;
   std::filesystem::path log_path;
   std::filesystem::path pid_path;

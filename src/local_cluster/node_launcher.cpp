@@ -14,6 +14,7 @@
 
 #include "local_cluster/mount_point.h"
 #include "local_cluster/process.h"
+#include "local_cluster/replica_monitor.h"
 
 namespace epochfs {
 namespace {
@@ -23,6 +24,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kStartTimeout = std::chrono::seconds(90);
+constexpr Duration kCatchUpTimeout = std::chrono::seconds(30);
 
 // The receiving end of sd_notify(3).
 struct ReadinessSocket {
@@ -81,15 +83,16 @@ Result<StartingNode> spawn_node(const LocalNode& node) {
   return StartingNode{&node, std::move(process), std::move(readiness), log_offset};
 }
 
-tl::unexpected<Error> make_start_error(const StartingNode& starting, std::string_view problem) {
+tl::unexpected<Error> make_start_error(const StartingNode& starting, std::errc code,
+                                       std::string_view problem) {
   std::ifstream log(starting.node->log_path);
   log.seekg(static_cast<std::streamoff>(starting.log_offset));
   std::string last_line = "no output";
   for (std::string line; std::getline(log, line);) {
     last_line = line.empty() ? last_line : line;
   }
-  return make_error(std::errc::io_error, "{} {}: {} (log: {})", starting.node->name, problem,
-                    last_line, starting.node->log_path.string());
+  return make_error(code, "{} {}: {} (log: {})", starting.node->name, problem, last_line,
+                    starting.node->log_path.string());
 }
 
 // Starts nodes in parallel, and watches all of them while it waits for any.
@@ -119,9 +122,24 @@ class NodeLauncher {
     return {};
   }
 
+  // A shard forms only once all its servers have answered, and a replica that is catching up does
+  // not vote. Until then, the cluster tolerates fewer faults than its size promises.
+  Result<void> wait_for_replicas() const {
+    ASSIGN_OR_RETURN(const std::unique_ptr<ReplicaMonitor> monitor,
+                     ReplicaMonitor::create(cluster_));
+    for (const StartingNode& starting : started_nodes_) {
+      if (starting.node->role == proto::ROLE_SERVER) {
+        const auto server_id = static_cast<ServerId>(starting.node - cluster_.nodes.data());
+        RETURN_IF_ERROR(wait_until(starting, "did not catch up", kCatchUpTimeout,
+                                   [&] { return monitor->is_server_healthy(server_id); }));
+      }
+    }
+    return {};
+  }
+
  private:
   Result<void> wait_for_notification(const StartingNode& starting) const {
-    return wait_until(starting, "did not become ready", [&] {
+    return wait_until(starting, "did not become ready", timeout_, [&] {
       return recv(starting.readiness.descriptor.get(), nullptr, 0, 0) >= 0;
     });
   }
@@ -132,27 +150,29 @@ class NodeLauncher {
     ASSIGN_OR_RETURN(const Process probe,
                      Process::spawn({"stat", "--printf=", node.mount_point}, node.log_path));
     Result<void> result =
-        wait_until(starting, "did not answer stat", [&] { return probe.has_exited(); });
+        wait_until(starting, "did not answer stat", timeout_, [&] { return probe.has_exited(); });
     probe.send_signal(SIGKILL);
     if (result && probe.get_failure()) {
-      return make_start_error(starting, "does not work");
+      return make_start_error(starting, std::errc::io_error, "does not work");
     }
     return result;
   }
 
-  Result<void> wait_until(const StartingNode& starting, std::string_view problem,
+  Result<void> wait_until(const StartingNode& starting, std::string_view problem, Duration timeout,
                           const std::function<bool()>& is_done) const {
-    const Clock::time_point deadline = Clock::now() + timeout_;
+    const Clock::time_point deadline = Clock::now() + timeout;
     while (!is_done()) {
       std::ignore = starting.process.wait_for_exit(kPollInterval);
       for (const StartingNode& other : started_nodes_) {
         if (other.process.has_exited()) {
-          return make_start_error(other, other.process.get_failure().value_or("exited"));
+          return make_start_error(other, std::errc::io_error,
+                                  other.process.get_failure().value_or("exited"));
         }
       }
       if (Clock::now() > deadline) {
-        const auto seconds = std::chrono::round<std::chrono::seconds>(timeout_).count();
-        return make_start_error(starting, fmt::format("{} within {} s", problem, seconds));
+        const auto seconds = std::chrono::round<std::chrono::seconds>(timeout).count();
+        return make_start_error(starting, std::errc::timed_out,
+                                fmt::format("{} within {} s", problem, seconds));
       }
     }
     return {};
@@ -169,6 +189,13 @@ Result<void> start_missing_nodes(const LocalCluster& cluster) {
   NodeLauncher launcher(cluster);
   RETURN_IF_ERROR(
       launcher.start_nodes([](const LocalNode& node) { return node.role != proto::ROLE_CLIENT; }));
+  if (Result<void> result = launcher.wait_for_replicas(); !result) {
+    if (result.error().code != std::errc::timed_out) {
+      return result;
+    }
+    // The server may be partitioned or have much to copy, while the other replicas work.
+    fmt::print(stderr, "epochfs: warning: {}\n", result.error().message);
+  }
   return launcher.start_nodes(
       [](const LocalNode& node) { return node.role == proto::ROLE_CLIENT; });
 }
