@@ -1,7 +1,6 @@
 #pragma once
 
 #include <bit>
-#include <cstring>
 #include <string_view>
 #include <type_traits>
 
@@ -25,7 +24,7 @@ template <BinaryStruct T>
 [[nodiscard]] T decode_struct(std::string_view bytes) {
   CHECK(bytes.size() >= sizeof(T));
   T value;
-  std::memcpy(&value, bytes.data(), sizeof(T));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(T));
   return value;
 }
 

@@ -41,8 +41,8 @@ CachedPage& PageCache::get_page(std::string_view key, size_t read_count, std::st
     page = find_cached_page(key);
     CHECK(page != nullptr);
   }
-  if (page->pin_count == 0) {
-    unpinned_pages_.splice(unpinned_pages_.begin(), unpinned_pages_, page->list_position);
+  if (page->pin_count_ == 0) {
+    unpinned_pages_.splice(unpinned_pages_.begin(), unpinned_pages_, page->list_position_);
   }
   return *page;
 }
@@ -58,22 +58,22 @@ CachedPage* PageCache::split_page(CachedPage& page) {
 }
 
 void PageCache::pin_page(CachedPage& page) {
-  if (page.pin_count++ == 0) {
-    pinned_pages_.splice(pinned_pages_.begin(), unpinned_pages_, page.list_position);
+  if (page.pin_count_++ == 0) {
+    pinned_pages_.splice(pinned_pages_.begin(), unpinned_pages_, page.list_position_);
   }
 }
 
 void PageCache::unpin_page(CachedPage& page) {
   update_charge(page);
-  if (--page.pin_count == 0) {
-    unpinned_pages_.splice(unpinned_pages_.begin(), pinned_pages_, page.list_position);
+  if (--page.pin_count_ == 0) {
+    unpinned_pages_.splice(unpinned_pages_.begin(), pinned_pages_, page.list_position_);
   }
 }
 
 void PageCache::evict_pages() {
   while (charged_bytes_ > capacity_bytes_ && !unpinned_pages_.empty()) {
     const CachedPage& page = unpinned_pages_.back();
-    charged_bytes_ -= page.charged_bytes;
+    charged_bytes_ -= page.charged_bytes_;
     pages_by_upper_bound_.erase(page.upper_bound);
     unpinned_pages_.pop_back();
   }
@@ -128,17 +128,17 @@ CachedPage& PageCache::insert_page(std::string_view lower_bound, std::string_vie
   page.known_lower_bound = lower_bound;
   page.upper_bound = upper_bound;
   page.records = std::move(records);
-  page.list_position = unpinned_pages_.begin();
+  page.list_position_ = unpinned_pages_.begin();
   CHECK(pages_by_upper_bound_.emplace(page.upper_bound, &page).second);
   update_charge(page);
   return page;
 }
 
 void PageCache::update_charge(CachedPage& page) {
-  charged_bytes_ -= page.charged_bytes;
-  page.charged_bytes = kPageOverheadBytes + page.upper_bound.size() +
-                       page.known_lower_bound.size() + page.records.get_encoding().capacity();
-  charged_bytes_ += page.charged_bytes;
+  charged_bytes_ -= page.charged_bytes_;
+  page.charged_bytes_ = kPageOverheadBytes + page.upper_bound.size() +
+                        page.known_lower_bound.size() + page.records.get_encoding().capacity();
+  charged_bytes_ += page.charged_bytes_;
 }
 
 }  // namespace epochfs::storage

@@ -30,9 +30,9 @@ struct CachedPage {
  private:
   friend class PageCache;
 
-  uint32_t pin_count = 0;
-  uint64_t charged_bytes = 0;
-  std::list<CachedPage>::iterator list_position;
+  uint32_t pin_count_ = 0;
+  uint64_t charged_bytes_ = 0;
+  std::list<CachedPage>::iterator list_position_;
 };
 
 // Maps every key to its page. A page that differs from the store must be pinned. Other pages are

@@ -89,7 +89,7 @@ class LockedDirectory final : public StorageDirectory {
   Result<void> open_or_create_files() {
     ASSIGN_OR_RETURN(const bool exists, storage::check_existence(current_path_));
     if (exists) {
-      const Result<void> result = open_files();
+      Result<void> result = open_files();
       if (result || result.error().code != storage::kDamageErrorCode) {
         return result;
       }

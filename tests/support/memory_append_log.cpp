@@ -49,7 +49,7 @@ AppendLog::Position MemoryAppendLog::append_record(std::string record) {
 }
 
 void MemoryAppendLog::sync_records(std::function<void()> on_synced) {
-  waiting_callbacks_.push_back(lifetime_.guard_callback(std::move(on_synced)));
+  waiting_callbacks_.emplace_back(lifetime_.guard_callback(std::move(on_synced)));
   if (!sync_timer_.is_pending()) {
     start_sync();
   }
