@@ -149,6 +149,7 @@ void ControlServer::accept_connections() {
     peer.socket = std::move(socket);
     peer.thread = std::jthread([this, &peer] {
       std::ignore = send_message(peer.socket.get(), encode_reply(serve_request(peer.socket.get())));
+      shutdown(peer.socket.get(), SHUT_RDWR);
       peer.is_finished = true;
     });
   }

@@ -27,6 +27,10 @@ struct LoopDevice {
 // Runs `arguments`, searching PATH, and fails unless the program exits with status 0.
 [[nodiscard]] Result<void> run_program(std::vector<std::string> arguments);
 
+// Unmounts the epochfs mount on exactly `resolved_path`, if any, even if it is busy or dead. As
+// root, also fails its pending requests.
+[[nodiscard]] Result<void> detach_mount(const std::filesystem::path& resolved_path);
+
 // Returns the resolved mount point. Removes an epochfs mount on it whose daemon is dead, and fails
 // if there is a live one.
 [[nodiscard]] Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path);

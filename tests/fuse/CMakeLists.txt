@@ -1,0 +1,1 @@
+epochfs_add_test(fuse epochfs_fuse epochfs_test_support)

@@ -1,0 +1,54 @@
+#include "fuse/status_report.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace epochfs {
+namespace {
+
+using testing::HasSubstr;
+
+ClientStatus make_status_with_discard() {
+  return {.session_id = 5,
+          .discarded =
+              DiscardedEpochs{.epoch_count = 2, .paths = {"a\n\xff"}, .omitted_path_count = 3}};
+}
+
+TEST(StatusReport, NamesUnsavedWorkAndBlockers) {
+  proto::ClusterStatusReply cluster;
+  proto::ShardStatus& shard = *cluster.add_shards();
+  proto::SessionSummary& holder = *shard.add_sessions();
+  holder.mutable_state()->set_session_id(8);
+  holder.set_client_name("builder");
+  for (const SessionId waiter_id : {5, 6}) {
+    proto::Blocker& blocker = *shard.add_blockers();
+    blocker.set_waiter_session_id(waiter_id);
+    blocker.set_holder_session_id(8);
+    blocker.set_inode_id(40 + waiter_id);
+  }
+  const nlohmann::json status = encode_status(
+      {.session_id = 5, .accepted_sequence = 10, .saved_sequence = 7, .committed_sequence = 2},
+      cluster, true);
+  EXPECT_EQ(status["blockers"].size(), 1);
+  const std::string text = format_status(status);
+  EXPECT_THAT(text, HasSubstr("3 unsaved, 5 saved on the edges only, 2 committed"));
+  EXPECT_THAT(text, HasSubstr("inode 45 is held by client \"builder\""));
+  EXPECT_THAT(text, HasSubstr("no leader answers"));
+}
+
+TEST(StatusReport, EscapesDiscardedPaths) {
+  const nlohmann::json status = encode_status(make_status_with_discard(),
+                                              make_error(std::errc::timed_out, "no answer"), true);
+  EXPECT_EQ(status["discarded"]["paths"], nlohmann::json::array({"a\\n\\377"}));
+  EXPECT_THAT(format_status(status), HasSubstr("epochfs recover"));
+}
+
+TEST(StatusReport, HidesDiscardedPathsFromOtherUsers) {
+  const nlohmann::json status =
+      encode_status(make_status_with_discard(), proto::ClusterStatusReply(), false);
+  EXPECT_EQ(status["discarded"]["paths"].size(), 0);
+  EXPECT_EQ(status["discarded"]["omitted_path_count"], 4);
+}
+
+}  // namespace
+}  // namespace epochfs

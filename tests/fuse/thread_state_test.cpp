@@ -1,0 +1,24 @@
+#include "fuse/thread_state.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+namespace epochfs {
+namespace {
+
+TEST(ThreadState, DescribesTheCallingThread) {
+  const std::optional<ThreadStatus> status = read_thread_status(gettid());
+  ASSERT_TRUE(status);
+  EXPECT_TRUE(status->is_runnable);
+  EXPECT_FALSE(status->has_termination_signal);
+  EXPECT_EQ(status->group_ids.size(), getgroups(0, nullptr));
+}
+
+TEST(ThreadState, ThreadOfAnotherNamespaceIsUnknown) {
+  EXPECT_FALSE(read_thread_status(0));
+  EXPECT_FALSE(read_thread_cpu_time(0));
+  EXPECT_FALSE(read_system_call(0));
+}
+
+}  // namespace
+}  // namespace epochfs
