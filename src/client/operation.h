@@ -82,7 +82,8 @@ struct SpaceUsage {
 
 // The file system calls available to one attempt; see Client::run_operation. Calls never block, and
 // all calls of one attempt see one state. They check no permissions. Errors are those of the
-// corresponding system calls, and ESTALE for an inode id that no longer exists.
+// corresponding system calls, and ESTALE for an inode id that no longer exists. As a parent, such
+// an id behaves like a removed directory.
 class Operation {
  public:
   // Returns whether the listing continues.

@@ -92,9 +92,19 @@ void ObjectCache::limit_leases(const KeyRange& range, LeaseMode limit) {
     Inode& inode = *element->second;
     CHECK(inode.pending_change == nullptr);
     drop_records(inode, range);
-    const bool has_records = inode.has_access || inode.has_status || !inode.entries.empty();
-    element = has_records ? std::next(element) : erase_inode(element);
+    element = is_in_use(inode) ? std::next(element) : erase_inode(element);
   }
+}
+
+bool ObjectCache::is_in_use(const Inode& inode) const {
+  bool is_used = inode.has_access || inode.has_status || !inode.entries.empty();
+  // A removed name leaves no record, but its release must still wait for last_change_sequence.
+  if (!is_used && inode.last_change_sequence != 0 && inode.is_directory()) {
+    leases_.visit_runs(
+        make_object_range(inode.inode_id, kFirstEntryPosition),
+        [&](const KeyRange&, LeaseMode mode) { is_used = is_used || is_readable(mode); });
+  }
+  return is_used;
 }
 
 void ObjectCache::drop_records(Inode& inode, const KeyRange& range) {

@@ -61,6 +61,7 @@ class ObjectCache {
 
   Inode& get_or_add_inode(InodeId inode_id);
   void install_object(proto::Object& object, const RangeMap<LeaseMode>& granted);
+  [[nodiscard]] bool is_in_use(const Inode& inode) const;
   void drop_records(Inode& inode, const KeyRange& range);
   Inodes::iterator erase_inode(Inodes::iterator element);
   [[nodiscard]] KeyRange get_eviction_range(Inodes::const_iterator element,

@@ -13,6 +13,36 @@ constexpr int kMaxSpaceRequestCount = 32;
 // After this many fetches, a call asks for all its blocks in one reply.
 constexpr int kMaxPartialBlockRoundCount = 2;
 
+// Bounds the needs of an operation whose targets keep changing.
+constexpr size_t kMaxEarlierNeedCount = 128;
+
+// An attempt that lost an early lease stops before it names the later ones. Unless it still
+// requests and defends them, two operations can take turns at losing one lease each for ever.
+void merge_earlier_needs(const ObjectCache& cache, OperationState& state) {
+  const auto contains_need = [](const auto& needs, const LeaseNeed& need) {
+    return std::ranges::any_of(needs, [&](const LeaseNeed& other) {
+      return other.range == need.range && other.mode >= need.mode;
+    });
+  };
+  auto& needs = state.lease_needs.needs;
+  for (const LeaseNeed& need : needs) {
+    if (state.earlier_needs.size() < kMaxEarlierNeedCount &&
+        !contains_need(state.earlier_needs, need)) {
+      state.earlier_needs.push_back(need);
+    }
+  }
+  if (std::ranges::all_of(needs, &LeaseNeed::is_held)) {
+    return;
+  }
+  for (LeaseNeed need : state.earlier_needs) {
+    if (!contains_need(needs, need)) {
+      need.is_held =
+          cache.get_weakest_mode(need.range) >= std::min(need.mode, proto::LEASE_MODE_EXCLUSIVE);
+      needs.push_back(need);
+    }
+  }
+}
+
 }  // namespace
 
 OperationAttempt::OperationAttempt(const ClientGate& gate, OperationState& state, bool has_waited)
@@ -31,6 +61,7 @@ OperationAttempt::OperationAttempt(const ClientGate& gate, OperationState& state
 
 void OperationAttempt::request_leases(uint64_t priority) {
   if (session_ != nullptr) {
+    merge_earlier_needs(session_->cache, state_);
     for (SharedOutcome& request : session_->acquirer.acquire_leases(state_.lease_needs, priority)) {
       state_.requests.push_back(std::move(request));
     }
