@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "model/identifiers.h"
 #include "proto/cluster.pb.h"
+#include "raft/replica_options.h"
 #include "runtime/runtime.h"
 #include "storage/append_log.h"
 #include "storage/key_value_store.h"
@@ -20,6 +21,7 @@ struct ShardNodeOptions {
   // compaction. 0 sets no limit.
   uint64_t server_capacity_bytes = 0;
   uint64_t cache_bytes = 128 * kMiB;
+  ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `member_ids`.
 };
 
 // One server's replica of one shard. It serves the connections of its runtime, whose service id is

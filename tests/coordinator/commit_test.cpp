@@ -142,6 +142,7 @@ TEST_P(CrossShardCommit, NewLeaderRollsAnAcknowledgedBatchForward) {
   EXPECT_FALSE(reader.get_link().has_reply(acquisition_id));
 
   cluster_.wait_for_leader(1).crash_host();
+  cluster_.wait_for_leader(1);
   deliver_all_messages(cluster_);
   EXPECT_THAT(reader.wait_for_root_names(acquisition_id), ElementsAre("a"));
 }

@@ -24,7 +24,7 @@ class FullFileSystem : public testing::TestWithParam<int> {
   // Returns the bytes that all writers had written at the first failure.
   uint64_t write_until_full() {
     const std::string data(kWriteBytes, 'x');
-    for (uint64_t write_count = 0;; ++write_count) {
+    for (uint64_t write_count = 0; write_count < kCapacityBytes / kWriteBytes; ++write_count) {
       const int index = static_cast<int>(write_count % writers_.size());
       const uint64_t offset = write_count / writers_.size() * kWriteBytes;
       if (const auto result = writers_[index]->write_file(get_path(index), offset, data); !result) {
@@ -32,6 +32,7 @@ class FullFileSystem : public testing::TestWithParam<int> {
         return write_count * kWriteBytes;
       }
     }
+    return kCapacityBytes;
   }
 
   SimulatedCluster cluster_{

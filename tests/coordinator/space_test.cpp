@@ -63,7 +63,7 @@ TEST(SpaceCapacity, OneWriterFillsItDespiteIdleGrantsOnOtherShards) {
          reserve_space(writer, kRootShardId, get_entry_cost("255"))) {
     const proto::ChangeSet batch = writer.make_creation(std::to_string(written_mib), kBlockCount);
     ASSERT_EQ(writer.commit_batch(batch).rejection(), "");
-    ++written_mib;
+    ASSERT_LT(++written_mib, 256);
   }
   EXPECT_GE(written_mib, 254);
   EXPECT_LE(get_occupied_space(cluster).bytes, kCapacityBytes);

@@ -58,12 +58,12 @@ void ShardChannel::handle_message(proto::Message message) {
                                                       : std::nullopt);
   } else if (!is_leader_confirmed_) {
     is_leader_confirmed_ = true;
-    failure_count_ = 0;
     timer_.cancel();
     for (const auto& [request_id, request] : requests_) {
       connection_->send_shared_message(request);
     }
   } else if (requests_.erase(message.request_id()) != 0) {
+    failure_count_ = 0;
     on_reply_(message.request_id(), std::move(*message.mutable_peer_reply()));
   }
 }

@@ -44,8 +44,8 @@ class ShardChannel {
   bool is_leader_confirmed_ = false;
   ServerId server_id_ = 0;  // Of the current or next connection.
   int member_index_ = 0;    // Of the server that was last tried without a hint.
-  int failure_count_ = 0;
-  Timer timer_;  // The timeout of the hello, or the delay before the next connection.
+  int failure_count_ = 0;   // Since the last answered request.
+  Timer timer_;             // The timeout of the hello, or the delay before the next connection.
 };
 
 }  // namespace epochfs

@@ -22,6 +22,16 @@ proto::Role get_required_role(const proto::Message& message) {
   return is_server_message ? proto::ROLE_SERVER : proto::ROLE_CLIENT;
 }
 
+ReplicaOptions make_replica_options(const ShardNodeOptions& options) {
+  ReplicaOptions replica = options.replica;
+  replica.shard_id = options.shard_id;
+  replica.server_id = options.server_id;
+  const auto& member_ids =
+      options.cluster_map.shards(static_cast<int>(options.shard_id)).server_ids();
+  replica.member_ids.assign(member_ids.begin(), member_ids.end());
+  return replica;
+}
+
 // Accepts connections and routes their messages to the replica, or to the services of its term.
 class RoutingShardNode final : public ShardNode {
  public:
@@ -32,13 +42,8 @@ class RoutingShardNode final : public ShardNode {
         server_capacity_bytes_(options_.cluster_map.server_addresses_size()),
         transport_(runtime, options_) {
     server_capacity_bytes_.at(options_.server_id) = options_.server_capacity_bytes;
-    const auto& member_ids =
-        options_.cluster_map.shards(static_cast<int>(options_.shard_id)).server_ids();
     replica_ =
-        make_replica(runtime, log, store_,
-                     {.shard_id = options_.shard_id,
-                      .server_id = options_.server_id,
-                      .member_ids = {member_ids.begin(), member_ids.end()}},
+        make_replica(runtime, log, store, make_replica_options(options_),
                      {.send_message = std::bind_front(&RaftTransport::send_message, &transport_),
                       .on_leadership_acquired = [this](uint64_t term) { start_term(term); },
                       .on_leadership_lost = [this] { end_term(); }});
