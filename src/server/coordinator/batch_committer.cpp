@@ -83,7 +83,8 @@ Result<void> BatchCommitter::add_validation(ShardId shard_id, const proto::Valid
   }
   for (const proto::LinkImbalance& imbalance : reply.imbalances()) {
     const Link link{imbalance.parent_id(), imbalance.child_id(), imbalance.child_type()};
-    if ((imbalances_[link] += imbalance.count()) == 0) {
+    imbalances_[link] += imbalance.count();
+    if (imbalances_[link] == 0) {
       imbalances_.erase(link);
     }
   }
