@@ -1,0 +1,32 @@
+"""Assertions and callers that the tests of the kernel interface share."""
+
+import os
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+from harness import TIMEOUT_SECONDS
+
+USER_ID = 4321
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+@contextmanager
+def expect_errno(error_number):
+    with pytest.raises(OSError) as caught:
+        yield
+    assert caught.value.errno == error_number
+
+
+def run_as_user(directory, command):
+    """Runs a shell command as USER_ID, who need not have access to the ancestors of `directory`."""
+    identity = [f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+    return subprocess.run(
+        ["setpriv", *identity, "sh", "-c", command],
+        cwd=directory,
+        env={"PATH": os.defpath, "LC_ALL": "C"},
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )

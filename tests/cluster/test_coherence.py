@@ -1,0 +1,187 @@
+"""Kernel caches never hide another mount's changes, and recalls never deadlock."""
+
+import mmap
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from threading import Barrier, Event
+
+import pytest
+from harness import TIMEOUT_SECONDS, wait_until
+from posix_support import needs_root, run_as_user
+
+
+def run_concurrently(function, argument_lists):
+    """Calls `function` on one thread per argument list, and returns the results."""
+    with ThreadPoolExecutor(len(argument_lists)) as pool:
+        futures = [pool.submit(function, *arguments) for arguments in argument_lists]
+        return [future.result(TIMEOUT_SECONDS) for future in futures]
+
+
+def test_cached_absence_and_presence_are_recalled(directories):
+    for writer, reader in [directories, directories[::-1]] * 3:
+        assert not (reader / "file").exists()
+        assert os.listdir(reader) == []
+        (writer / "file").touch()
+        assert (reader / "file").exists()
+        assert os.listdir(reader) == ["file"]
+        (writer / "file").unlink()
+
+
+def test_cached_pages_are_recalled_although_size_and_mtime_are_equal(directories):
+    first, second = (path / "file" for path in directories)
+    first.touch()
+    with open(second, "rb", buffering=0) as reader:
+        for content in (b"a" * 100_000, b"b" * 100_000, b"c" * 100_000):
+            first.write_bytes(content)
+            os.utime(first, (1, 1))
+            assert os.pread(reader.fileno(), 200_000, 0) == content
+
+
+def test_replaced_file_stays_readable_on_the_mount_that_has_it_open(directories):
+    content = os.urandom(300_000)
+    (directories[0] / "file").write_bytes(content)
+    with open(directories[1] / "file", "rb") as reader:
+        (directories[0] / "new").write_text("new")
+        (directories[0] / "new").rename(directories[0] / "file")
+        assert (directories[1] / "file").read_text() == "new"
+        assert os.fstat(reader.fileno()).st_nlink == 0
+        assert reader.read() == content
+
+
+def test_kernel_forgets_files_that_another_mount_removed(shared_cluster, directories):
+    def get_inode_count():
+        return shared_cluster.get_status(1)["kernel"]["inode_count"]
+
+    for index in range(50):
+        (directories[0] / str(index)).touch()
+    assert all((directories[1] / str(index)).exists() for index in range(50))
+    inode_count = get_inode_count()
+    for index in range(50):
+        (directories[0] / str(index)).unlink()
+    wait_until(lambda: get_inode_count() <= inode_count - 50)
+
+
+def test_getcwd_survives_the_recall_of_its_entry(directories, monkeypatch):
+    (directories[0] / "work").mkdir()
+    monkeypatch.chdir(directories[1] / "work")
+    (directories[0] / "work").rename(directories[0] / "moved")
+    (directories[0] / "moved").rename(directories[0] / "work")
+    assert os.getcwd() == str(directories[1] / "work")
+
+
+@needs_root
+def test_tightened_mode_applies_at_once(directories):
+    (directories[0] / "child").mkdir()
+    (directories[0] / "child" / "file").write_text("public")
+    assert run_as_user(directories[1], "cat child/file").stdout == "public"
+    (directories[0] / "child").chmod(0o700)
+    assert "Permission denied" in run_as_user(directories[1], "cat child/file").stderr
+
+
+def test_store_to_a_mapping_is_written_back_on_recall(directories):
+    (directories[0] / "file").write_bytes(bytes(8192))
+    with open(directories[0] / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[4096:4101] = b"dirty"
+        assert (directories[1] / "file").read_bytes()[4096:4101] == b"dirty"
+        with open(directories[1] / "file", "r+b") as other:
+            other.write(b"other")
+        assert mapping[:5] == b"other"
+
+
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
+def test_appends_of_two_mounts_do_not_overwrite_each_other(directories, access_mode):
+    def append_records(directory, letter):
+        descriptor = os.open(directory / "log", access_mode | os.O_APPEND | os.O_CREAT)
+        for index in range(40):
+            os.write(descriptor, f"{letter}{index:02}\n".encode())
+        os.close(descriptor)
+
+    run_concurrently(append_records, list(zip(directories, "ab", strict=True)))
+    for directory in directories:
+        records = (directory / "log").read_text().split()
+        assert sorted(records) == [f"{letter}{index:02}" for letter in "ab" for index in range(40)]
+
+
+@pytest.mark.parametrize("create", [os.mkdir, lambda path: open(path, "x").close()])
+def test_exactly_one_caller_creates_a_name_that_all_cached_as_absent(directories, create):
+    barrier = Barrier(6, timeout=TIMEOUT_SECONDS)
+
+    def race_for_name(directory):
+        assert not (directory / "name").exists()
+        barrier.wait()
+        try:
+            create(directory / "name")
+        except FileExistsError:
+            return False
+        finally:
+            assert (directory / "name").exists()
+        return True
+
+    for index in range(10):
+        (directories[0] / str(index)).mkdir()
+        results = run_concurrently(race_for_name, [[path / str(index)] for path in directories] * 3)
+        assert results.count(True) == 1
+
+
+def test_contended_names_cause_no_deadlock_and_no_unexpected_error(directories):
+    def mutate_directory(directory, thread_name):
+        for index in range(15):
+            (directory / thread_name).write_text(thread_name)
+            (directory / thread_name).rename(directory / "target")
+            with suppress(FileNotFoundError):
+                assert (directory / "target").read_text().startswith("thread")
+            with suppress(FileExistsError):
+                (directory / "lock").mkdir()
+                (directory / "lock").rmdir()
+            with suppress(FileNotFoundError):
+                (directory / "target").unlink()
+            (directory / f"{thread_name}-{index}").touch()
+            assert f"{thread_name}-{index}" in os.listdir(directory)
+
+    run_concurrently(mutate_directory, [(directories[i % 2], f"thread{i}") for i in range(6)])
+    expected = sorted(f"thread{i}-{index}" for i in range(6) for index in range(15))
+    assert [sorted(os.listdir(path)) for path in directories] == [expected, expected]
+
+
+def test_busy_reader_never_sees_a_state_older_than_a_completed_write(directories):
+    """The other threads keep requests in flight, and directory and page locks held."""
+    writer, reader = directories
+    (writer / "data").write_bytes(bytes(200_000))
+    is_finished = Event()
+
+    def disturb_reader(action):
+        while not is_finished.is_set():
+            action()
+
+    def check_rounds():
+        try:
+            for index in range(1, 20):
+                assert not (reader / str(index)).exists()
+                with open(writer / "data", "r+b", buffering=0) as file:
+                    file.write(bytes([index]) * 200_000)
+                assert set((reader / "data").read_bytes()) == {index}
+                (writer / str(index)).touch()
+                assert (reader / str(index)).exists()
+                assert str(index) in os.listdir(reader)
+        finally:
+            is_finished.set()
+
+    actions = [
+        (reader / "data").read_bytes,
+        lambda: os.listdir(reader),
+        lambda: [(reader / str(index)).exists() for index in range(20)],
+        lambda: ((reader / "own").mkdir(), (reader / "own").rmdir()),
+    ]
+    run_concurrently(
+        lambda function, *arguments: function(*arguments),
+        [[check_rounds], *([disturb_reader, action] for action in actions)],
+    )
+
+
+def test_second_make_does_nothing_on_either_mount(directories):
+    (directories[0] / "Makefile").write_text("output: input\n\tcp input output\n")
+    (directories[0] / "input").write_text("text")
+    subprocess.run(["make", "-s"], cwd=directories[0], check=True)
+    assert [subprocess.call(["make", "-q"], cwd=path) for path in directories] == [0, 0]

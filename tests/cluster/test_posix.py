@@ -1,0 +1,228 @@
+"""System calls on one mount behave as on a local file system."""
+
+import ctypes
+import errno
+import mmap
+import os
+import random
+import shutil
+import socket
+import stat
+import subprocess
+
+import pytest
+from posix_support import USER_ID, expect_errno, needs_root, run_as_user
+
+AT_FDCWD = -100
+RENAME_NOREPLACE = 1
+RENAME_EXCHANGE = 2
+FALLOC_FL_KEEP_SIZE = 1
+FALLOC_FL_PUNCH_HOLE = 2
+LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def call_libc(name, *arguments):
+    if getattr(LIBC, name)(*arguments) != 0:
+        raise OSError(ctypes.get_errno(), name)
+
+
+def rename_with_flags(source, target, flags):
+    call_libc("renameat2", AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags)
+
+
+@pytest.fixture
+def directory(directories):
+    return directories[0]
+
+
+@pytest.mark.parametrize("size", [0, 1, 1024, 1025, 65536, 65537, 5_000_001])
+def test_file_content_is_read_back_on_both_mounts(directories, size):
+    content = random.Random(size).randbytes(size)
+    (directories[0] / "file").write_bytes(content)
+    assert [(path / "file").read_bytes() == content for path in directories] == [True, True]
+
+
+def test_holes_read_as_zeros_beyond_4_gib(directories):
+    with open(directories[0] / "sparse", "wb") as file:
+        file.write(b"head-removed")
+        file.truncate(4)
+        file.seek(5 << 30)
+        file.write(b"tail")
+    with open(directories[1] / "sparse", "rb") as file:
+        assert file.read(8) == b"head\0\0\0\0"
+        file.seek(-6, os.SEEK_END)
+        assert file.read() == b"\0\0tail"
+
+
+def test_directory_errors_are_the_usual_ones(directory):
+    (directory / "full" / "child").mkdir(parents=True)
+    (directory / "file").touch()
+    with expect_errno(errno.ENOTEMPTY):
+        (directory / "full").rmdir()
+    with expect_errno(errno.EEXIST):
+        (directory / "full").mkdir()
+    with expect_errno(errno.EISDIR):
+        (directory / "file").rename(directory / "full")
+    with expect_errno(errno.EINVAL):
+        (directory / "full").rename(directory / "full" / "child" / "cycle")
+    with expect_errno(errno.ENAMETOOLONG):
+        (directory / ("n" * 256)).touch()
+    with expect_errno(errno.ENOENT):
+        (directory / "absent").unlink()
+
+
+def test_names_may_contain_any_bytes(directories):
+    names = [b"\xff\xfe", b"a\nb", b" ", b"n" * 255]
+    for name in names:
+        os.mkdir(os.path.join(bytes(directories[0]), name))
+    assert sorted(os.listdir(bytes(directories[1]))) == sorted(names)
+
+
+def test_link_counts_follow_links_and_subdirectories(directory):
+    (directory / "a").write_text("shared")
+    os.link(directory / "a", directory / "b")
+    (directory / "child").mkdir()
+    assert (directory / "a").stat().st_nlink == 2
+    assert (directory / "a").stat().st_ino == (directory / "b").stat().st_ino
+    assert directory.stat().st_nlink == 3
+    (directory / "a").unlink()
+    assert (directory / "b").stat().st_nlink == 1
+    assert (directory / "b").read_text() == "shared"
+
+
+def test_special_files_keep_their_type(directories):
+    os.symlink("some/target", directories[0] / "symlink")
+    os.mkfifo(directories[0] / "fifo")
+    descriptor = os.open(directories[0], os.O_RDONLY)
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(f"/proc/self/fd/{descriptor}/socket")
+    os.close(descriptor)
+    assert os.readlink(directories[1] / "symlink") == "some/target"
+    assert (directories[1] / "symlink").lstat().st_size == len("some/target")
+    assert (directories[1] / "fifo").is_fifo()
+    assert (directories[1] / "socket").is_socket()
+
+
+def test_rename_flags(directory):
+    (directory / "a").write_text("A")
+    (directory / "b").mkdir()
+    with expect_errno(errno.EEXIST):
+        rename_with_flags(directory / "a", directory / "b", RENAME_NOREPLACE)
+    rename_with_flags(directory / "a", directory / "b", RENAME_EXCHANGE)
+    assert (directory / "a").is_dir()
+    assert (directory / "b").read_text() == "A"
+
+
+def test_unlinked_file_stays_usable_while_open(directory):
+    with open(directory / "file", "w+b", buffering=0) as file:
+        (directory / "file").unlink()
+        file.write(b"still here")
+        assert os.pread(file.fileno(), 20, 0) == b"still here"
+        assert os.fstat(file.fileno()).st_nlink == 0
+        assert os.listdir(directory) == []
+
+
+def test_listing_is_complete_while_entries_are_removed(directory):
+    names = {f"file-{index}" for index in range(3000)}
+    for name in names:
+        os.mknod(directory / name)
+    listed = []
+    for entry in os.scandir(directory):
+        listed.append(entry.name)
+        os.unlink(entry)
+    assert sorted(listed) == sorted(names)
+
+
+def test_times_keep_nanoseconds(directories):
+    (directories[0] / "file").touch()
+    os.utime(directories[0] / "file", ns=(-1_000_000_001, 1_234_567_890_123_456_789))
+    attributes = (directories[1] / "file").stat()
+    assert attributes.st_atime_ns == -1_000_000_001
+    assert attributes.st_mtime_ns == 1_234_567_890_123_456_789
+
+
+def test_truncating_open_of_empty_file_advances_mtime(directory):
+    (directory / "file").touch()
+    os.utime(directory / "file", (1, 1))
+    (directory / "file").write_bytes(b"")
+    assert (directory / "file").stat().st_mtime > 1
+
+
+def test_extended_attributes(directories):
+    first, second = (path / "file" for path in directories)
+    first.touch()
+    os.setxattr(first, "user.color", b"\0red")
+    os.setxattr(first, "user.empty", b"")
+    with expect_errno(errno.EEXIST):
+        os.setxattr(first, "user.color", b"", os.XATTR_CREATE)
+    assert os.listxattr(second) == ["user.color", "user.empty"]
+    assert os.getxattr(second, "user.color") == b"\0red"
+    os.removexattr(second, "user.color")
+    with expect_errno(errno.ENODATA):
+        os.getxattr(first, "user.color")
+    with expect_errno(errno.ENODATA):
+        os.removexattr(first, "user.color")
+
+
+def test_fallocate_extends_and_punches(directory):
+    with open(directory / "file", "w+b", buffering=0) as file:
+        file.write(b"abcdef")
+        os.posix_fallocate(file.fileno(), 0, 8)
+        mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+        call_libc("fallocate", file.fileno(), mode, ctypes.c_int64(1), ctypes.c_int64(2))
+    assert (directory / "file").read_bytes() == b"a\0\0def\0\0"
+
+
+def test_shared_mapping_is_coherent_with_read_and_write(directory):
+    (directory / "file").write_bytes(bytes(10_000))
+    with open(directory / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[5000:5003] = b"map"
+        os.pwrite(file.fileno(), b"write", 0)
+        assert mapping[:5] == b"write"
+        assert os.pread(file.fileno(), 3, 5000) == b"map"
+    assert (directory / "file").read_bytes() == b"write" + bytes(4995) + b"map" + bytes(4997)
+
+
+def test_program_runs_from_another_mount(directories):
+    shutil.copy(shutil.which("echo"), directories[0] / "echo")
+    assert subprocess.check_output([directories[1] / "echo", "hello"]) == b"hello\n"
+
+
+def test_statfs_reports_capacity(directory):
+    usage = os.statvfs(directory)
+    assert 0 < usage.f_bavail <= usage.f_blocks
+    assert 0 < usage.f_ffree <= usage.f_files
+    assert usage.f_namemax == 255
+
+
+@needs_root
+def test_other_user_is_bound_by_modes(directory):
+    directory.chmod(0o1777)
+    (directory / "secret").touch(0o600)
+    assert "Permission denied" in run_as_user(directory, "cat secret").stderr
+    assert "Operation not permitted" in run_as_user(directory, "rm -f secret").stderr
+    assert run_as_user(directory, "umask 027; echo > own").returncode == 0
+    attributes = (directory / "own").stat()
+    assert (attributes.st_uid, stat.S_IMODE(attributes.st_mode)) == (USER_ID, 0o640)
+
+
+@needs_root
+@pytest.mark.parametrize(
+    "command",
+    ["echo x >> file", "echo x 1<> file", ": > file", "truncate -s 1 file", "fallocate -l 9 file"],
+)
+def test_change_by_other_user_clears_set_id_bits(directories, command):
+    (directories[0] / "file").write_text("program")
+    (directories[0] / "file").chmod(0o6777)
+    assert run_as_user(directories[0], command).returncode == 0
+    assert [stat.S_IMODE((path / "file").stat().st_mode) for path in directories] == [0o777, 0o777]
+
+
+@needs_root
+def test_root_keeps_set_id_bits_on_write_but_not_on_chown(directory):
+    (directory / "file").touch()
+    (directory / "file").chmod(0o6755)
+    (directory / "file").write_text("program")
+    assert stat.S_IMODE((directory / "file").stat().st_mode) == 0o6755
+    os.chown(directory / "file", USER_ID, -1)
+    assert stat.S_IMODE((directory / "file").stat().st_mode) == 0o755
