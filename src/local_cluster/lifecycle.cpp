@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
+#include <chrono>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -15,10 +17,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kRollbackTimeout = std::chrono::seconds(10);
+
+// Also rejects a user who may not change the cluster.
 Result<FileDescriptor> lock_directory(const fs::path& directory) {
   FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor.is_valid() || flock(descriptor.get(), LOCK_EX) != 0) {
-    return make_system_error(fmt::format("cannot open cluster directory {:?}", directory.string()));
+  if (!descriptor.is_valid() || access(directory.c_str(), W_OK) != 0 ||
+      flock(descriptor.get(), LOCK_EX) != 0) {
+    return make_system_error(fmt::format("cannot use cluster directory {:?}", directory.string()));
   }
   return descriptor;
 }
@@ -77,7 +83,7 @@ Result<LocalCluster> start_new_cluster(const ClusterLayout& layout,
     }
   }
   Result<LocalCluster> result = start_existing_cluster(layout);
-  if (!result && (!cluster || stop_nodes(*cluster, Duration::zero()))) {
+  if (!result && (!cluster || stop_nodes(*cluster, kRollbackTimeout))) {
     for (const fs::path& path : new_paths) {
       fs::remove_all(path);
     }

@@ -1,5 +1,6 @@
 #include "local_cluster/node_launcher.h"
 
+#include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -12,7 +13,7 @@
 #include <utility>
 #include <vector>
 
-#include "local_cluster/mount_point.h"
+#include "fuse/host_resources.h"
 #include "local_cluster/process.h"
 #include "local_cluster/replica_monitor.h"
 
@@ -83,15 +84,28 @@ Result<StartingNode> spawn_node(const LocalNode& node) {
   return StartingNode{&node, std::move(process), std::move(readiness), log_offset};
 }
 
-tl::unexpected<Error> make_start_error(const StartingNode& starting, std::errc code,
-                                       std::string_view problem) {
+// Returns the last lines of the process's output that are not informational.
+std::vector<std::string> read_problem_lines(const StartingNode& starting) {
+  constexpr size_t kMaxLineCount = 3;
   std::ifstream log(starting.node->log_path);
   log.seekg(static_cast<std::streamoff>(starting.log_offset));
-  std::string last_line = "no output";
+  std::vector<std::string> lines;
   for (std::string line; std::getline(log, line);) {
-    last_line = line.empty() ? last_line : line;
+    if (!line.empty() && line.find("Z info ") == std::string::npos) {
+      lines.push_back(line);
+    }
+    if (lines.size() > kMaxLineCount) {
+      lines.erase(lines.begin());
+    }
   }
-  return make_error(code, "{} {}: {} (log: {})", starting.node->name, problem, last_line,
+  return lines;
+}
+
+tl::unexpected<Error> make_start_error(const StartingNode& starting, std::errc code,
+                                       std::string_view problem) {
+  const std::vector<std::string> lines = read_problem_lines(starting);
+  return make_error(code, "{} {}{}{} (log: {})", starting.node->name, problem,
+                    lines.empty() ? "" : ": ", fmt::join(lines, "; "),
                     starting.node->log_path.string());
 }
 

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "local_cluster/mount_point.h"
+#include "fuse/host_resources.h"
 #include "local_cluster/process.h"
 
 namespace epochfs {

@@ -81,6 +81,9 @@ class Cluster:
     def flush(self, mount_index: int) -> None:
         run_epochfs("flush", self.mounts[mount_index])
 
+    def check_file_system(self, mount_index: int) -> None:
+        run_epochfs("fsck", self.mounts[mount_index])
+
     def get_status(self, mount_index: int) -> Any:
         return json.loads(run_epochfs("status", self.mounts[mount_index], "--json").stdout)
 

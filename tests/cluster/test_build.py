@@ -44,6 +44,7 @@ def test_build_is_visible_on_another_mount_and_survives_a_restart(start_cluster,
     assert b"Building" not in subprocess.check_output(MAKE, cwd=writer)
     subprocess.run(["rm", "-r", "output", PROJECT.name], cwd=writer, check=True)
     assert os.listdir(reader) == []
+    cluster.check_file_system(0)
 
 
 @pytest.mark.parametrize("server_index", range(5))
@@ -60,3 +61,5 @@ def test_build_continues_when_a_server_is_killed(start_cluster, server_index):
     assert make.returncode == 0
     cluster.flush(0)
     check_build_result(cluster)
+    cluster.up()
+    cluster.check_file_system(0)

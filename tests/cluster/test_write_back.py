@@ -26,6 +26,7 @@ def test_closed_files_survive_the_loss_of_their_mount(start_cluster, edge_count)
     cluster.delete_node_state("mount-0")
 
     assert {path.name: path.read_bytes() for path in reader.iterdir()} == expected_contents
+    cluster.check_file_system(1)
 
 
 def make_directories_on_two_shards(cluster):
@@ -66,6 +67,7 @@ def test_rename_between_shards_is_never_seen_half_done(start_cluster):
             assert source_after & target == set()
         move.result()
     assert set(os.listdir(reader / target_name)) == names
+    cluster.check_file_system(0)
 
 
 def test_short_lived_file_sends_no_data_over_the_wan(start_cluster):
