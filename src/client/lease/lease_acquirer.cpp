@@ -50,7 +50,7 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
     }
   }
   for (const ShardId shard_id : shard_ids) {
-    if (SharedOutcome outcome = find_request(shard_id, needs)) {
+    if (SharedOutcome outcome = find_request(shard_id, needs, priority)) {
       outcomes.push_back(std::move(outcome));
       continue;
     }
@@ -83,9 +83,11 @@ SharedOutcome LeaseAcquirer::acquire_fresh_ids(ShardId shard_id, uint32_t id_cou
   return send_request(shard_id, std::move(request), std::move(on_grant));
 }
 
-SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& needs) const {
+SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& needs,
+                                          uint64_t priority) const {
   const auto request = std::ranges::find_if(requests_, [&](const Request& candidate) {
-    return candidate.shard_id == shard_id &&
+    // A younger operation's request may wait behind one that waits for this operation.
+    return candidate.shard_id == shard_id && candidate.priority <= priority &&
            std::ranges::all_of(needs.needs, [&](const LeaseNeed& need) {
              return need.is_held || get_shard_id(need.range.begin.inode_id) != shard_id ||
                     find_first_gap(candidate.required, need.range, need.mode).is_empty();
@@ -151,6 +153,7 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
     return barrier.sequence <= committed_sequence;
   });
   const auto request = requests_.insert(requests_.end(), {.shard_id = shard_id,
+                                                          .priority = message.priority(),
                                                           .after_sequence = committed_sequence,
                                                           .has_prefetch = message.has_prefetch(),
                                                           .barriers = uncommitted_barriers_});

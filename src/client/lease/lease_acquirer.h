@@ -48,6 +48,7 @@ class LeaseAcquirer {
  private:
   struct Request {
     ShardId shard_id = 0;
+    uint64_t priority = 0;
     Sequence after_sequence = 0;
     RangeMap<LeaseMode> required;
     bool has_prefetch = false;
@@ -55,7 +56,8 @@ class LeaseAcquirer {
     SharedOutcome outcome;
   };
 
-  [[nodiscard]] SharedOutcome find_request(ShardId shard_id, const LeaseNeeds& needs) const;
+  [[nodiscard]] SharedOutcome find_request(ShardId shard_id, const LeaseNeeds& needs,
+                                           uint64_t priority) const;
   [[nodiscard]] proto::AcquireRequest build_request(ShardId shard_id, const LeaseNeeds& needs,
                                                     PrefetchPlanner::Plan::Extent extent) const;
   void widen_request(const LeaseMiss& miss, PrefetchPlanner::Plan::Extent extent,
