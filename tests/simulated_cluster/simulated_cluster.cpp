@@ -155,7 +155,8 @@ void SimulatedCluster::add_server(ServerId server_id) {
                                           .server_id = server_id,
                                           .shard_id = process.get_options().service_id,
                                           .server_capacity_bytes = options_.server_capacity_bytes,
-                                          .cache_bytes = options_.shard_cache_bytes});
+                                          .cache_bytes = options_.shard_cache_bytes,
+                                          .replica = options_.replica_options});
   };
   servers_.emplace_back(
       world_, make_process_options(cluster_map_.server_addresses(server_id), proto::ROLE_SERVER),

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "raft/replica_options.h"
 #include "simulated_cluster/simulated_host.h"
 #include "simulated_cluster/test_client.h"
 #include "support/simulated_world.h"
@@ -25,6 +26,7 @@ struct SimulatedClusterOptions {
   uint64_t capacity_bytes = 0;  // As in the cluster map.
   uint64_t server_capacity_bytes = 1024 * kGiB;
   uint64_t shard_cache_bytes = 16 * kMiB;
+  ReplicaOptions replica_options;  // Without the ids.
   EdgeNodeOptions edge_options;
   MemoryLogOptions log_options;
   LinkOptions lan_link;  // Within the datacenter and within a site.

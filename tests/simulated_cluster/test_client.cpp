@@ -167,13 +167,22 @@ Result<SpaceUsage> TestClient::get_space_usage() {
   return run_attempt([](Operation& operation) { return operation.get_space_usage(); });
 }
 
-Result<void> TestClient::shut_down() {
-  const auto outcome = std::make_shared<std::optional<Result<void>>>();
-  client_->shut_down([outcome](Result<void> result) { outcome->emplace(std::move(result)); });
+template <typename Value, typename Request>
+Result<Value> TestClient::wait_for_callback(Request start_request) {
+  const auto outcome = std::make_shared<std::optional<Result<Value>>>();
+  start_request([outcome](Result<Value> result) { outcome->emplace(std::move(result)); });
   if (!world_.run_until([&] { return outcome->has_value(); }, timeout_)) {
     return make_timeout_error();
   }
-  return **outcome;
+  return std::move(**outcome);
+}
+
+Result<CheckReport> TestClient::check_file_system() {
+  return wait_for_callback<CheckReport>([&](auto on_done) { client_->check_file_system(on_done); });
+}
+
+Result<void> TestClient::shut_down() {
+  return wait_for_callback<void>([&](auto on_done) { client_->shut_down(on_done); });
 }
 
 void TestClient::crash_client(CrashKind kind) {

@@ -85,6 +85,7 @@ class TestClient {
   Result<std::vector<std::string>> list_directory(std::string_view path);
   Result<SpaceUsage> get_space_usage();
 
+  Result<CheckReport> check_file_system();
   Result<void> shut_down();
   // Destroys the client for good.
   void crash_client(CrashKind kind = CrashKind::kKill);
@@ -97,6 +98,9 @@ class TestClient {
   [[nodiscard]] const std::string& get_address() const { return process_.get_options().address; }
 
  private:
+  // Passes a callback to `start_request`, and blocks until it is invoked.
+  template <typename Value, typename Request>
+  Result<Value> wait_for_callback(Request start_request);
   [[nodiscard]] tl::unexpected<Error> make_timeout_error() const;
 
   SimulatedWorld& world_;

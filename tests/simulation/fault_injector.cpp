@@ -22,8 +22,9 @@ constexpr std::array kTriggers = {
     Message::kSetEdgeAttachment, Message::kEdgeRecoverRequest, Message::kEdgeRecoverReply,
     Message::kPeerRequest,       Message::kPeerRequest,        Message::kPeerReply};
 constexpr std::array kFaultNames = {
-    "crash",      "pause",     "isolation", "one_way_cut",     "pair_cut",       "connection_reset",
-    "clock_step", "disk_loss", "site_cut",  "site_power_loss", "cluster_restart"};
+    "crash",          "pause",     "isolation",   "one_way_cut",     "pair_cut", "connection_reset",
+    "clock_step",     "disk_loss", "server_loss", "client_shutdown", "site_cut", "site_power_loss",
+    "cluster_restart"};
 
 }  // namespace
 
@@ -136,6 +137,10 @@ void FaultInjector::inject_fault(const std::string& address) {
       return step_wall_clock(address);
     case FaultKind::kDiskLoss:
       return lose_disk(duration);
+    case FaultKind::kServerLoss:
+      return lose_server();
+    case FaultKind::kClientShutdown:
+      return shut_down_client(address, duration);
     case FaultKind::kSiteCut:
       return cut_network([this, site_index] { cluster_.cut_site(site_index); }, duration);
     case FaultKind::kSitePowerLoss:
@@ -154,8 +159,10 @@ void FaultInjector::crash_node(const std::string& address, CrashKind kind, Durat
     TRACE_SIMULATION(spdlog::level::debug, world_, "{} crashes", address);
     host.crash_host(kind);
     schedule_undo(duration, [this, &host] {
-      TRACE_SIMULATION(spdlog::level::debug, world_, "{} restarts", host.get_address());
-      host.restart_host();
+      if (!lost_addresses_.contains(host.get_address())) {
+        TRACE_SIMULATION(spdlog::level::debug, world_, "{} restarts", host.get_address());
+        host.restart_host();
+      }
     });
   } else if (WorkloadClient* client = find_running_client(address)) {
     // A client that lost its disk does not know its previous session.
@@ -185,11 +192,38 @@ void FaultInjector::lose_disk(Duration duration) {
     return;
   }
   const auto& [address, backup] = random_.draw_element(backups_);
-  const bool is_wiped = random_.draw_chance(40);
+  const bool is_wiped =
+      random_.draw_chance(30) || (is_server(address) && !scenario_.may_restore_servers);
   crash_node(address, CrashKind::kPowerLoss, duration);
   TRACE_SIMULATION(spdlog::level::debug, world_, "{} gets an {} disk", address,
                    is_wiped ? "empty" : "old");
   hosts_.at(address)->replace_disk(is_wiped ? SimulatedHost::Disk() : backup);
+}
+
+void FaultInjector::lose_server() {
+  if (backups_.empty() || scenario_.may_restore_servers) {
+    return;
+  }
+  // A new group needs all its members once.
+  for (ShardId shard_id = 0; shard_id < scenario_.cluster.shard_count; ++shard_id) {
+    if (!cluster_.find_leader(shard_id)) {
+      return;
+    }
+  }
+  if (const std::string& address = random_.draw_element(backups_).first; is_server(address)) {
+    PROBE("simulation.server_lost_for_good");
+    TRACE_SIMULATION(spdlog::level::debug, world_, "{} is lost for good", address);
+    lost_addresses_.insert(address);
+    hosts_.at(address)->crash_host(CrashKind::kPowerLoss);
+  }
+}
+
+void FaultInjector::shut_down_client(const std::string& address, Duration duration) {
+  if (WorkloadClient* client = find_running_client(address)) {
+    client->start_shutdown();
+    schedule_undo(duration,
+                  [this, home_index = client->get_home_index()] { add_client_(home_index, 0); });
+  }
 }
 
 void FaultInjector::cut_network(Task apply_cut, Duration duration) {
@@ -233,6 +267,10 @@ void FaultInjector::schedule_undo(Duration duration, Task undo) {
       node.mapped()();
     }
   });
+}
+
+bool FaultInjector::is_server(const std::string& address) const {
+  return std::ranges::count(cluster_.get_cluster_map().server_addresses(), address) > 0;
 }
 
 WorkloadClient* FaultInjector::find_running_client(const std::string& address) {

@@ -26,7 +26,7 @@ class FaultInjector {
   // random times would seldom fall within the steps of a protocol.
   void observe_message(const SimulatedProcess& sender, const SimulatedProcess& receiver,
                        const proto::Message& message);
-  // Ends all faults and injects no more.
+  // Ends all faults, except the loss of servers, and injects no more.
   void stop_faults();
 
  private:
@@ -36,12 +36,15 @@ class FaultInjector {
   void crash_node(const std::string& address, CrashKind kind, Duration duration);
   void pause_node(const std::string& address, Duration duration);
   void lose_disk(Duration duration);
+  void lose_server();
+  void shut_down_client(const std::string& address, Duration duration);
   void cut_network(Task apply_cut, Duration duration);
   void cut_site_power(uint32_t site_index, Duration duration);
   void step_wall_clock(const std::string& address);
   // Runs `undo` after `duration`, or in stop_faults.
   void schedule_undo(Duration duration, Task undo);
 
+  [[nodiscard]] bool is_server(const std::string& address) const;
   [[nodiscard]] WorkloadClient* find_running_client(const std::string& address);
   [[nodiscard]] std::string draw_address();
   [[nodiscard]] Duration draw_fault_duration();
@@ -55,6 +58,7 @@ class FaultInjector {
   std::map<std::string, SimulatedHost*> hosts_;
   // The hosts that may lose their disks, with the latest backup of each.
   std::map<std::string, SimulatedHost::Disk> backups_;
+  std::set<std::string> lost_addresses_;
   std::multiset<proto::Message::BodyCase> triggers_;
   std::map<uint64_t, Task> active_cuts_;
   std::map<uint64_t, Task> pending_undos_;

@@ -1,6 +1,7 @@
 #include "simulation/final_audit.h"
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -117,11 +118,20 @@ Result<void> poll_until_success(SimulatedCluster& cluster, Duration timeout,
   }
 }
 
+Result<void> check_no_defects(const CheckReport& report) {
+  if (!report.defects.empty()) {
+    return make_violation("fsck reports a defect: {}", report.defects.front());
+  }
+  return {};
+}
+
 Result<void> read_and_delete_tree(RecordingClient& client) {
   TreeWalk walk(client);
   RETURN_IF_ERROR(run_call(client, {.inode_id = kRootInodeId}));
   RETURN_IF_ERROR(walk.read_directory(kRootInodeId));
   RETURN_IF_ERROR(walk.check_link_counts());
+  ASSIGN_OR_RETURN(const CheckReport report, client.get_test_client().check_file_system());
+  RETURN_IF_ERROR(check_no_defects(report));
   return walk.delete_entries();
 }
 
@@ -161,17 +171,14 @@ Result<void> wait_until_space_is_free(SimulatedCluster& cluster, Space root_cost
 Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, Duration timeout) {
   return poll_until_success(cluster, timeout, [&]() -> Result<void> {
     for (ShardId shard_id = 0; shard_id < cluster.get_options().shard_count; ++shard_id) {
-      const auto read_replica = [&](ServerId server_id) {
-        return read_replicated_records(
-            *cluster.get_server(server_id).find_service(shard_id)->store);
-      };
-      const auto& member_ids = cluster.get_cluster_map().shards(shard_id).server_ids();
-      const auto expected_records = read_replica(member_ids[0]);
-      for (const ServerId server_id : member_ids) {
-        if (read_replica(server_id) != expected_records) {
-          return make_violation("server_id={} and server_id={} disagree on shard_id={}",
-                                member_ids[0], server_id, shard_id);
+      std::set<std::map<std::string, std::string>> contents;
+      for (const ServerId server_id : cluster.get_cluster_map().shards(shard_id).server_ids()) {
+        if (const HostedService* service = cluster.get_server(server_id).find_service(shard_id)) {
+          contents.insert(read_replicated_records(*service->store));
         }
+      }
+      if (contents.size() != 1) {
+        return make_violation("the replicas of shard_id={} disagree", shard_id);
       }
     }
     return {};

@@ -12,8 +12,11 @@ namespace epochfs {
 Result<void> poll_until_success(SimulatedCluster& cluster, Duration timeout,
                                 const std::function<Result<void>()>& check);
 
-// Reads every object into the history, where the model compares it, and then deletes it. The walk
-// ends only on a tree, and checks the link count of each object against the entries that it found.
+Result<void> check_no_defects(const CheckReport& report);
+
+// Reads every object into the history, where the model compares it, runs fsck, and deletes
+// everything. The walk ends only on a tree, and checks the link count of each object against the
+// entries that it found.
 Result<void> read_and_delete_tree(RecordingClient& client);
 
 // An empty file system accepts 80% of `capacity_bytes`, so no grant or allowance has leaked.
@@ -22,7 +25,7 @@ Result<void> check_usable_capacity(TestClient& client, uint64_t capacity_bytes);
 // Waits until the shards account for the root directory and for nothing else.
 Result<void> wait_until_space_is_free(SimulatedCluster& cluster, Space root_cost, Duration timeout);
 
-// Waits until the replicas of each shard hold the same records.
+// Waits until the running replicas of each shard hold the same records.
 Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, Duration timeout);
 
 }  // namespace epochfs

@@ -14,8 +14,7 @@ namespace {
 constexpr uint64_t kMaxDepth = 3;
 constexpr uint64_t kMaxLookupCount = 4;
 constexpr uint32_t kPermissionBits = 0777;
-constexpr uint32_t kOwnerCount = 4;
-constexpr std::array<std::string_view, 8> kNames = {"a", "b", "c", "\xff\n", "e", "f", "g", "h"};
+constexpr std::array<std::string_view, 4> kNames = {"a", "b", "c", "\xff\n"};
 constexpr std::array<std::string_view, 2> kAttributeNames = {"user.a", "user.b"};
 constexpr std::array<std::string_view, 3> kAttributeValues = {"", "x", "a longer value"};
 
@@ -89,7 +88,10 @@ class ActionAttempt {
     return ObjectHandle{outcome.inode_id, outcome.attributes->access.type()};
   }
 
-  std::string draw_name() { return std::string(kNames[random_.draw_below(options_.name_count)]); }
+  std::string draw_name() {
+    const uint64_t index = random_.draw_below(options_.name_count);
+    return index < kNames.size() ? std::string(kNames[index]) : fmt::format("name-{}", index);
+  }
 
   // Returns a handle of `type`, or of any type, now and then.
   std::optional<ObjectHandle> draw_handle(std::optional<proto::FileType> type) {

@@ -59,19 +59,16 @@ void RecordingClient::acknowledge_discarded_epochs() {
   }
 }
 
-Result<void> RecordingClient::flush_and_shut_down() {
-  std::optional<size_t> start_index;
-  const Result<void> result = client_.run_attempt([&](Operation& operation) {
-    return perform_save(operation, /*is_flush=*/true, start_index);
-  });
-  // The history checker decides whether an EIO was right.
-  if (!result && result.error().code != std::errc::io_error) {
-    return result;
-  }
-  acknowledge_discarded_epochs();
-  RETURN_IF_ERROR(client_.shut_down());
-  client_.crash_client();
-  return {};
+void RecordingClient::start_shutdown() {
+  TRACE_SIMULATION(spdlog::level::debug, world_, "{} shuts down", client_.get_address());
+  client_.get_client().shut_down(
+      [this, start_index = recording_.history.size()](const Result<void>& result) {
+        record_event(0, 0, SaveEvent{start_index, result ? std::errc{} : result.error().code});
+        client_.get_process().post_task([this] {
+          acknowledge_discarded_epochs();
+          client_.crash_client();
+        });
+      });
 }
 
 TestClientOptions RecordingClient::add_callbacks(TestClientOptions options) {

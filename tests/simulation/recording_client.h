@@ -34,8 +34,8 @@ class RecordingClient {
   Result<void> perform_save(Operation& operation, bool is_flush,
                             std::optional<size_t>& start_index);
   void acknowledge_discarded_epochs();
-  // Blocks like the methods of TestClient. Acknowledges any loss, flushes and ends the session.
-  Result<void> flush_and_shut_down();
+  // Records the shutdown as a save, then acknowledges any loss and destroys the client.
+  void start_shutdown();
 
   void set_write_back_handler(WriteBackHandler handler) { on_write_back_ = std::move(handler); }
   [[nodiscard]] bool is_running() const { return client_.is_running(); }

@@ -37,7 +37,8 @@ ReferenceModel::ReferenceModel() {
 Result<void> ReferenceModel::apply_call(const FileSystemCall& call, const CallOutcome& outcome,
                                         const PermittedErrors& permitted_errors) {
   const ErrorSet errors = get_required_errors(call);
-  if (errors.contains(outcome.error) || is_error_permitted(call, outcome.error, permitted_errors)) {
+  if ((errors.contains(outcome.error) && outcome.entries.empty()) ||
+      is_error_permitted(call, outcome.error, permitted_errors)) {
     return {};
   }
   if (!errors.empty() || !outcome.is_success()) {

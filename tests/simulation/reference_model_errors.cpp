@@ -43,10 +43,14 @@ bool removes_absent_attribute(const AttributeChanges& changes, const proto::Acce
 ReferenceModel::ErrorSet ReferenceModel::get_required_errors(const FileSystemCall& call) const {
   if (!objects_.contains(call.inode_id) ||
       (call.other_id != 0 && !objects_.contains(call.other_id))) {
-    // Which of the other defects is found first depends on the implementation.
-    return call.other_id == 0 ? ErrorSet{kStale}
-                              : ErrorSet{kStale, errc::no_such_file_or_directory, errc::file_exists,
-                                         errc::operation_not_permitted};
+    // A directory that does not exist may also answer as a removed one.
+    ErrorSet errors = collect_errors({{true, kStale},
+                                      {!call.name.empty(), errc::no_such_file_or_directory},
+                                      {call.kind == CallKind::kList, errc{}}});
+    if (call.kind == CallKind::kLink) {
+      errors.insert({errc::file_exists, errc::operation_not_permitted});
+    }
+    return errors;
   }
   const Object& object = objects_.at(call.inode_id);
   if (!call.name.empty() || call.kind == CallKind::kList) {

@@ -1,5 +1,8 @@
 #include "simulation/scenario.h"
 
+#include <unistd.h>
+
+#include <filesystem>
 #include <initializer_list>
 #include <utility>
 
@@ -40,6 +43,12 @@ SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
   options.edge_options.capacity_bytes = draw_one_of(random, {64 * kKiB, kGiB, kGiB, kGiB});
   options.edge_options.log_slack_bytes = draw_one_of(random, {kKiB, kMiB});
   options.edge_options.recover_reply_bytes = draw_one_of(random, {kKiB, kMiB});
+  ReplicaOptions& replica = options.replica_options;
+  replica.fragment_bytes = draw_one_of(random, {2 * kKiB, kMiB});
+  replica.window_bytes = 16 * replica.fragment_bytes;
+  replica.entry_cache_bytes = draw_one_of(random, {4 * kKiB, 32 * kMiB});
+  replica.flush_interval_bytes = draw_one_of(random, {2 * kKiB, 32 * kKiB, 64 * kMiB});
+  replica.max_log_bytes = 8 * replica.flush_interval_bytes;
   options.log_options.max_sync_latency = milliseconds(draw_one_of(random, {1, 2, 20}));
   options.lan_link.jitter = microseconds(draw_one_of(random, {50, 500, 5000}));
   options.wan_link.latency = milliseconds(draw_one_of(random, {1, 20, 20, 30}));
@@ -56,6 +65,12 @@ ClientOptions draw_client_options(SeededRandom& random) {
   options.epoch_bytes = draw_one_of(random, {kKiB, 64 * kKiB, 4 * kMiB});
   options.epoch_duration = milliseconds(draw_one_of(random, {5, 100, 500}));
   options.exclusive_idle_timeout = milliseconds(draw_one_of(random, {300, 3000, 30'000}));
+  if (random.draw_chance(25)) {
+    // The client unlinks the file at once, so the clients of one process can share the path.
+    options.disk_cache_path =
+        std::filesystem::temp_directory_path() / fmt::format("epochfs_simulation.{}", getpid());
+    options.disk_cache_bytes = draw_one_of(random, {200 * kKiB, kGiB});
+  }
   return options;
 }
 
@@ -81,10 +96,10 @@ WorkloadOptions draw_workload_options(SeededRandom& random, Duration duration) {
   options.actions.insert(options.actions.end(), {kCreateFile, kCreateDirectory});
   options.client_count = random.draw_between(2, 4);
   options.thread_count = random.draw_between(1, 3);
-  options.name_count = draw_one_of(random, {2, 3, 4, 8});
+  options.name_count = draw_one_of(random, {2, 3, 4, 8, 32});
   options.private_percent = draw_one_of(random, {0, 50, 90, 98});
   options.max_file_bytes = draw_one_of(random, {2 * kKiB, 8 * kKiB, 200 * kKiB});
-  options.max_burst_length = draw_one_of(random, {4, 16, 32});
+  options.max_burst_length = random.draw_chance(3) ? 300 : draw_one_of(random, {4, 16, 32});
   options.max_idle_duration = duration / draw_one_of(random, {3, 6, 12});
   options.max_invalidation_delay = milliseconds(draw_one_of(random, {1, 100}));
   return options;
@@ -103,9 +118,24 @@ std::vector<FaultKind> draw_faults(SeededRandom& random) {
                                       {kConnectionReset, 2},
                                       {kClockStep, 1},
                                       {kDiskLoss, 2},
+                                      {kServerLoss, 1},
+                                      {kClientShutdown, 1},
                                       {kSiteCut, 2},
                                       {kSitePowerLoss, 1},
                                       {kClusterRestart, 1}});
+}
+
+// It owns everything that the workload creates, but is not exempt from the servers' checks.
+proto::Credential make_restricted_credential() {
+  proto::Credential credential;
+  // The id of the default credential, so that the checks may query these sessions.
+  credential.set_credential_id(proto::ROLE_CLIENT);
+  credential.set_role(proto::ROLE_CLIENT);
+  for (uint32_t owner_id = 0; owner_id < kOwnerCount; ++owner_id) {
+    credential.add_user_ids(owner_id);
+    credential.add_group_ids(owner_id);
+  }
+  return credential;
 }
 
 }  // namespace
@@ -119,6 +149,13 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.workload = draw_workload_options(random, scenario.duration);
   scenario.faults = draw_faults(random);
   scenario.fault_count = scenario.faults.empty() ? 0 : draw_one_of(random, {2, 5, 10, 20});
+  scenario.may_restore_servers = random.draw_chance(50);
+  if (scenario.may_restore_servers) {
+    scenario.cluster.replica_options.absent_member_timeout = 2 * scenario.duration;
+  }
+  if (random.draw_chance(20)) {
+    scenario.credential = make_restricted_credential();
+  }
   return scenario;
 }
 

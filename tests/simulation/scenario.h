@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "simulated_cluster/simulated_cluster.h"
@@ -35,11 +36,16 @@ enum class FaultKind : uint8_t {
   kPairCut,
   kConnectionReset,
   kClockStep,
-  kDiskLoss,  // The disk is wiped, or restored from a backup.
+  kDiskLoss,    // The disk is wiped, or restored from a backup.
+  kServerLoss,  // The server never returns.
+  kClientShutdown,
   kSiteCut,
   kSitePowerLoss,
   kClusterRestart,
 };
+
+// The workload uses the user ids and the group ids below this.
+inline constexpr uint32_t kOwnerCount = 4;
 
 struct WorkloadOptions {
   std::vector<ActionKind> actions;  // Drawn uniformly, so repetition is weight.
@@ -59,9 +65,13 @@ struct WorkloadOptions {
 struct Scenario {
   SimulatedClusterOptions cluster;
   ClientOptions client;
+  std::optional<proto::Credential> credential;  // Of the workload's clients.
   WorkloadOptions workload;
   std::vector<FaultKind> faults;  // Like `actions`. Empty for a run without faults.
   uint32_t fault_count = 0;
+  // An old disk is safe only while no server is absent for longer than the replicas wait for it.
+  // So a scenario either restores the disks of servers, or loses servers for good.
+  bool may_restore_servers = false;
   Duration duration{0};
 };
 

@@ -4,7 +4,9 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "base/probe.h"
 #include "simulation/fault_injector.h"
 #include "simulation/final_audit.h"
 #include "simulation/history_checker.h"
@@ -66,11 +68,13 @@ class Simulation {
   }
 
   Result<SimulationSummary> run_all_phases() {
+    world_.schedule_task(world_.get_random().draw_duration(Duration(0), scenario_.duration),
+                         [this] { start_concurrent_check(); });
     world_.run_for(scenario_.duration);
     injector_.stop_faults();
     const Result<void> result = finish_clients().and_then([this] { return audit_cluster(); });
     // A wrong answer is closer to the cause than the failure of a later phase.
-    RETURN_IF_ERROR(message_check_);
+    RETURN_IF_ERROR(running_check_);
     const Result<HistoryFacts> facts = end_all_sessions();
     if (facts) {
       RETURN_IF_ERROR(check_history(recording_.history, *facts));
@@ -93,8 +97,10 @@ class Simulation {
                          receiver.get_options().service_id, describe_message(message));
     };
     TRACE_SIMULATION(spdlog::level::trace, world_, "{}", describe_delivery());
-    if (message_check_ && (message.commit_reply().has_rejection() || message.has_failure())) {
-      message_check_ = make_violation("an honest request was refused: {}", describe_delivery());
+    // ETIMEDOUT is how a lagging replica answers the polling of fsck.
+    const bool is_refusal = message.has_failure() && message.failure().error_number() != ETIMEDOUT;
+    if (running_check_ && (is_refusal || message.commit_reply().has_rejection())) {
+      running_check_ = make_violation("an honest request was refused: {}", describe_delivery());
     }
     injector_.observe_message(sender, receiver, message);
   }
@@ -104,6 +110,29 @@ class Simulation {
     for (WorkloadClient& client : clients_) {
       client.stop_threads();
     }
+    RETURN_IF_ERROR(wait_until_clients_are_idle());
+    if (scenario_.faults.empty()) {
+      RETURN_IF_ERROR(check_run_without_faults());
+    }
+    for (WorkloadClient& client : clients_) {
+      TestClient& test_client = client.get_test_client();
+      if (!test_client.is_running()) {
+        continue;
+      }
+      if (const auto state = test_client.get_status().previous_session) {
+        reported_outcomes_.push_back(*state);
+      }
+      if (world_.get_random().draw_chance(20)) {
+        TRACE_SIMULATION(spdlog::level::debug, world_, "{} crashes", test_client.get_address());
+        test_client.crash_client();
+      } else {
+        client.start_shutdown();
+      }
+    }
+    return wait_until_clients_are_idle();
+  }
+
+  Result<void> wait_until_clients_are_idle() {
     for (WorkloadClient& client : clients_) {
       if (!world_.run_until([&] { return !client.has_pending_operation(); }, liveness_timeout_)) {
         return make_violation("an operation of {} is stuck: {}",
@@ -111,20 +140,21 @@ class Simulation {
                               describe_status(client.get_test_client().get_status()));
       }
     }
-    if (scenario_.faults.empty()) {
-      RETURN_IF_ERROR(check_run_without_faults());
-    }
-    for (WorkloadClient& client : clients_) {
-      TestClient& test_client = client.get_test_client();
-      if (!test_client.is_running() || world_.get_random().draw_chance(20)) {
-        TRACE_SIMULATION(spdlog::level::debug, world_, "{} is down", test_client.get_address());
-        test_client.crash_client();
-      } else if (const auto result = client.get_recording_client().flush_and_shut_down(); !result) {
-        return make_violation("shutdown failed: {}: {}", result.error().message,
-                              describe_status(test_client.get_status()));
-      }
-    }
     return {};
+  }
+
+  // fsck may fail during faults, but must not mistake work in progress for a defect.
+  void start_concurrent_check() {
+    TestClient& client = world_.get_random().draw_element(clients_).get_test_client();
+    if (scenario_.credential || !client.is_running() || client.get_process().is_paused()) {
+      return;
+    }
+    client.get_client().check_file_system([this](const Result<CheckReport>& report) {
+      if (report && running_check_) {
+        PROBE("simulation.concurrent_fsck");
+        running_check_ = check_no_defects(*report);
+      }
+    });
   }
 
   Result<void> check_run_without_faults() const {
@@ -148,7 +178,11 @@ class Simulation {
     RETURN_IF_ERROR(read_and_delete_tree(auditor));
     ASSIGN_OR_RETURN(const ObjectAttributes root, auditor.get_test_client().get_attributes("/"));
     root_cost_ = get_object_cost(root.access);
-    RETURN_IF_ERROR(auditor.flush_and_shut_down());
+    RETURN_IF_ERROR(auditor.get_test_client().flush_mutations());
+    auditor.start_shutdown();
+    if (!world_.run_until([&] { return !auditor.is_running(); }, liveness_timeout_)) {
+      return make_violation("the shutdown of the auditor is stuck");
+    }
     if (scenario_.cluster.capacity_bytes == 0) {
       return {};
     }
@@ -180,6 +214,11 @@ class Simulation {
         return {};
       }));
     }
+    for (const proto::SessionState& state : reported_outcomes_) {
+      if (state.committed_sequence() != facts.committed_sequences.at(state.session_id())) {
+        return make_violation("a client misreported its predecessor: {}", state.ShortDebugString());
+      }
+    }
     return facts;
   }
 
@@ -191,7 +230,8 @@ class Simulation {
   std::deque<WorkloadClient> clients_;
   std::optional<RecordingClient> auditor_;
   FaultInjector injector_;
-  Result<void> message_check_;
+  Result<void> running_check_;                          // The first violation that a task found.
+  std::vector<proto::SessionState> reported_outcomes_;  // Of previous sessions.
   Space root_cost_;
 };
 

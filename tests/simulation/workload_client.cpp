@@ -14,7 +14,8 @@ constexpr Duration kMaxInterruptDelay = std::chrono::milliseconds(200);
 
 TestClientOptions draw_client_options(SeededRandom& random, const Scenario& scenario,
                                       uint32_t site_index, SessionId previous_session_id) {
-  TestClientOptions options{.site_index = site_index, .client = scenario.client};
+  TestClientOptions options{
+      .site_index = site_index, .client = scenario.client, .credential = scenario.credential};
   options.client.previous_session_id = previous_session_id;
   if (random.draw_chance(70)) {
     options.client.home_shard_id = random.draw_below(scenario.cluster.shard_count);
@@ -43,7 +44,24 @@ WorkloadClient::WorkloadClient(SimulatedCluster& cluster, Recording& recording,
 }
 
 bool WorkloadClient::has_pending_operation() const {
-  return client_.is_running() && pending_operation_count_ > 0;
+  return client_.is_running() && (pending_operation_count_ > 0 || is_shutting_down_);
+}
+
+void WorkloadClient::start_shutdown() {
+  stop_threads();
+  if (!std::exchange(is_shutting_down_, true)) {
+    shut_down_when_idle();
+  }
+}
+
+void WorkloadClient::shut_down_when_idle() {
+  get_test_client().get_process().start_timer(kMaxActionInterval, [this] {
+    if (pending_operation_count_ > 0) {
+      shut_down_when_idle();
+    } else {
+      client_.start_shutdown();
+    }
+  });
 }
 
 void WorkloadClient::schedule_action(Thread& thread) {

@@ -21,6 +21,9 @@ class WorkloadClient {
 
   // Lets the current actions complete and starts no others.
   void stop_threads() { is_stopped_ = true; }
+  // Stops the threads, shuts the client down without blocking, and then destroys it.
+  void start_shutdown();
+  // Includes a shutdown.
   [[nodiscard]] bool has_pending_operation() const;
   [[nodiscard]] Duration get_longest_wait() const { return longest_wait_; }
 
@@ -36,6 +39,7 @@ class WorkloadClient {
     std::optional<size_t> save_start_index;
   };
 
+  void shut_down_when_idle();
   void schedule_action(Thread& thread);
   void start_action(Thread& thread);
   // `attempt` returns whether it completed. `on_done` also runs if the operation is interrupted.
@@ -52,6 +56,7 @@ class WorkloadClient {
   uint64_t pending_operation_count_ = 0;
   Duration longest_wait_{0};
   bool is_stopped_ = false;
+  bool is_shutting_down_ = false;
 };
 
 }  // namespace epochfs
