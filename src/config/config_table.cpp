@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "config/text_file.h"
+#include "base/whole_file.h"
 
 namespace epochfs {
 namespace {
@@ -29,7 +29,7 @@ struct ConfigTable::State {
 };
 
 Result<ConfigTable> ConfigTable::load(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  ASSIGN_OR_RETURN(const std::string text, read_whole_file(path));
   return parse(text, path);
 }
 

@@ -6,8 +6,8 @@
 #include <limits>
 #include <string_view>
 
+#include "base/whole_file.h"
 #include "config/config_table.h"
-#include "config/text_file.h"
 
 namespace epochfs {
 namespace {
@@ -40,7 +40,7 @@ Result<uint64_t> write_identity(const fs::path& path, const NodeIdentity& identi
       "format_version = {}\ncluster = {}\nnode = {}\nplacement = {}\ndisk_bytes = {}\n",
       kFormatVersion, quote_toml_string(identity.cluster_name),
       quote_toml_string(identity.node_name), quote_toml_string(identity.placement), disk_bytes);
-  RETURN_IF_ERROR(write_text_file(path, append_checksum(body)));
+  RETURN_IF_ERROR(replace_file(path, append_checksum(body)));
   return disk_bytes;
 }
 
@@ -58,7 +58,7 @@ Result<void> check_value(const ConfigTable& table, std::string_view key,
 
 Result<uint64_t> claim_data_directory(const fs::path& directory, const NodeIdentity& identity) {
   const fs::path path = directory / "identity.toml";
-  const Result<std::string> text = read_text_file(path);
+  const Result<std::string> text = read_whole_file(path);
   if (!text) {
     if (text.error().code != std::errc::no_such_file_or_directory) {
       return tl::unexpected(text.error());

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "config/text_file.h"
+#include "base/whole_file.h"
 
 namespace epochfs {
 namespace {
@@ -51,7 +51,7 @@ std::vector<MountEntry> parse_mount_table(std::string_view text) {
 }
 
 Result<std::vector<MountEntry>> read_mount_table() {
-  ASSIGN_OR_RETURN(const std::string text, read_text_file("/proc/self/mountinfo"));
+  ASSIGN_OR_RETURN(const std::string text, read_whole_file("/proc/self/mountinfo"));
   return parse_mount_table(text);
 }
 

@@ -8,7 +8,7 @@
 #include <sstream>
 #include <thread>
 
-#include "config/text_file.h"
+#include "base/whole_file.h"
 
 namespace epochfs {
 namespace {
@@ -52,7 +52,7 @@ Result<SessionId> StateDirectory::read_session_id() const {
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
     return 0;
   }
-  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  ASSIGN_OR_RETURN(const std::string text, read_whole_file(path));
   std::string format_name;
   uint32_t version = kFormatVersion;
   SessionId session_id = 0;
@@ -71,7 +71,7 @@ Result<SessionId> StateDirectory::read_session_id() const {
 }
 
 Result<void> StateDirectory::write_session_id(SessionId session_id) const {
-  return write_text_file(path_ / kSessionFileName, encode_session_id(session_id));
+  return replace_file(path_ / kSessionFileName, encode_session_id(session_id));
 }
 
 }  // namespace epochfs

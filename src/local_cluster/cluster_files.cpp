@@ -8,8 +8,8 @@
 #include <span>
 
 #include "base/file_descriptor.h"
+#include "base/whole_file.h"
 #include "config/config_table.h"
-#include "config/text_file.h"
 #include "local_cluster/local_cluster.h"
 
 namespace epochfs {
@@ -93,10 +93,9 @@ Result<void> write_cluster_files(const ClusterLayout& layout, const LocalCluster
   ASSIGN_OR_RETURN(
       const std::vector<std::string> addresses,
       allocate_addresses(options.server_count + options.site_count * options.edges_per_site));
-  RETURN_IF_ERROR(write_text_file(layout.get_config_path(), format_config(options, addresses)));
-  return write_text_file(
-      layout.get_settings_path(),
-      format_settings(options, std::filesystem::space(layout.directory).available));
+  RETURN_IF_ERROR(replace_file(layout.get_config_path(), format_config(options, addresses)));
+  return replace_file(layout.get_settings_path(),
+                      format_settings(options, std::filesystem::space(layout.directory).available));
 }
 
 }  // namespace epochfs

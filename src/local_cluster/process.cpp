@@ -13,7 +13,7 @@
 #include <cstring>
 #include <sstream>
 
-#include "config/text_file.h"
+#include "base/whole_file.h"
 
 namespace epochfs {
 namespace {
@@ -27,8 +27,8 @@ fs::path get_fingerprint_path(fs::path pid_path) { return pid_path.replace_exten
 // that is not running.
 Result<std::string> compute_fingerprint(pid_t pid, const fs::path& pid_path) {
   constexpr int kStartTimeIndex = 19;  // Among the fields after the program name; see proc(5).
-  ASSIGN_OR_RETURN(const std::string boot_id, read_text_file("/proc/sys/kernel/random/boot_id"));
-  ASSIGN_OR_RETURN(const std::string status, read_text_file(fmt::format("/proc/{}/stat", pid)));
+  ASSIGN_OR_RETURN(const std::string boot_id, read_whole_file("/proc/sys/kernel/random/boot_id"));
+  ASSIGN_OR_RETURN(const std::string status, read_whole_file(fmt::format("/proc/{}/stat", pid)));
   std::istringstream fields(status.substr(status.rfind(')') + 1));
   std::string start_time;
   for (int index = 0; index <= kStartTimeIndex; ++index) {
@@ -103,7 +103,7 @@ Result<Process> Process::open(pid_t pid) {
 }
 
 std::optional<Process> Process::find(const fs::path& pid_path) {
-  const std::string fingerprint = read_text_file(get_fingerprint_path(pid_path)).value_or("");
+  const std::string fingerprint = read_whole_file(get_fingerprint_path(pid_path)).value_or("");
   pid_t pid = 0;
   std::istringstream(fingerprint) >> pid;
   // Opened before the comparison, so that the PID cannot be reused in between.
@@ -121,8 +121,8 @@ void Process::remove_pid_file(const fs::path& pid_path) {
 
 Result<void> Process::write_pid_file(const fs::path& pid_path) const {
   ASSIGN_OR_RETURN(const std::string fingerprint, compute_fingerprint(pid_, pid_path));
-  RETURN_IF_ERROR(write_text_file(get_fingerprint_path(pid_path), fingerprint));
-  return write_text_file(pid_path, fmt::format("{}\n", pid_));
+  RETURN_IF_ERROR(replace_file(get_fingerprint_path(pid_path), fingerprint));
+  return replace_file(pid_path, fmt::format("{}\n", pid_));
 }
 
 void Process::send_signal(int signal_number) const {
@@ -138,7 +138,7 @@ bool Process::wait_for_exit(Duration timeout) const {
 
 bool Process::is_being_killed() const {
   constexpr std::string_view kLabel = "\nShdPnd:";
-  const std::string status = read_text_file(fmt::format("/proc/{}/status", pid_)).value_or("");
+  const std::string status = read_whole_file(fmt::format("/proc/{}/status", pid_)).value_or("");
   const size_t label_index = status.find(kLabel);
   uint64_t pending_signals = 0;
   if (label_index != std::string::npos) {

@@ -5,7 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
-#include "net/whole_file.h"
+#include "base/whole_file.h"
 
 namespace epochfs {
 namespace {

@@ -12,8 +12,8 @@
 #include <span>
 
 #include "base/file_descriptor.h"
+#include "base/whole_file.h"
 #include "net/link_path.h"
-#include "net/whole_file.h"
 #include "proto/transport.pb.h"
 
 namespace epochfs {

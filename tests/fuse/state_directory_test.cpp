@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "config/text_file.h"
+#include "base/whole_file.h"
 #include "support/temporary_directory.h"
 
 namespace epochfs {
@@ -30,9 +30,9 @@ TEST_F(StateDirectoryTest, AdmitsOneMount) {
 
 TEST_F(StateDirectoryTest, RefusesDamageAndUnknownVersions) {
   const Result<StateDirectory> state = open_directory();
-  ASSERT_TRUE(write_text_file(path / "session", "epochfs-session 1 9 0000000000000000\n"));
+  ASSERT_TRUE(replace_file(path / "session", "epochfs-session 1 9 0000000000000000\n"));
   EXPECT_EQ(state->read_session_id().error().code, std::errc::bad_message);
-  ASSERT_TRUE(write_text_file(path / "session", "epochfs-session 2 9 0000000000000000\n"));
+  ASSERT_TRUE(replace_file(path / "session", "epochfs-session 2 9 0000000000000000\n"));
   EXPECT_EQ(state->read_session_id().error().code, std::errc::not_supported);
 }
 

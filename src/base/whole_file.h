@@ -14,4 +14,8 @@ namespace epochfs {
 [[nodiscard]] Result<void> create_private_file(const std::filesystem::path& path,
                                                std::string_view contents);
 
+// Creates or replaces `path` with mode 0644, atomically and durably.
+[[nodiscard]] Result<void> replace_file(const std::filesystem::path& path,
+                                        std::string_view contents);
+
 }  // namespace epochfs
