@@ -26,6 +26,8 @@ class FaultInjector {
   // random times would seldom fall within the steps of a protocol.
   void observe_message(const SimulatedProcess& sender, const SimulatedProcess& receiver,
                        const proto::Message& message);
+  // Sometimes strikes the client and its edges at once, while only the edges hold the saved epochs.
+  void observe_edge_save(const std::string& client_address);
   // Ends all faults, except the loss of servers, and injects no more.
   void stop_faults();
 
@@ -33,9 +35,10 @@ class FaultInjector {
   void register_hosts();
   void schedule_fault();
   void inject_fault(const std::string& address);
+  void strike_site(const std::string& client_address);
   void crash_node(const std::string& address, CrashKind kind, Duration duration);
   void pause_node(const std::string& address, Duration duration);
-  void lose_disk(Duration duration);
+  void lose_disk(const std::string& address, Duration duration);
   void lose_server();
   void shut_down_client(const std::string& address, Duration duration);
   void cut_network(Task apply_cut, Duration duration);
@@ -62,6 +65,7 @@ class FaultInjector {
   std::multiset<proto::Message::BodyCase> triggers_;
   std::map<uint64_t, Task> active_cuts_;
   std::map<uint64_t, Task> pending_undos_;
+  uint32_t remaining_site_strike_count_;
   uint64_t last_id_ = 0;
   bool is_stopped_ = false;
 };

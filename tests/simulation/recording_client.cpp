@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/probe.h"
 #include "simulation/trace.h"
 
 namespace epochfs {
@@ -49,6 +50,10 @@ Result<void> RecordingClient::perform_save(Operation& operation, bool is_flush,
   if (const std::errc error = result ? std::errc{} : result.error().code; error != kWouldBlock) {
     const ClientStatus status = client_.get_status();
     record_event(status.session_id, status.saved_sequence, SaveEvent{*start_index, error});
+    if (result && status.saved_sequence > status.committed_sequence) {
+      PROBE("simulation.edge_save");
+      recording_.on_edge_save(client_.get_address());
+    }
   }
   return result;
 }

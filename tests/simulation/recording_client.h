@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "simulated_cluster/simulated_cluster.h"
@@ -15,6 +16,8 @@ namespace epochfs {
 struct Recording {
   History history;
   std::set<SessionId> session_ids;
+  // Runs within the attempt of a save that succeeded before the datacenter's commit.
+  std::function<void(const std::string& client_address)> on_edge_save = [](const std::string&) {};
 };
 
 // A client under an UpperCacheStub that appends all its answers to a history. It must live until

@@ -93,7 +93,7 @@ WorkloadOptions draw_workload_options(SeededRandom& random, Duration duration) {
                                                   {kClose, 1},
                                                   {kSave, 4},
                                                   {kFlush, 1}});
-  options.actions.insert(options.actions.end(), {kCreateFile, kCreateDirectory});
+  options.actions.insert(options.actions.end(), {kCreateFile, kCreateDirectory, kSave});
   options.client_count = random.draw_between(2, 4);
   options.thread_count = random.draw_between(1, 3);
   options.name_count = draw_one_of(random, {2, 3, 4, 8, 32});

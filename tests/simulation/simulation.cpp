@@ -62,6 +62,7 @@ class Simulation {
           observe_message(sender, receiver, message);
           return true;
         });
+    recording_.on_edge_save = std::bind_front(&FaultInjector::observe_edge_save, &injector_);
     for (uint32_t home_index = 0; home_index < scenario_.workload.client_count; ++home_index) {
       clients_.emplace_back(cluster_, recording_, scenario_, home_index, 0);
     }
