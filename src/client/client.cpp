@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include <absl/container/btree_set.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -54,8 +55,28 @@ class SessionClient final : public Client {
       references_.erase(reference);
       if (session_) {
         session_->relinquisher.release_object(inode_id);
+        session_->locks.release_object(inode_id);
       }
     }
+  }
+
+  Result<void> unlock_range(const FileLock& lock) override {
+    return session_ ? session_->locks.unlock_range(lock) : Result<void>();
+  }
+
+  void unlock_file_handle(InodeId inode_id, uint64_t file_handle) override {
+    lost_lock_handles_.erase(file_handle);
+    if (session_) {
+      session_->locks.unlock_file_handle(inode_id, file_handle);
+    }
+  }
+
+  [[nodiscard]] bool has_lost_lock(uint64_t file_handle) const override {
+    return lost_lock_handles_.contains(file_handle);
+  }
+
+  [[nodiscard]] bool is_lock_target(const LockTarget& target) const override {
+    return session_ && session_->locks.has_target(target);
   }
 
   [[nodiscard]] Duration get_remaining_lease_duration() const override {
@@ -229,6 +250,7 @@ class SessionClient final : public Client {
       PROBE("client.session_ended_without_loss");
       spdlog::warn("session_id={} expired with nothing lost", session_->context.session_id);
     }
+    record_lost_locks();
     counters_.ended_sent_bytes += session_->link->get_sent_bytes();
     counters_.ended_received_bytes += session_->link->get_received_bytes();
     session_lifetime_.cancel_callbacks();
@@ -262,6 +284,16 @@ class SessionClient final : public Client {
     gate_.save_error = {std::errc::io_error, message};
     discarded_ = std::move(report);
     ++discard_count_;
+  }
+
+  void record_lost_locks() {
+    const std::vector<uint64_t> file_handles = session_->locks.list_file_handles();
+    if (!file_handles.empty() && !gate_.is_shutting_down) {
+      PROBE("client.locks_lost");
+      spdlog::error("lost {} file locks at the end of session_id={}", file_handles.size(),
+                    session_->context.session_id);
+    }
+    lost_lock_handles_.insert(file_handles.begin(), file_handles.end());
   }
 
   void invalidate_upper_cache(Task on_done) {
@@ -300,6 +332,7 @@ class SessionClient final : public Client {
   std::optional<std::string> end_reason_;  // Set once this client closes the session.
   std::optional<DiscardedEpochs> discarded_;
   uint64_t discard_count_ = 0;
+  absl::btree_set<uint64_t> lost_lock_handles_;
   std::function<void(Result<void>)> on_shut_down_;
   Lifetime session_lifetime_;
   Lifetime lifetime_;

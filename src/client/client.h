@@ -77,6 +77,16 @@ class Client {
   virtual void add_reference(InodeId inode_id) = 0;
   virtual void drop_references(InodeId inode_id, uint64_t count) = 0;
 
+  // Removes the owner's advisory locks within `lock.range`. Never waits. Fails with ENOLCK if that
+  // would split a lock of a file that has too many.
+  virtual Result<void> unlock_range(const FileLock& lock) = 0;
+  // Removes the locks that were set through the handle, and forgets the handle.
+  virtual void unlock_file_handle(InodeId inode_id, uint64_t file_handle) = 0;
+  // Whether a lock that was set through the handle was held when its session ended.
+  [[nodiscard]] virtual bool has_lost_lock(uint64_t file_handle) const = 0;
+  // Whether this client has recently used locks on `target`.
+  [[nodiscard]] virtual bool is_lock_target(const LockTarget& target) const = 0;
+
   // How long an UpperCache may keep an answer that it receives now.
   [[nodiscard]] virtual Duration get_remaining_lease_duration() const = 0;
   // Increases whenever epochs are discarded. Descriptors opened before that must fail with EIO.

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "client/locks/file_lock.h"
 #include "model/identifiers.h"
 #include "model/space.h"
 #include "proto/model.pb.h"
@@ -123,6 +124,10 @@ class Operation {
   // Writes all of `data` or nothing. Returns the offset of its first byte.
   virtual Result<uint64_t> write_data(InodeId inode_id, uint64_t offset, std::string_view data,
                                       const WriteOptions& options) = 0;
+
+  // Tests or sets an advisory lock, whose mode is not NONE. Returns a lock that conflicts with it,
+  // on any client. See Client::unlock_range.
+  virtual Result<std::optional<FileLock>> lock_range(const FileLock& lock, LockAction action) = 0;
 
   // Succeeds once every mutation before the operation's first such call is saved: synced on a
   // majority of edges, or committed. Fails with EIO while discarded epochs are unacknowledged.

@@ -23,6 +23,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       fetcher(context, requester, cache, blocks),
       memory(context, pipeline, cache, blocks, acquirer),
       usage(context),
+      locks(context, requester, acquirer, cache, environment.references),
       references(environment.references) {
   link->set_handlers({
       .on_notification =
@@ -34,6 +35,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               recalls.receive_recall(notification.shard_id(), notification.recall());
             } else if (notification.has_space_recall()) {
               grants.receive_recall(notification.shard_id(), notification.space_recall());
+            } else if (notification.has_lock_recall()) {
+              locks.receive_recall(notification.lock_recall());
             }
           },
       .on_reconnecting = [this] { lease.renew_session(); },

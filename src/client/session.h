@@ -18,6 +18,7 @@
 #include "client/link/session_opener.h"
 #include "client/link/shard_requester.h"
 #include "client/link/usage_cache.h"
+#include "client/locks/lock_table.h"
 #include "client/memory_governor.h"
 #include "client/session_context.h"
 
@@ -61,6 +62,7 @@ struct Session {
   BlockFetcher fetcher;
   MemoryGovernor memory;
   UsageCache usage;
+  LockTable locks;
   const ReferenceTable& references;
 };
 

@@ -38,6 +38,7 @@ fuse_lowlevel_ops FuseAdapter::make_operations() {
   add_data_handlers(operations);
   add_entry_handlers(operations);
   add_extended_attribute_handlers(operations);
+  add_lock_handlers(operations);
   add_lookup_handlers(operations);
   add_open_file_handlers(operations);
   return operations;
@@ -126,11 +127,15 @@ void FuseAdapter::open_file(InodeId inode_id, fuse_file_info& info) {
   info.fh = ++last_file_handle_;
   info.keep_cache = 1;
   info.direct_io = file.is_direct ? 1 : 0;
-  info.noflush = access_mode == O_RDONLY && (info.flags & (O_CREAT | O_TRUNC)) == 0 ? 1 : 0;
+  // FLUSH saves changes, and removes the fcntl locks of the closing process.
+  const bool needs_flush = access_mode != O_RDONLY || (info.flags & (O_CREAT | O_TRUNC)) != 0 ||
+                           client_->is_lock_target({inode_id, proto::LOCK_FAMILY_FCNTL});
+  info.noflush = needs_flush ? 0 : 1;
   open_files_.emplace(info.fh, file);
 }
 
 void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
+  client_->unlock_file_handle(inode_id, file_handle);
   if (const auto node = open_files_.extract(file_handle)) {
     cache_.close_file(inode_id, node.mapped().is_read_write);
     invalidator_.drop_unused_names();
@@ -145,6 +150,9 @@ Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {
   if (file->second.discard_count != client_->get_discard_count()) {
     return make_error(std::errc::io_error, "epochs were discarded since file_handle={} was opened",
                       file_handle);
+  }
+  if (client_->has_lost_lock(file_handle)) {
+    return make_error(std::errc::io_error, "a lock of file_handle={} was lost", file_handle);
   }
   return &file->second;
 }

@@ -13,6 +13,7 @@ void add_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_data_handlers(fuse_lowlevel_ops& operations);
 void add_entry_handlers(fuse_lowlevel_ops& operations);
 void add_extended_attribute_handlers(fuse_lowlevel_ops& operations);
+void add_lock_handlers(fuse_lowlevel_ops& operations);
 void add_lookup_handlers(fuse_lowlevel_ops& operations);
 void add_open_file_handlers(fuse_lowlevel_ops& operations);
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <string>
+#include <tuple>
 
 #include "base/probe.h"
 #include "fuse/fuse_channel.h"
@@ -149,6 +150,9 @@ void save_file(fuse_req_t handle, InodeId inode_id, uint64_t file_handle, bool i
 }
 
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
+  // Unlocking a whole file splits no lock, so it cannot fail.
+  std::ignore = get_adapter(handle).get_client().unlock_range(
+      {.target = {inode_id, proto::LOCK_FAMILY_FCNTL}, .owner_id = info->lock_owner});
   save_file(handle, inode_id, info->fh, /*is_close=*/true);
 }
 

@@ -93,7 +93,8 @@ void RequestRunner::finish_request(const FuseRequestPointer& request) {
   }
 }
 
-// Programs do not expect EINTR from a file system, so signals such as SIGCHLD cancel nothing.
+// Programs do not expect EINTR from a file system, so signals such as SIGCHLD cancel only a
+// wait for a lock.
 void RequestRunner::cancel_terminated_requests() {
   const std::vector<FuseRequestPointer> requests(held_requests_.begin(), held_requests_.end());
   for (const FuseRequestPointer& request : requests) {
@@ -101,7 +102,7 @@ void RequestRunner::cancel_terminated_requests() {
       continue;
     }
     const std::optional<ThreadStatus> status = read_thread_status(request->caller.get_thread_id());
-    if (!status || status->has_termination_signal) {
+    if (request->is_cancelled_by_any_signal || !status || status->has_termination_signal) {
       PROBE("fuse.request_interrupted");
       fail_request(request, std::errc::interrupted);
     } else {

@@ -20,6 +20,9 @@ enum class RecordPrefix : char {
   kSpace = 'u',        // Usage and allowance.
   kSpaceGrant = 'g',   // Grants, by session.
   kSpacePool = 'a',    // Allowances of all shards. Only on the root shard.
+
+  kLockDelegation = 'w',  // Byte ranges for advisory locks, by file and session.
+  kLockCreator = 'y',     // The sessions that received fresh inode ids.
 };
 
 }  // namespace epochfs

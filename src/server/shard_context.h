@@ -12,6 +12,9 @@
 
 namespace epochfs {
 
+// A generation is the term followed by a counter of this many bits.
+inline constexpr unsigned kGenerationCounterBits = 40;
+
 // Sends the reply to a request, once everything written before the call is committed. May be
 // called later, once, or never.
 using PeerResponder = std::function<void(proto::PeerReply)>;

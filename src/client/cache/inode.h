@@ -58,6 +58,8 @@ struct Inode {
   // This session dropped the last link and reference. Kept until that is committed.
   bool is_destroyed = false;
   bool is_recently_used = true;
+  // Until then the session that created the object may lock all of it without a request.
+  bool has_sent_lock_request = false;
   uint64_t access_bytes = 0;  // The memory accounted for `access`.
 
   Sequence last_change_sequence = 0;

@@ -53,6 +53,7 @@ class OperationAttempt final : public Operation {
   Result<InodeView> set_attributes(InodeId inode_id, const AttributeChanges& changes) override;
   Result<uint64_t> write_data(InodeId inode_id, uint64_t offset, std::string_view data,
                               const WriteOptions& options) override;
+  Result<std::optional<FileLock>> lock_range(const FileLock& lock, LockAction action) override;
   Result<void> save_mutations() override;
   Result<void> flush_mutations() override;
 

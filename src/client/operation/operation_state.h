@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "client/lease/lease_needs.h"
 #include "client/link/shard_requester.h"
+#include "client/locks/lock_table.h"
 
 namespace epochfs {
 
@@ -21,6 +23,7 @@ struct OperationState {
   int space_refusal_count = 0;
   SharedOutcome usage_request;
   std::optional<Sequence> save_sequence;
+  std::shared_ptr<LockClaim> lock_claim;
 };
 
 }  // namespace epochfs

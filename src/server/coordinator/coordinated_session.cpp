@@ -54,6 +54,7 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
 proto::NotifyReply CoordinatedSession::handle_notification(
     const proto::ShardNotification& notification) {
   proto::NotifyReply reply;
+  reply.set_is_session_expired(active_ == nullptr);
   if (active_ != nullptr) {
     active_->forward_notification(notification);
   } else if (cleanup_ != nullptr) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "server/locks/lock_service.h"
 #include "server/participant/file_data.h"
 #include "server/participant/lease_service.h"
 #include "server/participant/part_applier.h"
@@ -23,7 +24,8 @@ class ShardParticipant final : public Participant {
         orphans_(context, ledger, tables_),
         applier_(tables_, ledger, orphans_),
         leases_(context, tables_, orphans_,
-                [this](SessionId session_id) { end_session(session_id); }) {
+                [this](SessionId session_id) { end_session(session_id); }),
+        locks_(context, tables_.objects) {
     if (shard_id_ == kRootShardId) {
       applier_.create_root_directory(context.get_cluster_map(),
                                      context.get_runtime().get_wall_time_ns());
@@ -41,7 +43,9 @@ class ShardParticipant final : public Participant {
       // session.
       PROBE("participant.request_after_end");
     } else if (request.has_acquire()) {
-      leases_.acquire_leases(relayed, std::move(responder));
+      leases_.acquire_leases(relayed, locks_.delegate_fresh_ids(session_id, std::move(responder)));
+    } else if (request.has_lock()) {
+      locks_.handle_request(relayed, std::move(responder));
     } else if (request.has_space()) {
       ledger_.handle_space_request(session_id, request.space(), std::move(responder));
     } else if (request.has_read_blocks()) {
@@ -102,6 +106,7 @@ class ShardParticipant final : public Participant {
     }
     write_session_progress(records_, session_id, progress);
     leases_.end_session(session_id);
+    locks_.end_session(session_id);
     ledger_.end_session(session_id);
   }
 
@@ -166,6 +171,7 @@ class ShardParticipant final : public Participant {
   OrphanCollector orphans_;
   PartApplier applier_;
   LeaseService leases_;
+  LockService locks_;
 };
 
 }  // namespace

@@ -10,8 +10,6 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kRepeatInterval = std::chrono::seconds(1);
-// A generation is the term followed by a counter of this many bits.
-constexpr unsigned kGenerationCounterBits = 40;
 
 bool are_overlapping(const LeaseLimits& first, const LeaseLimits& second) {
   bool is_overlapping = false;

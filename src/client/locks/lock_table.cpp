@@ -1,0 +1,273 @@
+#include "client/locks/lock_table.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr std::array kLockFamilies = {proto::LOCK_FAMILY_FCNTL, proto::LOCK_FAMILY_FLOCK};
+static_assert(2 * LocalLocks::kMaxLockCount <= kMaxRetainedLockRangeCount);
+
+std::shared_ptr<LockClaim> find_undecided_claim(const std::vector<std::weak_ptr<LockClaim>>& claims,
+                                                uint64_t claim_id) {
+  for (const std::weak_ptr<LockClaim>& element : claims) {
+    if (auto claim = element.lock(); claim && claim->claim_id == claim_id && !claim->outcome) {
+      return claim;
+    }
+  }
+  return nullptr;
+}
+
+void remove_finished_claims(std::vector<std::weak_ptr<LockClaim>>& claims) {
+  std::erase_if(claims, [](const std::weak_ptr<LockClaim>& element) {
+    const std::shared_ptr<LockClaim> claim = element.lock();
+    return !claim || claim->outcome;
+  });
+}
+
+}  // namespace
+
+LockTable::LockTable(SessionContext& context, ShardRequester& requester,
+                     const LeaseAcquirer& acquirer, ObjectCache& cache,
+                     const ReferenceTable& references)
+    : context_(context),
+      requester_(requester),
+      acquirer_(acquirer),
+      cache_(cache),
+      references_(references),
+      request_timer_(context.runtime),
+      retry_timer_(context.runtime) {}
+
+Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, LockAction action,
+                                                      std::shared_ptr<LockClaim>& claim) {
+  File& file = get_or_add_file(lock.target);
+  std::optional<FileLock> conflict = file.locks.find_conflict(lock);
+  if (!conflict && file.delegation.covers_range(lock.range)) {
+    if (action != LockAction::kTest) {
+      RETURN_IF_ERROR(assign_lock(file, lock));
+    }
+    return std::nullopt;
+  }
+  if (lock.target.family == proto::LOCK_FAMILY_FLOCK && action != LockAction::kTest) {
+    // flock(2) gives up a shared lock before it converts it, so two conversions cannot deadlock.
+    RETURN_IF_ERROR(unlock_range(lock));
+  }
+  if (!conflict) {
+    return wait_for_claim(file, lock, action, claim);
+  }
+  claim.reset();
+  if (action != LockAction::kWait) {
+    return conflict;
+  }
+  file.has_local_waiter = true;
+  return tl::unexpected(Error{kWouldBlock, {}});
+}
+
+Result<void> LockTable::unlock_range(FileLock lock) {
+  const auto file = files_.find(lock.target);
+  lock.range.mode = proto::LOCK_MODE_NONE;
+  return file == files_.end() ? Result<void>() : assign_lock(file->second, lock);
+}
+
+void LockTable::unlock_file_handle(InodeId inode_id, uint64_t file_handle) {
+  for (const proto::LockFamily family : kLockFamilies) {
+    if (const auto file = files_.find({inode_id, family});
+        file != files_.end() && file->second.locks.remove_file_handle(file_handle)) {
+      handle_unlock(file->first, file->second);
+      release_if_unused({inode_id, family});
+    }
+  }
+}
+
+void LockTable::release_object(InodeId inode_id) {
+  for (const proto::LockFamily family : kLockFamilies) {
+    release_if_unused({inode_id, family});
+  }
+}
+
+void LockTable::receive_recall(const proto::LockRecall& recall) {
+  const LockTarget target = decode_lock_target(recall.target());
+  File& file = get_or_add_file(target);
+  if (recall.generation() > file.recall_generation) {
+    file.recall_generation = recall.generation();
+    return_unused_ranges(target, file);
+  }
+}
+
+std::vector<uint64_t> LockTable::list_file_handles() const {
+  std::vector<uint64_t> file_handles;
+  for (const auto& [target, file] : files_) {
+    for (const FileLock& lock : file.locks.get_locks()) {
+      file_handles.push_back(lock.file_handle);
+    }
+  }
+  return file_handles;
+}
+
+LockTable::File& LockTable::get_or_add_file(const LockTarget& target) {
+  const auto [element, is_new] = files_.try_emplace(target);
+  if (is_new) {
+    const Inode* inode = cache_.find_inode(target.inode_id);
+    if (inode != nullptr && inode->creation_sequence != 0 && !inode->has_sent_lock_request) {
+      element->second.delegation.add_range({.mode = proto::LOCK_MODE_EXCLUSIVE});
+    }
+  }
+  return element->second;
+}
+
+Result<void> LockTable::assign_lock(File& file, const FileLock& lock) {
+  ASSIGN_OR_RETURN(const bool is_weakened, file.locks.assign_lock(lock));
+  if (is_weakened) {
+    handle_unlock(lock.target, file);
+  }
+  return {};
+}
+
+Result<std::optional<FileLock>> LockTable::wait_for_claim(File& file, const FileLock& lock,
+                                                          LockAction action,
+                                                          std::shared_ptr<LockClaim>& claim) {
+  if (claim && claim->outcome) {
+    ASSIGN_OR_RETURN(const std::optional<LockRange> conflict, *claim->outcome);
+    if (conflict) {
+      return FileLock{.target = lock.target, .range = *conflict};
+    }
+    PROBE("locks.grant_recalled_before_use");
+    claim.reset();
+  }
+  if (!claim) {
+    claim = std::make_shared<LockClaim>(LockClaim{.claim_id = ++last_claim_id_,
+                                                  .range = lock.range,
+                                                  .is_blocking = action == LockAction::kWait});
+    file.claims.push_back(claim);
+    schedule_request(lock.target);
+  }
+  return tl::unexpected(Error{kWouldBlock, {}});
+}
+
+// After a recall, a local waiter must claim the range, which queues it behind the other sessions.
+void LockTable::handle_unlock(const LockTarget& target, File& file) {
+  if (file.recall_generation != 0) {
+    return_unused_ranges(target, file);
+  }
+  if (std::exchange(file.has_local_waiter, false) && !retry_timer_.is_pending()) {
+    retry_timer_.start_once(Duration::zero(), context_.retry_operations);
+  }
+}
+
+void LockTable::return_unused_ranges(const LockTarget& target, File& file) {
+  file.delegation = file.locks.get_locked_ranges();
+  schedule_request(target);
+}
+
+void LockTable::schedule_request(const LockTarget& target) {
+  changed_targets_.insert(target);
+  if (!request_timer_.is_pending()) {
+    request_timer_.start_once(Duration::zero(), [this] {
+      for (const LockTarget& changed : std::exchange(changed_targets_, {})) {
+        send_request(changed, files_.at(changed));
+      }
+    });
+  }
+}
+
+void LockTable::send_request(const LockTarget& target, File& file) {
+  if (Inode* inode = cache_.find_inode(target.inode_id)) {
+    inode->has_sent_lock_request = true;
+  }
+  if (file.recall_generation != 0 ||
+      std::cmp_greater(file.delegation.get_boundary_count(), kMaxRetainedLockRangeCount)) {
+    file.delegation = file.locks.get_locked_ranges();
+  }
+  file.request_number = ++last_request_number_;
+  file.is_request_pending = true;
+  proto::ShardRequest request;
+  proto::LockRequest& body = *request.mutable_lock();
+  *body.mutable_target() = encode_lock_target(target);
+  body.set_request_number(file.request_number);
+  body.set_recall_generation(file.recall_generation);
+  *body.mutable_retained() = file.delegation.encode_ranges();
+  remove_finished_claims(file.claims);
+  for (size_t index = 0; index < std::min<size_t>(file.claims.size(), kMaxLockClaimCount);
+       ++index) {
+    const std::shared_ptr<LockClaim> claim = file.claims[index].lock();
+    proto::LockClaim& encoded = *body.add_claims();
+    encoded.set_claim_id(claim->claim_id);
+    *encoded.mutable_range() = encode_lock_range(claim->range);
+    encoded.set_is_blocking(claim->is_blocking);
+  }
+  // The shard refuses claims on a file whose creation it has not applied.
+  const int claim_count = body.claims_size();
+  const Sequence after_sequence =
+      claim_count == 0 ? 0 : acquirer_.get_released_sequence(make_object_range(target.inode_id));
+  requester_.send_request(
+      std::move(request),
+      {.shard_id = get_shard_id(target.inode_id), .after_sequence = after_sequence},
+      [this, target, request_number = file.request_number,
+       claim_count](const Result<proto::ShardReply>& reply) {
+        receive_reply(target, request_number, claim_count, reply);
+      });
+}
+
+void LockTable::receive_reply(const LockTarget& target, uint64_t request_number, int claim_count,
+                              const Result<proto::ShardReply>& reply) {
+  const auto element = files_.find(target);
+  if (element == files_.end()) {
+    return;
+  }
+  File& file = element->second;
+  const proto::LockReply& body = reply ? reply->lock() : proto::LockReply::default_instance();
+  for (const proto::LockClaimOutcome& outcome : body.outcomes()) {
+    const std::shared_ptr<LockClaim> claim = find_undecided_claim(file.claims, outcome.claim_id());
+    if (claim && outcome.has_conflict()) {
+      claim->outcome.emplace(decode_lock_range(outcome.conflict()));
+    } else if (claim) {
+      claim->outcome.emplace(std::nullopt);
+      file.delegation.add_range(claim->range);
+    }
+  }
+  if (request_number != file.request_number || changed_targets_.contains(target)) {
+    PROBE("locks.reply_to_outdated_request");
+    return;
+  }
+  file.is_request_pending = false;
+  remove_finished_claims(file.claims);
+  if (!reply) {
+    for (const std::weak_ptr<LockClaim>& claim : std::exchange(file.claims, {})) {
+      claim.lock()->outcome.emplace(tl::unexpected(reply.error()));
+    }
+    file.recall_generation = 0;
+  } else if (!body.delegation().empty()) {
+    file.delegation.add_ranges(body.delegation());
+    file.recall_generation = 0;
+  }
+  // The shard keeps the undecided claims, even abandoned ones, until the next request.
+  if (!file.claims.empty() || (reply && body.outcomes_size() < claim_count)) {
+    schedule_request(target);
+  } else if (body.delegation().empty()) {
+    release_if_unused(target);
+  }
+}
+
+void LockTable::release_if_unused(const LockTarget& target) {
+  const auto element = files_.find(target);
+  if (element == files_.end()) {
+    return;
+  }
+  File& file = element->second;
+  remove_finished_claims(file.claims);
+  if (references_.contains(target.inode_id) || !file.locks.get_locks().empty() ||
+      !file.claims.empty() || changed_targets_.contains(target)) {
+    return;
+  }
+  if (file.request_number == 0 || (file.delegation.is_empty() && !file.is_request_pending)) {
+    files_.erase(element);
+  } else {
+    return_unused_ranges(target, file);
+  }
+}
+
+}  // namespace epochfs

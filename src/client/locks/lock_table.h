@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "client/cache/object_cache.h"
+#include "client/lease/lease_acquirer.h"
+#include "client/lease/reference_table.h"
+#include "client/link/shard_requester.h"
+#include "client/locks/local_locks.h"
+#include "runtime/timer.h"
+
+namespace epochfs {
+
+// Owned by the operation that waits for it. Its destruction abandons the claim.
+struct LockClaim {
+  uint64_t claim_id = 0;
+  LockRange range;
+  bool is_blocking = false;
+  std::optional<Result<std::optional<LockRange>>> outcome;  // The conflict, or none for a grant.
+};
+
+// The advisory locks of one session, and the delegations that cover them; see proto/lock.proto.
+class LockTable {
+ public:
+  LockTable(SessionContext& context, ShardRequester& requester, const LeaseAcquirer& acquirer,
+            ObjectCache& cache, const ReferenceTable& references);
+
+  // One attempt of Operation::lock_range, which keeps `claim` between attempts. The session's lease
+  // must be valid. Fails with kWouldBlock if the operation must wait.
+  Result<std::optional<FileLock>> lock_range(const FileLock& lock, LockAction action,
+                                             std::shared_ptr<LockClaim>& claim);
+  Result<void> unlock_range(FileLock lock);
+  void unlock_file_handle(InodeId inode_id, uint64_t file_handle);
+  // Returns the unused delegations of an object whose last reference was dropped.
+  void release_object(InodeId inode_id);
+  void receive_recall(const proto::LockRecall& recall);
+
+  [[nodiscard]] bool has_target(const LockTarget& target) const { return files_.contains(target); }
+  // Returns the handle of each lock.
+  [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
+
+ private:
+  struct File {
+    LocalLocks locks;
+    LockRanges delegation;  // Covers `locks`. The shard's copy covers this one.
+    std::vector<std::weak_ptr<LockClaim>> claims;  // Oldest first.
+    uint64_t recall_generation = 0;                // See LockRequest.
+    uint64_t request_number = 0;                   // Of the latest request, or 0.
+    bool is_request_pending = false;
+    bool has_local_waiter = false;  // An operation waits for an unlock on this client.
+  };
+
+  File& get_or_add_file(const LockTarget& target);
+  Result<void> assign_lock(File& file, const FileLock& lock);
+  Result<std::optional<FileLock>> wait_for_claim(File& file, const FileLock& lock,
+                                                 LockAction action,
+                                                 std::shared_ptr<LockClaim>& claim);
+  void handle_unlock(const LockTarget& target, File& file);
+  void return_unused_ranges(const LockTarget& target, File& file);
+  void schedule_request(const LockTarget& target);
+  void send_request(const LockTarget& target, File& file);
+  void receive_reply(const LockTarget& target, uint64_t request_number, int claim_count,
+                     const Result<proto::ShardReply>& reply);
+  void release_if_unused(const LockTarget& target);
+
+  SessionContext& context_;
+  ShardRequester& requester_;
+  const LeaseAcquirer& acquirer_;
+  ObjectCache& cache_;
+  const ReferenceTable& references_;
+  std::map<LockTarget, File> files_;
+  std::set<LockTarget> changed_targets_;  // Their latest request is outdated.
+  uint64_t last_claim_id_ = 0;
+  uint64_t last_request_number_ = 0;
+  Timer request_timer_;
+  Timer retry_timer_;
+};
+
+}  // namespace epochfs

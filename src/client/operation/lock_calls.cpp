@@ -1,0 +1,15 @@
+#include "client/operation/operation_attempt.h"
+
+namespace epochfs {
+
+Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& lock,
+                                                             LockAction action) {
+  RETURN_IF_ERROR(begin_read());
+  auto conflict = session_->locks.lock_range(lock, action, state_.lock_claim);
+  if (!conflict && conflict.error().code == kWouldBlock) {
+    return wait_for_retry();
+  }
+  return conflict;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,256 @@
+#include "server/locks/lock_arbiter.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <utility>
+
+#include "base/probe.h"
+#include "server/message_record.h"
+#include "server/participant/request_form.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kRecallRepeatInterval = std::chrono::seconds(1);
+constexpr LockRange kWholeFileShared{.mode = proto::LOCK_MODE_SHARED};
+constexpr LockRange kWholeFileExclusive{.mode = proto::LOCK_MODE_EXCLUSIVE};
+
+void reply_without_outcomes(const PeerResponder& responder) {
+  proto::PeerReply reply;
+  reply.mutable_shard()->mutable_lock();
+  responder(std::move(reply));
+}
+
+}  // namespace
+
+void LockArbiter::load_delegation(const proto::LockDelegationRecord& record) {
+  Session& session = sessions_[record.session_id()];
+  session.request_number = record.request_number();
+  session.delegation.add_ranges(record.ranges());
+}
+
+void LockArbiter::delegate_to_creator(SessionId session_id) {
+  sessions_[session_id].delegation.add_range(kWholeFileExclusive);
+}
+
+void LockArbiter::handle_request(SessionId session_id, const proto::LockRequest& request,
+                                 const Result<void>& permission, PeerResponder responder) {
+  Session& session = sessions_[session_id];
+  if (request.request_number() < session.request_number) {
+    PROBE("locks.stale_request");
+    reply_without_outcomes(responder);
+    return;
+  }
+  // A repetition must not shrink the delegation, because the client may be using a grant.
+  if (request.request_number() > session.request_number) {
+    if (session.responder) {
+      reply_without_outcomes(session.responder);
+    }
+    shrink_delegation(session_id, request);
+  }
+  session.responder = nullptr;
+  if (!permission) {
+    session.confirmed_generation = 0;
+    replace_claims(session_id, {});
+    responder(make_shard_request_failure(permission.error()));
+  } else {
+    replace_claims(session_id, request.claims());
+    if (request.claims().empty()) {
+      reply_without_outcomes(responder);
+    } else {
+      session.responder = std::move(responder);
+    }
+  }
+  process_claims();
+}
+
+void LockArbiter::remove_session(SessionId session_id) {
+  if (sessions_.erase(session_id) != 0) {
+    persist_delegation(session_id, {});
+    replace_claims(session_id, {});
+    process_claims();
+  }
+}
+
+bool LockArbiter::is_unused() const {
+  return std::ranges::all_of(
+      sessions_, [](const auto& element) { return element.second.request_number == 0; });
+}
+
+void LockArbiter::shrink_delegation(SessionId session_id, const proto::LockRequest& request) {
+  Session& session = sessions_.at(session_id);
+  LockRanges retained;
+  retained.add_ranges(request.retained());
+  for (const proto::LockClaim& claim : request.claims()) {
+    if (const LockRange range = decode_lock_range(claim.range());
+        session.delegation.covers_range(range)) {
+      retained.add_range(range);
+    }
+  }
+  session.request_number = request.request_number();
+  session.confirmed_generation = request.recall_generation();
+  if (!session.delegation.is_empty()) {
+    session.delegation.limit_to_ranges(retained);
+    persist_delegation(session_id, session);
+  }
+}
+
+void LockArbiter::replace_claims(
+    SessionId session_id, const google::protobuf::RepeatedPtrField<proto::LockClaim>& claims) {
+  absl::flat_hash_set<uint64_t> new_ids;
+  for (const proto::LockClaim& claim : claims) {
+    new_ids.insert(claim.claim_id());
+  }
+  std::erase_if(claims_, [&](const Claim& claim) {
+    return claim.session_id == session_id && new_ids.erase(claim.claim_id) == 0;
+  });
+  for (const proto::LockClaim& claim : claims) {
+    if (new_ids.erase(claim.claim_id()) != 0) {
+      claims_.push_back({.session_id = session_id,
+                         .claim_id = claim.claim_id(),
+                         .range = decode_lock_range(claim.range()),
+                         .is_blocking = claim.is_blocking(),
+                         .generation = ++context_.last_generation});
+    }
+  }
+}
+
+void LockArbiter::process_claims() {
+  std::map<SessionId, proto::PeerReply> replies;
+  for (auto claim = claims_.begin(); claim != claims_.end();) {
+    claim = decide_claim(*claim, replies) ? claims_.erase(claim) : std::next(claim);
+  }
+  for (auto& [session_id, reply] : replies) {
+    Session& session = sessions_.at(session_id);
+    proto::LockReply& body = *reply.mutable_shard()->mutable_lock();
+    if (!std::ranges::all_of(body.outcomes(), &proto::LockClaimOutcome::has_conflict)) {
+      persist_delegation(session_id, session);
+      *body.mutable_delegation() = session.delegation.encode_ranges();
+    }
+    std::exchange(session.responder, nullptr)(std::move(reply));
+  }
+  std::erase_if(sessions_, [&](const auto& element) {
+    return element.second.delegation.is_empty() &&
+           std::ranges::count(claims_, element.first, &Claim::session_id) == 0;
+  });
+  for (auto& [session_id, session] : sessions_) {
+    update_recall(session_id, session);
+  }
+}
+
+// As in Linux, only held locks conflict with a claim. Older claims do not.
+bool LockArbiter::decide_claim(Claim& claim, std::map<SessionId, proto::PeerReply>& replies) {
+  if (!sessions_.at(claim.session_id).responder) {
+    return false;
+  }
+  const auto add_outcome = [&] {
+    auto* outcome = replies[claim.session_id].mutable_shard()->mutable_lock()->add_outcomes();
+    outcome->set_claim_id(claim.claim_id);
+    return outcome;
+  };
+  if (!has_other_holder(claim.session_id, claim.range)) {
+    grant_claim(claim);
+    add_outcome();
+    return true;
+  }
+  claim.has_waited = true;
+  for (const auto& [holder_id, holder] : sessions_) {
+    if (claim.is_blocking || holder_id == claim.session_id ||
+        holder.confirmed_generation < claim.generation) {
+      continue;
+    }
+    if (const std::optional<LockRange> conflict = holder.delegation.find_conflict(claim.range)) {
+      *add_outcome()->mutable_conflict() = encode_lock_range(*conflict);
+      return true;
+    }
+  }
+  return false;
+}
+
+// A grant extends to the whole file if it can, so that later locks are local. A shared claim that
+// needed a recall gets no exclusive delegation, or readers would keep recalling each other.
+void LockArbiter::grant_claim(const Claim& claim) {
+  Session& session = sessions_.at(claim.session_id);
+  session.delegation.add_range(claim.range);
+  session.confirmed_generation = 0;
+  session.recall.reset();
+  if (has_other_claimant(claim.session_id)) {
+    return;
+  }
+  if ((claim.range.mode == proto::LOCK_MODE_EXCLUSIVE || !claim.has_waited) &&
+      !has_other_holder(claim.session_id, kWholeFileExclusive)) {
+    session.delegation.add_range(kWholeFileExclusive);
+  } else if (claim.range.mode == proto::LOCK_MODE_SHARED &&
+             !has_other_holder(claim.session_id, kWholeFileShared)) {
+    session.delegation.add_range(kWholeFileShared);
+  }
+}
+
+bool LockArbiter::has_other_claimant(SessionId session_id) const {
+  return std::ranges::any_of(claims_,
+                             [&](const Claim& claim) { return claim.session_id != session_id; });
+}
+
+bool LockArbiter::has_other_holder(SessionId session_id, const LockRange& range) const {
+  return std::ranges::any_of(sessions_, [&](const auto& element) {
+    return element.first != session_id && element.second.delegation.find_conflict(range);
+  });
+}
+
+void LockArbiter::update_recall(SessionId session_id, Session& session) {
+  const auto latest = std::find_if(claims_.rbegin(), claims_.rend(), [&](const Claim& claim) {
+    return claim.session_id != session_id && sessions_.at(claim.session_id).responder &&
+           session.delegation.find_conflict(claim.range);
+  });
+  if (latest == claims_.rend()) {
+    session.recall.reset();
+  } else if (!session.recall || session.recall->generation < latest->generation) {
+    Recall& recall = session.recall.emplace(context_.shard.get_runtime());
+    recall.generation = ++context_.last_generation;
+    send_recall(session_id, recall);
+  }
+}
+
+// The repetition continues after the holder has answered, to detect the expiry of its lease.
+void LockArbiter::send_recall(SessionId session_id, Recall& recall) {
+  proto::PeerRequest request;
+  proto::ShardNotification& notification = *request.mutable_notify();
+  notification.set_session_id(session_id);
+  notification.set_shard_id(context_.shard.get_shard_id());
+  *notification.mutable_lock_recall()->mutable_target() = encode_lock_target(target_);
+  notification.mutable_lock_recall()->set_generation(recall.generation);
+
+  // `recall` owns the timer and the call, so it outlives their callbacks.
+  const auto on_reply = [this, session_id, &recall](const proto::PeerReply& reply) {
+    if (reply.notify().is_session_expired() || reply.notify().is_session_ended()) {
+      PROBE("locks.holder_expired");
+      context_.on_session_expired(session_id);
+      return;
+    }
+    recall.repeat_timer.start_once(
+        kRecallRepeatInterval, [this, session_id, &recall] { send_recall(session_id, recall); });
+  };
+  recall.call = context_.shard.call_shard(get_shard_id(session_id), std::move(request), on_reply);
+}
+
+void LockArbiter::persist_delegation(SessionId session_id, const Session& session) {
+  RecordStore& records = context_.shard.get_records();
+  const std::string key =
+      make_numbered_key(RecordPrefix::kLockDelegation,
+                        {target_.inode_id, static_cast<uint64_t>(target_.family), session_id});
+  if (session.delegation.is_empty()) {
+    records.erase_record(key);
+    return;
+  }
+  proto::LockDelegationRecord record;
+  *record.mutable_target() = encode_lock_target(target_);
+  record.set_session_id(session_id);
+  record.set_request_number(session.request_number);
+  *record.mutable_ranges() = session.delegation.encode_ranges();
+  records.put_record(key, record.SerializeAsString());
+}
+
+}  // namespace epochfs

@@ -1,0 +1,143 @@
+#include "server/locks/lock_service.h"
+
+#include <cerrno>
+#include <iterator>
+#include <utility>
+
+#include "model/credential_rights.h"
+#include "server/message_record.h"
+#include "server/participant/request_form.h"
+
+namespace epochfs {
+namespace {
+
+constexpr std::errc kInvalid = std::errc::invalid_argument;
+
+Result<void> check_range(const proto::LockRange& range) {
+  if (range.begin_offset() >= range.end_offset() || range.end_offset() > kMaxLockOffset ||
+      (range.mode() != proto::LOCK_MODE_SHARED && range.mode() != proto::LOCK_MODE_EXCLUSIVE)) {
+    return make_error(kInvalid, "invalid lock range: begin_offset={} end_offset={} mode={}",
+                      range.begin_offset(), range.end_offset(), static_cast<int>(range.mode()));
+  }
+  return {};
+}
+
+Result<void> check_request_form(const proto::LockRequest& request) {
+  if (request.request_number() == 0 || !proto::LockFamily_IsValid(request.target().family())) {
+    return make_error(kInvalid, "invalid lock request: request_number={} family={}",
+                      request.request_number(), static_cast<int>(request.target().family()));
+  }
+  if (request.retained_size() > kMaxRetainedLockRangeCount ||
+      request.claims_size() > kMaxLockClaimCount) {
+    return make_error(kInvalid, "{} retained ranges and {} claims exceed the limits of {} and {}",
+                      request.retained_size(), request.claims_size(), kMaxRetainedLockRangeCount,
+                      kMaxLockClaimCount);
+  }
+  for (const proto::LockRange& range : request.retained()) {
+    RETURN_IF_ERROR(check_range(range));
+  }
+  for (const proto::LockClaim& claim : request.claims()) {
+    RETURN_IF_ERROR(check_range(claim.range()));
+  }
+  return {};
+}
+
+}  // namespace
+
+LockService::LockService(ShardContext& context, const ShardObjectStore& objects)
+    : context_{.shard = context,
+               .last_generation = context.get_term() << kGenerationCounterBits,
+               .on_session_expired = [this](SessionId session_id) { end_session(session_id); }},
+      objects_(objects) {
+  scan_message_records<proto::LockCreatorRecord>(context.get_records(), RecordPrefix::kLockCreator,
+                                                 [this](const proto::LockCreatorRecord& record) {
+                                                   creators_.emplace(record.first_inode_id(),
+                                                                     record);
+                                                   return true;
+                                                 });
+  scan_message_records<proto::LockDelegationRecord>(
+      context.get_records(), RecordPrefix::kLockDelegation,
+      [this](const proto::LockDelegationRecord& record) {
+        const LockTarget target = decode_lock_target(record.target());
+        arbiters_.try_emplace(target, context_, target).first->second.load_delegation(record);
+        return true;
+      });
+}
+
+void LockService::handle_request(const proto::RelayedRequest& relayed, PeerResponder responder) {
+  const proto::LockRequest& request = relayed.request().lock();
+  if (const Result<void> form = check_request_form(request); !form) {
+    responder(make_shard_request_failure(form.error()));
+    return;
+  }
+  const LockTarget target = decode_lock_target(request.target());
+  const Result<void> permission = request.claims().empty()
+                                      ? Result<void>()
+                                      : check_permission(target.inode_id, relayed.credential());
+  LockArbiter& arbiter = get_or_add_arbiter(target);
+  arbiter.handle_request(relayed.request().session_id(), request, permission, std::move(responder));
+  if (arbiter.is_unused()) {
+    arbiters_.erase(target);
+  }
+}
+
+PeerResponder LockService::delegate_fresh_ids(SessionId session_id, PeerResponder responder) {
+  return [this, session_id, responder = std::move(responder)](proto::PeerReply reply) {
+    if (const proto::AcquireReply& grant = reply.shard().acquire();
+        grant.fresh_inode_count() != 0) {
+      proto::LockCreatorRecord& record = creators_[grant.first_fresh_inode_id()];
+      record.set_first_inode_id(grant.first_fresh_inode_id());
+      record.set_inode_count(grant.fresh_inode_count());
+      record.set_session_id(session_id);
+      context_.shard.get_records().put_record(
+          make_numbered_key(RecordPrefix::kLockCreator, {record.first_inode_id()}),
+          record.SerializeAsString());
+    }
+    responder(std::move(reply));
+  };
+}
+
+void LockService::end_session(SessionId session_id) {
+  std::erase_if(creators_, [&](const auto& element) {
+    if (element.second.session_id() != session_id) {
+      return false;
+    }
+    context_.shard.get_records().erase_record(
+        make_numbered_key(RecordPrefix::kLockCreator, {element.first}));
+    return true;
+  });
+  for (auto element = arbiters_.begin(); element != arbiters_.end();) {
+    element->second.remove_session(session_id);
+    element = element->second.is_unused() ? arbiters_.erase(element) : std::next(element);
+  }
+}
+
+// The creator may have returned its delegation earlier. Assuming that it has not costs one recall.
+LockArbiter& LockService::get_or_add_arbiter(const LockTarget& target) {
+  const auto [element, is_new] = arbiters_.try_emplace(target, context_, target);
+  if (const auto next = creators_.upper_bound(target.inode_id);
+      is_new && next != creators_.begin()) {
+    const proto::LockCreatorRecord& creator = std::prev(next)->second;
+    if (target.inode_id - creator.first_inode_id() < creator.inode_count()) {
+      element->second.delegate_to_creator(creator.session_id());
+    }
+  }
+  return element->second;
+}
+
+Result<void> LockService::check_permission(InodeId inode_id,
+                                           const proto::Credential& credential) const {
+  proto::Object record;
+  if (!objects_.read_inode(inode_id, record)) {
+    return make_error(static_cast<std::errc>(ESTALE), "inode_id={} does not exist", inode_id);
+  }
+  // Callers of fcntl take EACCES to mean that another owner holds the lock.
+  if (const CredentialRights rights(credential);
+      !rights.may_read(record.access()) && !rights.may_write(record.access())) {
+    return make_error(std::errc::no_lock_available,
+                      "the credential may neither read nor write inode_id={}", inode_id);
+  }
+  return {};
+}
+
+}  // namespace epochfs
