@@ -1,0 +1,1 @@
+"""Records histories on real mounts and checks them against the promises. See README.md."""

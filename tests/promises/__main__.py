@@ -1,0 +1,76 @@
+"""Records histories on real mounts and checks them against the promises."""
+
+import argparse
+import sys
+import time
+from pathlib import Path
+
+from harness import EPOCHFS
+
+from promises.checker import REQUIRED_EVIDENCE, check_history
+from promises.fault_injector import Topology
+from promises.history import HistoryFile, read_history
+from promises.layout import Workload
+from promises.local_run import STOP_TIMEOUT_SECONDS, run_local_check
+from promises.reader import audit_finished_streams
+from promises.recorder import Recorder
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="promises", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    local = commands.add_parser("local", help="record and check on a new local cluster")
+    record = commands.add_parser("record", help="run the load on one existing mount")
+    audit = commands.add_parser("audit", help="read all remaining trees, after the load")
+    check = commands.add_parser("check", help="check the history files under a directory")
+    for command in (local, record, audit, check):
+        command.add_argument("directory", type=Path, help="holds the history")
+    for command in (local, record):
+        command.add_argument("--seconds", type=float, default=60)
+    for command in (local, record, audit):
+        command.add_argument("--seed", type=int, default=1)
+    for command in (record, audit):
+        command.add_argument("--root", type=Path, required=True, help="MOUNT_POINT/NEW_NAME")
+        command.add_argument("--mount-index", type=int, required=True)
+        command.add_argument("--mount-count", type=int, required=True)
+    local.add_argument("--edges", type=int, default=3, help="edges per site")
+    local.add_argument("--capacity", help="a small size, such as 48MiB, which the load fills")
+    check.add_argument(
+        "--clock-error-ms", type=float, default=0, help="bound on the offset between two hosts"
+    )
+    return parser.parse_args()
+
+
+def record_mount(arguments: argparse.Namespace) -> list[str]:
+    """Returns the failures."""
+    workload = Workload(
+        arguments.root, arguments.mount_index, arguments.mount_count, EPOCHFS, arguments.seed
+    )
+    if arguments.command == "audit":
+        path = arguments.directory / f"audit-{workload.mount_index}.jsonl"
+        audit_finished_streams(workload, HistoryFile(path))
+        return []
+    recorder = Recorder(workload, arguments.directory)
+    time.sleep(arguments.seconds)
+    recorder.request_stop()
+    return recorder.join_processes(STOP_TIMEOUT_SECONDS)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    directory = arguments.directory.resolve()
+    if arguments.command in ("record", "audit"):
+        failures = record_mount(arguments)
+        print("\n".join(failures), file=sys.stderr)
+        return int(bool(failures))
+    if arguments.command == "local":
+        settings = (arguments.seed, arguments.seconds, arguments.capacity)
+        report = run_local_check(directory, Topology(arguments.edges), *settings)
+    else:
+        report = check_history(read_history(directory), int(arguments.clock_error_ms * 1e6))
+        report.require_evidence(REQUIRED_EVIDENCE)
+    print(report.format_text())
+    return int(bool(report.violations))
+
+
+if __name__ == "__main__":
+    sys.exit(run_command(parse_arguments()))

@@ -1,0 +1,119 @@
+"""Checks a merged history against all promises."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from promises import check_generation
+from promises.check_prefixes import StreamOutcome, check_observations, find_final_prefixes
+from promises.history import (
+    DISCONNECTION_ERRORS,
+    Audit,
+    Fault,
+    Generation,
+    MaintenanceFailure,
+    Mutation,
+    Observation,
+    Record,
+    Retirement,
+    Save,
+    SecretRead,
+    SpaceUsage,
+    select_records,
+)
+from promises.report import Report
+from promises.timeline import Timeline
+
+REQUIRED_EVIDENCE = [
+    "P1 a read includes what was saved before it",
+    "P2 a read includes what earlier reads saw",
+    "P2 an ended stream is one prefix, on every mount",
+    "P3 no unprivileged open reads a secret",
+    "P4 a read includes what was accepted before it and not discarded",
+    "mutations across shards",
+    "reads of a running stream",
+]
+
+
+def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
+    """`clock_error_ns` bounds the difference between the clocks of any two mounts."""
+    report = Report()
+    records_by_stream: dict[str, list[Record]] = defaultdict(list)
+    for record in records:
+        records_by_stream[record.stream].append(record)
+    common_records = records_by_stream.pop("", [])
+    faults = select_records(common_records, Fault)
+    for fault in faults:
+        report.evidence.update(f"fault: {action.rstrip('-0123456789')}" for action in fault.actions)
+    for generation in select_records(common_records, Generation):
+        streams = {stream: records_by_stream.pop(stream, []) for stream in generation.streams}
+        check_streams(generation, streams, faults, clock_error_ns, report)
+    for failure in select_records(common_records, MaintenanceFailure):
+        check_generation.check_maintenance_failure(failure, report)
+    for stream in records_by_stream:
+        report.add_violation("every stream ends and is audited", f"stream={stream} did not end")
+    return report
+
+
+def check_streams(
+    generation: Generation,
+    streams: dict[str, list[Record]],
+    faults: list[Fault],
+    clock_error_ns: int,
+    report: Report,
+) -> None:
+    records = [record for stream_records in streams.values() for record in stream_records]
+    records.sort(key=lambda record: record.end_ns)
+    calls = [record for record in records if isinstance(record, Mutation | Save)]
+    saves = [save for save in select_records(records, Save) if not save.error]
+    outcomes = {}
+    for stream, stream_records in streams.items():
+        if outcome := check_stream(stream, stream_records, saves, clock_error_ns, report):
+            outcomes[stream] = outcome
+    check_generation.check_space_errors(calls, report)
+    if len(outcomes) == len(streams):
+        check_generation.check_saves(outcomes, saves, report)
+        check_generation.check_order_of_streams(outcomes, report)
+        check_generation.check_errors(generation, outcomes, calls, report)
+        check_generation.check_harmless_faults(generation, outcomes, faults, report)
+    for read in select_records(records, SecretRead):
+        check_secret_read(read, report)
+    for usage in select_records(records, SpaceUsage):
+        report.evidence[f"P5 ENOSPC with {int(usage.used_fraction * 10) * 10}% or more used"] += 1
+
+
+def check_stream(
+    stream: str, records: list[Record], saves: list[Save], clock_error_ns: int, report: Report
+) -> StreamOutcome | None:
+    """Returns nothing if the final state is unknown, which is a violation."""
+    timeline = Timeline(select_records(records, Mutation))
+    report.evidence["mutations"] += len(timeline.mutations)
+    report.evidence["mutations across shards"] += sum(m.crosses_shards for m in timeline.mutations)
+    for retirement in select_records(records, Retirement):
+        records = [
+            record
+            for record in records
+            if record.end_ns + clock_error_ns * (record.mount_index != retirement.mount_index)
+            <= retirement.start_ns
+        ]
+    audits = select_records(records, Audit)
+    if not audits:
+        report.add_violation("every stream ends and is audited", f"stream={stream} has no audit")
+        return None
+    outcome = StreamOutcome(timeline, find_final_prefixes(timeline, audits, report))
+    if not outcome.final_prefixes:
+        return None
+    observations = select_records(records, Observation)
+    for observation in observations:
+        if observation.error:
+            is_allowed = observation.error in ("EIO", *DISCONNECTION_ERRORS)
+            report.judge_case(f"read error {observation.error}", is_allowed, observation)
+    check_observations(outcome, observations, saves, clock_error_ns, report)
+    return outcome
+
+
+def check_secret_read(read: SecretRead, report: Report) -> None:
+    if read.error == "EACCES" or read.content:
+        kind = read.content.partition(" ")[0]
+        is_leaked = kind == "erased" or kind == "secret" and read.second_content == read.content
+        report.judge_case("P3 no unprivileged open reads a secret", not is_leaked, read)
+        report.evidence[f"P3 result: {read.error or read.content.rpartition(' ')[0]}"] += 1

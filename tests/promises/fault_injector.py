@@ -1,0 +1,183 @@
+"""Injects seeded random faults into a local cluster, within the fault model.
+
+An episode applies some faults together, repairs them, and waits until all replicas are healthy. It
+damages at most a minority of the servers and of each site's edges.
+"""
+
+import os
+import shutil
+import signal
+import time
+from dataclasses import dataclass
+from random import Random
+
+from harness import Cluster, wait_until
+
+from promises.history import Fault, HistoryFile
+
+DISK_FAULTS = ("empty", "old", "corrupt")
+PROCESS_FAULTS = ("kill", "pause", "partition")
+Action = tuple[str, str]
+
+
+@dataclass(frozen=True)
+class Topology:
+    edge_count: int
+    server_count: int = 5
+    site_count: int = 2
+    mount_count: int = 3
+    lease_seconds: int = 3
+
+
+class FaultInjector:
+    def __init__(
+        self, cluster: Cluster, topology: Topology, seed: int, history: HistoryFile
+    ) -> None:
+        self._cluster = cluster
+        self._topology = topology
+        self._history = history
+        self._random = Random(seed)
+        self._nodes = cluster.list_running_nodes()
+        self._servers = [name for name in self._nodes if name.startswith("server")]
+        self._edges = [name for name in self._nodes if name.startswith("edge")]
+        self._pending_kinds: list[str] = []
+        for name in self._servers + self._edges:
+            self._copy_disk(name)
+
+    def run_round(self) -> None:
+        """Runs one episode of each kind, in random order."""
+        self.run_episode()
+        while self._pending_kinds:
+            self.run_episode()
+
+    def run_episode(self) -> None:
+        time.sleep(self._random.uniform(1, 3))
+        self._copy_disk(self._random.choice(self._servers + self._edges))
+        episodes = self._draw_episodes()
+        if not self._pending_kinds:
+            self._pending_kinds = self._random.sample(list(episodes), len(episodes))
+        kind = self._pending_kinds.pop()
+        actions = self._random.sample(episodes[kind], len(episodes[kind]))
+        lease_seconds = self._topology.lease_seconds
+        minimum, maximum = (1.5, 2) if kind in ("mount_expiry", "office_cut") else (0, 1.2)
+        duration_seconds = self._random.uniform(minimum, maximum) * lease_seconds
+        # A second fault after about one lease hits the recovery from the first.
+        is_staggered = len(actions) == 2 and self._random.random() < 0.5
+        delay_seconds = self._random.uniform(0.5, 1.2) * lease_seconds * is_staggered
+        self.check_running_nodes()
+        if actions[0][1].startswith("mount"):
+            self._wait_for_unsaved_mutations(int(actions[0][1].removeprefix("mount-")))
+        descriptions = [" ".join(action) for action in actions]
+        start_ns = time.time_ns()
+        print(f"{start_ns} {kind} {descriptions} {delay_seconds=:.1f}", flush=True)
+        for group in [actions[:1], actions[1:]] if is_staggered else [actions]:
+            self._apply_actions(group)
+            time.sleep(delay_seconds if group[0] == actions[0] else 0)
+        time.sleep(duration_seconds)
+        self._repair_actions(actions)
+        self._history.append_record(
+            Fault(start_ns, time.time_ns(), 0, "", "", kind, descriptions, bool(self._edges))
+        )
+
+    def check_running_nodes(self) -> None:
+        if stopped_nodes := set(self._nodes) - set(self._cluster.list_running_nodes()):
+            raise AssertionError(f"{sorted(stopped_nodes)} exited without a fault")
+
+    def _wait_for_unsaved_mutations(self, mount_index: int) -> None:
+        """Makes a loss likely. Returns after five seconds at the latest."""
+        deadline = time.monotonic() + 5
+        while time.monotonic() < deadline:
+            backlog = self._cluster.get_status(mount_index)["backlog"]
+            if backlog["accepted_sequence"] > backlog["saved_sequence"] + 5:
+                return
+            time.sleep(0.05)
+
+    def _draw_episodes(self) -> dict[str, list[Action]]:
+        choose, topology = self._random.choice, self._topology
+        mount_index = self._random.randrange(topology.mount_count)
+        mount, site_index = f"mount-{mount_index}", mount_index % topology.site_count
+        site_edges = self._edges[site_index * topology.edge_count :][: topology.edge_count]
+        servers = self._random.sample(self._servers, len(self._servers))
+        # Corruption can stay undetected, so one server gets all of it and always counts as damaged.
+        damaged_servers = [(choose(DISK_FAULTS), self._servers[0])]
+        damaged_servers += [(choose(DISK_FAULTS[:2] + PROCESS_FAULTS), choose(self._servers[1:]))]
+        damaged_edges = [(choose(DISK_FAULTS), choose(site_edges))] if site_edges else []
+        restarted_nodes = choose([self._servers, self._servers + self._edges, self._nodes])
+        episodes = {
+            "server_outage": [(choose(PROCESS_FAULTS), s) for s in servers[: choose([1, 2, 3])]],
+            "server_damage": damaged_servers,
+            "restart": [("kill", name) for name in restarted_nodes],
+            "mount_loss": [("empty", mount), ("kill", servers[0])][: choose([1, 2])],
+            "mount_expiry": [(choose(["pause", "partition"]), mount)],
+            "mount_termination": [("terminate", mount)],
+            "office_cut": [("partition", f"site-{site_index}")],
+            "mount_loss_in_cut_office": [("partition", f"site-{site_index}"), ("empty", mount)],
+            "mixed": [(choose(PROCESS_FAULTS), n) for n in self._random.sample(self._nodes, 3)],
+        }
+        if site_edges:
+            episodes["edge_damage"] = [*damaged_edges, ("empty", mount)][: choose([1, 2, 2])]
+        return episodes
+
+    def _apply_actions(self, actions: list[Action]) -> None:
+        for action, name in actions:
+            if action == "partition":
+                self._cluster.partition(name)
+            elif action == "terminate":
+                self._cluster.kill_node(name, signal.SIGTERM)
+            else:
+                self._cluster.signal_node(name, signal.SIGSTOP)
+        for action, name in actions:
+            if action in ("kill", *DISK_FAULTS):
+                self._cluster.kill_node(name)
+            if action in ("empty", "old"):
+                self._cluster.delete_node_state(name)
+            if action == "old":
+                directory = self._cluster.directory
+                shutil.copytree(directory / "old-data" / name, directory / "data" / name)
+            if action == "corrupt":
+                self._corrupt_disk(name)
+
+    def _repair_actions(self, actions: list[Action]) -> None:
+        self._cluster.heal()
+        for action, name in actions:
+            if action == "pause":
+                self._cluster.signal_node(name, signal.SIGCONT)
+        self._cluster.up()
+        wait_until(self._is_healthy)
+
+    def _is_healthy(self) -> bool:
+        self.check_running_nodes()
+        time.sleep(0.2)
+        shards = self._cluster.get_status(0)["cluster"].get("shards", [])
+        return {len(shard["healthy_server_ids"]) for shard in shards} == {len(self._servers)}
+
+    def _copy_disk(self, name: str) -> None:
+        directory = self._cluster.directory
+        shutil.rmtree(directory / "old-data" / name, ignore_errors=True)
+        self._cluster.signal_node(name, signal.SIGSTOP)
+        try:
+            wait_until(lambda: is_process_stopped(self._cluster.get_pid(name)))
+            shutil.copytree(directory / "data" / name, directory / "old-data" / name)
+        finally:
+            self._cluster.signal_node(name, signal.SIGCONT)
+
+    def _corrupt_disk(self, name: str) -> None:
+        """Inverts one byte in each of up to three logs and tables."""
+        random = Random(self._random.random())
+        paths = sorted((self._cluster.directory / "data" / name).rglob("*"))
+        paths = [p for p in paths if p.suffix in (".segment", ".sst") and p.stat().st_size > 0]
+        for path in random.sample(paths, min(3, len(paths))):
+            with path.open("r+b", buffering=0) as file:
+                # The end of a segment is preallocated and zero.
+                offset = random.randrange(len(file.read().rstrip(b"\0")) or 1)
+                byte = os.pread(file.fileno(), 1, offset)[0]
+                os.pwrite(file.fileno(), bytes([byte ^ 0xFF]), offset)
+                print(f"inverted offset={offset} of {path}", flush=True)
+
+
+def is_process_stopped(pid: int) -> bool:
+    states = []
+    for task in os.listdir(f"/proc/{pid}/task"):
+        with open(f"/proc/{pid}/task/{task}/stat") as file:
+            states.append(file.read().rpartition(")")[2].split()[0])
+    return set(states) == {"T"}

@@ -1,0 +1,143 @@
+"""The records of a history, and their files of JSON lines.
+
+A stream is the sequence of mutations that one thread applies to a tree of its own. The state of the
+tree is a map from keys to values, and prefix N is the state after the first N mutations. A
+generation is a set of streams that run concurrently on one mount, between two recoveries.
+"""
+
+import errno
+import json
+import threading
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+# The value of a key that no mutation has set.
+ABSENT = "absent"
+# Stands for the inode number of an object whose creator could not learn it.
+UNKNOWN_INODE = "#?"
+DISCONNECTION_ERRORS = ("ENOTCONN", "ECONNABORTED")
+
+
+@dataclass(frozen=True)
+class Record:
+    """`error` is the name of an errno, or empty. Times are from the clock of the mount's host."""
+
+    start_ns: int
+    end_ns: int
+    mount_index: int = 0
+    stream: str = ""
+    error: str = ""
+
+
+@dataclass(frozen=True)
+class Mutation(Record):
+    """One system call. ENOSPC has no effects; any other failure ends the stream and may have."""
+
+    name: str = ""
+    effects: dict[str, str] = field(default_factory=dict)
+    crosses_shards: bool = False
+
+
+@dataclass(frozen=True)
+class Save(Record):
+    """Covers `mutation_count` mutations, and all on its mount that ended before `start_ns`."""
+
+    method: str = ""
+    mutation_count: int = 0
+
+
+@dataclass(frozen=True)
+class Generation(Record):
+    """`probe_errors` has the results of calls made after a failure and before the recovery."""
+
+    streams: list[str] = field(default_factory=list)
+    probe_errors: dict[str, str] = field(default_factory=dict)
+    recovery_report: str = ""
+
+
+@dataclass(frozen=True)
+class MaintenanceFailure(Record):
+    """A call that failed between two generations, and the recovery that followed."""
+
+    message: str = ""
+    recovery_report: str = ""
+
+
+@dataclass(frozen=True)
+class Observation(Record):
+    """Values that were each current at some instant of the interval."""
+
+    values: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Audit(Observation):
+    """The complete tree of a stream that has ended."""
+
+
+@dataclass(frozen=True)
+class Retirement(Record):
+    """The start of the deletion of a stream's tree. Later reads of it are not judged."""
+
+
+@dataclass(frozen=True)
+class SecretRead(Record):
+    """An unprivileged open and read. After a secret, the same path is opened and read again."""
+
+    content: str = ""
+    second_content: str = ""
+
+
+@dataclass(frozen=True)
+class SpaceUsage(Record):
+    """The used part of the capacity after an ENOSPC."""
+
+    used_fraction: float = 0.0
+
+
+@dataclass(frozen=True)
+class Fault(Record):
+    """Faults that were in force together, as "ACTION NODE", until the cluster was healthy again."""
+
+    kind: str = ""
+    actions: list[str] = field(default_factory=list)
+    has_edges: bool = False
+
+
+RECORD_TYPES: dict[str, type[Record]] = {
+    record_type.__name__: record_type for record_type in [*Record.__subclasses__(), Audit]
+}
+RecordType = TypeVar("RecordType", bound=Record)
+
+
+def select_records(records: Iterable[Record], record_type: type[RecordType]) -> list[RecordType]:
+    """Returns the records of exactly `record_type`."""
+    return [r for r in records if isinstance(r, record_type) and type(r) is record_type]
+
+
+def get_error_name(error: OSError | None) -> str:
+    return "" if error is None else errno.errorcode[error.errno]
+
+
+class HistoryFile:
+    """Appends records. Thread-safe."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("a", buffering=1)
+        self._lock = threading.Lock()
+
+    def append_record(self, record: Record) -> None:
+        fields = {name: value for name, value in vars(record).items() if value != ""}
+        line = json.dumps([type(record).__name__, fields], separators=(",", ":"))
+        with self._lock:
+            self._file.write(line + "\n")
+
+
+def read_history(directory: Path) -> Iterator[Record]:
+    """Yields the records of all history files under `directory`."""
+    for path in sorted(directory.rglob("*.jsonl")):
+        with path.open() as file:
+            for type_name, fields in map(json.loads, file):
+                yield RECORD_TYPES[type_name](**fields)

@@ -1,0 +1,85 @@
+"""Records and checks a history on a local cluster under random faults."""
+
+import shutil
+import time
+import traceback
+from pathlib import Path
+
+from harness import EPOCHFS, Cluster, run_epochfs, wait_until
+
+from promises.checker import REQUIRED_EVIDENCE, check_history
+from promises.fault_injector import FaultInjector, Topology
+from promises.history import HistoryFile, read_history
+from promises.layout import Workload
+from promises.reader import audit_finished_streams
+from promises.recorder import Recorder
+from promises.report import Report
+from promises.writer import is_tree_prepared
+
+STOP_TIMEOUT_SECONDS = 120
+
+
+def run_local_check(
+    directory: Path, topology: Topology, seed: int, duration_seconds: float, capacity: str | None
+) -> Report:
+    """Runs at least one episode of each kind. Keeps the logs and the history in `directory`."""
+    cluster = Cluster(
+        directory,
+        servers=topology.server_count,
+        sites=topology.site_count,
+        edges=topology.edge_count,
+        mounts=topology.mount_count,
+        lease=f"{topology.lease_seconds}s",
+        rtt="10ms",
+        **({"capacity": capacity} if capacity else {}),
+    )
+    workloads = [
+        Workload(mount / "promises", index, topology.mount_count, EPOCHFS, seed, bool(capacity))
+        for index, mount in enumerate(cluster.mounts)
+    ]
+    cluster.up()
+    try:
+        failures = record_history(cluster, topology, workloads, duration_seconds)
+    finally:
+        cluster.down()
+    report = check_history(read_history(directory / "history"))
+    report.require_evidence(REQUIRED_EVIDENCE + ["P5 deletions after ENOSPC"] * bool(capacity))
+    for message in failures + cluster.list_crash_messages():
+        report.add_violation("the cluster recovers, and fsck is clean", message)
+    if not report.violations:
+        shutil.rmtree(directory / "data")
+        shutil.rmtree(directory / "old-data")
+    return report
+
+
+def record_history(
+    cluster: Cluster, topology: Topology, workloads: list[Workload], duration_seconds: float
+) -> list[str]:
+    """Returns the failures that the history does not show."""
+    output_directory = cluster.directory / "history"
+    recorders = [Recorder(workload, output_directory) for workload in workloads]
+    history = HistoryFile(output_directory / "faults.jsonl")
+    deadline = time.monotonic() + duration_seconds
+    failures = []
+    try:
+        wait_until(lambda: is_tree_prepared(workloads[0]))
+        injector = FaultInjector(cluster, topology, workloads[0].seed, history)
+        injector.run_round()
+        while time.monotonic() < deadline:
+            injector.run_episode()
+    except Exception:
+        failures.append(traceback.format_exc())
+    for recorder in recorders:
+        recorder.request_stop()
+    for recorder in recorders:
+        failures += recorder.join_processes(STOP_TIMEOUT_SECONDS)
+    if failures:
+        return failures
+    # The final audit reads from the servers' disks, through mounts with empty caches.
+    cluster.down()
+    cluster.up()
+    audit_finished_streams(workloads[0], history)
+    fsck = run_epochfs("fsck", cluster.mounts[0], check=False)
+    output = fsck.stdout + fsck.stderr
+    print(output, end="")
+    return [output] if fsck.returncode != 0 or "not compared" in output else []

@@ -1,0 +1,52 @@
+"""Runs the writer, the observer and the unprivileged reader of one mount, each in a process."""
+
+import multiprocessing
+import time
+from pathlib import Path
+
+from promises.history import HistoryFile
+from promises.layout import Workload
+from promises.reader import Observer
+from promises.unprivileged_reader import read_secrets
+from promises.writer import Writer
+
+ROLES = ("writer", "observer", "unprivileged")
+
+
+class Recorder:
+    def __init__(self, workload: Workload, output_directory: Path) -> None:
+        self._workload = workload
+        self._output_directory = output_directory
+        self._stop_event = multiprocessing.Event()
+        self._processes = [
+            multiprocessing.Process(target=self._run_role, args=[role], name=role, daemon=True)
+            for role in ROLES
+        ]
+        output_directory.mkdir(parents=True, exist_ok=True)
+        for process in self._processes:
+            process.start()
+
+    def request_stop(self) -> None:
+        self._stop_event.set()
+
+    def join_processes(self, timeout_seconds: float) -> list[str]:
+        """Returns a message for each process that failed or had to be killed."""
+        deadline = time.monotonic() + timeout_seconds
+        messages = []
+        for process in self._processes:
+            process.join(max(0, deadline - time.monotonic()))
+            if process.exitcode != 0:
+                name = f"the {process.name} of mount {self._workload.mount_index}"
+                messages.append(f"{name} has exitcode={process.exitcode} after {timeout_seconds} s")
+                process.kill()
+        return messages
+
+    def _run_role(self, role: str) -> None:
+        history = HistoryFile(self._output_directory / f"{role}-{self._workload.mount_index}.jsonl")
+        is_stopped = self._stop_event.is_set
+        if role == "writer":
+            Writer(self._workload, history).run_generations(is_stopped)
+        elif role == "observer":
+            Observer(self._workload, history).observe_streams(is_stopped)
+        else:
+            read_secrets(self._workload, history, is_stopped)

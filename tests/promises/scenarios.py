@@ -1,0 +1,139 @@
+"""The sequences of mutations that a stream runs. Each generator yields between mutations."""
+
+import errno
+import os
+import stat
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from random import Random
+
+from promises.history import SpaceUsage
+from promises.layout import (
+    GUARDED_FILE,
+    PRIVATE_DIRECTORY,
+    PUBLIC_DIRECTORY,
+    SECTOR_BYTES,
+    SECTOR_OFFSETS,
+    SLOT_NAMES,
+    UNPRIVILEGED_ID,
+)
+from promises.stream import Stream
+from promises.tree_model import Node
+
+PAGE_BYTES = 4096
+FILL_WRITE_BYTES = 32 * PAGE_BYTES
+FILL_FILE_BYTES = 8 * FILL_WRITE_BYTES
+GUARD_METHODS = ("chmod", "chown", "ancestor", "move")
+Slot = tuple[Node, str]
+
+
+def mutate_randomly(stream: Stream, top_slots: list[Slot], random: Random) -> None:
+    """Applies at most one mutation. Directories occupy only `top_slots`."""
+    directories = [d.entries[n] for d, n in top_slots if n in d.entries]
+    slots = top_slots + [(d, n) for d in directories if d.is_directory() for n in SLOT_NAMES]
+    parent, name = random.choice(slots)
+    node = parent.entries.get(name)
+    if node is None:
+        is_directory = (parent, name) in top_slots and random.random() < 0.3
+        mode = stat.S_IFDIR | 0o755 if is_directory else stat.S_IFREG | 0o644
+        stream.create_node(parent, name, mode)
+        return
+    target, target_name = random.choice(top_slots if node.is_directory() else slots)
+    replaced = target.entries.get(target_name)
+    action = random.choice(["write"] * 4 + ["rename"] * 3 + ["link", "remove", "chmod", "truncate"])
+    if action == "rename" and replaced is not node:
+        if not replaced or replaced.is_directory() == node.is_directory() and not replaced.entries:
+            stream.move_entry(parent, name, target, target_name)
+    elif action == "chmod":
+        stream.change_mode(parent, name, 0o700 | random.randrange(0o100))
+    elif action == "remove" and not node.entries:
+        stream.remove_entry(parent, name)
+    elif node.is_directory():
+        if node.entries:
+            stream.remove_entry(node, min(node.entries))
+    elif action == "link" and not replaced:
+        stream.move_entry(parent, name, target, target_name, keeps_source=True)
+    elif action == "truncate":
+        stream.truncate_file(node, random.choice(SECTOR_OFFSETS))
+    else:
+        offset = random.choice(SECTOR_OFFSETS)
+        is_large = offset % PAGE_BYTES == 0 and random.random() < 0.4
+        size_bytes = PAGE_BYTES * random.randint(1, 20) if is_large else SECTOR_BYTES
+        stream.write_data(node, offset, random.randbytes(size_bytes))
+
+
+def cycle_secrets(stream: Stream, tree: Node, random: Random) -> Iterator[None]:
+    """Writes secrets only while the unprivileged user cannot open the file."""
+    private = stream.create_node(tree, PRIVATE_DIRECTORY, stat.S_IFDIR | 0o700)
+    while True:
+        method = random.choice(GUARD_METHODS)
+        run_cycle = random.choice([tighten_and_write, erase_and_loosen])
+        yield from run_cycle(stream, tree, method, random.choice([SECTOR_BYTES, PAGE_BYTES]))
+        yield from [None] * 3
+        public = tree.entries[PUBLIC_DIRECTORY]
+        stream.remove_entry(public if public.entries else private, GUARDED_FILE)
+        stream.remove_entry(tree, PUBLIC_DIRECTORY)
+
+
+def format_guarded_content(kind: str, method: str, node: Node, size_bytes: int) -> bytes:
+    return f"{kind} {method} {node.label}".ljust(size_bytes).encode()
+
+
+def tighten_and_write(stream: Stream, tree: Node, method: str, size_bytes: int) -> Iterator[None]:
+    public = stream.create_node(tree, PUBLIC_DIRECTORY, stat.S_IFDIR | 0o755)
+    permissions, user_id = (0o600, UNPRIVILEGED_ID) if method == "chown" else (0o644, 0)
+    node = stream.create_node(public, GUARDED_FILE, stat.S_IFREG | permissions, user_id)
+    stream.write_data(node, 0, format_guarded_content("before", method, node, size_bytes))
+    yield from [None] * 3
+    if method == "chmod":
+        stream.change_mode(public, GUARDED_FILE, 0o600)
+    elif method == "chown":
+        stream.change_owner(public, GUARDED_FILE, 0)
+    elif method == "ancestor":
+        stream.change_mode(tree, PUBLIC_DIRECTORY, 0o700)
+    else:
+        stream.move_entry(public, GUARDED_FILE, tree.entries[PRIVATE_DIRECTORY], GUARDED_FILE)
+    stream.write_data(node, 0, format_guarded_content("secret", method, node, size_bytes))
+
+
+def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -> Iterator[None]:
+    directory_mode = stat.S_IFDIR | (0o700 if method == "ancestor" else 0o755)
+    public = stream.create_node(tree, PUBLIC_DIRECTORY, directory_mode)
+    parent = tree.entries[PRIVATE_DIRECTORY] if method == "move" else public
+    permissions = 0o600 if method in ("chmod", "chown") else 0o644
+    node = stream.create_node(parent, GUARDED_FILE, stat.S_IFREG | permissions)
+    stream.write_data(node, 0, format_guarded_content("erased", method, node, size_bytes))
+    yield from [None] * 3
+    if size_bytes == PAGE_BYTES:
+        stream.truncate_file(node, 0)
+    stream.write_data(node, 0, format_guarded_content("after", method, node, size_bytes))
+    if method == "chmod":
+        stream.change_mode(public, GUARDED_FILE, 0o644)
+    elif method == "chown":
+        stream.change_owner(public, GUARDED_FILE, UNPRIVILEGED_ID)
+    elif method == "ancestor":
+        stream.change_mode(tree, PUBLIC_DIRECTORY, 0o755)
+    else:
+        stream.move_entry(parent, GUARDED_FILE, public, GUARDED_FILE)
+
+
+def fill_and_delete(stream: Stream, tree: Node, random: Random) -> None:
+    """Writes until ENOSPC, waits for the replay, and deletes all but the last two files."""
+    try:
+        while True:
+            node = stream.create_node(tree, f"fill{len(tree.entries):06}", stat.S_IFREG | 0o644)
+            while len(node.content) < FILL_FILE_BYTES:
+                stream.write_data(node, len(node.content), random.randbytes(FILL_WRITE_BYTES))
+            stream.close_file(node)
+    except OSError as error:
+        if error.errno != errno.ENOSPC:
+            raise
+    stream.flush_mount()
+    stream.save_mutations()
+    with suppress(OSError):
+        usage = os.fstatvfs(stream.root)
+        header = (time.time_ns(), time.time_ns(), stream.workload.mount_index, stream.name)
+        stream.history.append_record(SpaceUsage(*header, "", 1 - usage.f_bfree / usage.f_blocks))
+    for name in sorted(tree.entries)[:-2]:
+        stream.remove_entry(tree, name)
