@@ -128,12 +128,30 @@ void CacheInvalidator::invalidate_file(InodeId inode_id) {
 
 void CacheInvalidator::invalidate_name(InodeId parent_id, std::string_view name,
                                        TimePoint expiry_time) {
-  fences_.begin_name_invalidation(parent_id, expiry_time);
-  fences_.raise_name_fence(parent_id);
+  cache_.record_name(parent_id, name, 0, runtime_.get_time(), expiry_time);
+  expire_directory(parent_id);
   notifier_.invalidate_attributes(parent_id);
-  notifier_.invalidate_names(
-      parent_id, {{.name = std::string(name), .is_expire_only = true}},
-      [this, parent_id] { fences_.end_name_invalidation(parent_id, /*has_raised_fence=*/true); });
+}
+
+// Expires every name behind a fence, which also makes the directory contended. So a system call
+// that one fence restarts does not meet a second one, for which it could not be restarted again.
+void CacheInvalidator::expire_directory(InodeId directory_id) {
+  const TimePoint now = runtime_.get_time();
+  StaleNames stale = cache_.expire_names(directory_id, now);
+  if (stale.names.empty()) {
+    return;
+  }
+  fences_.begin_name_invalidation(directory_id, stale.expiry_time);
+  fences_.raise_name_fence(directory_id);
+  const Task on_expired = [this, directory_id] {
+    fences_.end_name_invalidation(directory_id, /*has_raised_fence=*/true);
+  };
+  notifier_.invalidate_inodes(
+      {{.inode_id = directory_id}},
+      recent_replies_.find_threads({make_object_range(directory_id)}, now),
+      [this, directory_id, on_expired, names = std::move(stale.names)]() mutable {
+        notifier_.invalidate_names(directory_id, std::move(names), on_expired);
+      });
 }
 
 void CacheInvalidator::drop_unused_names() {
@@ -182,6 +200,7 @@ void CacheInvalidator::review_batches() {
     Batch& batch = *invalidations_.front();
     for (const InodeId directory_id : batch.directory_ids) {
       fences_.raise_name_fence(directory_id);
+      expire_directory(directory_id);
     }
     if (!batch.file_ids.empty()) {
       PROBE("fuse.page_fence");

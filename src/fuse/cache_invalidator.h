@@ -58,6 +58,7 @@ class CacheInvalidator final : public UpperCache {
   using BatchPointer = std::shared_ptr<Batch>;
 
   void start_blocking_jobs(const BatchPointer& batch, StaleState state);
+  void expire_directory(InodeId directory_id);
   [[nodiscard]] bool is_finished_or_stalled(const Batch& batch) const;
   void record_progress(Batch& batch);
   void review_batches();

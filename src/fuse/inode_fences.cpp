@@ -115,16 +115,24 @@ std::optional<InodeFences::Verdict> InodeFences::decide_verdict(NameWaiter& wait
     return std::nullopt;
   }
   waiter.is_classified = true;
-  if (call->kind == SystemCallKind::kDirectoryRead) {
-    return Verdict::kAnswer;  // It holds the lock, and uses no dentry.
+  std::vector<pid_t>& revalidating_ids = fences_.at(waiter.directory_id).revalidating_thread_ids;
+  const bool is_revalidating = std::erase(revalidating_ids, waiter.thread_id) != 0;
+  if (call->kind == SystemCallKind::kOutsidePathWalk) {
+    PROBE("fuse.fence_passed");
+    return Verdict::kAnswer;
   }
-  // A restarted call walks its path again without the lock, and may wait there.
-  if (call->kind == SystemCallKind::kEntryMutation &&
-      std::exchange(restarted_calls_[waiter.thread_id], call->registers) != call->registers) {
-    PROBE("fuse.system_call_restart");
-    return Verdict::kRestart;
+  if (call->kind == SystemCallKind::kPathWalk) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  if (std::exchange(restarted_calls_[waiter.thread_id], call->registers) == call->registers) {
+    // A restarted entry mutation walks its path again without the lock, and may wait there.
+    return is_revalidating ? std::optional(Verdict::kAnswer) : std::nullopt;
+  }
+  PROBE("fuse.system_call_restart");
+  if (call->kind == SystemCallKind::kAttributeMutation) {
+    revalidating_ids.push_back(waiter.thread_id);
+  }
+  return Verdict::kRestart;
 }
 
 }  // namespace epochfs

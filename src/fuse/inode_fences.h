@@ -22,8 +22,8 @@ namespace epochfs {
 // for an inode, each use of it sends a GETATTR, and postponing that GETATTR postpones the use.
 //
 // A GETATTR for a directory may also come from the holder of the lock that the invalidation needs.
-// Such a caller is recognized by its system call, and is made to release the lock. If that is not
-// possible, the fence ends when the stale dentries time out.
+// So only path walks wait. A caller that may be either is restarted, which releases the lock. If a
+// caller cannot be inspected, the fence ends when the stale dentries time out.
 class InodeFences {
  public:
   enum class Verdict : uint8_t {
@@ -71,6 +71,8 @@ class InodeFences {
     uint32_t raised_name_count = 0;
     TimePoint name_expiry_time;
     std::vector<Task> data_waiters;
+    // Threads whose next GETATTR comes from a restarted call that trusts no dentry.
+    std::vector<pid_t> revalidating_thread_ids;
   };
   struct NameWaiter {
     InodeId directory_id = 0;

@@ -130,6 +130,19 @@ StaleState KernelCache::take_stale_state(const std::vector<KeyRange>& ranges, Ti
   return state;
 }
 
+StaleNames KernelCache::expire_names(InodeId directory_id, TimePoint now) {
+  StaleNames stale;
+  for (auto entry = names_.lower_bound({directory_id, 0});
+       entry != names_.end() && entry->first.inode_id == directory_id; ++entry) {
+    CachedName& cached = entry->second;
+    if (cached.expiry_time > now) {
+      stale.names.push_back({.name = cached.name, .is_expire_only = true});
+      stale.expiry_time = std::max(stale.expiry_time, std::exchange(cached.expiry_time, now));
+    }
+  }
+  return stale;
+}
+
 absl::btree_map<InodeId, std::vector<NameNotification>> KernelCache::take_unused_names() {
   return std::exchange(unused_names_, {});
 }

@@ -67,6 +67,8 @@ class KernelCache {
 
   // Returns what must be invalidated for `ranges`, and forgets the names among it.
   [[nodiscard]] StaleState take_stale_state(const std::vector<KeyRange>& ranges, TimePoint now);
+  // Returns the names of a directory that are still valid, and records them as expired.
+  [[nodiscard]] StaleNames expire_names(InodeId directory_id, TimePoint now);
   // Returns, by directory, names that are harmless but keep the kernel from forgetting a file.
   [[nodiscard]] absl::btree_map<InodeId, std::vector<NameNotification>> take_unused_names();
   [[nodiscard]] bool has_unused_names() const { return !unused_names_.empty(); }

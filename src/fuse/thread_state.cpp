@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <fstream>
@@ -19,6 +20,11 @@ constexpr uint64_t kTerminationSignalMask = get_signal_bit(SIGHUP) | get_signal_
                                             get_signal_bit(SIGQUIT) | get_signal_bit(SIGABRT) |
                                             get_signal_bit(SIGKILL) | get_signal_bit(SIGTERM);
 
+// The function of fs/namei.c that checks each directory on a path, and callers that do nothing
+// else.
+constexpr std::array<std::string_view, 3> kPathWalkFunctions{"link_path_walk", "path_lookupat",
+                                                             "path_parentat"};
+
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
   return std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
 }
@@ -30,7 +36,7 @@ uint64_t read_mask(std::istream& stream) {
 }
 
 SystemCallKind classify_open(uint64_t flags) {
-  return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kOther;
+  return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kPathWalk;
 }
 
 SystemCallKind classify_system_call(int64_t number, const std::array<uint64_t, 3>& arguments) {
@@ -60,14 +66,37 @@ SystemCallKind classify_system_call(int64_t number, const std::array<uint64_t, 3
     case SYS_symlinkat:
     case SYS_unlinkat:
       return SystemCallKind::kEntryMutation;
+    case SYS_utimensat:
+      return arguments[1] == 0 ? SystemCallKind::kOutsidePathWalk
+                               : SystemCallKind::kAttributeMutation;
+    case SYS_lremovexattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_setxattr:
+      return SystemCallKind::kAttributeMutation;
 #ifdef SYS_getdents
     case SYS_getdents:
 #endif
+    case SYS_fremovexattr:
+    case SYS_fsetxattr:
     case SYS_getdents64:
-      return SystemCallKind::kDirectoryRead;
+      return SystemCallKind::kOutsidePathWalk;
     default:
-      return SystemCallKind::kOther;
+      return SystemCallKind::kPathWalk;
   }
+}
+
+std::optional<SystemCallKind> classify_kernel_stack(pid_t thread_id) {
+  std::string stack;
+  std::getline(open_thread_file(thread_id, "stack"), stack, '\0');
+  const auto has_frame = [&](std::string_view name) {
+    return stack.find(name) != std::string::npos;
+  };
+  if (!has_frame("do_syscall") && !has_frame("invoke_syscall")) {
+    return std::nullopt;  // Unreadable, truncated or without symbols.
+  }
+  return std::ranges::any_of(kPathWalkFunctions, has_frame) ? SystemCallKind::kPathWalk
+                                                            : SystemCallKind::kOutsidePathWalk;
 }
 
 }  // namespace
@@ -120,7 +149,7 @@ std::optional<SystemCall> read_system_call(pid_t thread_id) {
   if (!(values >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2])) {
     return std::nullopt;
   }
-  call.kind = classify_system_call(number, arguments);
+  call.kind = classify_kernel_stack(thread_id).value_or(classify_system_call(number, arguments));
   return call;
 }
 

@@ -25,20 +25,24 @@ struct ThreadStatus {
 [[nodiscard]] std::optional<ThreadStatus> read_thread_status(pid_t thread_id);
 [[nodiscard]] std::optional<Duration> read_thread_cpu_time(pid_t thread_id);
 
+// Where a system call that waits for the attributes of a directory may be.
 enum class SystemCallKind : uint8_t {
-  // Adds or removes a directory entry. The kernel restarts it once if a permission check fails with
-  // ESTALE.
+  kPathWalk,         // It holds no lock, and may use a dentry of the directory next.
+  kOutsidePathWalk,  // It may hold the lock of the directory, and starts no lookup in it.
+  // Either of those, in a call that adds or removes an entry. The kernel restarts it once if the
+  // request fails with ESTALE.
   kEntryMutation,
-  kDirectoryRead,
-  kOther,
+  // The same for a call that changes attributes. Its restart revalidates every dentry on the path.
+  kAttributeMutation,
 };
 
 struct SystemCall {
-  SystemCallKind kind = SystemCallKind::kOther;
+  SystemCallKind kind = SystemCallKind::kPathWalk;
   std::string registers;  // Number, arguments, stack pointer and program counter.
 };
 
-// Returns the system call in which the thread sleeps.
+// Returns the system call in which the thread sleeps. The kind is exact if the kernel stack of the
+// thread is readable, which needs root. Otherwise it is derived from the system call number.
 [[nodiscard]] std::optional<SystemCall> read_system_call(pid_t thread_id);
 
 }  // namespace epochfs

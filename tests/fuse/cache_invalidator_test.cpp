@@ -125,7 +125,7 @@ TEST_F(CacheInvalidatorTest, RecallWaitsForThreadsWithAnAffectedReply) {
 
 TEST_F(CacheInvalidatorTest, PathWalkWaitsUntilStaleNamesAreInvalidated) {
   raise_name_fence();
-  system_call = SystemCall{SystemCallKind::kOther, "stat"};
+  system_call = SystemCall{SystemCallKind::kPathWalk, "stat"};
   send_getattr();
   EXPECT_THAT(verdicts, IsEmpty());
   complete_jobs();
@@ -144,7 +144,7 @@ TEST_F(CacheInvalidatorTest, UnknownCallerWaitsUntilStaleNamesTimeOut) {
 
 TEST_F(CacheInvalidatorTest, DirectoryReadPassesTheFence) {
   raise_name_fence();
-  system_call = SystemCall{SystemCallKind::kDirectoryRead, "getdents"};
+  system_call = SystemCall{SystemCallKind::kOutsidePathWalk, "getdents"};
   send_getattr();
   EXPECT_THAT(verdicts, ElementsAre(Verdict::kAnswer));
 }
@@ -158,6 +158,29 @@ TEST_F(CacheInvalidatorTest, EachMutationIsRestartedAtMostOnce) {
   fences.end_system_call(kThreadId);
   send_getattr();
   EXPECT_THAT(verdicts, ElementsAre(Verdict::kRestart, Verdict::kRestart));
+}
+
+TEST_F(CacheInvalidatorTest, RestartedAttributeMutationPassesTheFenceOnce) {
+  raise_name_fence();
+  system_call = SystemCall{SystemCallKind::kAttributeMutation, "setxattr"};
+  send_getattr();
+  send_getattr();
+  send_getattr();
+  EXPECT_THAT(verdicts, ElementsAre(Verdict::kRestart, Verdict::kAnswer));
+}
+
+TEST_F(CacheInvalidatorTest, FenceAlsoExpiresTheNamesThatWereNotRecalled) {
+  cache.record_name(kRootInodeId, "other", 0, runtime.get_time(),
+                    runtime.get_time() + kNameTimeout);
+  invalidator.add_blocked_request(0);
+  for (const char* name : {"name", "other"}) {
+    invalidator.invalidate_ranges({make_key_range(kRootInodeId, get_entry_position(name))},
+                                  [this] { ++release_count; });
+    world.run_for(kShortWait);
+    EXPECT_EQ(fences.has_stale_names(kRootInodeId), release_count == 1);
+    complete_jobs();
+  }
+  EXPECT_EQ(release_count, 2);
 }
 
 TEST_F(CacheInvalidatorTest, FencedDirectoryIsContendedForALimitedTime) {
