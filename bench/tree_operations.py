@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times and verifies whole-tree and large-file operations. Each cold step has a mount of its own."""
+"""Times and verifies whole-tree and large-file operations. Each cold step has its own mount."""
 
 import random
 import sys
