@@ -9,6 +9,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 epochfs_add_subdirectories(src)
+add_subdirectory(packaging)
 if(EPOCHFS_BUILD_TESTS)
   enable_testing()
   epochfs_add_subdirectories(tests)

@@ -43,7 +43,7 @@ run_pytest() {
 }
 
 announce_step "Installing packages"
-scripts/install_packages.sh build sample test
+scripts/install_packages.sh build package sample test
 job_count=$(scripts/count_jobs.sh)
 
 run_check "Format and script linters" scripts/lint.sh

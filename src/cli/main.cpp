@@ -29,6 +29,7 @@ void add_commands(CLI::App& app) {
   add_flush_command(app);
   add_recover_command(app);
   add_cluster_command(app);
+  add_init_command(app);
   add_server_command(app);
   add_edge_command(app);
   add_fsck_command(app);

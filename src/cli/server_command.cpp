@@ -3,11 +3,13 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cli/daemon.h"
 #include "config/cluster_config.h"
 #include "config/quantity.h"
+#include "server/cluster_map_service.h"
 #include "server/shard_node.h"
 #include "storage/storage_directory.h"
 
@@ -70,6 +72,7 @@ Result<void> run_server(const ServerOptions& options) {
                                 make_identity(config, server_id)));
 
   std::vector<HostedReplica> replicas = list_replicas(map, server_id);
+  std::optional<ClusterMapService> map_service;
   const absl::Cleanup stop_network = [&daemon] { daemon.network->stop(); };
   const uint64_t capacity_bytes = compute_capacity_bytes(daemon.disk_bytes, replicas.size());
   spdlog::info("hosting {} replicas with a capacity of {}", replicas.size(),
@@ -92,6 +95,10 @@ Result<void> run_server(const ServerOptions& options) {
                                       .server_capacity_bytes = capacity_bytes,
                                       .cache_bytes = cache_bytes});
     });
+  }
+  if (replicas.empty() || replicas.front().shard_id != kRootShardId) {
+    ThreadedRuntime& runtime = daemon.network->create_runtime(kRootShardId);
+    runtime.run_serialized([&] { map_service.emplace(runtime, map); });
   }
   wait_for_termination_signal();
   return {};

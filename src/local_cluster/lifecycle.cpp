@@ -10,7 +10,7 @@
 #include "base/file_descriptor.h"
 #include "local_cluster/node_launcher.h"
 #include "local_cluster/node_shutdown.h"
-#include "net/certificate_authority.h"
+#include "net/node_credentials.h"
 
 namespace epochfs {
 namespace {
@@ -29,35 +29,19 @@ Result<FileDescriptor> lock_directory(const fs::path& directory) {
   return descriptor;
 }
 
-Result<void> issue_missing_credentials(const LocalCluster& cluster) {
-  const fs::path directory = cluster.layout.get_authority_directory();
-  Result<CertificateAuthority> authority = CertificateAuthority::open(directory);
-  if (!authority && authority.error().code == std::errc::no_such_file_or_directory) {
-    authority = CertificateAuthority::create(directory);
-  }
-  if (!authority) {
-    return tl::unexpected(authority.error());
-  }
-  const auto issue_if_missing = [&](std::string_view name, proto::Role role) -> Result<void> {
-    if (const fs::path path = cluster.layout.get_credential_path(name); !fs::exists(path)) {
-      proto::Credential credential;
-      credential.set_name(std::string(name));
-      credential.set_role(role);
-      credential.set_may_act_as_root(role == proto::ROLE_CLIENT);
-      fs::create_directories(path.parent_path());
-      RETURN_IF_ERROR(authority->issue_credential(credential, path));
-    }
-    return {};
-  };
+std::vector<NodeCredentialFile> list_credential_files(const LocalCluster& cluster) {
+  std::vector<NodeCredentialFile> files = {{std::string(kAdminName), proto::ROLE_CLIENT,
+                                            cluster.layout.get_credential_path(kAdminName)}};
   for (const LocalNode& node : cluster.nodes) {
-    RETURN_IF_ERROR(issue_if_missing(node.name, node.role));
+    files.push_back({node.name, node.role, cluster.layout.get_credential_path(node.name)});
   }
-  return issue_if_missing(kAdminName, proto::ROLE_CLIENT);
+  return files;
 }
 
 Result<LocalCluster> start_existing_cluster(const ClusterLayout& layout) {
   ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(layout));
-  RETURN_IF_ERROR(issue_missing_credentials(cluster));
+  RETURN_IF_ERROR(
+      issue_missing_credentials(layout.get_authority_directory(), list_credential_files(cluster)));
   fs::create_directories(layout.get_links_path().parent_path());
   RETURN_IF_ERROR(LinkConditions::create(layout.get_links_path(), cluster.topology));
   RETURN_IF_ERROR(start_missing_nodes(cluster));

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "client/link/session_opener.h"
+
 namespace epochfs {
 namespace {
 
@@ -24,13 +26,8 @@ ReplicaMonitor::ReplicaMonitor(std::unique_ptr<NetworkNode> network,
       runtime_(network_->create_runtime(0)),
       cluster_map_(cluster_map),
       timer_(runtime_) {
-  const auto& addresses = cluster_map.server_addresses();
-  const auto& member_ids = cluster_map.shards(kRootShardId).server_ids();
   runtime_.run_serialized([&] {
-    link_.emplace(runtime_,
-                  ShardLinkOptions{.server_addresses = {addresses.begin(), addresses.end()},
-                                   .member_ids = {member_ids.begin(), member_ids.end()},
-                                   .shard_id = kRootShardId});
+    link_.emplace(runtime_, make_link_options(cluster_map, kRootShardId));
     request_status();
   });
 }

@@ -1,0 +1,170 @@
+"""The Debian package, unpacked outside the checkout and used as docs/deployment.md says."""
+
+import gzip
+import os
+import shlex
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+from harness import EPOCHFS, list_mount_points, run_epochfs, wait_until
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mount(8) needs root")
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
+    subprocess.run(["cpack", "-B", directory], cwd=EPOCHFS.parent, check=True)
+    (path,) = directory.glob("epochfs_*_*.deb")
+    return path
+
+
+@pytest.fixture(scope="module")
+def prefix(package):
+    subprocess.run(["dpkg-deb", "--extract", package, package.parent / "root"], check=True)
+    return package.parent / "root" / "usr"
+
+
+def write_cluster_file(path, server_addresses, edge_addresses):
+    path.write_text(
+        f'name = "test"\nservers = {server_addresses}\n'
+        f'[[site]]\nname = "berlin"\nedges = {edge_addresses}\n'
+    )
+
+
+def allocate_addresses(count):
+    """Uses another host than 127.0.0.1, whose ports outgoing connections take."""
+    with ExitStack() as stack:
+        sockets = [
+            stack.enter_context(socket.create_server(("127.0.7.4", 0))) for _ in range(count)
+        ]
+        return ["%s:%d" % listener.getsockname() for listener in sockets]
+
+
+def get_unit_command(prefix, role, bundle):
+    """Returns the ExecStart line of the unit, with its system paths replaced."""
+    unit = (prefix / "lib/systemd/system" / f"epochfs-{role}.service").read_text()
+    command = unit.replace("\\\n", "").split("ExecStart=")[1].splitlines()[0]
+    for old, new in {
+        "/usr": prefix,
+        f"/etc/epochfs/{role}": bundle,
+        "%d": bundle,
+        f"/var/lib/epochfs/{role}": bundle / "data",
+        "$OPTIONS": (bundle / "options").read_text().split('"')[1],
+    }.items():
+        command = command.replace(old, str(new))
+    return shlex.split(command)
+
+
+def list_daemons(argument_prefix):
+    """Returns the processes that have an argument which starts with `argument_prefix`."""
+    matches = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with suppress(OSError):
+            if b"\0" + bytes(argument_prefix) in path.read_bytes():
+                matches.append(path.parent)
+    return matches
+
+
+def test_package_depends_on_its_libraries_and_programs(package):
+    field = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
+
+    names = {dependency.split()[0] for dependency in field.split(",")}
+    assert names >= {"fuse3", "libfuse3-3", "librocksdb7.8", "libssl3", "libjemalloc2"}
+    assert [name for name in names if name.endswith("-dev")] == []
+
+
+def test_manual_describes_nested_subcommands(prefix):
+    manual = gzip.decompress((prefix / "share/man/man1/epochfs.1.gz").read_bytes()).decode()
+
+    assert ".SS epochfs cluster up\n" in manual
+    assert "memory_limit=SIZE" in manual
+
+
+@pytest.mark.parametrize(
+    "words, expected_completions",
+    [
+        (["cl"], ["cluster"]),
+        (["cluster", "p"], ["partition"]),
+        (["cluster", "up", "d", "--rt"], ["--rtt"]),
+    ],
+)
+def test_completion_offers_subcommands_and_options(prefix, words, expected_completions):
+    script = """source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1))
+                _epochfs_complete_word; echo "${COMPREPLY[@]}" """
+    completion = prefix / "share/bash-completion/completions/epochfs"
+
+    output = subprocess.check_output(
+        ["bash", "-c", script, completion, prefix / "bin/epochfs", *words], text=True
+    )
+
+    assert output.split() == expected_completions
+
+
+def test_init_adds_a_site_and_keeps_the_credentials(tmp_path):
+    config, setup = tmp_path / "cluster.toml", tmp_path / "setup"
+    write_cluster_file(config, ["server0.example:7400"], [])
+    run_epochfs("init", config, setup)
+    credential = (setup / "server-0/credential.pem").read_bytes()
+
+    write_cluster_file(config, ["server0.example:7400"], ["192.0.2.1:7401"])
+    run_epochfs("init", config, setup)
+
+    assert (setup / "server-0/credential.pem").read_bytes() == credential
+    assert (setup / "server-0/cluster.toml").read_text() == config.read_text()
+    assert 'OPTIONS="--id 0 --listen 0.0.0.0:7400"' in (setup / "server-0/options").read_text()
+    assert 'OPTIONS="--site berlin --id 0"' in (setup / "edge-berlin-0/options").read_text()
+
+
+def test_init_never_creates_a_second_authority(tmp_path):
+    config, setup = tmp_path / "cluster.toml", tmp_path / "setup"
+    write_cluster_file(config, ["192.0.2.1:7400"], [])
+    run_epochfs("init", config, setup)
+    (setup / "authority").rename(tmp_path / "authority")
+    write_cluster_file(config, ["192.0.2.1:7400"], ["192.0.2.1:7401"])
+
+    result = run_epochfs("init", config, setup, check=False)
+
+    assert result.returncode == 1
+    assert "authority" in result.stderr
+    assert not (setup / "authority").exists()
+
+
+@needs_root
+def test_deployed_cluster_mounts_through_a_server_without_shard_0(prefix, tmp_path):
+    config, setup, mount_point = tmp_path / "cluster.toml", tmp_path / "setup", tmp_path / "mnt"
+    addresses = allocate_addresses(7)
+    write_cluster_file(config, addresses[:6], addresses[6:])
+    subprocess.run([prefix / "bin/epochfs", "init", config, setup], check=True)
+    mount_point.mkdir()
+
+    def run_mount_helper(state_name):
+        options = f"rw,_netdev,site=berlin,close=async,credential={setup}/admin.pem"
+        options += f",state_directory={tmp_path / state_name}"
+        subprocess.run(
+            [prefix / "sbin/mount.epochfs", addresses[5], mount_point, "-o", options], check=True
+        )
+
+    def run_umount_helper():
+        subprocess.run([prefix / "sbin/umount.fuse.epochfs", mount_point], check=True)
+
+    with ExitStack() as stack:
+        for bundle in setup.glob("*-[0-9]"):
+            command = get_unit_command(prefix, bundle.name.split("-")[0], bundle)
+            stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
+        stack.callback(wait_until, lambda: not list_daemons(tmp_path / "state"))
+
+        run_mount_helper("state-1")
+        with ExitStack() as mount:
+            mount.callback(run_umount_helper)
+            (mount_point / "file").write_text("content")
+            run_mount_helper("state-1")  # As a second `mount -a` does.
+            assert list_mount_points(tmp_path) == [mount_point]
+        assert list_mount_points(tmp_path) == []
+
+        run_mount_helper("state-2")
+        stack.callback(run_umount_helper)
+        assert (mount_point / "file").read_text() == "content"
