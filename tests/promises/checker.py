@@ -13,6 +13,7 @@ from promises.history import (
     MaintenanceFailure,
     Mutation,
     Observation,
+    ReadFailure,
     Record,
     Retirement,
     Save,
@@ -49,6 +50,9 @@ def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
         check_streams(generation, streams, faults, clock_error_ns, report)
     for failure in select_records(common_records, MaintenanceFailure):
         check_generation.check_maintenance_failure(failure, report)
+    for read in select_records(common_records, ReadFailure):
+        is_allowed = read.error in ("EIO", *DISCONNECTION_ERRORS)
+        report.judge_case(f"read error {read.error}", is_allowed, read)
     for stream in records_by_stream:
         report.add_violation("every stream ends and is audited", f"stream={stream} did not end")
     return report
@@ -103,15 +107,13 @@ def check_stream(
     if not outcome.final_prefixes:
         return None
     observations = select_records(records, Observation)
-    for observation in observations:
-        if observation.error:
-            is_allowed = observation.error in ("EIO", *DISCONNECTION_ERRORS)
-            report.judge_case(f"read error {observation.error}", is_allowed, observation)
     check_observations(outcome, observations, saves, clock_error_ns, report)
     return outcome
 
 
 def check_secret_read(read: SecretRead, report: Report) -> None:
+    if read.error not in ("", "EACCES", "ENOENT", "EIO", *DISCONNECTION_ERRORS):
+        report.add_violation(f"read error {read.error}", str(read))
     if read.error == "EACCES" or read.content:
         kind = read.content.partition(" ")[0]
         is_leaked = kind == "erased" or kind == "secret" and read.second_content == read.content

@@ -73,6 +73,13 @@ class Observation(Record):
 
 
 @dataclass(frozen=True)
+class ReadFailure(Record):
+    """`call` is the source line that failed."""
+
+    call: str = ""
+
+
+@dataclass(frozen=True)
 class Audit(Observation):
     """The complete tree of a stream that has ended."""
 

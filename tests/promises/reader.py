@@ -3,12 +3,13 @@
 import os
 import stat
 import time
+import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
 
 from promises import layout
-from promises.history import ABSENT, Audit, HistoryFile, Observation, get_error_name
+from promises.history import ABSENT, Audit, HistoryFile, Observation, ReadFailure, get_error_name
 from promises.layout import Workload, format_digest, format_inode, open_descriptor
 
 OBSERVED_NAMES = (
@@ -70,12 +71,13 @@ def audit_finished_streams(workload: Workload, history: HistoryFile) -> None:
             audit_stream(stream, workload, root, history)
 
 
-def choose_stream(workload: Workload, random: Random) -> str | None:
-    """Returns an observed stream of another mount, usually one of its newest."""
+def choose_stream(workload: Workload, root: int, random: Random) -> str:
+    """Returns an observed stream of another mount, usually one of its newest, or "" if none."""
     other_indexes = [i for i in range(workload.mount_count) if i != workload.mount_index]
     prefix = f"{layout.OBSERVED}-{random.choice(other_indexes)}-"
-    streams = sorted(s for s in os.listdir(workload.root / layout.OBSERVED) if s.startswith(prefix))
-    return random.choice(streams[-2:] if random.random() < 0.9 else streams) if streams else None
+    with open_descriptor(layout.OBSERVED, os.O_RDONLY, root) as directory:
+        streams = sorted(name for name in os.listdir(directory) if name.startswith(prefix))
+    return random.choice(streams[-2:] if random.random() < 0.9 else streams) if streams else ""
 
 
 class Observer:
@@ -91,11 +93,18 @@ class Observer:
         while not is_stopped():
             time.sleep(self._random.choice([0.01, 0.05, 0.2]))
             with suppress(OSError), open_descriptor(self._workload.root, os.O_PATH) as root:
-                if stream := choose_stream(self._workload, self._random):
-                    self._stream = stream
+                start_ns = time.time_ns()
+                try:
                     self._observe_stream(root)
+                except OSError as error:
+                    call = f"{error} in {traceback.extract_tb(error.__traceback__)[-1].line}"
+                    header = (start_ns, time.time_ns(), self._workload.mount_index, "")
+                    self._history.append_record(ReadFailure(*header, get_error_name(error), call))
 
     def _observe_stream(self, root: int) -> None:
+        self._stream = choose_stream(self._workload, root, self._random)
+        if not self._stream:
+            return
         if self._random.random() < 0.2:
             self._record_values(lambda: read_log(self._stream, root))
         entries = layout.list_shared_entries(self._stream, self._workload.mount_count)
@@ -147,13 +156,6 @@ class Observer:
 
     def _record_values(self, read_values: Callable[[], dict[str, str]]) -> None:
         start_ns = time.time_ns()
-        values: dict[str, str] = {}
-        error_name = ""
-        try:
-            values = read_values()
-        except OSError as error:
-            error_name = get_error_name(error)
-            raise
-        finally:
-            header = (start_ns, time.time_ns(), self._workload.mount_index, self._stream)
-            self._history.append_record(Observation(*header, error_name, values))
+        values = read_values()
+        header = (start_ns, time.time_ns(), self._workload.mount_index, self._stream)
+        self._history.append_record(Observation(*header, "", values))

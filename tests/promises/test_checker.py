@@ -13,6 +13,7 @@ from promises.history import (
     MaintenanceFailure,
     Mutation,
     Observation,
+    ReadFailure,
     Retirement,
     Save,
     SecretRead,
@@ -198,7 +199,7 @@ def test_harmless_fault_must_lose_nothing(kind, generation, check):
 
 
 def test_read_must_not_fail_with_another_error():
-    assert list_violations(Observation(1, 2, 1, STREAM, "ESTALE")) == ["read error ESTALE"]
+    assert list_violations(ReadFailure(1, 2, 1, "", "ESTALE")) == ["read error ESTALE"]
 
 
 def test_stream_must_end_and_be_audited_before_its_deletion():

@@ -36,8 +36,8 @@ def read_secrets(workload: Workload, history: HistoryFile, is_stopped: Callable[
     random = Random(f"{workload.seed} {workload.mount_index} unprivileged")
     while not is_stopped():
         time.sleep(0.2)
-        with suppress(OSError):
-            if stream := choose_stream(workload, random):
+        with suppress(OSError), open_descriptor(workload.root, os.O_PATH) as root:
+            if stream := choose_stream(workload, root, random):
                 for _ in range(10):
                     history.append_record(try_stream(workload, stream, random))
                     time.sleep(0.01)
