@@ -5,6 +5,10 @@ namespace epochfs {
 Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& lock,
                                                              LockAction action) {
   RETURN_IF_ERROR(begin_read());
+  if (!session_->locks.has_target(lock.target)) {
+    // The shard may require a lease on the file. A reference keeps this one.
+    RETURN_IF_ERROR(get_access(lock.target.inode_id));
+  }
   auto conflict = session_->locks.lock_range(lock, action, state_.lock_claim);
   if (!conflict && conflict.error().code == kWouldBlock) {
     return wait_for_retry();

@@ -82,16 +82,18 @@ bool LockArbiter::is_unused() const {
 
 void LockArbiter::shrink_delegation(SessionId session_id, const proto::LockRequest& request) {
   Session& session = sessions_.at(session_id);
+  session.request_number = request.request_number();
+  session.confirmed_generation = request.recall_generation();
   LockRanges retained;
   retained.add_ranges(request.retained());
   for (const proto::LockClaim& claim : request.claims()) {
     if (const LockRange range = decode_lock_range(claim.range());
         session.delegation.covers_range(range)) {
+      PROBE("locks.grant_crossed_request");
       retained.add_range(range);
+      session.confirmed_generation = 0;
     }
   }
-  session.request_number = request.request_number();
-  session.confirmed_generation = request.recall_generation();
   if (!session.delegation.is_empty()) {
     session.delegation.limit_to_ranges(retained);
     persist_delegation(session_id, session);

@@ -44,11 +44,11 @@ Result<void> check_request_form(const proto::LockRequest& request) {
 
 }  // namespace
 
-LockService::LockService(ShardContext& context, const ShardObjectStore& objects)
+LockService::LockService(ShardContext& context, const ShardTables& tables)
     : context_{.shard = context,
                .last_generation = context.get_term() << kGenerationCounterBits,
                .on_session_expired = [this](SessionId session_id) { end_session(session_id); }},
-      objects_(objects) {
+      tables_(tables) {
   scan_message_records<proto::LockCreatorRecord>(context.get_records(), RecordPrefix::kLockCreator,
                                                  [this](const proto::LockCreatorRecord& record) {
                                                    creators_.emplace(record.first_inode_id(),
@@ -70,12 +70,14 @@ void LockService::handle_request(const proto::RelayedRequest& relayed, PeerRespo
     responder(make_shard_request_failure(form.error()));
     return;
   }
+  const SessionId session_id = relayed.request().session_id();
   const LockTarget target = decode_lock_target(request.target());
-  const Result<void> permission = request.claims().empty()
-                                      ? Result<void>()
-                                      : check_permission(target.inode_id, relayed.credential());
+  const Result<void> permission =
+      request.claims().empty()
+          ? Result<void>()
+          : check_permission(session_id, target.inode_id, relayed.credential());
   LockArbiter& arbiter = get_or_add_arbiter(target);
-  arbiter.handle_request(relayed.request().session_id(), request, permission, std::move(responder));
+  arbiter.handle_request(session_id, request, permission, std::move(responder));
   if (arbiter.is_unused()) {
     arbiters_.erase(target);
   }
@@ -125,17 +127,23 @@ LockArbiter& LockService::get_or_add_arbiter(const LockTarget& target) {
   return element->second;
 }
 
-Result<void> LockService::check_permission(InodeId inode_id,
+Result<void> LockService::check_permission(SessionId session_id, InodeId inode_id,
                                            const proto::Credential& credential) const {
   proto::Object record;
-  if (!objects_.read_inode(inode_id, record)) {
+  if (!tables_.objects.read_inode(inode_id, record)) {
     return make_error(static_cast<std::errc>(ESTALE), "inode_id={} does not exist", inode_id);
   }
-  // Callers of fcntl take EACCES to mean that another owner holds the lock.
-  if (const CredentialRights rights(credential);
-      !rights.may_read(record.access()) && !rights.may_write(record.access())) {
+  // A lease proves that the credential could search the ancestors.
+  const bool is_leased =
+      tables_.leases.get_table().get_leases(session_id).get_value({inode_id, kAccessPosition}) !=
+      proto::LEASE_MODE_NONE;
+  const CredentialRights rights(credential);
+  const bool is_accessible = rights.may_read(record.access()) || rights.may_write(record.access());
+  if (rights.is_restricted() && !(is_leased && is_accessible)) {
+    // Callers of fcntl take EACCES to mean that another owner holds the lock.
     return make_error(std::errc::no_lock_available,
-                      "the credential may neither read nor write inode_id={}", inode_id);
+                      "inode_id={} is not leased, or the credential may neither read nor write it",
+                      inode_id);
   }
   return {};
 }

@@ -3,14 +3,14 @@
 #include <map>
 
 #include "server/locks/lock_arbiter.h"
-#include "server/participant/shard_object_store.h"
+#include "server/participant/shard_tables.h"
 
 namespace epochfs {
 
 // The advisory locks on the files of one shard. They are independent of leases.
 class LockService {
  public:
-  LockService(ShardContext& context, const ShardObjectStore& objects);
+  LockService(ShardContext& context, const ShardTables& tables);
 
   // `relayed` must contain a LockRequest.
   void handle_request(const proto::RelayedRequest& relayed, PeerResponder responder);
@@ -22,11 +22,11 @@ class LockService {
 
  private:
   LockArbiter& get_or_add_arbiter(const LockTarget& target);
-  [[nodiscard]] Result<void> check_permission(InodeId inode_id,
+  [[nodiscard]] Result<void> check_permission(SessionId session_id, InodeId inode_id,
                                               const proto::Credential& credential) const;
 
   LockArbiterContext context_;
-  const ShardObjectStore& objects_;
+  const ShardTables& tables_;
   std::map<InodeId, proto::LockCreatorRecord> creators_;  // By first_inode_id.
   std::map<LockTarget, LockArbiter> arbiters_;
 };

@@ -25,7 +25,7 @@ class ShardParticipant final : public Participant {
         applier_(tables_, ledger, orphans_),
         leases_(context, tables_, orphans_,
                 [this](SessionId session_id) { end_session(session_id); }),
-        locks_(context, tables_.objects) {
+        locks_(context, tables_) {
     if (shard_id_ == kRootShardId) {
       applier_.create_root_directory(context.get_cluster_map(),
                                      context.get_runtime().get_wall_time_ns());

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "client/client_fixture.h"
+#include "client/locks/local_locks.h"
+
+namespace epochfs {
+
+inline constexpr proto::LockMode kShared = proto::LOCK_MODE_SHARED;
+inline constexpr proto::LockMode kExclusive = proto::LOCK_MODE_EXCLUSIVE;
+
+using LockResult = Result<std::optional<FileLock>>;
+
+// Each owner has one file handle, with the same number.
+inline FileLock make_lock(InodeId inode_id, uint64_t owner_id, const LockRange& range,
+                          proto::LockFamily family = proto::LOCK_FAMILY_FCNTL) {
+  return {
+      .target = {inode_id, family}, .range = range, .owner_id = owner_id, .file_handle = owner_id};
+}
+
+}  // namespace epochfs
