@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "model/file_allocation.h"
 #include "model/limits.h"
 
 namespace epochfs {
@@ -52,6 +53,9 @@ int64_t get_time_ns(const timespec& time) {
 
 struct stat make_stat(const InodeView& inode) {
   const uint64_t size_bytes = inode.get_size_bytes();
+  const uint64_t allocated_bytes = inode.access->type() == proto::FILE_TYPE_REGULAR
+                                       ? get_allocated_bytes(*inode.status)
+                                       : size_bytes;
   struct stat attributes{};
   attributes.st_ino = inode.inode_id;
   attributes.st_mode = get_type_bits(inode.access->type()) | (inode.access->mode() & kModeMask);
@@ -62,7 +66,7 @@ struct stat make_stat(const InodeView& inode) {
   attributes.st_size = static_cast<off_t>(size_bytes);
   attributes.st_blksize = kBlockBytes;
   attributes.st_blocks =
-      static_cast<blkcnt_t>((size_bytes + kStatBlockBytes - 1) / kStatBlockBytes);
+      static_cast<blkcnt_t>((allocated_bytes + kStatBlockBytes - 1) / kStatBlockBytes);
   attributes.st_atim = make_timespec(inode.status->access_time_ns());
   attributes.st_mtim = make_timespec(inode.status->modification_time_ns());
   attributes.st_ctim = make_timespec(inode.status->change_time_ns());

@@ -1,13 +1,15 @@
-// READ, WRITE and FALLOCATE.
+// READ, WRITE, FALLOCATE and LSEEK.
 
 #include <fcntl.h>
+#include <unistd.h>
 
-#include <algorithm>
 #include <string>
 
 #include "base/probe.h"
 #include "fuse/fuse_channel.h"
 #include "fuse/handlers.h"
+#include "model/file_allocation.h"
+#include "model/range_map.h"
 
 namespace epochfs {
 namespace {
@@ -107,29 +109,6 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, size
   adapter.get_runner().run_request(request);
 }
 
-// Space is charged when data is written, so allocation only extends the file. Zeroing writes the
-// zeros, in one mutation.
-Result<void> allocate_range(Operation& operation, InodeId inode_id, int mode, uint64_t offset,
-                            uint64_t end_offset) {
-  ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
-  const uint64_t size_bytes = inode.get_size_bytes();
-  if ((mode & FALLOC_FL_KEEP_SIZE) != 0) {
-    end_offset = std::min(end_offset, size_bytes);
-  }
-  const bool is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0;
-  if (is_zeroing && offset < std::min(end_offset, size_bytes)) {
-    if (end_offset - offset > kMaxTransferBytes) {
-      return make_error(std::errc::not_supported, "cannot zero size_bytes={} at once",
-                        end_offset - offset);
-    }
-    RETURN_IF_ERROR(
-        operation.write_data(inode_id, offset, std::string(end_offset - offset, '\0'), {}));
-  } else if (end_offset > size_bytes) {
-    RETURN_IF_ERROR(operation.set_attributes(inode_id, {.size_bytes = end_offset}));
-  }
-  return {};
-}
-
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t offset,
                       off_t size_bytes, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
@@ -138,10 +117,34 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t of
       [=, &adapter, file_handle = info->fh](FuseRequest& request,
                                             Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(adapter.find_open_file(file_handle));
-        RETURN_IF_ERROR(allocate_range(operation, inode_id, mode, offset, offset + size_bytes));
+        RETURN_IF_ERROR(operation.allocate_range(
+            inode_id, offset, size_bytes,
+            {.is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0,
+             .is_reserving = (mode & FALLOC_FL_PUNCH_HOLE) == 0,
+             .keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0}));
         adapter.record_change(inode_id);
         return reply_with_success(request);
       });
+}
+
+// Serves SEEK_DATA and SEEK_HOLE. A store to a mapped page fills a hole only at its write-back.
+void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int whence,
+                  fuse_file_info* info) {
+  FuseAdapter& adapter = get_adapter(handle);
+  const auto find_offset = [=, &adapter, file_handle = info->fh](
+                               FuseRequest& request, Operation& operation) -> Result<void> {
+    RETURN_IF_ERROR(adapter.find_open_file(file_handle));
+    ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
+    const auto found_offset = whence == SEEK_DATA ? find_data_offset(*inode.status, offset)
+                                                  : find_hole_offset(*inode.status, offset);
+    if (!found_offset) {
+      return make_error(std::errc::no_such_device_or_address, "no data follows offset={}", offset);
+    }
+    fuse_reply_lseek(request.handle, static_cast<off_t>(*found_offset));
+    return {};
+  };
+  adapter.run_after_write_back(make_object_range(inode_id), 0,
+                               adapter.make_request(handle, find_offset));
 }
 
 }  // namespace
@@ -150,6 +153,7 @@ void add_data_handlers(fuse_lowlevel_ops& operations) {
   operations.read = handle_read;
   operations.write = handle_write;
   operations.fallocate = handle_fallocate;
+  operations.lseek = handle_lseek;
 }
 
 }  // namespace epochfs

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "model/block_set.h"
 #include "model/limits.h"
 
 namespace epochfs {
@@ -31,6 +32,9 @@ class ChangeSetFolder::ObjectLog {
     }
     if (change.has_truncation_offset()) {
       append_truncation(change.truncation_offset());
+    }
+    for (int index = 0; index < get_run_count(change.punched_blocks()); ++index) {
+      append_punch(get_run(change.punched_blocks(), index));
     }
     for (proto::DataWrite& write : *change.mutable_writes()) {
       append_write(write.offset(), std::move(*write.mutable_data()));
@@ -74,6 +78,16 @@ class ChangeSetFolder::ObjectLog {
     if (!writes_.empty()) {
       auto& [last_offset, last_data] = *writes_.rbegin();
       last_data.resize(std::min<uint64_t>(last_data.size(), offset - last_offset));
+    }
+  }
+
+  void append_punch(const BlockRun& run) {
+    if (net_change_.has_expected_version()) {
+      insert_blocks(*net_change_.mutable_punched_blocks(), run);
+    }
+    for (auto write = writes_.lower_bound(run.begin * kBlockBytes);
+         write != writes_.end() && write->first / kBlockBytes < run.end;) {
+      write = writes_.erase(write);
     }
   }
 

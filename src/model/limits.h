@@ -16,6 +16,9 @@ inline constexpr uint64_t kMaxNameBytes = 255;
 inline constexpr uint64_t kMaxSymlinkTargetBytes = 4095;
 inline constexpr uint64_t kMaxLinkCount = 65000;
 inline constexpr uint64_t kMaxFileBytes = std::numeric_limits<int64_t>::max();
+inline constexpr uint64_t kMaxReservedBytes = 1024 * kGiB;
+// Limit on the holes that the Status of a file lists.
+inline constexpr int kMaxHoleCount = 64;
 // Sum of the names and values on one object.
 inline constexpr uint64_t kMaxExtendedAttributeBytes = 128 * kKiB;
 inline constexpr uint32_t kModeMask = 07777;

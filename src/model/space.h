@@ -40,6 +40,13 @@ constexpr Space get_minimum(const Space& left, const Space& right) { return left
 // parents, so chmod and deletion need no space.
 [[nodiscard]] Space get_object_cost(const proto::Access& access);
 
+inline Space get_reservation_cost(const proto::Status& status) {
+  return {status.reserved_bytes(), 0};
+}
+
+// The cost of a stored inode record: the object, its inline data and its reservation.
+[[nodiscard]] Space get_record_cost(const proto::Object& record);
+
 // Includes the parent pointer in the child.
 constexpr Space get_entry_cost(std::string_view name) { return {48 + name.size(), 0}; }
 

@@ -37,13 +37,17 @@ FakeShard::FakeShard() : process_(world_.add_process({.address = "server:1"})) {
 
 std::unique_ptr<PeerCall> FakeShard::call_shard(ShardId shard_id, proto::PeerRequest request,
                                                 std::function<void(proto::PeerReply)> on_reply) {
+  auto call = std::make_unique<FakePeerCall>();
+  if (request.has_search_check()) {
+    search_checks.emplace_back(call->lifetime.guard_callback(std::move(on_reply)));
+    return call;
+  }
   const SessionId session_id = request.notify().session_id();
   EXPECT_EQ(shard_id, epochfs::get_shard_id(session_id));
   recalls_[session_id].push_back(std::move(*request.mutable_notify()->mutable_recall()));
   proto::PeerReply reply;
   reply.mutable_notify()->set_is_session_ended(
       std::ranges::count(unknown_session_ids, session_id) != 0);
-  auto call = std::make_unique<FakePeerCall>();
   process_.post_task(
       call->lifetime.guard_callback([on_reply = std::move(on_reply), reply] { on_reply(reply); }));
   return call;
@@ -183,7 +187,7 @@ Space FakeShard::measure_stored_space() const {
     }
     proto::Object record;
     require_well_formed(decode_inode_record(value, record));
-    total += get_object_cost(record.access()) + get_block_cost(record.inline_data().size());
+    total += get_record_cost(record);
   });
   scan_prefix(*records_, RecordPrefix::kBlock, [&](std::string_view, std::string_view value) {
     total += get_block_cost(value.size());

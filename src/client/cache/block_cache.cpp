@@ -15,17 +15,22 @@ namespace {
 // The list node and index element of a block.
 constexpr uint64_t kBlockOverheadBytes = 160;
 
+// Applies to a block that is not cached.
+bool is_hole(const Inode& inode, uint64_t block_index) {
+  return block_index * kBlockBytes >= inode.fetchable_bytes ||
+         contains_block(inode.status.holes(), block_index);
+}
+
 }  // namespace
 
 bool BlockCache::has_block(const Inode& inode, uint64_t block_index) const {
-  return block_index * kBlockBytes >= inode.fetchable_bytes ||
-         find_block(inode, block_index) != nullptr;
+  return is_hole(inode, block_index) || find_block(inode, block_index) != nullptr;
 }
 
 bool BlockCache::load_block(Inode& inode, uint64_t block_index) {
   const auto element = index_.find(Key{inode.inode_id, block_index});
   if (element == index_.end()) {
-    return block_index * kBlockBytes >= inode.fetchable_bytes;
+    return is_hole(inode, block_index);
   }
   const auto block = element->second;
   if (block->is_resident) {
@@ -87,7 +92,7 @@ void BlockCache::write_block(Inode& inode, uint64_t block_index, uint64_t offset
 void BlockCache::truncate_file(Inode& inode, uint64_t size_bytes) {
   const uint64_t block_index = size_bytes / kBlockBytes;
   const uint64_t length_bytes = size_bytes % kBlockBytes;
-  erase_blocks(inode, block_index + (length_bytes == 0 ? 0 : 1));
+  erase_blocks(inode, {get_block_count(size_bytes), UINT64_MAX});
   inode.fetchable_bytes = std::min(inode.fetchable_bytes, size_bytes);
   inode.data_generation = ++last_data_generation_;
   if (length_bytes == 0) {
@@ -108,8 +113,15 @@ void BlockCache::truncate_file(Inode& inode, uint64_t size_bytes) {
   }
 }
 
+void BlockCache::punch_blocks(Inode& inode, const BlockRun& run) {
+  erase_blocks(inode, run);
+  inode.data_generation = ++last_data_generation_;
+  // The server still has the blocks, which matters if the hole becomes unlisted.
+  inode.refetch_sequence = inode.last_change_sequence;
+}
+
 void BlockCache::reset_file(Inode& inode) {
-  erase_blocks(inode, 0);
+  erase_blocks(inode, {0, UINT64_MAX});
   inode.fetchable_bytes = inode.status.size_bytes();
   inode.data_generation = ++last_data_generation_;
 }
@@ -180,9 +192,9 @@ BlockCache::BlockIndex::iterator BlockCache::erase_block(BlockIndex::iterator el
   return index_.erase(element);
 }
 
-void BlockCache::erase_blocks(const Inode& inode, uint64_t first_block_index) {
-  auto element = index_.lower_bound(Key{inode.inode_id, first_block_index});
-  while (element != index_.end() && element->first.inode_id == inode.inode_id) {
+void BlockCache::erase_blocks(const Inode& inode, const BlockRun& run) {
+  auto element = index_.lower_bound(Key{inode.inode_id, run.begin});
+  while (element != index_.end() && element->first < Key{inode.inode_id, run.end}) {
     element = erase_block(element);
   }
 }

@@ -10,6 +10,7 @@
 
 #include "client/cache/disk_cache.h"
 #include "client/cache/inode.h"
+#include "model/block_set.h"
 #include "model/key.h"
 
 namespace epochfs {
@@ -37,6 +38,8 @@ class BlockCache {
   void write_block(Inode& inode, uint64_t block_index, uint64_t offset, std::string_view data);
   // Removes the data from `size_bytes` on, for the mutation inode.last_change_sequence.
   void truncate_file(Inode& inode, uint64_t size_bytes);
+  // Removes the blocks in `run`, for the mutation inode.last_change_sequence.
+  void punch_blocks(Inode& inode, const BlockRun& run);
   // Forgets the file's blocks, and those being fetched. Its size must be in inode.status.
   void reset_file(Inode& inode);
 
@@ -59,7 +62,7 @@ class BlockCache {
   [[nodiscard]] const Block* find_block(const Inode& inode, uint64_t block_index) const;
   Block& add_block(Inode& inode, uint64_t block_index, std::string data);
   BlockIndex::iterator erase_block(BlockIndex::iterator element);
-  void erase_blocks(const Inode& inode, uint64_t first_block_index);
+  void erase_blocks(const Inode& inode, const BlockRun& run);
   void evict_block(BlockList::iterator block);
   static uint64_t get_cost_bytes(const Block& block);
 

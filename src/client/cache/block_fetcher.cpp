@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "client/cache/tree_walk.h"
+#include "model/block_set.h"
 #include "model/limits.h"
 
 namespace epochfs {
@@ -21,10 +22,6 @@ constexpr uint64_t kMinSubtreeWindowBytes = 64 * kKiB;
 constexpr uint32_t kMaxSubtreeDoublingCount = 8;
 // A request may name at most kMaxReadBytes of blocks, however short they are.
 constexpr uint64_t kMaxRequestBlockCount = kMaxReadBytes / kBlockBytes;
-
-uint64_t get_block_count(uint64_t size_bytes) {
-  return (size_bytes + kBlockBytes - 1) / kBlockBytes;
-}
 
 KeyRange make_block_range(InodeId inode_id, uint64_t first_block_index, uint64_t end_block_index) {
   return {{inode_id, first_block_index}, {inode_id, end_block_index}};

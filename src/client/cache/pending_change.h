@@ -7,16 +7,12 @@
 #include <string>
 
 #include "client/cache/inode.h"
+#include "model/file_allocation.h"
 
 namespace epochfs {
 
 // What the open epoch has changed in one object. The new values are in the cache.
 struct PendingChange {
-  struct ByteRange {
-    uint64_t begin = 0;
-    uint64_t end = 0;
-  };
-
   Inode* inode = nullptr;
   bool is_creation = false;
   bool is_access_changed = false;
@@ -25,6 +21,7 @@ struct PendingChange {
   Sequence expected_sequence = 0;
   absl::btree_map<std::string, InodeId> expected_child_ids;  // By changed name.
   std::optional<uint64_t> truncation_offset;
+  BlockSet punched_blocks;
   absl::btree_map<uint64_t, ByteRange> written_ranges;  // By block index, relative to the block.
 };
 

@@ -40,6 +40,7 @@ void encode_change(const PendingChange& change, const BlockCache& blocks,
     if (change.truncation_offset) {
       message.set_truncation_offset(*change.truncation_offset);
     }
+    *message.mutable_punched_blocks() = change.punched_blocks;
   }
   if (change.is_access_changed) {
     *message.mutable_access() = inode.access;
@@ -73,7 +74,7 @@ PendingChange& OpenEpoch::record_change(Inode& inode) {
         .expected_session_id = version.session_id(),
         .expected_sequence = version.sequence(),
     });
-    size_bytes_ += kObjectChangeBytes;
+    size_bytes_ += kObjectChangeBytes + inode.status.holes().SpaceUsedExcludingSelfLong();
   }
   version.set_session_id(session_id_);
   version.set_sequence(accepted_sequence_);
@@ -120,10 +121,18 @@ void OpenEpoch::record_truncation(Inode& inode, uint64_t size_bytes) {
   ranges.erase(first_removed, ranges.end());
 }
 
-void OpenEpoch::record_write(Inode& inode, uint64_t block_index, PendingChange::ByteRange range) {
+void OpenEpoch::record_punch(Inode& inode, const BlockRun& run) {
+  PendingChange& change = record_change(inode);
+  insert_blocks(change.punched_blocks, run);
+  auto& ranges = change.written_ranges;
+  ranges.erase(ranges.lower_bound(run.begin), ranges.lower_bound(run.end));
+  size_bytes_ += sizeof(run);
+}
+
+void OpenEpoch::record_write(Inode& inode, uint64_t block_index, ByteRange range) {
   const auto [element, is_first] =
       record_change(inode).written_ranges.try_emplace(block_index, range);
-  PendingChange::ByteRange& merged = element->second;
+  ByteRange& merged = element->second;
   // The whole block stays in memory until the seal, so the bytes before the range count too.
   size_bytes_ += is_first ? kWriteBytes + range.end : range.end - std::min(range.end, merged.end);
   merged = {std::min(merged.begin, range.begin), std::max(merged.end, range.end)};

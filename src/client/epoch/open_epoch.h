@@ -28,7 +28,8 @@ class OpenEpoch {
   // Call it before the entry changes.
   void record_entry_change(Inode& directory, const EntryName& name);
   void record_truncation(Inode& inode, uint64_t size_bytes);
-  void record_write(Inode& inode, uint64_t block_index, PendingChange::ByteRange range);
+  void record_punch(Inode& inode, const BlockRun& run);
+  void record_write(Inode& inode, uint64_t block_index, ByteRange range);
   void record_destruction(Inode& inode, TimePoint now);
   void record_charge(ShardId shard_id, const Space& space) { charges_[shard_id] += space; }
 

@@ -91,12 +91,20 @@ void Mutation::resize_file(Inode& inode, uint64_t size_bytes) {
     epoch_.record_truncation(inode, size_bytes);
     session_.blocks.truncate_file(inode, size_bytes);
   }
-  inode.status.set_size_bytes(size_bytes);
+  set_file_size(inode.status, size_bytes);
+}
+
+void Mutation::punch_range(Inode& inode, const ByteRange& range) {
+  if (const BlockRun run = get_covered_blocks(inode.status, range); run.begin < run.end) {
+    epoch_.record_punch(inode, run);
+    session_.blocks.punch_blocks(inode, run);
+    mark_punched(inode.status, range);
+  }
 }
 
 void Mutation::write_data(Inode& inode, uint64_t offset, std::string_view data) {
   change_content(inode);
-  inode.status.set_size_bytes(std::max(inode.status.size_bytes(), offset + data.size()));
+  mark_written(inode.status, {offset, offset + data.size()});
   while (!data.empty()) {
     const uint64_t block_offset = offset % kBlockBytes;
     const std::string_view piece = data.substr(0, kBlockBytes - block_offset);

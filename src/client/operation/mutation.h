@@ -7,6 +7,7 @@
 
 #include "client/operation.h"
 #include "client/session.h"
+#include "model/file_allocation.h"
 
 namespace epochfs {
 
@@ -33,11 +34,13 @@ class Mutation {
   void change_status(Inode& inode);
   void change_access(Inode& inode);
   // Each sets the modification time too. The blocks that a write covers in part must be loaded.
+  void change_content(Inode& inode);
   void resize_file(Inode& inode, uint64_t size_bytes);
   void write_data(Inode& inode, uint64_t offset, std::string_view data);
+  // Removes the blocks that `range` covers entirely. Requires change_content.
+  void punch_range(Inode& inode, const ByteRange& range);
 
  private:
-  void change_content(Inode& inode);
   void change_entry(Inode& parent, const EntryName& name, Inode& child, bool is_added);
 
   Session& session_;

@@ -21,8 +21,8 @@ struct ClientGate {
   bool is_shutting_down = false;    // Fails mutations.
 };
 
-// One attempt of an operation. Its methods are grouped in read_calls.cpp, namespace_calls.cpp and
-// file_calls.cpp.
+// One attempt of an operation. Its methods are grouped in read_calls.cpp, namespace_calls.cpp,
+// file_calls.cpp and data_calls.cpp.
 class OperationAttempt final : public Operation {
  public:
   OperationAttempt(const ClientGate& gate, OperationState& state, bool has_waited);
@@ -53,6 +53,8 @@ class OperationAttempt final : public Operation {
   Result<InodeView> set_attributes(InodeId inode_id, const AttributeChanges& changes) override;
   Result<uint64_t> write_data(InodeId inode_id, uint64_t offset, std::string_view data,
                               const WriteOptions& options) override;
+  Result<void> allocate_range(InodeId inode_id, uint64_t offset, uint64_t size_bytes,
+                              const AllocationOptions& options) override;
   Result<std::optional<FileLock>> lock_range(const FileLock& lock, LockAction action) override;
   Result<void> save_mutations() override;
   Result<void> flush_mutations() override;
@@ -90,6 +92,9 @@ class OperationAttempt final : public Operation {
   bool has_waited_;
   bool is_waiting_ = false;
 };
+
+// Fails with EFBIG if the range ends after kMaxFileBytes.
+[[nodiscard]] Result<void> check_file_range(uint64_t offset, uint64_t size_bytes);
 
 [[nodiscard]] inline InodeView make_view(const Inode& inode) {
   return {inode.inode_id, &inode.access, &inode.status};

@@ -73,7 +73,7 @@ class RecordChecker {
     RETURN_IF_ERROR(decode_inode_record(value, object_));
     object_id_ = inode_id;
     report_.set_object_count(report_.object_count() + 1);
-    used_ += get_object_cost(object_.access()) + get_block_cost(object_.inline_data().size());
+    used_ += get_record_cost(object_);
     links_.add_object(inode_id, object_);
 
     const int parent_count = object_.access().parent_ids_size();

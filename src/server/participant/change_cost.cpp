@@ -17,6 +17,8 @@ void measure_object_change(const ShardBlockStore& blocks, const proto::Object& r
       usage.removed += get_entry_cost(entry.name());
     }
   }
+  usage.added += get_reservation_cost(change.status());
+  usage.removed += get_reservation_cost(record.status());
   measure_data_change(blocks, record, change, usage);
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "model/block_set.h"
 #include "model/limits.h"
 
 namespace epochfs {
@@ -49,6 +50,18 @@ void shorten_block(std::string& block, uint64_t length_bytes) {
   block.resize(std::min<uint64_t>(block.size(), length_bytes));
 }
 
+void erase_punched_blocks(ShardBlockStore& blocks, proto::Object& record,
+                          const proto::ObjectChange& change) {
+  const BlockSet& punched = change.punched_blocks();
+  if (has_blocks(record)) {
+    for (int index = 0; index < get_run_count(punched); ++index) {
+      blocks.erase_blocks(change.inode_id(), get_run(punched, index));
+    }
+  } else if (contains_block(punched, 0)) {
+    record.mutable_inline_data()->clear();
+  }
+}
+
 // Removes the data from `retained_bytes` on, and moves the rest to where the new size keeps it.
 void truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, InodeId inode_id,
                             uint64_t retained_bytes, bool becomes_inline) {
@@ -71,7 +84,7 @@ void truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, Inod
     boundary_block = blocks.read_block(inode_id, boundary_index);
     shorten_block(boundary_block, retained_bytes % kBlockBytes);
   }
-  blocks.erase_blocks(inode_id, boundary_index, UINT64_MAX);
+  blocks.erase_blocks(inode_id, {boundary_index, UINT64_MAX});
   if (becomes_inline) {
     record.set_inline_data(std::move(boundary_block));
   } else if (!boundary_block.empty()) {
@@ -104,15 +117,25 @@ void measure_data_change(const ShardBlockStore& blocks, const proto::Object& rec
     usage.removed += get_block_cost(old_length_bytes);
     usage.added += get_block_cost(new_length_bytes);
   };
-  const auto measure_truncation = [&](uint64_t block_index, uint64_t length_bytes) {
-    replace_length(length_bytes,
-                   std::min(length_bytes, count_bytes_before(retained_bytes, block_index)));
+  const BlockSet& punched = change.punched_blocks();
+  const auto get_retained_length = [&](uint64_t block_index) {
+    return contains_block(punched, block_index) ? 0
+                                                : count_bytes_before(retained_bytes, block_index);
+  };
+  const auto measure_removal = [&](uint64_t block_index, uint64_t length_bytes) {
+    replace_length(length_bytes, std::min(length_bytes, get_retained_length(block_index)));
     return true;
   };
-  if (!has_blocks(record)) {
-    measure_truncation(0, record.inline_data().size());
-  } else if (retained_bytes < record.status().size_bytes()) {
-    blocks.visit_lengths(change.inode_id(), retained_bytes / kBlockBytes, measure_truncation);
+  if (has_blocks(record)) {
+    BlockSet shortened = punched;
+    if (retained_bytes < record.status().size_bytes()) {
+      insert_blocks(shortened, {retained_bytes / kBlockBytes, UINT64_MAX});
+    }
+    for (int index = 0; index < get_run_count(shortened); ++index) {
+      blocks.visit_lengths(change.inode_id(), get_run(shortened, index), measure_removal);
+    }
+  } else {
+    measure_removal(0, record.inline_data().size());
   }
 
   for (int index = 0; index < change.writes_size(); ++index) {
@@ -122,7 +145,7 @@ void measure_data_change(const ShardBlockStore& blocks, const proto::Object& rec
         change.writes(index + 1).offset() / kBlockBytes == block_index) {
       continue;  // The last write of a block decides its length.
     }
-    uint64_t length_bytes = count_bytes_before(retained_bytes, block_index);
+    uint64_t length_bytes = get_retained_length(block_index);
     if (length_bytes != 0) {
       length_bytes =
           std::min(length_bytes, get_stored_length(blocks, record, change.inode_id(), block_index));
@@ -136,6 +159,7 @@ void apply_data_change(ShardBlockStore& blocks, proto::Object& record,
                        proto::ObjectChange& change) {
   const uint64_t retained_bytes = get_retained_bytes(record, change);
   const bool becomes_inline = change.status().size_bytes() <= kMaxInlineDataBytes;
+  erase_punched_blocks(blocks, record, change);
   truncate_and_move_data(blocks, record, change.inode_id(), retained_bytes, becomes_inline);
 
   auto& writes = *change.mutable_writes();
@@ -161,7 +185,7 @@ Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object
     total_bytes += data.size();
     return total_bytes <= kMaxReadBytes;
   };
-  const uint64_t file_block_count = (record.status().size_bytes() + kBlockBytes - 1) / kBlockBytes;
+  const uint64_t file_block_count = get_block_count(record.status().size_bytes());
   const uint64_t begin_index = std::min(range.first_block_index(), file_block_count);
   const uint64_t end_index = std::min(begin_index + range.block_count(), file_block_count);
   if (begin_index == end_index) {

@@ -16,12 +16,12 @@ struct UsageChange {
   Space removed;
 };
 
-// Adds the cost of the truncation and the writes of `change` to `usage`.
+// Adds the cost of the truncation, the punches and the writes of `change` to `usage`.
 void measure_data_change(const ShardBlockStore& blocks, const proto::Object& record,
                          const proto::ObjectChange& change, UsageChange& usage);
 
-// Applies the truncation and the writes to `blocks` and to the inline data of `record`. Moves the
-// data out of `change`.
+// Applies the truncation, the punches and the writes to `blocks` and to the inline data of
+// `record`. Moves the data out of `change`.
 void apply_data_change(ShardBlockStore& blocks, proto::Object& record, proto::ObjectChange& change);
 
 // Appends the stored blocks in `range` to `reply`, and their size to `total_bytes`. Fails once that

@@ -53,11 +53,11 @@ void OrphanCollector::recheck_orphans(const KeyRange& range) {
 Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& record) {
   set_orphan_state(inode_id, false);
   tables_.objects.erase_inode(inode_id);
-  Space cost = get_object_cost(record.access()) + get_block_cost(record.inline_data().size());
+  Space cost = get_record_cost(record);
   if (record.status().size_bytes() <= kMaxInlineDataBytes) {
     return cost;
   }
-  const auto erased = tables_.blocks.erase_blocks(inode_id, 0, kImmediateBlockCount);
+  const auto erased = tables_.blocks.erase_blocks(inode_id, {0, UINT64_MAX}, kImmediateBlockCount);
   cost.bytes += erased.cost_bytes;
   if (erased.block_count == kImmediateBlockCount) {
     PROBE("participant.deferred_block_deletion");
@@ -102,7 +102,7 @@ Space OrphanCollector::erase_garbage_blocks() {
   uint64_t remaining_count = kBlocksPerStep;
   while (remaining_count > 0 && !garbage_ids_.empty()) {
     const InodeId inode_id = *garbage_ids_.begin();
-    const auto erased = tables_.blocks.erase_blocks(inode_id, 0, remaining_count);
+    const auto erased = tables_.blocks.erase_blocks(inode_id, {0, UINT64_MAX}, remaining_count);
     cost.bytes += erased.cost_bytes;
     remaining_count -= erased.block_count;
     if (remaining_count > 0) {

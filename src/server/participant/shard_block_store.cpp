@@ -36,9 +36,9 @@ std::string ShardBlockStore::read_block(InodeId inode_id, uint64_t block_index) 
   return records_.get_value(encode_block_key(inode_id, block_index)).value_or("");
 }
 
-void ShardBlockStore::visit_lengths(InodeId inode_id, uint64_t begin_index,
+void ShardBlockStore::visit_lengths(InodeId inode_id, const BlockRun& run,
                                     LengthVisitor visitor) const {
-  records_.scan_range(encode_length_key(inode_id, begin_index), encode_length_key(inode_id + 1, 0),
+  records_.scan_range(encode_length_key(inode_id, run.begin), encode_length_key(inode_id, run.end),
                       [&](std::string_view key, std::string_view value) {
                         return visitor(decode_block_index(key), decode_length(value));
                       });
@@ -65,11 +65,11 @@ void ShardBlockStore::write_block(InodeId inode_id, uint64_t block_index, std::s
   }
 }
 
-ShardBlockStore::ErasedBlocks ShardBlockStore::erase_blocks(InodeId inode_id, uint64_t begin_index,
+ShardBlockStore::ErasedBlocks ShardBlockStore::erase_blocks(InodeId inode_id, const BlockRun& run,
                                                             uint64_t count_limit) {
   std::vector<uint64_t> block_indexes;
   uint64_t cost_bytes = 0;
-  visit_lengths(inode_id, begin_index, [&](uint64_t block_index, uint64_t length_bytes) {
+  visit_lengths(inode_id, run, [&](uint64_t block_index, uint64_t length_bytes) {
     if (block_indexes.size() == count_limit) {
       return false;
     }

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "model/block_set.h"
 #include "model/identifiers.h"
 #include "storage/record_store.h"
 
@@ -24,8 +25,8 @@ class ShardBlockStore {
   // A hole has length 0 and empty data.
   [[nodiscard]] uint64_t get_length(InodeId inode_id, uint64_t block_index) const;
   [[nodiscard]] std::string read_block(InodeId inode_id, uint64_t block_index) const;
-  // Visits the stored blocks from `begin_index` on.
-  void visit_lengths(InodeId inode_id, uint64_t begin_index, LengthVisitor visitor) const;
+  // Visits the stored blocks in `run`.
+  void visit_lengths(InodeId inode_id, const BlockRun& run, LengthVisitor visitor) const;
   // Visits the stored blocks in [begin_index, end_index).
   void visit_blocks(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
                     BlockVisitor visitor) const;
@@ -37,8 +38,9 @@ class ShardBlockStore {
     uint64_t block_count = 0;
     uint64_t cost_bytes = 0;
   };
-  // Erases the first `count_limit` stored blocks from `begin_index` on.
-  ErasedBlocks erase_blocks(InodeId inode_id, uint64_t begin_index, uint64_t count_limit);
+  // Erases the first `count_limit` stored blocks in `run`.
+  ErasedBlocks erase_blocks(InodeId inode_id, const BlockRun& run,
+                            uint64_t count_limit = UINT64_MAX);
 
  private:
   RecordStore& records_;
