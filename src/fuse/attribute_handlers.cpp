@@ -8,10 +8,12 @@
 #include "fuse/attribute_conversion.h"
 #include "fuse/handlers.h"
 #include "model/limits.h"
-#include "model/range_map.h"
+#include "model/posix_acl.h"
 
 namespace epochfs {
 namespace {
+
+using Verdict = InodeFences::Verdict;
 
 constexpr uint64_t kStatfsBlockBytes = 4 * kKiB;
 
@@ -19,46 +21,45 @@ std::optional<uint64_t> get_file_handle(const fuse_file_info* info) {
   return info == nullptr ? std::nullopt : std::optional(info->fh);
 }
 
-Result<void> get_attributes(FuseRequest& request, Operation& operation, InodeId inode_id,
-                            std::optional<uint64_t> file_handle) {
-  FuseAdapter& adapter = get_adapter(request.handle);
-  if (file_handle) {
-    RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
+// The body of a GETATTR, which is also the request at which InodeFences stops a system call.
+struct AttributeReader {
+  Result<void> operator()(FuseRequest& request, Operation& operation) {
+    FuseAdapter& adapter = get_adapter(request.handle);
+    if (file_handle) {
+      RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
+    }
+    InodeFences& fences = adapter.get_fences();
+    RequestRunner& runner = adapter.get_runner();
+    if (fences.has_stale_data(inode_id)) {
+      fences.wait_for_data(
+          inode_id, [&runner, held = request.shared_from_this()] { runner.run_request(held); });
+      return tl::unexpected(Error{kPostponed});
+    }
+    if (!may_pass_fence && fences.has_stale_names(inode_id)) {
+      // `held` owns this object.
+      fences.wait_for_names(inode_id, request.caller.get_thread_id(),
+                            [this, &runner, held = request.shared_from_this()](Verdict verdict) {
+                              may_pass_fence = verdict == Verdict::kPass;
+                              if (verdict == Verdict::kRestart) {
+                                runner.fail_request(held, std::errc{ESTALE});
+                              } else {
+                                runner.run_request(held);
+                              }
+                            });
+      return tl::unexpected(Error{kPostponed});
+    }
+    ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
+    adapter.reply_with_attributes(request, inode);
+    return {};
   }
-  if (adapter.get_fences().has_stale_data(inode_id)) {
-    adapter.get_fences().wait_for_data(inode_id, [&adapter, held = request.shared_from_this()] {
-      adapter.get_runner().run_request(held);
-    });
-    return tl::unexpected(Error{kPostponed});
-  }
-  ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
-  adapter.reply_with_attributes(request, inode);
-  return {};
-}
 
-// Stale names are checked only on arrival: a system call that began before their lease was released
-// may still use them.
+  InodeId inode_id = 0;
+  std::optional<uint64_t> file_handle;
+  bool may_pass_fence = false;
+};
+
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
-  FuseAdapter& adapter = get_adapter(handle);
-  RequestRunner& runner = adapter.get_runner();
-  const FuseRequestPointer request = adapter.make_request(
-      handle,
-      [inode_id, file_handle = get_file_handle(info)](FuseRequest& current, Operation& operation) {
-        return get_attributes(current, operation, inode_id, file_handle);
-      });
-  if (!adapter.get_fences().has_stale_names(inode_id)) {
-    runner.run_request(request);
-    return;
-  }
-  runner.hold_request(request);
-  adapter.get_fences().wait_for_names(inode_id, request->caller.get_thread_id(),
-                                      [&runner, request](InodeFences::Verdict verdict) {
-                                        if (verdict == InodeFences::Verdict::kRestart) {
-                                          runner.fail_request(request, std::errc{ESTALE});
-                                        } else {
-                                          runner.run_request(request);
-                                        }
-                                      });
+  get_adapter(handle).run_request(handle, AttributeReader{inode_id, get_file_handle(info)});
 }
 
 AttributeChanges decode_changes(const struct stat& attributes, int field_mask) {
@@ -97,7 +98,8 @@ Result<void> set_attributes(FuseRequest& request, Operation& operation, InodeId 
   const Caller& caller = request.caller;
   const bool needs_check = !file_handle && needs_permission_check(request, operation);
   const bool has_clear_flag = (field_mask & FUSE_SET_ATTR_KILL_SUID) != 0;
-  if (needs_check || has_clear_flag || field_mask == 0) {
+  std::string acl_value;
+  if (needs_check || has_clear_flag || field_mask == 0 || changes.mode) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     if (needs_check) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
@@ -106,6 +108,12 @@ Result<void> set_attributes(FuseRequest& request, Operation& operation, InodeId 
     if (has_clear_flag ||
         (field_mask == 0 && (caller.is_owner(*access) || caller.check_access(*access, W_OK)))) {
       clear_set_id_bits(caller, *access, changes);
+    }
+    if (std::optional<PosixAcl> acl = PosixAcl::find_in(*access);
+        acl && (field_mask & FUSE_SET_ATTR_MODE) != 0) {
+      acl->set_mode_bits(*changes.mode);
+      acl_value = acl->encode_value();
+      changes.extended_attribute = {kAccessAclName, acl_value};
     }
   }
   ASSIGN_OR_RETURN(const InodeView inode, operation.set_attributes(inode_id, changes));
@@ -118,7 +126,7 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* attribu
                     fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
   const AttributeChanges changes = decode_changes(*attributes, field_mask);
-  const FuseRequestPointer request = adapter.make_request(
+  const FuseRequestPointer request = adapter.make_mutation_request(
       handle, [=, file_handle = get_file_handle(info)](FuseRequest& current, Operation& operation) {
         return set_attributes(current, operation, inode_id, changes, field_mask, file_handle);
       });
@@ -129,11 +137,9 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* attribu
     return;
   }
   // Earlier stores to mapped pages must precede a loosening, and must not replace a given time.
-  const KernelInode* inode = adapter.get_cache().find_inode(inode_id);
-  const bool may_loosen_subtree = inode != nullptr && inode->is_directory &&
-                                  (changes.mode || changes.user_id || changes.group_id);
-  adapter.run_after_write_back(may_loosen_subtree ? kAllKeys : make_object_range(inode_id), 0,
-                               request);
+  const bool may_loosen = changes.mode || changes.user_id || changes.group_id;
+  adapter.run_after_write_back(
+      may_loosen ? adapter.get_protected_range(inode_id) : make_object_range(inode_id), 0, request);
 }
 
 void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {

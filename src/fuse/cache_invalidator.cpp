@@ -156,8 +156,9 @@ void CacheInvalidator::expire_directory(InodeId directory_id) {
 
 void CacheInvalidator::drop_unused_names() {
   if (cache_.has_unused_names()) {
-    for (auto& [parent_id, names] : cache_.take_unused_names()) {
-      notifier_.invalidate_names(parent_id, std::move(names), [] {});
+    for (const auto& entry : cache_.take_unused_names()) {
+      notifier_.invalidate_names(entry.first, entry.second,
+                                 [this, entry] { cache_.confirm_drop(entry.first, entry.second); });
     }
   }
 }
@@ -178,8 +179,7 @@ bool CacheInvalidator::is_finished_or_stalled(const Batch& batch) const {
     return true;
   }
   const Duration idle_duration = runtime_.get_time() - batch.progress_time;
-  if (idle_duration < kStallTimeout ||
-      (blocked_request_counts_.empty() && !fences_.has_name_waiters())) {
+  if (idle_duration < kStallTimeout || !has_blocked_requests()) {
     return false;
   }
   // Any blocked request can block a directory, because a rename waits for one lock with another.

@@ -46,6 +46,9 @@ class CacheInvalidator final : public UpperCache {
   // may have locked, or 0.
   void add_blocked_request(InodeId file_id);
   void remove_blocked_request(InodeId file_id);
+  [[nodiscard]] bool has_blocked_requests() const {
+    return !blocked_request_counts_.empty() || fences_.has_name_waiters();
+  }
 
  private:
   struct Batch {

@@ -6,16 +6,13 @@
 
 #include <algorithm>
 
+#include "model/posix_acl.h"
+
 namespace epochfs {
 
 Result<void> Caller::check_access(const proto::Access& access, uint32_t mask) const {
-  const auto is_granted = [&](uint32_t shift) { return ((access.mode() >> shift) & mask) == mask; };
-  bool is_permitted = is_granted(0);
-  if (access.user_id() == user_id_) {
-    is_permitted = is_granted(6);
-  } else if (is_granted(3) != is_permitted && is_group_member(access.group_id())) {
-    is_permitted = is_granted(3);
-  }
+  const bool is_permitted = is_access_granted(
+      access, user_id_, [this](uint32_t group_id) { return is_group_member(group_id); }, mask);
   const bool is_search_or_read =
       access.type() == proto::FILE_TYPE_DIRECTORY ? (mask & W_OK) == 0 : mask == R_OK;
   if (is_permitted || has_capability(CAP_DAC_OVERRIDE) ||
@@ -69,9 +66,12 @@ uint32_t Caller::get_set_id_bits_to_clear(const proto::Access& access) const {
   }
   const uint32_t mode = access.mode();
   const bool clears_group_bit =
-      (mode & S_ISGID) != 0 && ((mode & S_IXGRP) != 0 || !(is_group_member(access.group_id()) ||
-                                                           has_capability(CAP_FSETID)));
+      (mode & S_ISGID) != 0 && ((mode & S_IXGRP) != 0 || !may_keep_set_group_id(access));
   return (mode & S_ISUID) | (clears_group_bit ? S_ISGID : 0);
+}
+
+bool Caller::may_keep_set_group_id(const proto::Access& access) const {
+  return is_root() || is_group_member(access.group_id()) || has_capability(CAP_FSETID);
 }
 
 const ThreadStatus& Caller::get_thread_status() const {

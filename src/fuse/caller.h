@@ -37,6 +37,7 @@ class Caller {
 
   // Returns the set-id bits of `access` that a write, truncation or chown by this caller removes.
   [[nodiscard]] uint32_t get_set_id_bits_to_clear(const proto::Access& access) const;
+  [[nodiscard]] bool may_keep_set_group_id(const proto::Access& access) const;
 
  private:
   [[nodiscard]] const ThreadStatus& get_thread_status() const;

@@ -29,7 +29,8 @@ void handle_status(FuseAdapter& adapter, const ControlRequest& request,
        on_reply = std::move(on_reply)](const Result<proto::ClusterStatusReply>& cluster) {
         json report = encode_status(status, cluster, /*includes_paths=*/is_from_owner);
         report["kernel"] = {{"inode_count", adapter.get_cache().get_inode_count()},
-                            {"name_count", adapter.get_cache().get_name_count()}};
+                            {"name_count", adapter.get_cache().get_name_count()},
+                            {"request_counts", adapter.get_channel().get_request_counts()}};
         report["probes"] = get_probe_counts();
         on_reply(std::move(report));
       });

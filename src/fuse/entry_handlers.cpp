@@ -18,17 +18,6 @@ struct EntryName {
   std::string name;
 };
 
-FuseRequestPointer make_mutation_request(fuse_req_t handle, FuseRequest::Body body) {
-  FuseAdapter& adapter = get_adapter(handle);
-  adapter.get_fences().end_system_call(fuse_req_ctx(handle)->pid);
-  return adapter.make_request(handle, std::move(body));
-}
-
-void run_mutation(fuse_req_t handle, FuseRequest::Body body) {
-  RequestRunner& runner = get_adapter(handle).get_runner();
-  runner.run_request(make_mutation_request(handle, std::move(body)));
-}
-
 Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry,
                               const InodeView& child) {
   const fuse_entry_param parameters =
@@ -60,20 +49,18 @@ Result<void> recheck_removal(const FuseRequest& request, Operation& operation,
 
 void create_entry(fuse_req_t handle, EntryName entry, mode_t mode, dev_t device_number,
                   std::string symlink_target) {
-  run_mutation(handle,
-               [mode, device_number, entry = std::move(entry), target = std::move(symlink_target)](
-                   FuseRequest& request, Operation& operation) -> Result<void> {
-                 RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
-                 const CreateOptions options{.type = get_file_type(mode),
-                                             .mode = mode & kModeMask,
-                                             .user_id = request.caller.get_user_id(),
-                                             .group_id = request.caller.get_group_id(),
-                                             .symlink_target = target,
-                                             .device_number = device_number};
-                 ASSIGN_OR_RETURN(const InodeView child,
-                                  operation.create_object(entry.parent_id, entry.name, options));
-                 return reply_with_entry(request, entry, child);
-               });
+  get_adapter(handle).run_mutation(
+      handle,
+      [mode, device_number, entry = std::move(entry), target = std::move(symlink_target)](
+          FuseRequest& request, Operation& operation) -> Result<void> {
+        const CreateOptions options{.type = get_file_type(mode),
+                                    .mode = mode & kModeMask,
+                                    .symlink_target = target,
+                                    .device_number = device_number};
+        ASSIGN_OR_RETURN(const InodeView child,
+                         create_object(request, operation, entry.parent_id, entry.name, options));
+        return reply_with_entry(request, entry, child);
+      });
 }
 
 void handle_mknod(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
@@ -91,7 +78,7 @@ void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id,
 
 // A new link can loosen access to the file, so its mapped pages are written back first.
 void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
-  const FuseRequestPointer link_request = make_mutation_request(
+  const FuseRequestPointer link_request = get_adapter(handle).make_mutation_request(
       handle,
       [inode_id, entry = EntryName{parent_id, name}](FuseRequest& request,
                                                      Operation& operation) -> Result<void> {
@@ -105,14 +92,15 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
 
 template <Result<void> (Operation::*Remove)(InodeId, std::string_view)>
 void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
-  run_mutation(handle,
-               [entry = EntryName{parent_id, name}](FuseRequest& request,
-                                                    Operation& operation) -> Result<void> {
-                 RETURN_IF_ERROR(recheck_removal(request, operation, entry));
-                 RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
-                 get_adapter(request.handle).get_cache().remove_name(entry.parent_id, entry.name);
-                 return reply_with_success(request);
-               });
+  get_adapter(handle).run_mutation(
+      handle,
+      [entry = EntryName{parent_id, name}](FuseRequest& request,
+                                           Operation& operation) -> Result<void> {
+        RETURN_IF_ERROR(recheck_removal(request, operation, entry));
+        RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
+        get_adapter(request.handle).get_cache().remove_name(entry.parent_id, entry.name);
+        return reply_with_success(request);
+      });
 }
 
 // The kernel moves the dentry that it had before the request, and so would move a stale one out of
@@ -149,10 +137,10 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
   const RenameMode mode = flags == RENAME_EXCHANGE    ? RenameMode::kExchange
                           : flags == RENAME_NOREPLACE ? RenameMode::kNoReplace
                                                       : RenameMode::kReplace;
-  const FuseRequestPointer rename_request =
-      make_mutation_request(handle, [mode, source = EntryName{source_parent_id, source_name},
-                                     target = EntryName{target_parent_id, target_name}](
-                                        FuseRequest& request, Operation& operation) {
+  const FuseRequestPointer rename_request = get_adapter(handle).make_mutation_request(
+      handle, [mode, source = EntryName{source_parent_id, source_name},
+               target = EntryName{target_parent_id, target_name}](FuseRequest& request,
+                                                                  Operation& operation) {
         return rename_entry(request, operation, source, target, mode);
       });
   // A move between directories can loosen access to everything below the moved entry.

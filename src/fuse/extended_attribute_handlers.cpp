@@ -1,12 +1,13 @@
-// GETXATTR, LISTXATTR, SETXATTR and REMOVEXATTR.
+// GETXATTR, LISTXATTR, SETXATTR and REMOVEXATTR, also for POSIX ACLs.
 
+#include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <string>
 
 #include "fuse/handlers.h"
+#include "model/posix_acl.h"
 
 namespace epochfs {
 namespace {
@@ -15,20 +16,17 @@ constexpr std::string_view kUserPrefix = "user.";
 constexpr std::string_view kTrustedPrefix = "trusted.";
 constexpr std::string_view kSecurityPrefix = "security.";
 
-// Excludes the "system." namespace: an ACL that is stored but not enforced would mislead.
+bool is_acl_name(std::string_view name) {
+  return name == kAccessAclName || name == kDefaultAclName;
+}
+
 Result<void> validate_namespace(std::string_view name) {
   if (name.starts_with(kUserPrefix) || name.starts_with(kTrustedPrefix) ||
-      name.starts_with(kSecurityPrefix)) {
+      name.starts_with(kSecurityPrefix) || is_acl_name(name)) {
     return {};
   }
   return make_error(std::errc::not_supported, "extended attribute {:?} has an unknown namespace",
                     name);
-}
-
-const std::string* find_value(const proto::Access& access, std::string_view name) {
-  const auto& attributes = access.extended_attributes();
-  const auto attribute = std::ranges::find(attributes, name, &proto::ExtendedAttribute::name);
-  return attribute == attributes.end() ? nullptr : &attribute->value();
 }
 
 // A request with `capacity_bytes` of 0 asks only for the size.
@@ -62,11 +60,11 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
                                         Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access,
                          get_checked_access(request, operation, inode_id, name, R_OK));
-        const std::string* value = find_value(*access, name);
-        if (value == nullptr) {
+        const proto::ExtendedAttribute* attribute = find_extended_attribute(*access, name);
+        if (attribute == nullptr) {
           return tl::unexpected(Error{std::errc::no_message_available});
         }
-        return reply_with_value(request, *value, capacity_bytes);
+        return reply_with_value(request, attribute->value(), capacity_bytes);
       });
 }
 
@@ -84,16 +82,56 @@ void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_by
       });
 }
 
+// An access ACL also sets the mode, and is stored only if it says more than that.
+Result<void> change_acl(const FuseRequest& request, Operation& operation, InodeId inode_id,
+                        const std::string& name, const std::optional<std::string>& value) {
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  if (needs_permission_check(request, operation)) {
+    RETURN_IF_ERROR(request.caller.check_changes(*access, {.mode = access->mode()}));
+  }
+  AttributeChanges changes;
+  if (find_extended_attribute(*access, name) != nullptr) {
+    changes.extended_attribute = {name, std::nullopt};
+  }
+  if (value) {
+    ASSIGN_OR_RETURN(const PosixAcl acl, PosixAcl::decode_value(*value));
+    if (name == kDefaultAclName || acl.is_extended()) {
+      changes.extended_attribute = {name, *value};
+    }
+    if (name == kAccessAclName) {
+      changes.mode = (access->mode() & ~ACCESSPERMS) | acl.get_mode_bits();
+      if ((*changes.mode & S_ISGID) != 0 && !request.caller.may_keep_set_group_id(*access)) {
+        *changes.mode &= ~S_ISGID;
+      }
+    }
+  }
+  if (changes.mode || changes.extended_attribute) {
+    RETURN_IF_ERROR(operation.set_attributes(inode_id, changes));
+    get_adapter(request.handle).record_change(inode_id);
+  }
+  return reply_with_success(request);
+}
+
 // Removes the attribute if `value` is absent.
 void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
                       std::optional<std::string> value, int flags) {
-  get_adapter(handle).run_request(
+  if (is_acl_name(raw_name)) {
+    FuseAdapter& adapter = get_adapter(handle);
+    const auto body = [inode_id, name = std::string(raw_name), value = std::move(value)](
+                          FuseRequest& request, Operation& operation) {
+      return change_acl(request, operation, inode_id, name, value);
+    };
+    adapter.run_after_write_back(adapter.get_protected_range(inode_id), 0,
+                                 adapter.make_mutation_request(handle, body));
+    return;
+  }
+  get_adapter(handle).run_mutation(
       handle,
       [inode_id, flags, name = std::string(raw_name), value = std::move(value)](
           FuseRequest& request, Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access,
                          get_checked_access(request, operation, inode_id, name, W_OK));
-        const bool exists = find_value(*access, name) != nullptr;
+        const bool exists = find_extended_attribute(*access, name) != nullptr;
         if ((flags & (exists ? XATTR_CREATE : XATTR_REPLACE)) != 0) {
           return make_error(exists ? std::errc::file_exists : std::errc::no_message_available,
                             "extended attribute {:?} conflicts with flags={}", name, flags);

@@ -8,6 +8,7 @@
 
 #include "fuse/attribute_conversion.h"
 #include "fuse/handlers.h"
+#include "model/range_map.h"
 
 namespace epochfs {
 namespace {
@@ -19,8 +20,10 @@ double get_seconds(Duration duration) { return std::chrono::duration<double>(dur
 
 }  // namespace
 
-FuseAdapter::FuseAdapter(Runtime& runtime, Notifier& notifier, const FuseAdapterOptions& options)
+FuseAdapter::FuseAdapter(Runtime& runtime, const FuseChannel& channel, Notifier& notifier,
+                         const FuseAdapterOptions& options)
     : runtime_(runtime),
+      channel_(channel),
       notifier_(notifier),
       options_(options),
       cache_(options.max_name_count),
@@ -51,6 +54,17 @@ FuseRequestPointer FuseAdapter::make_request(fuse_req_t handle, FuseRequest::Bod
                                        std::move(body));
 }
 
+FuseRequestPointer FuseAdapter::make_mutation_request(fuse_req_t handle, FuseRequest::Body body) {
+  fences_.end_system_call(fuse_req_ctx(handle)->pid);
+  FuseRequestPointer request = make_request(handle, std::move(body));
+  request->is_mutation = true;
+  return request;
+}
+
+void FuseAdapter::run_mutation(fuse_req_t handle, FuseRequest::Body body) {
+  runner_->run_request(make_mutation_request(handle, std::move(body)));
+}
+
 void FuseAdapter::run_request(fuse_req_t handle, FuseRequest::Body body) {
   runner_->run_request(make_request(handle, std::move(body)));
 }
@@ -73,20 +87,25 @@ void FuseAdapter::run_after_write_back(const KeyRange& range, InodeId excluded_i
   }
 }
 
+KeyRange FuseAdapter::get_protected_range(InodeId inode_id) {
+  const KernelInode* inode = cache_.find_inode(inode_id);
+  return inode != nullptr && inode->is_directory ? kAllKeys : make_object_range(inode_id);
+}
+
 fuse_entry_param FuseAdapter::make_entry(const FuseRequest& request, InodeId parent_id,
                                          std::string_view name, const InodeView* child) {
-  const Duration timeout = get_cache_timeout();
+  const Duration lease_timeout = get_lease_timeout();
   fuse_entry_param entry{};
   if (child != nullptr) {
     entry.ino = child->inode_id;
     entry.attr = make_stat(*child);
-    entry.attr_timeout = get_attribute_timeout_seconds(entry.ino, timeout);
     if (cache_.add_lookup(entry.ino, S_ISDIR(entry.attr.st_mode))) {
       client_->add_reference(entry.ino);
     }
+    entry.attr_timeout = get_seconds(choose_attribute_timeout(request, entry.attr, lease_timeout));
   }
-  const bool is_cached = timeout > Duration::zero() && !fences_.is_contended(parent_id) &&
-                         (child != nullptr || !cache_.is_full());
+  const bool is_cached = lease_timeout > Duration::zero() && !fences_.is_contended(parent_id);
+  const Duration timeout = std::max(lease_timeout, options_.entry_timeout);
   entry.entry_timeout = is_cached ? get_seconds(timeout) : 0;
   const TimePoint now = runtime_.get_time();
   cache_.record_name(parent_id, name, entry.ino, now,
@@ -101,7 +120,7 @@ void FuseAdapter::reply_with_attributes(const FuseRequest& request, const InodeV
   recent_replies_.record_reply(request.caller.get_thread_id(), 0, inode.inode_id,
                                runtime_.get_time());
   fuse_reply_attr(request.handle, &attributes,
-                  get_attribute_timeout_seconds(inode.inode_id, get_cache_timeout()));
+                  get_seconds(choose_attribute_timeout(request, attributes, get_lease_timeout())));
 }
 
 void FuseAdapter::record_listing(const FuseRequest& request, InodeId directory_id) {
@@ -117,7 +136,10 @@ void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
 
 void FuseAdapter::open_file(InodeId inode_id, fuse_file_info& info) {
   const int access_mode = info.flags & O_ACCMODE;
-  const KernelInode* inode = cache_.find_inode(inode_id);
+  KernelInode* inode = cache_.find_inode(inode_id);
+  if (inode != nullptr && std::exchange(inode->has_long_timeout, false)) {
+    notifier_.invalidate_attributes(inode_id);
+  }
   // The page cache would split an append at a page boundary, and store it at a stale offset.
   const OpenFile file{.discard_count = client_->get_discard_count(),
                       .saved_change_count = inode == nullptr ? 0 : inode->change_count,
@@ -163,12 +185,29 @@ void FuseAdapter::record_change(InodeId inode_id) {
   }
 }
 
-Duration FuseAdapter::get_cache_timeout() const {
+Duration FuseAdapter::get_lease_timeout() const {
   return std::max(client_->get_remaining_lease_duration(), kTimeoutMargin) - kTimeoutMargin;
 }
 
-double FuseAdapter::get_attribute_timeout_seconds(InodeId inode_id, Duration timeout) const {
-  return fences_.is_invalidating(inode_id) ? 0 : get_seconds(timeout);
+// Every path walk checks the attributes of its directories, and every use of a descriptor those of
+// its file. Only these must time out with the lease.
+Duration FuseAdapter::choose_attribute_timeout(const FuseRequest& request,
+                                               const struct stat& attributes,
+                                               Duration lease_timeout) {
+  if (lease_timeout == Duration::zero() || fences_.is_invalidating(attributes.st_ino)) {
+    return Duration::zero();
+  }
+  // The reply to a mutation can take effect after the invalidation by a concurrent open.
+  if (options_.entry_timeout <= lease_timeout || request.is_mutation ||
+      !(S_ISREG(attributes.st_mode) || S_ISLNK(attributes.st_mode))) {
+    return lease_timeout;
+  }
+  KernelInode* inode = cache_.find_inode(attributes.st_ino);
+  if (inode == nullptr || inode->open_count != 0) {
+    return lease_timeout;
+  }
+  inode->has_long_timeout = true;
+  return options_.entry_timeout;
 }
 
 }  // namespace epochfs

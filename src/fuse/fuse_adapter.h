@@ -9,6 +9,7 @@
 
 #include "client/client.h"
 #include "fuse/cache_invalidator.h"
+#include "fuse/fuse_channel.h"
 #include "fuse/inode_fences.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/libfuse.h"
@@ -19,6 +20,7 @@ namespace epochfs {
 
 struct FuseAdapterOptions {
   bool is_close_durable = true;
+  Duration entry_timeout{};     // See MountOptions.
   uint64_t max_name_count = 0;  // See KernelCache.
 };
 
@@ -33,7 +35,8 @@ struct OpenFile {
 // threading rule of its Runtime.
 class FuseAdapter {
  public:
-  FuseAdapter(Runtime& runtime, Notifier& notifier, const FuseAdapterOptions& options);
+  FuseAdapter(Runtime& runtime, const FuseChannel& channel, Notifier& notifier,
+              const FuseAdapterOptions& options);
 
   // Must precede the first request. `client` must use get_invalidator() as its UpperCache.
   void attach_client(Client& client);
@@ -43,6 +46,7 @@ class FuseAdapter {
 
   [[nodiscard]] const FuseAdapterOptions& get_options() const { return options_; }
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
+  [[nodiscard]] const FuseChannel& get_channel() const { return channel_; }
   [[nodiscard]] Notifier& get_notifier() { return notifier_; }
   [[nodiscard]] Client& get_client() { return *client_; }
   [[nodiscard]] KernelCache& get_cache() { return cache_; }
@@ -51,12 +55,17 @@ class FuseAdapter {
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
   [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body);
+  // For the last request of a system call that InodeFences may have restarted.
+  [[nodiscard]] FuseRequestPointer make_mutation_request(fuse_req_t handle, FuseRequest::Body body);
   void run_request(fuse_req_t handle, FuseRequest::Body body);
+  void run_mutation(fuse_req_t handle, FuseRequest::Body body);
   // Runs `task` once the dirty mapped pages of the files in `range`, except `excluded_id`, have
   // been passed to the client: at once if there can be none.
   void run_after_write_back(const KeyRange& range, InodeId excluded_id, Task task);
   void run_after_write_back(const KeyRange& range, InodeId excluded_id,
                             const FuseRequestPointer& request);
+  // Returns a range with every object to which the permissions of `inode_id` can deny access.
+  [[nodiscard]] KeyRange get_protected_range(InodeId inode_id);
 
   // Returns the reply for a name, which is absent if `child` is nullptr, and records that the
   // kernel caches it. The reply must be sent.
@@ -75,10 +84,13 @@ class FuseAdapter {
   void record_change(InodeId inode_id);
 
  private:
-  [[nodiscard]] Duration get_cache_timeout() const;
-  [[nodiscard]] double get_attribute_timeout_seconds(InodeId inode_id, Duration timeout) const;
+  [[nodiscard]] Duration get_lease_timeout() const;
+  [[nodiscard]] Duration choose_attribute_timeout(const FuseRequest& request,
+                                                  const struct stat& attributes,
+                                                  Duration lease_timeout);
 
   Runtime& runtime_;
+  const FuseChannel& channel_;
   Notifier& notifier_;
   FuseAdapterOptions options_;
   KernelCache cache_;

@@ -93,6 +93,16 @@ void FuseChannel::wait_for_replies() const {
   }
 }
 
+std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
+  std::map<std::string, uint64_t> counts;
+  for (uint32_t opcode = 0; opcode < request_counts_.size(); ++opcode) {
+    if (request_counts_[opcode] != 0) {
+      counts[get_opcode_name(opcode)] += request_counts_[opcode];
+    }
+  }
+  return counts;
+}
+
 void* FuseChannel::get_handler_context(fuse_req_t handle) {
   return static_cast<FuseChannel*>(fuse_req_userdata(handle))->handler_context_;
 }
@@ -122,12 +132,7 @@ void FuseChannel::serve_requests(Worker& worker, char* buffer) {
   uint32_t consecutive_count = 0;
   auto poll_deadline = std::chrono::steady_clock::now() + options_.busy_poll_duration;
   while (!is_stopping_) {
-    const ssize_t size_bytes = read(descriptor, buffer, kRequestBufferBytes);
-    if (size_bytes > 0) {
-      if (++consecutive_count % kBacklogRequestCount == 0) {
-        activate_worker();
-      }
-      dispatch_request(worker, buffer);
+    if (serve_request(worker, buffer, ++consecutive_count % kBacklogRequestCount == 0)) {
       poll_deadline = std::chrono::steady_clock::now() + options_.busy_poll_duration;
       continue;
     }
@@ -149,12 +154,41 @@ void FuseChannel::serve_requests(Worker& worker, char* buffer) {
   }
 }
 
+// close(2) does not wait for the RELEASE that removes a lock, so a lock request must not pass it.
+bool FuseChannel::serve_request(Worker& worker, char* buffer, bool must_activate_worker) {
+  ++worker.read_phase;
+  const bool has_request = read(fuse_session_fd(session_), buffer, kRequestBufferBytes) > 0;
+  if (has_request && must_activate_worker) {
+    activate_worker();
+  }
+  const bool must_wait = has_request && is_lock_request(buffer);
+  if (has_request && !must_wait) {
+    dispatch_request(worker, buffer);
+  }
+  ++worker.read_phase;
+  if (must_wait) {
+    wait_for_earlier_requests();
+    dispatch_request(worker, buffer);
+  }
+  return has_request;
+}
+
+void FuseChannel::wait_for_earlier_requests() const {
+  for (const Worker& worker : workers_) {
+    const uint64_t phase = worker.read_phase;
+    while (phase % 2 == 1 && worker.read_phase == phase) {
+      std::this_thread::yield();
+    }
+  }
+}
+
 void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
   {
     DispatchScope scope(fuse_session_fd(session_), buffer);
     const fuse_buf request{.size = scope.translate_request(), .mem = buffer};
     runtime_.run_serialized([&] {
       ++worker.reply_phase;
+      ++request_counts_[std::min<size_t>(scope.get_opcode(), request_counts_.size() - 1)];
       if (is_refusing_) {
         scope.refuse_request();
       } else {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -46,6 +48,9 @@ class FuseChannel {
   // task.
   void wait_for_replies() const;
 
+  // Returns the number of requests so far, by opcode name. Must be called from a task.
+  [[nodiscard]] std::map<std::string, uint64_t> get_request_counts() const;
+
   [[nodiscard]] fuse_session* get_session() const { return session_; }
 
   [[nodiscard]] static void* get_handler_context(fuse_req_t handle);
@@ -56,6 +61,8 @@ class FuseChannel {
   struct Worker {
     std::thread thread;
     std::atomic<uint64_t> reply_phase = 0;  // Odd while it may hold unwritten replies.
+    // Odd while it may have read a RELEASE that it has not dispatched.
+    std::atomic<uint64_t> read_phase = 0;
   };
 
   FuseChannel(ThreadedRuntime& runtime, FuseChannelOptions options);
@@ -63,6 +70,9 @@ class FuseChannel {
   void run_worker(Worker& worker);
   // Returns when another worker is active and this one is idle, or when the channel stops.
   void serve_requests(Worker& worker, char* buffer);
+  // Reads and dispatches one request. Returns false, with errno set, if the read fails.
+  [[nodiscard]] bool serve_request(Worker& worker, char* buffer, bool must_activate_worker);
+  void wait_for_earlier_requests() const;
   void dispatch_request(Worker& worker, char* buffer);
   void activate_worker();
   [[nodiscard]] bool try_to_deactivate_worker();
@@ -73,6 +83,7 @@ class FuseChannel {
   fuse_session* session_ = nullptr;
   void* handler_context_ = nullptr;
   bool is_refusing_ = false;
+  std::array<uint64_t, 64> request_counts_{};  // By opcode.
   FileDescriptor stop_event_;
   std::deque<Worker> workers_;
 

@@ -1,6 +1,9 @@
 #include "fuse/handlers.h"
 
+#include <unistd.h>
+
 #include "fuse/fuse_channel.h"
+#include "model/posix_acl.h"
 
 namespace epochfs {
 
@@ -19,6 +22,19 @@ Result<void> recheck_access(const FuseRequest& request, Operation& operation, In
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   return request.caller.check_access(*access, mask);
+}
+
+Result<InodeView> create_object(const FuseRequest& request, Operation& operation, InodeId parent_id,
+                                std::string_view name, CreateOptions options) {
+  RETURN_IF_ERROR(recheck_access(request, operation, parent_id, W_OK | X_OK));
+  ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(parent_id));
+  InitialPermissions permissions =
+      derive_permissions(*parent, options.type, options.mode, fuse_req_ctx(request.handle)->umask);
+  options.mode = permissions.mode;
+  options.extended_attributes = std::move(permissions.acls);
+  options.user_id = request.caller.get_user_id();
+  options.group_id = request.caller.get_group_id();
+  return operation.create_object(parent_id, name, options);
 }
 
 void clear_set_id_bits(const Caller& caller, const proto::Access& access,

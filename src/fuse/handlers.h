@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "fuse/fuse_adapter.h"
 #include "fuse/libfuse.h"
@@ -24,6 +25,12 @@ void add_open_file_handlers(fuse_lowlevel_ops& operations);
 // Repeats the kernel's check of `mask`, which combines R_OK, W_OK and X_OK, if it may be outdated.
 [[nodiscard]] Result<void> recheck_access(const FuseRequest& request, Operation& operation,
                                           InodeId inode_id, uint32_t mask);
+
+// Creates an object for the caller. Of `options`, it sets the owner and the ACLs, and applies the
+// umask or the parent's default ACL to the mode.
+[[nodiscard]] Result<InodeView> create_object(const FuseRequest& request, Operation& operation,
+                                              InodeId parent_id, std::string_view name,
+                                              CreateOptions options);
 
 // Adds the removal of the set-id bits of `access` to `changes`.
 void clear_set_id_bits(const Caller& caller, const proto::Access& access,

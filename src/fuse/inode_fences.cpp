@@ -107,7 +107,7 @@ void InodeFences::review_name_waiters() {
 
 std::optional<InodeFences::Verdict> InodeFences::decide_verdict(NameWaiter& waiter) {
   if (!has_stale_names(waiter.directory_id)) {
-    return Verdict::kAnswer;
+    return Verdict::kFenceEnded;
   }
   const std::optional<SystemCall> call =
       waiter.is_classified ? std::nullopt : system_call_reader_(waiter.thread_id);
@@ -119,14 +119,14 @@ std::optional<InodeFences::Verdict> InodeFences::decide_verdict(NameWaiter& wait
   const bool is_revalidating = std::erase(revalidating_ids, waiter.thread_id) != 0;
   if (call->kind == SystemCallKind::kOutsidePathWalk) {
     PROBE("fuse.fence_passed");
-    return Verdict::kAnswer;
+    return Verdict::kPass;
   }
   if (call->kind == SystemCallKind::kPathWalk) {
     return std::nullopt;
   }
   if (std::exchange(restarted_calls_[waiter.thread_id], call->registers) == call->registers) {
     // A restarted entry mutation walks its path again without the lock, and may wait there.
-    return is_revalidating ? std::optional(Verdict::kAnswer) : std::nullopt;
+    return is_revalidating ? std::optional(Verdict::kPass) : std::nullopt;
   }
   PROBE("fuse.system_call_restart");
   if (call->kind == SystemCallKind::kAttributeMutation) {

@@ -27,7 +27,8 @@ namespace epochfs {
 class InodeFences {
  public:
   enum class Verdict : uint8_t {
-    kAnswer,
+    kFenceEnded,
+    kPass,     // Answer the GETATTR despite the fence.
     kRestart,  // Fail the GETATTR with ESTALE. The kernel unlocks and restarts the system call.
   };
   using VerdictCallback = std::function<void(Verdict)>;

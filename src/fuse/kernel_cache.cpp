@@ -28,6 +28,9 @@ KernelInode* KernelCache::find_inode(InodeId inode_id) {
 bool KernelCache::add_lookup(InodeId inode_id, bool is_directory) {
   KernelInode& inode = inodes_[inode_id];
   inode.is_directory = is_directory;
+  if (is_directory) {
+    aliases_.try_emplace(inode_id);
+  }
   return inode.lookup_count++ == 0;
 }
 
@@ -43,6 +46,7 @@ bool KernelCache::drop_lookups(InodeId inode_id, uint64_t count) {
   inodes_.erase(inode);
   read_write_files_.erase(inode_id);
   open_file_names_.erase(inode_id);
+  aliases_.erase(inode_id);
   return true;
 }
 
@@ -79,9 +83,11 @@ void KernelCache::close_file(InodeId inode_id, bool is_read_write) {
 
 void KernelCache::record_name(InodeId parent_id, std::string_view name, InodeId child_id,
                               TimePoint now, TimePoint expiry_time) {
+  record_alias(parent_id, name, child_id);
   const Key key = make_entry_key(parent_id, name);
   if (const auto cached = find_name(key, name); cached != names_.end()) {
     cached->second.child_id = child_id;
+    cached->second.is_being_evicted = false;
     // Concurrent replies take effect in any order.
     cached->second.expiry_time = std::max(cached->second.expiry_time, expiry_time);
     return;
@@ -104,7 +110,9 @@ void KernelCache::move_name(InodeId source_parent_id, std::string_view source_na
                             InodeId target_parent_id, std::string_view target_name,
                             bool is_exchange) {
   const auto insert_name = [this](InodeId parent_id, std::string_view name, CachedName cached) {
+    record_alias(parent_id, name, cached.child_id);
     cached.name = name;
+    cached.is_being_evicted = false;
     names_.emplace(make_entry_key(parent_id, name), std::move(cached));
   };
   std::optional<CachedName> source = take_name(source_parent_id, source_name);
@@ -115,6 +123,17 @@ void KernelCache::move_name(InodeId source_parent_id, std::string_view source_na
   if (target && is_exchange) {
     insert_name(source_parent_id, source_name, std::move(*target));
   }
+}
+
+const DirectoryAlias* KernelCache::find_outdated_alias(InodeId directory_id,
+                                                       InodeId parent_id) const {
+  const auto alias = aliases_.find(directory_id);
+  return alias != aliases_.end() && alias->second.parent_id != parent_id ? &alias->second : nullptr;
+}
+
+bool KernelCache::is_name_reused(const DirectoryAlias& alias, InodeId directory_id) {
+  const auto cached = find_name(make_entry_key(alias.parent_id, alias.name), alias.name);
+  return cached != names_.end() && cached->second.child_id != directory_id;
 }
 
 StaleState KernelCache::take_stale_state(const std::vector<KeyRange>& ranges, TimePoint now) {
@@ -145,6 +164,15 @@ StaleNames KernelCache::expire_names(InodeId directory_id, TimePoint now) {
 
 absl::btree_map<InodeId, std::vector<NameNotification>> KernelCache::take_unused_names() {
   return std::exchange(unused_names_, {});
+}
+
+void KernelCache::confirm_drop(InodeId parent_id, const std::vector<NameNotification>& names) {
+  for (const NameNotification& dropped : names) {
+    const auto cached = find_name(make_entry_key(parent_id, dropped.name), dropped.name);
+    if (cached != names_.end() && cached->second.is_being_evicted) {
+      names_.erase(cached);
+    }
+  }
 }
 
 std::vector<InodeId> KernelCache::find_mapped_files(const std::vector<KeyRange>& ranges) const {
@@ -188,15 +216,25 @@ bool KernelCache::is_idle_file(InodeId inode_id) {
   return inode != nullptr && !inode->is_directory && inode->open_count == 0;
 }
 
+void KernelCache::record_alias(InodeId parent_id, std::string_view name, InodeId child_id) {
+  if (const auto alias = aliases_.find(child_id); alias != aliases_.end()) {
+    alias->second.parent_id = parent_id;
+    alias->second.name = name;
+  }
+}
+
 void KernelCache::sweep_names(TimePoint now) {
   auto cached = names_.lower_bound(sweep_key_);
   for (uint32_t count = 0; count < kNamesPerSweep && cached != names_.end(); ++count) {
     CachedName& name = cached->second;
-    if (is_full() && is_idle_file(name.child_id)) {
-      unused_names_[cached->first.inode_id].push_back({.name = name.name});
-      name.child_id = 0;  // Stays recorded until it expires, because the drop is asynchronous.
+    const InodeId parent_id = cached->first.inode_id;
+    const bool is_absent = name.child_id == 0;
+    const bool is_gone = !inodes_.contains(parent_id) ||
+                         (is_absent ? name.expiry_time <= now : !inodes_.contains(name.child_id));
+    if (!is_gone && names_.size() > max_name_count_ && (is_absent || is_idle_file(name.child_id)) &&
+        !std::exchange(name.is_being_evicted, true)) {
+      unused_names_[parent_id].push_back({.name = name.name});
     }
-    const bool is_gone = name.expiry_time <= now && !inodes_.contains(name.child_id);
     cached = is_gone ? names_.erase(cached) : std::next(cached);
   }
   sweep_key_ = cached == names_.end() ? Key{} : cached->first;

@@ -24,7 +24,15 @@ struct KernelInode {
   uint32_t write_back_count = 0;  // Write-backs in progress.
   bool is_directory = false;
   bool was_opened = false;
-  bool has_pages = false;  // A page was filled since the last write-back started.
+  bool has_long_timeout = false;  // Its attributes may outlast the lease.
+  bool has_pages = false;         // A page was filled since the last write-back started.
+};
+
+// The dentry of a directory. The kernel keeps it after its timeout, and moves it when a lookup
+// finds the directory elsewhere.
+struct DirectoryAlias {
+  InodeId parent_id = 0;
+  std::string name;
 };
 
 // The names of one directory that must leave the kernel's cache.
@@ -44,7 +52,7 @@ struct StaleState {
 // with their expiry. Performs no I/O. Not thread-safe.
 class KernelCache {
  public:
-  // Above `max_name_count`, absent names are not cached and idle files are dropped from the kernel.
+  // Above `max_name_count`, absent names and those of idle files are evicted from the kernel.
   explicit KernelCache(uint64_t max_name_count);
 
   // Returns nullptr if the kernel does not know the inode. Valid until the next other call.
@@ -63,7 +71,11 @@ class KernelCache {
   // The kernel moves a dentry together with its timeout.
   void move_name(InodeId source_parent_id, std::string_view source_name, InodeId target_parent_id,
                  std::string_view target_name, bool is_exchange);
-  [[nodiscard]] bool is_full() const { return names_.size() >= max_name_count_; }
+  // Returns the alias of `directory_id` if that is under another parent than `parent_id`.
+  [[nodiscard]] const DirectoryAlias* find_outdated_alias(InodeId directory_id,
+                                                          InodeId parent_id) const;
+  // Whether the name of `alias` has since been reported for another object.
+  [[nodiscard]] bool is_name_reused(const DirectoryAlias& alias, InodeId directory_id);
 
   // Returns what must be invalidated for `ranges`, and forgets the names among it.
   [[nodiscard]] StaleState take_stale_state(const std::vector<KeyRange>& ranges, TimePoint now);
@@ -71,6 +83,8 @@ class KernelCache {
   [[nodiscard]] StaleNames expire_names(InodeId directory_id, TimePoint now);
   // Returns, by directory, names that are harmless but keep the kernel from forgetting a file.
   [[nodiscard]] absl::btree_map<InodeId, std::vector<NameNotification>> take_unused_names();
+  // Reports that the kernel has dropped names that take_unused_names returned.
+  void confirm_drop(InodeId parent_id, const std::vector<NameNotification>& names);
   [[nodiscard]] bool has_unused_names() const { return !unused_names_.empty(); }
   // Returns the files whose status keys are in `ranges` and that may have dirty mapped pages.
   [[nodiscard]] std::vector<InodeId> find_mapped_files(const std::vector<KeyRange>& ranges) const;
@@ -83,12 +97,14 @@ class KernelCache {
     std::string name;
     InodeId child_id = 0;
     TimePoint expiry_time;
+    bool is_being_evicted = false;
   };
   using Names = absl::btree_multimap<Key, CachedName>;
 
   [[nodiscard]] Names::iterator find_name(const Key& key, std::string_view name);
   [[nodiscard]] std::optional<CachedName> take_name(InodeId parent_id, std::string_view name);
   [[nodiscard]] bool is_idle_file(InodeId inode_id);
+  void record_alias(InodeId parent_id, std::string_view name, InodeId child_id);
   void sweep_names(TimePoint now);
   void collect_inodes(const KeyRange& range, StaleState& state) const;
   void collect_name(InodeId parent_id, CachedName cached, TimePoint now, StaleState& state);
@@ -97,6 +113,7 @@ class KernelCache {
   absl::btree_map<InodeId, KernelInode> inodes_;
   absl::btree_set<InodeId> read_write_files_;
   Names names_;
+  absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;
   Key sweep_key_;
   uint32_t insertions_since_sweep_ = 0;
   absl::btree_map<InodeId, std::vector<NameNotification>> unused_names_;

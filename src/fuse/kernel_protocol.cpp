@@ -4,15 +4,35 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <span>
+#include <string>
 
 namespace epochfs {
 namespace {
 
 // Read-ahead that waits for a lease must not hold up the RELEASE and write-back requests behind it.
 constexpr uint32_t kMaxBackgroundRequestCount = 4096;
+
+constexpr auto kOpcodeNames = std::to_array<std::pair<uint32_t, const char*>>({
+    {FUSE_LOOKUP, "lookup"},       {FUSE_FORGET, "forget"},
+    {FUSE_GETATTR, "getattr"},     {FUSE_SETATTR, "setattr"},
+    {FUSE_READLINK, "readlink"},   {FUSE_SYMLINK, "symlink"},
+    {FUSE_MKNOD, "mknod"},         {FUSE_MKDIR, "mkdir"},
+    {FUSE_UNLINK, "unlink"},       {FUSE_RMDIR, "rmdir"},
+    {FUSE_RENAME, "rename"},       {FUSE_LINK, "link"},
+    {FUSE_OPEN, "open"},           {FUSE_READ, "read"},
+    {FUSE_WRITE, "write"},         {FUSE_STATFS, "statfs"},
+    {FUSE_RELEASE, "release"},     {FUSE_FSYNC, "fsync"},
+    {FUSE_SETXATTR, "setxattr"},   {FUSE_GETXATTR, "getxattr"},
+    {FUSE_LISTXATTR, "listxattr"}, {FUSE_FLUSH, "flush"},
+    {FUSE_READDIR, "readdir"},     {FUSE_FSYNCDIR, "fsyncdir"},
+    {FUSE_CREATE, "create"},       {FUSE_READDIRPLUS, "readdirplus"},
+    {FUSE_RENAME2, "rename"},      {FUSE_BATCH_FORGET, "forget"},
+});
 
 thread_local DispatchScope* current_scope = nullptr;
 thread_local std::string buffered_replies;
@@ -55,7 +75,19 @@ void negotiate_capabilities(void* /*context*/, fuse_conn_info* connection) {
                      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
                       FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
   connection->want |= connection->capable & (FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+  // A default ACL replaces the umask, so the adapter applies both.
+  connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK);
   connection->max_background = kMaxBackgroundRequestCount;
+}
+
+bool is_lock_request(const char* request) {
+  const uint32_t opcode = load_struct<fuse_in_header>(request).opcode;
+  return opcode == FUSE_GETLK || opcode == FUSE_SETLK || opcode == FUSE_SETLKW;
+}
+
+const char* get_opcode_name(uint32_t opcode) {
+  const auto* entry = std::ranges::find(kOpcodeNames, opcode, [](auto pair) { return pair.first; });
+  return entry == kOpcodeNames.end() ? "other" : entry->second;
 }
 
 DispatchScope::DispatchScope(int device_descriptor, char* buffer)
@@ -86,6 +118,8 @@ size_t DispatchScope::translate_request() {
   return header.len;
 }
 
+uint32_t DispatchScope::get_opcode() const { return load_struct<fuse_in_header>(buffer_).opcode; }
+
 void DispatchScope::refuse_request() {
   const auto header = load_struct<fuse_in_header>(buffer_);
   if (header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET &&
@@ -98,7 +132,7 @@ void DispatchScope::refuse_request() {
 
 bool DispatchScope::has_clear_set_id_flag() {
   const char* request = current_scope->buffer_;
-  switch (load_struct<fuse_in_header>(request).opcode) {
+  switch (current_scope->get_opcode()) {
     case FUSE_OPEN:
       return (load_arguments<fuse_open_in>(request).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
     case FUSE_CREATE:
@@ -120,7 +154,7 @@ ssize_t DispatchScope::write_message(int descriptor, iovec* parts, int part_coun
     write_parts(descriptor, all_parts);
     return header.len;
   }
-  if (load_struct<fuse_in_header>(current_scope->buffer_).opcode == FUSE_INIT) {
+  if (current_scope->get_opcode() == FUSE_INIT) {
     add_init_flags(current_scope->buffer_, all_parts);
   }
   for (const iovec& part : all_parts) {

@@ -4,7 +4,7 @@
 #include <sys/uio.h>
 
 #include <cstddef>
-#include <string>
+#include <cstdint>
 
 #include "base/units.h"
 #include "fuse/libfuse.h"
@@ -19,6 +19,12 @@ inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
 // The INIT handler of every session.
 void negotiate_capabilities(void* context, fuse_conn_info* connection);
 
+// Whether `request` is a GETLK, SETLK or SETLKW.
+[[nodiscard]] bool is_lock_request(const char* request);
+
+// Returns "other" for rare and unknown opcodes.
+[[nodiscard]] const char* get_opcode_name(uint32_t opcode);
+
 // While an instance exists, libfuse dispatches one request on this thread, and the replies that the
 // thread makes are buffered. The destructor writes them.
 class DispatchScope {
@@ -31,6 +37,7 @@ class DispatchScope {
 
   // Turns a SYNCFS or DESTROY into an FSYNCDIR. Returns the size of the request.
   size_t translate_request();
+  [[nodiscard]] uint32_t get_opcode() const;
   // Fails the request with ENOTCONN, unless it takes no reply.
   void refuse_request();
 

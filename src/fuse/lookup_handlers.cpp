@@ -2,9 +2,12 @@
 
 #include <unistd.h>
 
+#include <chrono>
+#include <optional>
 #include <span>
 #include <string>
 
+#include "base/probe.h"
 #include "fuse/attribute_conversion.h"
 #include "fuse/handlers.h"
 
@@ -14,6 +17,12 @@ namespace {
 // The offsets at which a listing continues after "." and after "..".
 constexpr uint64_t kAfterSelfOffset = 1;
 constexpr uint64_t kAfterParentOffset = 2;
+
+constexpr Duration kAliasPollInterval = std::chrono::milliseconds(1);
+// The drop never completes if the caller of the LOOKUP holds or blocks the lock of the old parent.
+constexpr Duration kAliasDropTimeout = std::chrono::milliseconds(200);
+// The blocked requests may be unrelated, and wait for a disconnected office.
+constexpr Duration kUsedAliasTimeout = std::chrono::seconds(30);
 
 // Assembles the reply to one READDIR or READDIRPLUS.
 class ListingBuilder {
@@ -36,10 +45,11 @@ class ListingBuilder {
     if (entry_bytes > buffer_.size() - used_bytes_) {
       return false;
     }
-    if (has_attributes_ && entry.position >= kFirstEntryPosition) {
+    FuseAdapter& adapter = get_adapter(request_.handle);
+    if (has_attributes_ && entry.position >= kFirstEntryPosition &&
+        adapter.get_cache().find_outdated_alias(entry.child_id, directory_id_) == nullptr) {
       if (const std::optional<InodeView> child = operation_.peek_attributes(entry.child_id)) {
-        parameters =
-            get_adapter(request_.handle).make_entry(request_, directory_id_, name_, &*child);
+        parameters = adapter.make_entry(request_, directory_id_, name_, &*child);
       }
     }
     used_bytes_ += encode_entry(parameters, next_offset, entry_bytes);
@@ -109,22 +119,64 @@ void handle_opendir(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* 
   fuse_reply_err(handle, ENOSYS);
 }
 
-void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* raw_name) {
-  get_adapter(handle).run_request(
-      handle,
-      [parent_id, name = std::string(raw_name)](FuseRequest& request,
-                                                Operation& operation) -> Result<void> {
-        RETURN_IF_ERROR(recheck_access(request, operation, parent_id, X_OK));
-        Result<InodeView> child = operation.look_up_entry(parent_id, name);
-        if (!child && child.error().code != std::errc::no_such_file_or_directory) {
-          return tl::unexpected(std::move(child.error()));
-        }
-        const fuse_entry_param entry =
-            get_adapter(request.handle)
-                .make_entry(request, parent_id, name, child ? &*child : nullptr);
-        fuse_reply_entry(request.handle, &entry);
-        return {};
-      });
+// The body of a LOOKUP.
+//
+// If it finds a directory that another client moved, the kernel has to move the old dentry. For
+// that it only tries the rename lock and the lock of the old parent, and otherwise fails with
+// ESTALE. So the old dentry is dropped first. If it is in use, the reply waits until no request
+// that may hold those locks is blocked.
+struct NameResolver {
+  Result<void> operator()(FuseRequest& request, Operation& operation) {
+    FuseAdapter& adapter = get_adapter(request.handle);
+    RETURN_IF_ERROR(recheck_access(request, operation, parent_id, X_OK));
+    Result<InodeView> child = operation.look_up_entry(parent_id, name);
+    if (!child && child.error().code != std::errc::no_such_file_or_directory) {
+      return tl::unexpected(std::move(child.error()));
+    }
+    if (child && must_wait_for_alias(adapter, request, child->inode_id)) {
+      adapter.get_runtime().start_timer(kAliasPollInterval,
+                                        [&adapter, held = request.shared_from_this()] {
+                                          adapter.get_runner().run_request(held);
+                                        });
+      return tl::unexpected(Error{kPostponed});
+    }
+    const fuse_entry_param entry =
+        adapter.make_entry(request, parent_id, name, child ? &*child : nullptr);
+    fuse_reply_entry(request.handle, &entry);
+    return {};
+  }
+
+  bool must_wait_for_alias(FuseAdapter& adapter, FuseRequest& request, InodeId child_id) {
+    const DirectoryAlias* alias = adapter.get_cache().find_outdated_alias(child_id, parent_id);
+    if (alias == nullptr) {
+      return false;
+    }
+    const TimePoint now = adapter.get_runtime().get_time();
+    if (!drop_start_time) {
+      PROBE("fuse.directory_moved");
+      drop_start_time = now;
+      is_drop_complete = adapter.get_cache().is_name_reused(*alias, child_id);
+      if (!is_drop_complete) {  // `held` owns this object.
+        adapter.get_notifier().invalidate_names(
+            alias->parent_id, {{.name = alias->name}},
+            [this, held = request.shared_from_this()] { is_drop_complete = true; });
+      }
+    }
+    const Duration wait_duration = now - *drop_start_time;
+    if (adapter.get_invalidator().has_blocked_requests()) {
+      return !is_drop_complete || wait_duration < kUsedAliasTimeout;
+    }
+    return !is_drop_complete && wait_duration < kAliasDropTimeout;
+  }
+
+  InodeId parent_id = 0;
+  std::string name;
+  std::optional<TimePoint> drop_start_time;
+  bool is_drop_complete = false;
+};
+
+void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
+  get_adapter(handle).run_request(handle, NameResolver{parent_id, name});
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, uint64_t lookup_count) {

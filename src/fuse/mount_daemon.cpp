@@ -112,11 +112,12 @@ Result<void> MountDaemon::start_client() {
   notifier_ = std::make_unique<KernelNotifier>(*runtime_, *channel_);
   const FuseAdapterOptions adapter_options{
       .is_close_durable = options_.mount.is_close_durable,
+      .entry_timeout = options_.mount.entry_timeout,
       .max_name_count =
           options_.mount.memory_limit_bytes / kMemoryShareCount / kBytesPerKernelName};
   Result<void> result;
   runtime_->run_serialized([&] {
-    adapter_ = std::make_unique<FuseAdapter>(*runtime_, *notifier_, adapter_options);
+    adapter_ = std::make_unique<FuseAdapter>(*runtime_, *channel_, *notifier_, adapter_options);
     result = make_client(*runtime_, std::move(client_options), make_client_callbacks())
                  .map([&](std::unique_ptr<Client> client) {
                    client_ = std::move(client);
@@ -188,6 +189,11 @@ Result<FuseChannelOptions> MountDaemon::make_channel_options() {
   kernel_options.emplace_back("default_permissions,noatime,subtype=epochfs");
   if (mount.sync_mode != SyncMode::kIgnore && geteuid() != 0) {
     return make_sync_error("that needs root");
+  }
+  // Otherwise a fence may have to wait for that timeout.
+  if (mount.entry_timeout != Duration::zero() && !can_read_kernel_stacks()) {
+    return make_error(std::errc::operation_not_permitted,
+                      "mount option entry_timeout needs read access to /proc/PID/stack");
   }
   if (mount.sync_mode == SyncMode::kAutomatic && has_syncfs_support()) {
     Result<LoopDevice> device = attach_placeholder_device();

@@ -50,6 +50,8 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
     ASSIGN_OR_RETURN(options.disk_cache_bytes, parse_size_bytes(value));
   } else if (name == "fold_time") {
     ASSIGN_OR_RETURN(options.fold_duration, parse_duration(value));
+  } else if (name == "entry_timeout") {
+    ASSIGN_OR_RETURN(options.entry_timeout, parse_duration(value));
   } else if (name == "busy_poll") {
     ASSIGN_OR_RETURN(options.busy_poll_duration, parse_duration(value));
   } else if (name == "connect_timeout") {
@@ -69,6 +71,8 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   memory_limit=SIZE        Limit on the daemon's memory (default: 1GiB)
   disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB)
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
+  entry_timeout=DURATION   How long the kernel keeps names, if longer than the lease. They stay
+                           coherent. Needs root (default: 0)
   busy_poll=DURATION       How long a thread polls for the next request (default: 50us,
                            or 0 with fewer than 4 CPUs)
   connect_timeout=DURATION How long to wait for the first session (default: 60s)

@@ -86,11 +86,8 @@ Result<InodeView> open_existing_file(const FuseRequest& request, Operation& oper
 
 Result<void> create_file(const FuseRequest& request, Operation& operation,
                          const CreateArguments& arguments) {
-  RETURN_IF_ERROR(recheck_access(request, operation, arguments.parent_id, W_OK | X_OK));
-  Result<InodeView> file = operation.create_object(arguments.parent_id, arguments.name,
-                                                   {.mode = arguments.mode & kModeMask,
-                                                    .user_id = request.caller.get_user_id(),
-                                                    .group_id = request.caller.get_group_id()});
+  Result<InodeView> file = create_object(request, operation, arguments.parent_id, arguments.name,
+                                         {.mode = arguments.mode & kModeMask});
   if (!file && file.error().code == std::errc::file_exists &&
       (arguments.info.flags & O_EXCL) == 0) {
     file = open_existing_file(request, operation, arguments);
@@ -110,13 +107,12 @@ Result<void> create_file(const FuseRequest& request, Operation& operation,
 
 void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
                    fuse_file_info* info) {
-  FuseAdapter& adapter = get_adapter(handle);
-  adapter.get_fences().end_system_call(fuse_req_ctx(handle)->pid);
-  adapter.run_request(handle, [arguments = CreateArguments{parent_id, name, mode, *info,
-                                                           FuseChannel::must_clear_set_id_bits()}](
-                                  FuseRequest& request, Operation& operation) {
-    return create_file(request, operation, arguments);
-  });
+  get_adapter(handle).run_mutation(
+      handle, [arguments = CreateArguments{parent_id, name, mode, *info,
+                                           FuseChannel::must_clear_set_id_bits()}](
+                  FuseRequest& request, Operation& operation) {
+        return create_file(request, operation, arguments);
+      });
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {

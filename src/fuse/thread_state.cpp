@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -92,8 +93,8 @@ std::optional<SystemCallKind> classify_kernel_stack(pid_t thread_id) {
   const auto has_frame = [&](std::string_view name) {
     return stack.find(name) != std::string::npos;
   };
-  if (!has_frame("do_syscall") && !has_frame("invoke_syscall")) {
-    return std::nullopt;  // Unreadable, truncated or without symbols.
+  if (!has_frame("fuse_")) {
+    return std::nullopt;  // Unreadable or without symbols.
   }
   return std::ranges::any_of(kPathWalkFunctions, has_frame) ? SystemCallKind::kPathWalk
                                                             : SystemCallKind::kOutsidePathWalk;
@@ -130,6 +131,11 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   }
   status.has_termination_signal = (pending_mask & ~blocked_mask & kTerminationSignalMask) != 0;
   return status;
+}
+
+bool can_read_kernel_stacks() {
+  std::string line;
+  return static_cast<bool>(std::getline(open_thread_file(gettid(), "stack"), line));
 }
 
 std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {

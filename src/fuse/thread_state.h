@@ -44,5 +44,6 @@ struct SystemCall {
 // Returns the system call in which the thread sleeps. The kind is exact if the kernel stack of the
 // thread is readable, which needs root. Otherwise it is derived from the system call number.
 [[nodiscard]] std::optional<SystemCall> read_system_call(pid_t thread_id);
+[[nodiscard]] bool can_read_kernel_stacks();
 
 }  // namespace epochfs

@@ -2,8 +2,9 @@
 
 import mmap
 import os
+import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from threading import Barrier, Event
 
@@ -69,6 +70,31 @@ def test_getcwd_survives_the_recall_of_its_entry(directories, monkeypatch):
     (directories[0] / "work").rename(directories[0] / "moved")
     (directories[0] / "moved").rename(directories[0] / "work")
     assert os.getcwd() == str(directories[1] / "work")
+
+
+@pytest.mark.parametrize("is_in_use", [False, True])
+def test_moved_directory_is_found_while_a_rename_is_blocked(start_cluster, is_in_use):
+    cluster = start_cluster(servers=1, edges=0, mounts=3, rtt="10ms")
+    mover, observer, blocker = cluster.mounts
+    for name in ("old/moved", "new", "source", "target"):
+        (mover / name).mkdir(parents=True)
+    inode_number = (observer / "old/moved").stat().st_ino
+    descriptor = os.open(observer / ("old/moved" if is_in_use else "new"), os.O_RDONLY)
+    (mover / "old/moved").rename(mover / "new/moved")
+    (blocker / "source/file").touch()
+    assert (observer / "source/file").exists() and (blocker / "source/file").exists()
+    assert (observer / "new").stat() and not (observer / "target/file").exists()
+    with ThreadPoolExecutor(2) as pool:
+        cluster.signal_node("mount-2", signal.SIGSTOP)
+        try:
+            pool.submit((observer / "source/file").rename, observer / "target/file")
+            wait_until(lambda: cluster.get_status(1)["blocked_operation_count"] > 0)
+            lookup = pool.submit((observer / "new/moved").stat)
+            wait([lookup], timeout=1)
+        finally:
+            cluster.signal_node("mount-2", signal.SIGCONT)
+    assert lookup.result().st_ino == inode_number
+    os.close(descriptor)
 
 
 @needs_root

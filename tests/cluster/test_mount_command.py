@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
@@ -127,20 +128,32 @@ def test_only_a_termination_signal_interrupts_a_blocked_call(start_cluster):
     cluster.heal()
 
 
-def test_paused_mount_serves_nothing_stale_after_its_lease(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER, lease="3s")
-    first, second = (mount / "file" for mount in cluster.mounts)
-    first.write_bytes(b"old" * 5000)
-    os.utime(first, (1, 1))
-    with second.open("rb", buffering=0) as reader:
-        assert reader.read(3) == b"old"
+@pytest.mark.parametrize("entry_timeout", ["0", pytest.param("1h", marks=needs_root)])
+def test_paused_mount_serves_nothing_stale_after_its_lease(start_cluster, entry_timeout):
+    options = f"entry_timeout={entry_timeout}"
+    cluster = start_cluster(**SMALL_CLUSTER, lease="3s", mount_options=options)
+    first, second = cluster.mounts
+    (first / "file").write_bytes(b"old" * 5000)
+    os.utime(first / "file", (1, 1))
+    (first / "closed").touch(0o644)
+    with (second / "file").open("rb", buffering=0) as reader, ThreadPoolExecutor(3) as pool:
+        observers = [
+            lambda: os.pread(reader.fileno(), 3, 0),
+            (second / "created").exists,
+            lambda: (second / "closed").stat().st_mode & 0o777,
+        ]
+        assert [observe() for observe in observers] == [b"old", False, 0o644]
         cluster.signal_node("mount-1", signal.SIGSTOP)
         try:
-            first.write_bytes(b"new" * 5000)
-            os.utime(first, (1, 1))
+            (first / "file").write_bytes(b"new" * 5000)
+            os.utime(first / "file", (1, 1))
+            (first / "created").touch()
+            (first / "closed").chmod(0o600)
+            futures = [pool.submit(observe) for observe in observers]
+            assert not wait(futures, timeout=0.5).done
         finally:
             cluster.signal_node("mount-1", signal.SIGCONT)
-        assert reader.read(3) == b"new"
+        assert [future.result() for future in futures] == [b"new", True, 0o600]
 
 
 def test_discarded_epochs_fail_descriptors_and_mutations_until_recover(start_cluster):

@@ -1,6 +1,5 @@
 """System calls on one mount behave as on a local file system."""
 
-import ctypes
 import errno
 import mmap
 import os
@@ -12,22 +11,14 @@ import subprocess
 
 import pytest
 from posix_support import USER_ID, expect_errno, needs_root, run_as_user
-
-AT_FDCWD = -100
-RENAME_NOREPLACE = 1
-RENAME_EXCHANGE = 2
-FALLOC_FL_KEEP_SIZE = 1
-FALLOC_FL_PUNCH_HOLE = 2
-LIBC = ctypes.CDLL(None, use_errno=True)
-
-
-def call_libc(name, *arguments):
-    if getattr(LIBC, name)(*arguments) != 0:
-        raise OSError(ctypes.get_errno(), name)
-
-
-def rename_with_flags(source, target, flags):
-    call_libc("renameat2", AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags)
+from system_calls import (
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
+    RENAME_EXCHANGE,
+    RENAME_NOREPLACE,
+    allocate_range,
+    rename_with_flags,
+)
 
 
 @pytest.fixture
@@ -168,8 +159,7 @@ def test_fallocate_extends_and_punches(directory):
     with open(directory / "file", "w+b", buffering=0) as file:
         file.write(b"abcdef")
         os.posix_fallocate(file.fileno(), 0, 8)
-        mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
-        call_libc("fallocate", file.fileno(), mode, ctypes.c_int64(1), ctypes.c_int64(2))
+        allocate_range(file.fileno(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 1, 2)
     assert (directory / "file").read_bytes() == b"a\0\0def\0\0"
 
 
@@ -226,3 +216,51 @@ def test_root_keeps_set_id_bits_on_write_but_not_on_chown(directory):
     assert stat.S_IMODE((directory / "file").stat().st_mode) == 0o6755
     os.chown(directory / "file", USER_ID, -1)
     assert stat.S_IMODE((directory / "file").stat().st_mode) == 0o755
+
+
+def run_command(*arguments):
+    return subprocess.check_output(arguments, text=True)
+
+
+def get_acl(path):
+    return run_command(
+        "getfacl", "--omit-header", "--numeric", "--no-effective", "-p", path
+    ).split()
+
+
+@needs_root
+def test_acl_is_enforced_on_another_mount_and_follows_chmod(directories):
+    path = directories[0] / "file"
+    path.write_text("secret")
+    path.chmod(0o640)
+    assert "Permission denied" in run_as_user(directories[1], "cat file").stderr
+    run_command("setfacl", "-m", f"u:{USER_ID}:r", path)
+    assert run_as_user(directories[1], "cat file").stdout == "secret"
+    path.chmod(0o620)
+    assert "Permission denied" in run_as_user(directories[1], "cat file").stderr
+    assert get_acl(directories[1] / "file") == [
+        "user::rw-",
+        f"user:{USER_ID}:r--",
+        "group::r--",
+        "mask::-w-",
+        "other::---",
+    ]
+
+
+def test_acl_that_equals_a_mode_is_not_stored(directory):
+    (directory / "file").touch()
+    run_command("setfacl", "-m", f"u:{USER_ID}:r", directory / "file")
+    run_command("setfacl", "--set", "u::rwx,g::r,o::x", directory / "file")
+    assert stat.S_IMODE((directory / "file").stat().st_mode) == 0o741
+    assert os.listxattr(directory / "file") == []
+
+
+def test_default_acl_is_inherited_and_replaces_the_umask(directories):
+    script = f"umask 077; : > masked; setfacl -d --set u::7,u:{USER_ID}:7,g::5,o::5 .; "
+    subprocess.run(
+        ["sh", "-ec", script + "mkdir child; : > child/file"], cwd=directories[0], check=True
+    )
+    names = ("masked", "child", "child/file")
+    modes = [stat.S_IMODE((directories[1] / name).stat().st_mode) for name in names]
+    assert modes == [0o600, 0o775, 0o664]
+    assert f"user:{USER_ID}:rwx" in get_acl(directories[1] / "child" / "file")

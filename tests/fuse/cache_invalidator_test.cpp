@@ -129,7 +129,7 @@ TEST_F(CacheInvalidatorTest, PathWalkWaitsUntilStaleNamesAreInvalidated) {
   send_getattr();
   EXPECT_THAT(verdicts, IsEmpty());
   complete_jobs();
-  EXPECT_THAT(verdicts, ElementsAre(Verdict::kAnswer));
+  EXPECT_THAT(verdicts, ElementsAre(Verdict::kFenceEnded));
   EXPECT_EQ(release_count, 1);
 }
 
@@ -139,14 +139,14 @@ TEST_F(CacheInvalidatorTest, UnknownCallerWaitsUntilStaleNamesTimeOut) {
   world.run_for(kNameTimeout - 1s);
   EXPECT_THAT(verdicts, IsEmpty());
   world.run_for(1s);
-  EXPECT_THAT(verdicts, ElementsAre(Verdict::kAnswer));
+  EXPECT_THAT(verdicts, ElementsAre(Verdict::kFenceEnded));
 }
 
 TEST_F(CacheInvalidatorTest, DirectoryReadPassesTheFence) {
   raise_name_fence();
   system_call = SystemCall{SystemCallKind::kOutsidePathWalk, "getdents"};
   send_getattr();
-  EXPECT_THAT(verdicts, ElementsAre(Verdict::kAnswer));
+  EXPECT_THAT(verdicts, ElementsAre(Verdict::kPass));
 }
 
 TEST_F(CacheInvalidatorTest, EachMutationIsRestartedAtMostOnce) {
@@ -166,7 +166,7 @@ TEST_F(CacheInvalidatorTest, RestartedAttributeMutationPassesTheFenceOnce) {
   send_getattr();
   send_getattr();
   send_getattr();
-  EXPECT_THAT(verdicts, ElementsAre(Verdict::kRestart, Verdict::kAnswer));
+  EXPECT_THAT(verdicts, ElementsAre(Verdict::kRestart, Verdict::kPass));
 }
 
 TEST_F(CacheInvalidatorTest, FenceAlsoExpiresTheNamesThatWereNotRecalled) {

@@ -134,6 +134,19 @@ TEST_F(KernelCacheTest, ExpiredAbsentNamesDoNotAccumulate) {
   EXPECT_LT(cache.get_name_count(), kMaxNameCount);
 }
 
+TEST_F(KernelCacheTest, EvictedNameStaysRecordedUntilTheKernelHasDroppedIt) {
+  for (uint64_t index = 0; index < 2 * kMaxNameCount; ++index) {
+    cache.record_name(kDirectoryId, std::to_string(index), 0, kNow, kExpiryTime);
+  }
+  const std::vector<NameNotification> evicted = cache.take_unused_names().at(kDirectoryId);
+  EXPECT_EQ(cache.get_name_count(), 2 * kMaxNameCount + 3);
+  cache.record_name(kDirectoryId, evicted[0].name, 0, kNow, kExpiryTime);
+  cache.confirm_drop(kDirectoryId, evicted);
+  EXPECT_EQ(cache.get_name_count(), 2 * kMaxNameCount + 3 - (evicted.size() - 1));
+  EXPECT_EQ(take_live_names(make_name_range(kDirectoryId, evicted[0].name), kDirectoryId).size(),
+            1);
+}
+
 TEST_F(KernelCacheTest, IdleFilesAreDroppedAboveTheLimit) {
   absl::flat_hash_map<std::string, InodeId> inode_ids{{"file", kFileId}};
   for (InodeId inode_id = 100; inode_id < 100'000; ++inode_id) {
@@ -146,6 +159,7 @@ TEST_F(KernelCacheTest, IdleFilesAreDroppedAboveTheLimit) {
       for (const NameNotification& dropped : names) {
         ASSERT_TRUE(cache.drop_lookups(inode_ids.at(dropped.name), 1));
       }
+      cache.confirm_drop(parent_id, names);
     }
   }
   EXPECT_LT(cache.get_name_count(), 2 * kMaxNameCount);
