@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <boost/asio/post.hpp>
+#include <chrono>
 
 #include "base/check.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 // Bounds how long tasks that post further tasks can occupy a thread other than the loop's.
 constexpr int kMaxInlineRoundCount = 3;
+// Most tasks are shorter than the wake-up of a thread that sleeps on the mutex.
+constexpr auto kLockSpinDuration = std::chrono::microseconds(30);
 
 }  // namespace
 
@@ -22,7 +25,14 @@ void EventLoop::run_serialized(absl::FunctionRef<void()> function) {
   std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) {
     waiting_thread_count_.fetch_add(1, std::memory_order_relaxed);
-    lock.lock();
+    const auto deadline = std::chrono::steady_clock::now() + kLockSpinDuration;
+    while (std::chrono::steady_clock::now() < deadline &&
+           (owner_thread_id_.load(std::memory_order_relaxed) != std::thread::id() ||
+            !lock.try_lock())) {
+    }
+    if (!lock) {
+      lock.lock();
+    }
     waiting_thread_count_.fetch_sub(1, std::memory_order_relaxed);
   }
   owner_thread_id_.store(std::this_thread::get_id(), std::memory_order_relaxed);
