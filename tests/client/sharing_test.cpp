@@ -51,6 +51,26 @@ TEST(Sharing, AColdClientDeletesALeasedTreeInFewRequests) {
   EXPECT_THAT(writer.list_directory("/d").value(), ElementsAre());
 }
 
+TEST(Sharing, ExclusiveLeasesOnATreeBecomeEdgeBackedInFewRequests) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  create_tree(writer);
+  for (int index = 0; index < 12; ++index) {
+    ASSERT_OK(writer.create_directory(fmt::format("/d/{}/empty", index)));
+  }
+  // Removing directories prefetches the tree without edge backing, which removing files then needs.
+  TestClient& remover = cluster.add_client();
+  for (int index = 0; index < 12; ++index) {
+    ASSERT_OK(remover.remove_directory(fmt::format("/d/{}/empty", index)));
+  }
+  for (int directory_index = 0; directory_index < kDirectoryCount; ++directory_index) {
+    for (int file_index = 0; file_index < kFileCount; ++file_index) {
+      ASSERT_OK(remover.unlink_file(get_file_path(directory_index, file_index)));
+    }
+  }
+  EXPECT_LT(remover.get_status().lease_request_count, 60);
+}
+
 TEST(Sharing, ARenameBetweenShardsIsNeverSeenHalfDone) {
   SimulatedCluster cluster;
   TestClient& mover = add_writer(cluster, "/a", {.client = {.home_shard_id = 0}});

@@ -13,8 +13,8 @@ constexpr size_t kMaxHistoryCount = 16384;
 // After a recall, this many misses on the object must pass without another before requests widen.
 constexpr int kNarrowMissCount = 3;
 // The record limit doubles with each miss in the scope.
-constexpr uint64_t kBaseRecordCount = 32;
-constexpr uint32_t kMaxDoublingCount = 11;
+constexpr uint64_t kBaseRecordCount = 64;
+constexpr uint32_t kMaxDoublingCount = 10;
 // A prefetch may fill this fraction of the metadata cache, at this cost per record.
 constexpr uint64_t kCacheDivisor = 8;
 constexpr uint64_t kRecordBytes = 400;
@@ -67,7 +67,7 @@ void PrefetchPlanner::add_prefetches(const LeaseMiss& miss, Plan& plan) {
     return;
   }
   const uint64_t record_limit = std::min<uint64_t>(
-      {kBaseRecordCount << std::min(is_repeated ? scope.miss_count : 1, kMaxDoublingCount),
+      {kBaseRecordCount << std::min(is_repeated ? scope.miss_count + 1 : 0, kMaxDoublingCount),
        kMaxGrantRecordCount, context_.get_metadata_limit_bytes() / kCacheDivisor / kRecordBytes});
   proto::Prefetch prototype;
   prototype.set_record_limit(static_cast<uint32_t>(record_limit));
@@ -99,10 +99,10 @@ bool PrefetchPlanner::is_held(const EntryTarget& target, const proto::Prefetch& 
     return true;
   }
   // A large directory is granted in part, so its first entries stand for all.
-  const LeaseMode mode = cache_.get_weakest_mode(
-      {{target.child_id, kStatusPosition},
-       {target.child_id, is_directory ? kFirstEntryPosition + 1 : kStatusPosition + 1}});
-  return is_exclusive(prefetch.mode()) ? is_exclusive(mode) : is_readable(mode);
+  return cache_.get_weakest_mode(
+             {{target.child_id, kStatusPosition},
+              {target.child_id, is_directory ? kFirstEntryPosition + 1 : kStatusPosition + 1}}) >=
+         prefetch.mode();
 }
 
 }  // namespace epochfs
