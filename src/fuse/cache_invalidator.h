@@ -32,7 +32,7 @@ class CacheInvalidator final : public UpperCache {
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
   // Gives up on a file whose write-back waits for a blocked request.
   bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override;
-  // Writes back the mapped pages of `inode_ids`, however long that takes.
+  // Writes back and drops the pages of `inode_ids`, however long that takes.
   void write_back_files(const std::vector<InodeId>& inode_ids, Task on_done);
 
   // Each corrects what the kernel will wrongly infer from the reply that is being made.

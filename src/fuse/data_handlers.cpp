@@ -9,12 +9,14 @@
 #include "fuse/fuse_channel.h"
 #include "fuse/handlers.h"
 #include "model/file_allocation.h"
+#include "model/posix_acl.h"
 #include "model/range_map.h"
 
 namespace epochfs {
 namespace {
 
 constexpr uint64_t kMinPageBytes = 4 * kKiB;
+constexpr std::string_view kCapabilityName = "security.capability";
 
 // Only a complete page can be mapped.
 void record_filled_page(FuseAdapter& adapter, InodeId inode_id) {
@@ -40,20 +42,34 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
   adapter.get_runner().run_request(read_request);
 }
 
-// The body of a WRITE.
+// The body of a WRITE. For a write that bypasses the page cache, it also does what the kernel does
+// for the others: it removes file capabilities, keeps cached pages coherent, and honors O_DSYNC.
 struct DataWriter {
   Result<void> operator()(FuseRequest& request, Operation& operation) {
     FuseAdapter& adapter = get_adapter(request.handle);
     ASSIGN_OR_RETURN(const OpenFile* file, adapter.find_open_file(file_handle));
-    // The kernel follows a synchronous write with FSYNC, unless it bypasses the page cache.
+    const auto make_continuation = [&]() -> Task {
+      return
+          [&adapter, held = request.shared_from_this()] { adapter.get_runner().run_request(held); };
+    };
     const bool must_save = file->is_direct && (flags & O_DSYNC) != 0;
     if (!is_written) {
-      RETURN_IF_ERROR(write_data(adapter, request, operation, *file));
+      ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+      if (file->is_direct && find_extended_attribute(*access, kCapabilityName) != nullptr) {
+        RETURN_IF_ERROR(operation.set_attributes(
+            inode_id, {.extended_attribute = ExtendedAttributeChange{kCapabilityName}}));
+        adapter.get_runtime().post_task(make_continuation());
+        return tl::unexpected(Error{kPostponed});
+      }
+      RETURN_IF_ERROR(write_data(adapter, request, operation, *file, *access));
       is_written = true;
+      const KernelInode* inode = adapter.get_cache().find_inode(inode_id);
+      if (file->is_direct && inode != nullptr && inode->may_have_pages()) {
+        adapter.get_invalidator().write_back_files({inode_id}, make_continuation());
+        return tl::unexpected(Error{kPostponed});
+      }
       if (must_save) {
-        adapter.get_runtime().post_task([&adapter, held = request.shared_from_this()] {
-          adapter.get_runner().run_request(held);
-        });
+        adapter.get_runtime().post_task(make_continuation());
         return tl::unexpected(Error{kPostponed});
       }
     }
@@ -65,11 +81,10 @@ struct DataWriter {
   }
 
   Result<void> write_data(FuseAdapter& adapter, const FuseRequest& request, Operation& operation,
-                          const OpenFile& file) const {
+                          const OpenFile& file, const proto::Access& access) const {
     WriteOptions options{.is_append = (flags & O_APPEND) != 0};
     if (clears_set_id_bits) {
-      ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-      options.mode_bits_to_clear = request.caller.get_set_id_bits_to_clear(*access);
+      options.mode_bits_to_clear = request.caller.get_set_id_bits_to_clear(access);
     }
     ASSIGN_OR_RETURN(const uint64_t actual_offset,
                      operation.write_data(inode_id, offset, request.data, options));
@@ -95,7 +110,9 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, size
                   off_t offset, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
   const bool is_write_back = info->writepage != 0;
-  if (!is_write_back && size_bytes >= kMinPageBytes) {
+  const Result<OpenFile*> file = adapter.find_open_file(info->fh);
+  const bool is_direct = file && (*file)->is_direct;
+  if (!is_direct && !is_write_back && size_bytes >= kMinPageBytes) {
     record_filled_page(adapter, inode_id);
   }
   const FuseRequestPointer request = adapter.make_request(
@@ -106,7 +123,8 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, size
                          .clears_set_id_bits = FuseChannel::must_clear_set_id_bits()});
   request->locked_file_id = inode_id;
   request->data = {data, size_bytes};
-  adapter.get_runner().run_request(request);
+  // A dirty mapped page that was written back later would undo the write.
+  adapter.run_after_write_back(is_direct ? make_object_range(inode_id) : KeyRange{}, 0, request);
 }
 
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t offset,

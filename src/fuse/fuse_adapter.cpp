@@ -140,11 +140,12 @@ void FuseAdapter::open_file(InodeId inode_id, fuse_file_info& info) {
   if (inode != nullptr && std::exchange(inode->has_long_timeout, false)) {
     notifier_.invalidate_attributes(inode_id);
   }
-  // The page cache would split an append at a page boundary, and store it at a stale offset.
+  // The page cache would split a write at a partial page, add a GETXATTR, and store an append at a
+  // stale offset. Its pages would be dropped anyway, once the kernel sees the new mtime.
   const OpenFile file{.discard_count = client_->get_discard_count(),
                       .saved_change_count = inode == nullptr ? 0 : inode->change_count,
                       .is_read_write = access_mode == O_RDWR,
-                      .is_direct = access_mode == O_WRONLY && (info.flags & O_APPEND) != 0};
+                      .is_direct = access_mode == O_WRONLY};
   cache_.open_file(inode_id, file.is_read_write);
   info.fh = ++last_file_handle_;
   info.keep_cache = 1;

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <chrono>
@@ -18,6 +20,16 @@ namespace {
 // A worker that finds this many requests in a row without waiting activates another one. One caller
 // alone queues up to three: a RELEASE, a FORGET and its next request.
 constexpr uint32_t kBacklogRequestCount = 4;
+constexpr uint32_t kMaxDefaultWorkerCount = 8;
+constexpr Duration kDefaultBusyPollDuration = std::chrono::microseconds(50);
+// With fewer CPUs, a polling thread takes the time of its callers.
+constexpr uint32_t kMinBusyPollCpuCount = 4;
+
+uint32_t get_cpu_count() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus)
+                                                        : std::thread::hardware_concurrency();
+}
 
 ssize_t read_message(int descriptor, void* buffer, size_t size_bytes, void* /*context*/) {
   return read(descriptor, buffer, size_bytes);
@@ -25,10 +37,18 @@ ssize_t read_message(int descriptor, void* buffer, size_t size_bytes, void* /*co
 
 }  // namespace
 
-Result<std::unique_ptr<FuseChannel>> FuseChannel::create(ThreadedRuntime& runtime,
+uint32_t get_default_worker_count() {
+  return std::clamp(get_cpu_count() / 2, 1U, kMaxDefaultWorkerCount);
+}
+
+Duration get_default_busy_poll_duration() {
+  return get_cpu_count() >= kMinBusyPollCpuCount ? kDefaultBusyPollDuration : Duration::zero();
+}
+
+Result<std::unique_ptr<FuseChannel>> FuseChannel::create(Serializer serializer,
                                                          fuse_lowlevel_ops operations,
                                                          FuseChannelOptions options) {
-  std::unique_ptr<FuseChannel> channel(new FuseChannel(runtime, std::move(options)));
+  std::unique_ptr<FuseChannel> channel(new FuseChannel(std::move(serializer), std::move(options)));
   if (!channel->stop_event_.is_valid()) {
     return make_system_error("cannot create an eventfd");
   }
@@ -36,7 +56,9 @@ Result<std::unique_ptr<FuseChannel>> FuseChannel::create(ThreadedRuntime& runtim
   for (const char* argument : {"epochfs", "-o", channel->options_.mount_options.c_str()}) {
     fuse_opt_add_arg(&arguments, argument);
   }
-  operations.init = negotiate_capabilities;
+  if (operations.init == nullptr) {
+    operations.init = negotiate_capabilities;
+  }
   channel->session_ = fuse_session_new(&arguments, &operations, sizeof(operations), channel.get());
   fuse_opt_free_args(&arguments);
   if (channel->session_ == nullptr) {
@@ -46,8 +68,8 @@ Result<std::unique_ptr<FuseChannel>> FuseChannel::create(ThreadedRuntime& runtim
   return channel;
 }
 
-FuseChannel::FuseChannel(ThreadedRuntime& runtime, FuseChannelOptions options)
-    : runtime_(runtime),
+FuseChannel::FuseChannel(Serializer serializer, FuseChannelOptions options)
+    : serializer_(std::move(serializer)),
       options_(std::move(options)),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       workers_(options_.max_worker_count) {}
@@ -186,7 +208,7 @@ void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
   {
     DispatchScope scope(fuse_session_fd(session_), buffer);
     const fuse_buf request{.size = scope.translate_request(), .mem = buffer};
-    runtime_.run_serialized([&] {
+    serializer_([&] {
       ++worker.reply_phase;
       ++request_counts_[std::min<size_t>(scope.get_opcode(), request_counts_.size() - 1)];
       if (is_refusing_) {

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -13,10 +16,14 @@
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "fuse/libfuse.h"
-#include "net/threaded_runtime.h"
 
 namespace epochfs {
+
+// The defaults suit the CPUs on which this process may run.
+[[nodiscard]] uint32_t get_default_worker_count();
+[[nodiscard]] Duration get_default_busy_poll_duration();
 
 struct FuseChannelOptions {
   std::string mount_options;  // Comma-separated, as libfuse takes them.
@@ -24,17 +31,21 @@ struct FuseChannelOptions {
   // How long a worker polls for the next request before it sleeps. Most of the cost of a request is
   // the wake-up of a sleeping thread.
   Duration busy_poll_duration{};
-  Task on_unmounted;  // Optional. Runs on a worker thread.
+  std::function<void()> on_unmounted;  // Optional. Runs on a worker thread.
 };
 
 // A libfuse session and the threads that serve it.
 //
-// Handlers run serialized with the tasks of the runtime. The system calls that read a request and
+// Handlers run under one lock. The system calls that read a request and
 // write its reply run outside that lock. SYNCFS and DESTROY, for which libfuse has no asynchronous
 // handlers, are dispatched as FSYNCDIR of the root.
 class FuseChannel {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<FuseChannel>> create(ThreadedRuntime& runtime,
+  // Runs its argument under the lock that protects the handlers, like
+  // ThreadedRuntime::run_serialized.
+  using Serializer = std::function<void(absl::FunctionRef<void()>)>;
+
+  [[nodiscard]] static Result<std::unique_ptr<FuseChannel>> create(Serializer serializer,
                                                                    fuse_lowlevel_ops operations,
                                                                    FuseChannelOptions options);
   // Aborts the connection and unmounts. Every request must have been answered.
@@ -42,13 +53,12 @@ class FuseChannel {
 
   // Mounts and starts serving. Handlers obtain `handler_context` from get_handler_context.
   [[nodiscard]] Result<void> mount_at(const std::string& mount_path, void* handler_context);
-  // Fails all further requests with ENOTCONN. Must be called from a task.
+  // Fails all further requests with ENOTCONN. Requires the lock.
   void refuse_requests() { is_refusing_ = true; }
-  // Returns once every reply that a handler has made so far is written. Must not be called from a
-  // task.
+  // Returns once every reply that a handler has made so far is written. The lock must not be held.
   void wait_for_replies() const;
 
-  // Returns the number of requests so far, by opcode name. Must be called from a task.
+  // Returns the number of requests so far, by opcode name. Requires the lock.
   [[nodiscard]] std::map<std::string, uint64_t> get_request_counts() const;
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
@@ -65,7 +75,7 @@ class FuseChannel {
     std::atomic<uint64_t> read_phase = 0;
   };
 
-  FuseChannel(ThreadedRuntime& runtime, FuseChannelOptions options);
+  FuseChannel(Serializer serializer, FuseChannelOptions options);
 
   void run_worker(Worker& worker);
   // Returns when another worker is active and this one is idle, or when the channel stops.
@@ -78,7 +88,7 @@ class FuseChannel {
   [[nodiscard]] bool try_to_deactivate_worker();
   void stop_workers();
 
-  ThreadedRuntime& runtime_;
+  Serializer serializer_;
   FuseChannelOptions options_;
   fuse_session* session_ = nullptr;
   void* handler_context_ = nullptr;

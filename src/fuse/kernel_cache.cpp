@@ -178,12 +178,10 @@ void KernelCache::confirm_drop(InodeId parent_id, const std::vector<NameNotifica
 std::vector<InodeId> KernelCache::find_mapped_files(const std::vector<KeyRange>& ranges) const {
   std::vector<InodeId> inode_ids;
   for (const InodeId inode_id : read_write_files_) {
-    const KernelInode& inode = inodes_.at(inode_id);
     const auto contains_file = [&](const KeyRange& range) {
       return range.contains(Key{inode_id, kStatusPosition});
     };
-    if ((inode.has_pages || inode.write_back_count != 0) &&
-        std::ranges::any_of(ranges, contains_file)) {
+    if (std::ranges::any_of(ranges, contains_file) && inodes_.at(inode_id).may_have_pages()) {
       inode_ids.push_back(inode_id);
     }
   }

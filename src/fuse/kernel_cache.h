@@ -26,6 +26,8 @@ struct KernelInode {
   bool was_opened = false;
   bool has_long_timeout = false;  // Its attributes may outlast the lease.
   bool has_pages = false;         // A page was filled since the last write-back started.
+
+  [[nodiscard]] bool may_have_pages() const { return has_pages || write_back_count != 0; }
 };
 
 // The dentry of a directory. The kernel keeps it after its timeout, and moves it when a lookup

@@ -8,6 +8,7 @@
 
 #include "fuse/fuse_channel.h"
 #include "fuse/notifier.h"
+#include "net/threaded_runtime.h"
 
 namespace epochfs {
 

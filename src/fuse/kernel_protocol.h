@@ -16,7 +16,7 @@ namespace epochfs {
 // Holds the largest WRITE that libfuse negotiates.
 inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
 
-// The INIT handler of every session.
+// The default INIT handler.
 void negotiate_capabilities(void* context, fuse_conn_info* connection);
 
 // Whether `request` is a GETLK, SETLK or SETLKW.

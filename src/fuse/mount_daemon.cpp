@@ -1,10 +1,8 @@
 #include "fuse/mount_daemon.h"
 
 #include <absl/strings/str_join.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <atomic>
 #include <chrono>
 
@@ -24,20 +22,10 @@ using Outcome = EventWaiter::Outcome;
 using CompletionCallback = std::function<void(Result<void>)>;
 
 constexpr Duration kStateLockTimeout = 10s;
-constexpr uint32_t kMaxWorkerCount = 8;
-constexpr Duration kDefaultBusyPollDuration = 50us;
-// With fewer CPUs, a polling thread takes the time of its callers.
-constexpr uint32_t kMinBusyPollCpuCount = 4;
 // Of the memory limit, the client gets 6/8 and KernelCache 1/8. The rest is for code and buffers.
 constexpr uint64_t kMemoryShareCount = 8;
 constexpr uint64_t kClientMemoryShareCount = 6;
 constexpr uint64_t kBytesPerKernelName = 256;
-
-uint32_t get_cpu_count() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus)
-                                                        : std::thread::hardware_concurrency();
-}
 
 tl::unexpected<Error> make_sync_error(std::string_view reason) {
   return make_error(std::errc::operation_not_permitted,
@@ -107,8 +95,9 @@ Result<void> MountDaemon::start_client() {
   ASSIGN_OR_RETURN(ClientOptions client_options, make_client_options());
   ASSIGN_OR_RETURN(network_, NetworkNode::create(options_.network));
   runtime_ = &network_->create_runtime(0);
-  ASSIGN_OR_RETURN(channel_, FuseChannel::create(*runtime_, FuseAdapter::make_operations(),
-                                                 std::move(channel_options)));
+  ASSIGN_OR_RETURN(channel_,
+                   FuseChannel::create(std::bind_front(&ThreadedRuntime::run_serialized, runtime_),
+                                       FuseAdapter::make_operations(), std::move(channel_options)));
   notifier_ = std::make_unique<KernelNotifier>(*runtime_, *channel_);
   const FuseAdapterOptions adapter_options{
       .is_close_durable = options_.mount.is_close_durable,
@@ -205,12 +194,10 @@ Result<FuseChannelOptions> MountDaemon::make_channel_options() {
   } else {
     uses_sync_relay_ = mount.sync_mode != SyncMode::kIgnore;
   }
-  const uint32_t cpu_count = get_cpu_count();
   return FuseChannelOptions{
       .mount_options = absl::StrJoin(kernel_options, ","),
-      .max_worker_count = std::clamp(cpu_count / 2, 1U, kMaxWorkerCount),
-      .busy_poll_duration = mount.busy_poll_duration.value_or(
-          cpu_count >= kMinBusyPollCpuCount ? kDefaultBusyPollDuration : Duration::zero()),
+      .max_worker_count = mount.worker_count.value_or(get_default_worker_count()),
+      .busy_poll_duration = mount.busy_poll_duration.value_or(get_default_busy_poll_duration()),
       .on_unmounted = [this] {
         is_unmounted_ = true;
         waiter_.notify_waiter();

@@ -1,5 +1,6 @@
 #include "fuse/mount_options.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@ namespace epochfs {
 namespace {
 
 constexpr uint64_t kMinMemoryLimitBytes = 32 * kMiB;
+constexpr uint32_t kMaxWorkerCount = 64;
 constexpr std::array<std::string_view, 9> kKernelOptions{
     "allow_other", "ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec"};
 
@@ -54,6 +56,11 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
     ASSIGN_OR_RETURN(options.entry_timeout, parse_duration(value));
   } else if (name == "busy_poll") {
     ASSIGN_OR_RETURN(options.busy_poll_duration, parse_duration(value));
+  } else if (name == "workers") {
+    uint32_t& count = options.worker_count.emplace();
+    if (!absl::SimpleAtoi(value, &count) || count == 0 || count > kMaxWorkerCount) {
+      return make_error(std::errc::invalid_argument, "expected 1 to {}", kMaxWorkerCount);
+    }
   } else if (name == "connect_timeout") {
     ASSIGN_OR_RETURN(options.connect_timeout, parse_duration(value));
   } else {
@@ -75,6 +82,8 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
                            coherent. Needs root (default: 0)
   busy_poll=DURATION       How long a thread polls for the next request (default: 50us,
                            or 0 with fewer than 4 CPUs)
+  workers=COUNT            Limit on the threads that serve the kernel (default: half of the
+                           CPUs, at most 8)
   connect_timeout=DURATION How long to wait for the first session (default: 60s)
   allow_other              Admit all local users
   ro, suid, dev, noexec    As in mount(8))";

@@ -32,6 +32,7 @@ struct MountOptions {
   // journal/kernel-performance.md.
   Duration entry_timeout{};
   std::optional<Duration> busy_poll_duration;
+  std::optional<uint32_t> worker_count;
   Duration connect_timeout = std::chrono::seconds(60);
   bool admits_all_users = false;
   std::vector<std::string> kernel_options;  // Passed to libfuse.

@@ -104,7 +104,8 @@ fuse_lowlevel_ops SyncRelay::make_operations() {
 
 Result<FileDescriptor> SyncRelay::open_image(ThreadedRuntime& runtime) {
   ASSIGN_OR_RETURN(channel_,
-                   FuseChannel::create(runtime, make_operations(), {.mount_options = "rw"}));
+                   FuseChannel::create(std::bind_front(&ThreadedRuntime::run_serialized, &runtime),
+                                       make_operations(), {.mount_options = "rw"}));
   const FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device.is_valid()) {
     return make_system_error("cannot open /dev/fuse");

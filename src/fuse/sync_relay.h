@@ -8,6 +8,7 @@
 #include "base/file_descriptor.h"
 #include "fuse/fuse_adapter.h"
 #include "fuse/fuse_channel.h"
+#include "net/threaded_runtime.h"
 
 namespace epochfs {
 

@@ -264,3 +264,34 @@ def test_default_acl_is_inherited_and_replaces_the_umask(directories):
     modes = [stat.S_IMODE((directories[1] / name).stat().st_mode) for name in names]
     assert modes == [0o600, 0o775, 0o664]
     assert f"user:{USER_ID}:rwx" in get_acl(directories[1] / "child" / "file")
+
+
+def test_write_only_descriptor_is_coherent_with_a_mapping(directory):
+    (directory / "file").write_bytes(bytes(8192))
+    writer = os.open(directory / "file", os.O_WRONLY)
+    with open(directory / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        for index in range(20):
+            mapping[index] = 1
+            os.pwrite(writer, b"\2", 100 + index)
+            assert (mapping[index], mapping[100 + index]) == (1, 2)
+    os.close(writer)
+
+
+def test_overwrite_that_restores_mtime_is_read_back(directory):
+    for content in (b"a" * 8192, b"b" * 8192):
+        descriptor = os.open(directory / "file", os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, content)
+        os.utime(descriptor, (1, 1))
+        os.close(descriptor)
+        assert (directory / "file").read_bytes() == content
+
+
+@needs_root
+@pytest.mark.parametrize("mode", ["ab", "r+b"])
+def test_write_removes_file_capabilities(directory, mode):
+    (directory / "file").touch()
+    os.setxattr(directory / "file", "security.capability", b"\0\0\0\2\1" + bytes(15))
+    with open(directory / "file", mode) as file:
+        file.write(b"program")
+    assert os.listxattr(directory / "file") == []
+    assert (directory / "file").read_bytes() == b"program"

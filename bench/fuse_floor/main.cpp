@@ -1,0 +1,67 @@
+// Mounts an in-memory file system on the request loop of epochfs. Its times are the floor that FUSE
+// sets for epochfs.
+
+#include <fmt/ranges.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <map>
+
+#include "fuse/event_waiter.h"
+#include "fuse/fuse_channel.h"
+#include "memory_file_system.h"
+
+namespace epochfs {
+namespace {
+
+Result<void> serve_mount(const std::string& mount_path, OpenStrategy open_strategy,
+                         FuseChannelOptions options) {
+  const EventWaiter waiter;
+  MemoryFileSystem file_system(open_strategy);
+  std::atomic_flag is_locked;
+  const auto run_serialized = [&](absl::FunctionRef<void()> function) {
+    while (is_locked.test() || is_locked.test_and_set()) {
+    }
+    function();
+    is_locked.clear();
+  };
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<FuseChannel> channel,
+      FuseChannel::create(run_serialized, MemoryFileSystem::make_operations(), std::move(options)));
+  RETURN_IF_ERROR(channel->mount_at(mount_path, &file_system));
+  fmt::print("mounted\n");
+  std::fflush(stdout);
+  std::ignore = waiter.wait_until([] { return false; });
+  run_serialized([&] { fmt::print("{}\n", channel->get_request_counts()); });
+  return {};
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app("Serves an in-memory file system until SIGTERM, then prints its request counts.");
+  std::string mount_path;
+  OpenStrategy open_strategy = OpenStrategy::kOpen;
+  FuseChannelOptions options{.mount_options = "default_permissions,noatime",
+                             .max_worker_count = get_default_worker_count()};
+  int64_t busy_poll_us = get_default_busy_poll_duration() / std::chrono::microseconds(1);
+  const std::map<std::string, OpenStrategy> strategies{{"open", OpenStrategy::kOpen},
+                                                       {"flush-only", OpenStrategy::kFlushOnly},
+                                                       {"none", OpenStrategy::kNoRequests}};
+  app.add_option("mountpoint", mount_path)->required();
+  app.add_option("--open-requests", open_strategy)->transform(CLI::CheckedTransformer(strategies));
+  app.add_option("--workers", options.max_worker_count)->check(CLI::PositiveNumber);
+  app.add_option("--busy-poll-us", busy_poll_us);
+  CLI11_PARSE(app, argument_count, arguments);
+  options.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
+  const Result<void> result = serve_mount(mount_path, open_strategy, std::move(options));
+  if (!result) {
+    fmt::print(stderr, "{}\n", result.error().message);
+  }
+  return result ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace epochfs
+
+int main(int argument_count, char** arguments) {
+  return epochfs::run_program(argument_count, arguments);
+}

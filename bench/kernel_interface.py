@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Compares ways to serve the kernel: the local disk, the FUSE floor and epochfs.
+
+A variant is `disk`, `floor[:ARGUMENTS]` with the arguments of fuse_floor, or `epochfs[:OPTIONS]`
+with mount options. All variants are mounted at once, and take turns at each job.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from comparison import REPOSITORY, SOURCE_ARCHIVE, SOURCE_NAME, run_command
+
+# With tinyconfig, these directories need few of the other sources.
+BUILD_TARGETS = ["kernel/", "mm/", "fs/", "lib/"]
+SOURCE_PATTERNS = [
+    *("Makefile", "Kbuild", "*Kconfig*", "arch/x86", "include", "scripts", "tools", "usr"),
+    *("fs", "init", "kernel", "lib", "mm"),
+]
+COPY_THREAD_COUNT = 32
+
+
+@dataclass
+class Variant:
+    name: str
+    root: Path
+    daemon_pid: int | None = None
+    epochfs: Path | None = None
+
+    def get_daemon_cpu_seconds(self) -> float:
+        if self.daemon_pid is None:
+            return 0
+        fields = Path(f"/proc/{self.daemon_pid}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+    def get_request_counts(self) -> Counter[str]:
+        if self.epochfs is None:
+            return Counter()
+        status = json.loads(run_command(self.epochfs, "status", self.root, "--json"))
+        return Counter(status["kernel"]["request_counts"])
+
+    def time_command(self, job_name: str, *arguments: object) -> None:
+        counts, cpu_seconds = self.get_request_counts(), self.get_daemon_cpu_seconds()
+        start_time = time.monotonic()
+        run_command(*arguments)
+        if self.epochfs:
+            run_command(self.epochfs, "flush", self.root)
+        seconds = time.monotonic() - start_time
+        cpu_seconds = self.get_daemon_cpu_seconds() - cpu_seconds
+        counts = self.get_request_counts() - counts
+        requests = ", ".join(f"{name} {count}" for name, count in counts.most_common(6))
+        print(f"| {job_name} | {self.name} | {seconds:.2f} | {cpu_seconds:.2f} | {requests} |")
+
+
+def start_variant(stack: ExitStack, name: str, directory: Path, build_directory: Path) -> Variant:
+    kind, _, settings = name.partition(":")
+    directory.mkdir()
+    if kind == "disk":
+        return Variant(name, directory)
+    if kind == "floor":
+        command = [str(build_directory / "fuse_floor"), str(directory), *settings.split()]
+        floor = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        stack.callback(floor.terminate)
+        if floor.stdout is None or floor.stdout.readline() != b"mounted\n":
+            sys.exit(f"{command} did not mount")
+        return Variant(name, directory, floor.pid)
+    if kind != "epochfs":
+        sys.exit(f"variant {name!r} is not disk, floor or epochfs")
+    epochfs = build_directory / "epochfs"
+    options = ["-o", settings] if settings else []
+    run_command(epochfs, "cluster", "up", directory, "--mounts", 1, *options)
+    stack.callback(run_command, epochfs, "cluster", "down", directory)
+    daemon_pid = int((directory / "run" / "mount-0.pid").read_text())
+    return Variant(name, directory / "mnt" / "0", daemon_pid, epochfs)
+
+
+def copy_tree_concurrently(source: Path, destination: Path) -> None:
+    with ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
+        futures = []
+        shutil.copytree(
+            source,
+            destination,
+            symlinks=True,
+            copy_function=lambda *paths: futures.append(pool.submit(shutil.copy2, *paths)),
+        )
+    for future in futures:
+        future.result()
+
+
+def compare_builds(variants: list[Variant], directory: Path, options: argparse.Namespace) -> None:
+    def get_make_command(root: Path) -> list[object]:
+        return ["make", "-C", root / SOURCE_NAME, f"-j{options.jobs}"]
+
+    patterns = [f"{SOURCE_NAME}/{pattern}" for pattern in SOURCE_PATTERNS]
+    run_command("tar", "-xf", SOURCE_ARCHIVE, "-C", directory, "--wildcards", *patterns)
+    for target in ("tinyconfig", "prepare"):
+        run_command(*get_make_command(directory), target)
+    for variant in variants:
+        copy_tree_concurrently(directory / SOURCE_NAME, variant.root / SOURCE_NAME)
+        run_command(*get_make_command(variant.root), "prepare")
+
+    print("| Job | Variant | Seconds | Daemon CPU, s | Requests |\n|---|---|---|---|---|")
+    for _ in range(options.repeats):
+        for variant in variants:
+            trees = [variant.root / SOURCE_NAME / target for target in BUILD_TARGETS]
+            run_command("find", *trees, "-name", "*.o", "-delete")
+            variant.time_command("build", *get_make_command(variant.root), *BUILD_TARGETS)
+            variant.time_command("no-op build", *get_make_command(variant.root), *BUILD_TARGETS)
+    for variant in variants:
+        run_command("find", variant.root, "-size", "+1G")
+    time.sleep(options.idle_seconds)
+    for variant in variants:
+        variant.time_command("stat all after idling", "find", variant.root, "-size", "+1G")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("job", choices=["build", "mutations"])
+    parser.add_argument("variants", nargs="+")
+    parser.add_argument("--build-directory", type=Path, default=REPOSITORY / "build")
+    parser.add_argument("--directory", type=Path, help="on the disk to use")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--jobs", type=int, default=16)
+    parser.add_argument("--idle-seconds", type=float, default=25)
+    parser.add_argument("--operations", type=int, default=1000, help="per thread and mutation")
+    options = parser.parse_args()
+    build_directory = options.build_directory.resolve()
+    with ExitStack() as stack:
+        temporary = tempfile.TemporaryDirectory(prefix="bench.", dir=options.directory)
+        directory = Path(stack.enter_context(temporary)).resolve()
+        variants = [
+            start_variant(stack, name, directory / str(index), build_directory)
+            for index, name in enumerate(options.variants)
+        ]
+        if options.job == "build":
+            compare_builds(variants, directory, options)
+            return
+        for variant in variants * options.repeats:
+            program = build_directory / "mutation_benchmark"
+            print(variant.name, run_command(program, variant.root, options.operations), sep="\n")
+
+
+if __name__ == "__main__":
+    main()
