@@ -8,7 +8,7 @@ import sqlite3
 import struct
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
 import pytest
@@ -201,3 +201,19 @@ def test_a_descriptor_whose_lock_expired_fails_with_eio(start_cluster):
         with expect_errno(errno.EIO):
             os.close(locked_descriptor)
         assert unlocked_file.read() == "new"
+
+
+def relock_repeatedly(path):
+    descriptor = os.open(path, os.O_CREAT)
+    for _ in range(5000):
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        next_descriptor = os.open(path, os.O_RDONLY)
+        os.close(descriptor)
+        descriptor = next_descriptor
+    os.close(descriptor)
+
+
+def test_a_lock_is_free_as_soon_as_close_returns(directories):
+    """close does not wait for the RELEASE request, and a busy mount has several worker threads."""
+    with ProcessPoolExecutor(16) as executor:
+        list(executor.map(relock_repeatedly, [directories[0] / str(index) for index in range(16)]))
