@@ -44,4 +44,16 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
       ->type_name("DURATION");
 }
 
+void add_administrator_options(CLI::App& command, std::filesystem::path& config_path,
+                               std::filesystem::path& credential_path) {
+  command.add_option("--config", config_path, "The cluster file")
+      ->type_name("FILE")
+      ->envname("EPOCHFS_CONFIG")
+      ->required();
+  command.add_option("--credential", credential_path, "A client credential issued with --root")
+      ->type_name("FILE")
+      ->envname("EPOCHFS_CREDENTIAL")
+      ->required();
+}
+
 }  // namespace epochfs

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <string>
 
@@ -13,6 +14,8 @@ namespace epochfs {
 // Each subcommand has one file, NAME_command.cpp, that defines its function below. The function
 // adds the subcommand to `parent`, binds the options to variables that the action shares, and calls
 // set_command_action.
+void add_admin_command(CLI::App& parent);
+void add_bench_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_credential_command(CLI::App& parent);
 void add_edge_command(CLI::App& parent);
@@ -34,5 +37,9 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
                              const std::string& description);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
                                  const std::string& description);
+
+// Adds --config and --credential, which name a cluster and a credential that may act as root.
+void add_administrator_options(CLI::App& command, std::filesystem::path& config_path,
+                               std::filesystem::path& credential_path);
 
 }  // namespace epochfs

@@ -1,11 +1,13 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include <map>
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_connection.h"
 #include "cli/command.h"
+#include "config/cluster_config.h"
 #include "net/certificate_authority.h"
 
 namespace epochfs {
@@ -24,6 +26,13 @@ struct IssueOptions {
 struct ListOptions {
   std::string authority_directory;
   bool is_json = false;
+};
+
+struct RevokeOptions {
+  std::string authority_directory;
+  uint64_t credential_id = 0;
+  std::filesystem::path config_path;
+  std::filesystem::path credential_path;
 };
 
 constexpr std::string_view kRolePrefix = "ROLE_";
@@ -61,12 +70,15 @@ Result<void> issue_credential(const IssueOptions& options) {
   return {};
 }
 
-void print_table(const std::vector<proto::Credential>& credentials) {
+void print_table(const CertificateAuthority& authority,
+                 const std::vector<proto::Credential>& credentials) {
   constexpr std::string_view kRowFormat = "{:<19}  {:<6}  {:<20}  {}\n";
   fmt::print(kRowFormat, "ID", "ROLE", "NAME", "ACTS FOR");
   for (const proto::Credential& credential : credentials) {
     std::string principals = "-";
-    if (credential.may_act_as_root()) {
+    if (authority.is_revoked(credential.credential_id())) {
+      principals = "nobody (revoked)";
+    } else if (credential.may_act_as_root()) {
       principals = "root and everyone";
     } else if (credential.role() == proto::ROLE_CLIENT) {
       principals = fmt::format("users={} groups={}", fmt::join(credential.user_ids(), ","),
@@ -77,7 +89,8 @@ void print_table(const std::vector<proto::Credential>& credentials) {
   }
 }
 
-void print_json(const std::vector<proto::Credential>& credentials) {
+void print_json(const CertificateAuthority& authority,
+                const std::vector<proto::Credential>& credentials) {
   nlohmann::json rows = nlohmann::json::array();
   for (const proto::Credential& credential : credentials) {
     rows.push_back({
@@ -88,6 +101,7 @@ void print_json(const std::vector<proto::Credential>& credentials) {
         {"may_act_as_root", credential.may_act_as_root()},
         {"user_ids", credential.user_ids()},
         {"group_ids", credential.group_ids()},
+        {"is_revoked", authority.is_revoked(credential.credential_id())},
     });
   }
   fmt::print("{}\n", rows.dump());
@@ -95,7 +109,34 @@ void print_json(const std::vector<proto::Credential>& credentials) {
 
 Result<void> list_credentials(const ListOptions& options) {
   ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::open(options.authority_directory));
-  return authority.list_credentials().map(options.is_json ? print_json : print_table);
+  ASSIGN_OR_RETURN(const auto credentials, authority.list_credentials());
+  (options.is_json ? print_json : print_table)(authority, credentials);
+  return {};
+}
+
+Result<void> revoke_credential(const RevokeOptions& options) {
+  ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::open(options.authority_directory));
+  ASSIGN_OR_RETURN(const auto credentials, authority.list_credentials());
+  const auto revoked =
+      std::ranges::find(credentials, options.credential_id, &proto::Credential::credential_id);
+  if (revoked == credentials.end()) {
+    return make_error(std::errc::invalid_argument, "the authority in {:?} never issued ID {}",
+                      options.authority_directory, options.credential_id);
+  }
+  if (revoked->role() != proto::ROLE_CLIENT) {
+    return make_error(std::errc::invalid_argument,
+                      "ID {} has the role {}, and only a client's credential can be revoked",
+                      options.credential_id, format_role(revoked->role()));
+  }
+  ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(options.config_path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<AdminConnection> connection,
+                   AdminConnection::create(std::move(config.cluster_map), options.credential_path));
+  proto::Message request;
+  request.mutable_revocations()->add_credential_ids(options.credential_id);
+  RETURN_IF_ERROR(connection->call_shard(kRootShardId, std::move(request)));
+  RETURN_IF_ERROR(authority.record_revocation(options.credential_id));
+  fmt::print("Revoked credential {} of {:?}.\n", options.credential_id, revoked->name());
+  return {};
 }
 
 void add_directory_argument(CLI::App& command, std::string& directory) {
@@ -143,6 +184,16 @@ void add_list_command(CLI::App& parent) {
   set_command_action(command, [options] { return list_credentials(*options); });
 }
 
+void add_revoke_command(CLI::App& parent) {
+  CLI::App& command =
+      *parent.add_subcommand("revoke", "End a client credential's sessions and refuse new ones");
+  const auto options = std::make_shared<RevokeOptions>();
+  add_directory_argument(command, options->authority_directory);
+  command.add_option("ID", options->credential_id, "As `credential list` prints it")->required();
+  add_administrator_options(command, options->config_path, options->credential_path);
+  set_command_action(command, [options] { return revoke_credential(*options); });
+}
+
 }  // namespace
 
 void add_credential_command(CLI::App& parent) {
@@ -151,6 +202,7 @@ void add_credential_command(CLI::App& parent) {
   add_authority_command(command);
   add_issue_command(command);
   add_list_command(command);
+  add_revoke_command(command);
 }
 
 }  // namespace epochfs

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <list>
 #include <span>
 #include <utility>
@@ -174,7 +175,18 @@ class SessionClient final : public Client {
   void open_session() {
     opener_ = std::make_unique<SessionOpener>(
         runtime_, options_, [this](OpenedSession opened) { start_session(std::move(opened)); },
-        callbacks_.on_session_refused);
+        [this](const Error& error) { handle_refusal(error); });
+  }
+
+  void handle_refusal(const Error& error) {
+    // A revocation is final, so no call waits for a session.
+    if (error.code == static_cast<std::errc>(EKEYREVOKED)) {
+      gate_.call_error = {std::errc::permission_denied, error.message};
+      operations_.retry_operations();
+    }
+    if (callbacks_.on_session_refused) {
+      callbacks_.on_session_refused(error);
+    }
   }
 
   void start_session(OpenedSession opened) {
@@ -235,6 +247,9 @@ class SessionClient final : public Client {
   void handle_inactive_session(const proto::SessionState& state) {
     session_->lease.invalidate_lease();
     session_->pipeline.seal_epoch();
+    if (state.is_evicted()) {
+      end_reason_ = "the session was evicted; `epochfs admin export` retrieves what it had saved";
+    }
     if (state.phase() != proto::SESSION_PHASE_RECOVERING) {
       runtime_.post_task(session_lifetime_.guard_callback(
           [this, sequence = state.committed_sequence()] { end_session(sequence); }));

@@ -76,15 +76,22 @@ struct WriteOptions {
   uint32_t mode_bits_to_clear = 0;  // Set-id bits that the write removes.
 };
 
+// The modes of fallocate.
+struct AllocationOptions {
+  bool is_zeroing = false;   // Remove the data in the range.
+  bool is_reserving = true;  // Charge the space for writing the range to the file.
+  bool keeps_size = false;
+};
+
 struct SpaceUsage {
   Space capacity;
   Space used;
 };
 
 // The file system calls available to one attempt; see Client::run_operation. Calls never block, and
-// all calls of one attempt see one state. They check no permissions. Errors are those of the
-// corresponding system calls, and ESTALE for an inode id that no longer exists. As a parent, such
-// an id behaves like a removed directory.
+// all calls of one attempt see one state. They check the rights of the client's credential, but not
+// those of a calling process. Errors are those of the corresponding system calls, and ESTALE for an
+// inode id that no longer exists. As a parent, such an id behaves like a removed directory.
 class Operation {
  public:
   // Returns whether the listing continues.
@@ -124,6 +131,8 @@ class Operation {
   // Writes all of `data` or nothing. Returns the offset of its first byte.
   virtual Result<uint64_t> write_data(InodeId inode_id, uint64_t offset, std::string_view data,
                                       const WriteOptions& options) = 0;
+  virtual Result<void> allocate_range(InodeId inode_id, uint64_t offset, uint64_t size_bytes,
+                                      const AllocationOptions& options) = 0;
 
   // Tests or sets an advisory lock, whose mode is not NONE. Returns a lock that conflicts with it,
   // on any client. See Client::unlock_range.

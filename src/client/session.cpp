@@ -5,7 +5,8 @@
 namespace epochfs {
 
 Session::Session(const SessionEnvironment& environment, OpenedSession opened)
-    : link(std::move(opened.link)),
+    : credential(std::move(opened.credential)),
+      link(std::move(opened.link)),
       context{environment.runtime, environment.options,         environment.counters, *link,
               opened.session_id,   environment.retry_operations},
       lease(context, std::chrono::milliseconds(opened.cluster_map.lease_duration_ms()),

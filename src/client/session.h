@@ -21,6 +21,7 @@
 #include "client/locks/lock_table.h"
 #include "client/memory_governor.h"
 #include "client/session_context.h"
+#include "model/credential_rights.h"
 
 namespace epochfs {
 
@@ -47,6 +48,8 @@ struct Session {
   // Fills in the fields that describe the session.
   void add_status(ClientStatus& status) const;
 
+  proto::Credential credential;
+  CredentialRights rights{credential};
   std::unique_ptr<ShardLink> link;
   SessionContext context;
   SessionLease lease;

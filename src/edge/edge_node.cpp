@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/probe.h"
@@ -18,7 +19,8 @@ namespace {
 
 class EdgeService final : public EdgeNode {
  public:
-  EdgeService(Runtime& runtime, AppendLog& log, EdgeNodeOptions options) : store_(log, options) {
+  EdgeService(Runtime& runtime, AppendLog& log, EdgeNodeOptions options)
+      : store_(log, std::move(options)) {
     runtime.set_accept_handler(lifetime_.guard_callback(
         [this](std::unique_ptr<Connection> connection) { add_peer(std::move(connection)); }));
   }
@@ -60,15 +62,17 @@ class EdgeService final : public EdgeNode {
     }
   }
 
-  static bool is_permitted(const proto::Credential& credential, const proto::Message& message) {
+  [[nodiscard]] bool is_permitted(const proto::Credential& credential,
+                                  const proto::Message& message) const {
     const bool is_server = credential.role() == proto::ROLE_SERVER;
-    const bool is_client = credential.role() == proto::ROLE_CLIENT;
+    const bool is_client = credential.role() == proto::ROLE_CLIENT &&
+                           !revoked_credential_ids_.contains(credential.credential_id());
     if (message.has_edge_discard()) {
       const uint64_t writer_id = message.edge_discard().credential_id();
       return is_server ||
              (is_client && (writer_id == 0 || writer_id == credential.credential_id()));
     }
-    return message.has_edge_recover_request() ? is_server : is_client;
+    return message.has_edge_recover_request() || message.has_revocations() ? is_server : is_client;
   }
 
   static void refuse_request(const Peer& peer, const proto::Message& request) {
@@ -98,6 +102,10 @@ class EdgeService final : public EdgeNode {
         return {};
       case proto::Message::kEdgeDiscard:
         discard_session(peer.connection->get_peer_credential(), message.edge_discard());
+        return {};
+      case proto::Message::kRevocations:
+        revoked_credential_ids_.insert(message.revocations().credential_ids().begin(),
+                                       message.revocations().credential_ids().end());
         return {};
       default:
         return make_error(std::errc::protocol_error, "unexpected message_type={}",
@@ -226,6 +234,7 @@ class EdgeService final : public EdgeNode {
   EpochStore store_;
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 0;
+  std::set<uint64_t> revoked_credential_ids_;
   Lifetime lifetime_;
 };
 
@@ -234,7 +243,7 @@ class EdgeService final : public EdgeNode {
 
 std::unique_ptr<EdgeNode> make_edge_node(Runtime& runtime, AppendLog& log,
                                          EdgeNodeOptions options) {
-  return std::make_unique<edge::EdgeService>(runtime, log, options);
+  return std::make_unique<edge::EdgeService>(runtime, log, std::move(options));
 }
 
 }  // namespace epochfs

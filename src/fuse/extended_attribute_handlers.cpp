@@ -7,6 +7,7 @@
 #include <string>
 
 #include "fuse/handlers.h"
+#include "model/credential_rights.h"
 #include "model/posix_acl.h"
 
 namespace epochfs {
@@ -63,6 +64,9 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
         const proto::ExtendedAttribute* attribute = find_extended_attribute(*access, name);
         if (attribute == nullptr) {
           return tl::unexpected(Error{std::errc::no_message_available});
+        }
+        if (is_value_hidden(*access, name)) {
+          return tl::unexpected(Error{std::errc::permission_denied});
         }
         return reply_with_value(request, attribute->value(), capacity_bytes);
       });

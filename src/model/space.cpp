@@ -16,9 +16,15 @@ Space get_object_cost(const proto::Access& access) {
   constexpr uint64_t kExtendedAttributeBytes = 16;
   Space cost{kObjectBytes + access.symlink_target().size(), 1};
   for (const proto::ExtendedAttribute& attribute : access.extended_attributes()) {
-    cost.bytes += kExtendedAttributeBytes + attribute.name().size() + attribute.value().size();
+    cost.bytes += kExtendedAttributeBytes + attribute.name().size() + attribute.value().size() +
+                  attribute.hidden_value_bytes();
   }
   return cost;
+}
+
+Space get_record_cost(const proto::Object& record) {
+  return get_object_cost(record.access()) + get_block_cost(record.inline_data().size()) +
+         get_reservation_cost(record.status());
 }
 
 }  // namespace epochfs

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/whole_file.h"
 #include "net/certificate.h"
 
 namespace epochfs {
@@ -107,6 +108,19 @@ Result<std::vector<proto::Credential>> CertificateAuthority::list_credentials() 
     return std::tuple(std::string_view(credential.name()), credential.credential_id());
   });
   return credentials;
+}
+
+Result<void> CertificateAuthority::record_revocation(uint64_t credential_id) const {
+  return replace_file(get_revocation_path(credential_id), "");
+}
+
+bool CertificateAuthority::is_revoked(uint64_t credential_id) const {
+  std::error_code ignored_error;
+  return std::filesystem::exists(get_revocation_path(credential_id), ignored_error);
+}
+
+std::filesystem::path CertificateAuthority::get_revocation_path(uint64_t credential_id) const {
+  return directory_ / kIssuedDirectoryName / fmt::format("{}.revoked", credential_id);
 }
 
 Result<proto::Credential> read_credential(const std::filesystem::path& path) {

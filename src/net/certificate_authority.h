@@ -29,8 +29,14 @@ class CertificateAuthority {
   // Returns the issued credentials, ordered by name and credential_id.
   [[nodiscard]] Result<std::vector<proto::Credential>> list_credentials() const;
 
+  // Notes in the directory that the cluster refuses the credential. It may be noted already.
+  [[nodiscard]] Result<void> record_revocation(uint64_t credential_id) const;
+  [[nodiscard]] bool is_revoked(uint64_t credential_id) const;
+
  private:
   CertificateAuthority(std::filesystem::path directory, std::shared_ptr<const PemBundle> bundle);
+
+  [[nodiscard]] std::filesystem::path get_revocation_path(uint64_t credential_id) const;
 
   std::filesystem::path directory_;
   std::shared_ptr<const PemBundle> bundle_;

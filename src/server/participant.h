@@ -21,6 +21,11 @@ class Participant {
   virtual void handle_relayed_request(const proto::RelayedRequest& request,
                                       PeerResponder responder) = 0;
 
+  virtual void handle_search_check(const proto::SearchCheckRequest& request,
+                                   PeerResponder responder) = 0;
+  [[nodiscard]] virtual proto::AncestorReply list_ancestors(
+      const proto::AncestorRequest& request) const = 0;
+
   // Checks the form of `change_set`, which belongs to this shard, and its versions, leases, charge
   // and tree invariants. Changes no object.
   [[nodiscard]] virtual proto::ValidateReply validate_part(SessionId session_id,

@@ -14,9 +14,11 @@ enum class RecordPrefix : char {
   kParticipant = 'p',  // Watermarks of the sessions that use the shard.
   kSession = 's',      // Sessions whose home is the shard.
   kOutcome = 'e',      // Committed sequences of ended sessions.
+  kEdgeDiscard = 'q',  // Discards that an edge has yet to confirm.
   kPeerTerm = 't',     // The latest known term of each other shard.
   kOutbox = 'x',       // Committed parts that another shard has yet to apply.
   kCoordinator = 'k',  // Counters of the coordinator.
+  kRevocations = 'v',  // The revoked credentials.
   kSpace = 'u',        // Usage and allowance.
   kSpaceGrant = 'g',   // Grants, by session.
   kSpacePool = 'a',    // Allowances of all shards. Only on the root shard.

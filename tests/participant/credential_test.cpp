@@ -80,9 +80,15 @@ TEST_F(RestrictedCredential, GetsTheAttributesButNotTheDataOfAPrivateFile) {
 }
 
 TEST_F(RestrictedCredential, ReadsThroughAnAclEntryWithinTheMask) {
-  // Version 2, then ACL_USER with rw- for user 100.
+  // Version 2, then user::rw-, user:100:rw-, group::---, mask::r-- and other::---.
   add_attribute(administrator.change_access(file_id), "system.posix_acl_access",
-                std::string("\2\0\0\0\2\0\6\0\x64\0\0\0", 12));
+                std::string("\2\0\0\0"
+                            "\1\0\6\0\xff\xff\xff\xff"
+                            "\2\0\6\0\x64\0\0\0"
+                            "\4\0\0\0\xff\xff\xff\xff"
+                            "\x10\0\4\0\xff\xff\xff\xff"
+                            "\x20\0\0\0\xff\xff\xff\xff",
+                            44));
   commit_modes(0755, 0640);
   EXPECT_EQ(shard.acquire_range(kRestricted, make_object_range(file_id), kShared)
                 .objects()
@@ -175,6 +181,51 @@ TEST_F(RestrictedCredential, MovesAnotherUsersFileOutOfItsOwnReadOnlyDirectory) 
               writer.link_object(kRootInodeId, "file", file_id);
             }),
             "");
+}
+
+TEST_F(RestrictedCredential, KeepsNoReferenceToAnUnusedId) {
+  commit_modes(0700, 0644);
+  const InodeId future_id = file_id + 20000;
+  ChangeRecorder writer(shard, 3, 20000);
+  const KeyRange access_range = make_key_range(future_id, kAccessPosition);
+  EXPECT_EQ(get_error_number(access_range, kReferenced), EINVAL);
+  shard.acquire_range(kRestricted, access_range, kShared);
+  shard.relinquish_range(kRestricted, access_range, {future_id});
+  const size_t lease_record_count = shard.count_records(RecordPrefix::kLease);
+  shard.end_session(kRestricted);
+  EXPECT_EQ(shard.count_records(RecordPrefix::kLease), lease_record_count);
+}
+
+TEST_F(RestrictedCredential, AsksAgainAboutARemoteParentAfterTheFileChanged) {
+  constexpr InodeId kRemoteDirectoryId = make_id(1, 1);
+  administrator.commit_changes();
+  administrator.unlink_object(directory_id, "file", file_id);
+  administrator.change_access(file_id).add_parent_ids(kRemoteDirectoryId);
+  commit_modes(0755, 0644);
+  ChangeRecorder writer(shard, 3);
+  writer.acquire_object(file_id);
+  const PendingReply reply =
+      shard.send_acquire(kRestricted, make_object_range(file_id), kShared, 9);
+  shard.release_recalled_leases();
+  ASSERT_EQ(shard.search_checks.size(), 1);
+
+  // The other shard has answered, and its directory is closed before this older writer's change.
+  shard.send_acquire(3, make_object_range(file_id), kExclusive, 1);
+  writer.write_data(file_id, 0, "hidden");
+  writer.commit_changes();
+  shard.end_session(3);
+  proto::PeerReply answer;
+  proto::SearchableDirectory& directory = *answer.mutable_search_check()->add_directories();
+  directory.set_inode_id(kRemoteDirectoryId);
+  directory.set_is_listable(true);
+  shard.search_checks.front()(answer);
+  shard.run_for();
+
+  ASSERT_EQ(shard.search_checks.size(), 2);
+  EXPECT_FALSE(reply->has_value());
+  shard.search_checks.back()({});
+  shard.run_for();
+  EXPECT_EQ(reply->value().failure().error_number(), EACCES);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -98,6 +99,8 @@ class FakeShard final : public ShardContext {
   FakeLedger ledger;
   // Coordinators answer recalls of these sessions with `is_session_ended`.
   std::vector<SessionId> unknown_session_ids;
+  // The callbacks of the SearchCheckRequests to other shards, which the test answers.
+  std::vector<std::function<void(proto::PeerReply)>> search_checks;
   // Sent with each request. A session without one may act as root.
   std::map<SessionId, proto::Credential> credentials;
 

@@ -28,9 +28,10 @@ struct LinkOptions {
 // Keepalives are not events: a timeout is scheduled only while they could not arrive.
 class SimulatedNetwork {
  public:
-  // Sees each message just before its delivery. Returning false resets the connection instead.
-  using MessageFilter = std::function<bool(
-      const SimulatedProcess& sender, const SimulatedProcess& receiver, const proto::Message&)>;
+  // Sees each message just before its delivery, and may change it. Returning false resets the
+  // connection instead.
+  using MessageFilter = std::function<bool(const SimulatedProcess& sender,
+                                           const SimulatedProcess& receiver, proto::Message&)>;
 
   SimulatedNetwork(EventScheduler& scheduler, uint64_t seed);
 

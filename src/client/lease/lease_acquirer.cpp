@@ -87,7 +87,8 @@ SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& ne
                                           uint64_t priority) const {
   const auto request = std::ranges::find_if(requests_, [&](const Request& candidate) {
     // A younger operation's request may wait behind one that waits for this operation.
-    return candidate.shard_id == shard_id && candidate.priority <= priority &&
+    return candidate.shard_id == shard_id &&
+           (needs.was_denied ? candidate.priority == priority : candidate.priority <= priority) &&
            std::ranges::all_of(needs.needs, [&](const LeaseNeed& need) {
              return need.is_held || get_shard_id(need.range.begin.inode_id) != shard_id ||
                     find_first_gap(candidate.required, need.range, need.mode).is_empty();

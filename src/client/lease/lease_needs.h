@@ -29,6 +29,9 @@ struct LeaseMiss {
 struct LeaseNeeds {
   absl::InlinedVector<LeaseNeed, 12> needs;
   LeaseMiss first_miss;  // Its inode_id is 0 if at most pins are missing.
+  // A shard has denied a request of an earlier attempt. The denial may have concerned another
+  // operation, an outdated need or a pin, so the operation asks once more for only what it needs.
+  bool was_denied = false;
 
   [[nodiscard]] bool is_missing_on_shard(ShardId shard_id) const {
     return std::ranges::any_of(needs, [&](const LeaseNeed& need) {

@@ -130,6 +130,7 @@ void SessionOpener::open_session(ShardId shard_id) {
                                   return;
                                 }
                                 session_.session_id = reply.session_state().session_id();
+                                session_.credential = reply.session_state().credential();
                                 std::exchange(on_opened_, nullptr)(std::move(session_));
                               });
 }

@@ -14,6 +14,7 @@ namespace epochfs {
 struct OpenedSession {
   SessionId session_id = 0;
   TimePoint request_time;  // The first lease period starts no earlier.
+  proto::Credential credential;
   proto::ClusterMap cluster_map;
   std::vector<std::string> edge_addresses;
   std::unique_ptr<ShardLink> link;  // To the home shard.

@@ -38,11 +38,13 @@ Result<void> change_extended_attribute(const ExtendedAttributeChange& change,
     std::rotate(attributes.pointer_begin() + index, attributes.pointer_end() - 1,
                 attributes.pointer_end());
   }
+  attributes.begin()[index].clear_hidden_value_bytes();
   attributes.begin()[index].set_value(std::string(*change.value));
 
   uint64_t size_bytes = 0;
   for (const proto::ExtendedAttribute& attribute : attributes) {
-    size_bytes += attribute.name().size() + attribute.value().size();
+    size_bytes +=
+        attribute.name().size() + attribute.value().size() + attribute.hidden_value_bytes();
   }
   if (size_bytes > kMaxExtendedAttributeBytes) {
     return make_error(std::errc::no_space_on_device,

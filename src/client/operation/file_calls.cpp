@@ -1,4 +1,3 @@
-#include <algorithm>
 #include <array>
 #include <optional>
 #include <utility>
@@ -21,17 +20,11 @@ Result<proto::Access> apply_access_changes(proto::Access access, const Attribute
   return access;
 }
 
-tl::unexpected<Error> make_too_large_error() {
-  return make_error(std::errc::file_too_large, "the file would exceed {} bytes", kMaxFileBytes);
-}
-
 }  // namespace
 
 Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
                                                    const AttributeChanges& changes) {
-  if (changes.size_bytes > kMaxFileBytes) {
-    return make_too_large_error();
-  }
+  RETURN_IF_ERROR(check_file_range(0, changes.size_bytes.value_or(0)));
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
   const bool is_access_changed =
       changes.mode || changes.user_id || changes.group_id || changes.extended_attribute;
@@ -43,6 +36,13 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   std::array<ShardCost, 1> costs = {{{.shard_id = get_shard_id(inode_id)}}};
   if (is_access_changed) {
     ASSIGN_OR_RETURN(access, apply_access_changes(inode->access, changes));
+  }
+  RETURN_IF_ERROR(session_->rights.authorize_update(
+      {.before = &inode->access,
+       .after = is_access_changed ? access : inode->access,
+       .changes_data = changes.size_bytes.has_value(),
+       .changes_times = changes.access_time_ns || changes.modification_time_ns}));
+  if (is_access_changed) {
     costs[0].space = get_object_cost(access) - get_object_cost(inode->access);
     RETURN_IF_ERROR(wait_for_space(costs));
   }
@@ -66,56 +66,6 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
     inode->status.set_modification_time_ns(resolve_time(*changes.modification_time_ns));
   }
   return make_view(*inode);
-}
-
-Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
-                                              std::string_view data, const WriteOptions& options) {
-  if (data.size() > kMaxTransferBytes) {
-    return make_error(std::errc::invalid_argument, "data has {} bytes, the limit is {}",
-                      data.size(), kMaxTransferBytes);
-  }
-  ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
-  const Inode* cached = session_->cache.find_inode(inode_id);
-  const bool is_mode_changed = cached != nullptr && cached->has_access &&
-                               (cached->access.mode() & options.mode_bits_to_clear) != 0;
-  check.require_object_change(inode_id, is_mode_changed);
-  session_->grants.prepare_space(get_shard_id(inode_id), get_block_cost(data.size()));
-  RETURN_IF_ERROR(wait_for_leases(check));
-  ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
-  const uint64_t file_bytes = inode->status.size_bytes();
-  offset = options.is_append ? file_bytes : offset;
-  if (data.empty()) {
-    return offset;
-  }
-  if (offset > kMaxFileBytes - data.size()) {
-    return make_too_large_error();
-  }
-
-  // The cache holds whole blocks, so a block with content outside the write must be loaded.
-  const uint64_t end_offset = offset + data.size();
-  const uint64_t first_block_index = offset / kBlockBytes;
-  const uint64_t last_block_index = (end_offset - 1) / kBlockBytes;
-  const bool is_head_kept = offset % kBlockBytes != 0;
-  const bool is_tail_kept = end_offset % kBlockBytes != 0 && end_offset < file_bytes;
-  if (is_head_kept || is_tail_kept) {
-    RETURN_IF_ERROR(wait_for_blocks(*inode, is_head_kept ? first_block_index : last_block_index,
-                                    (is_tail_kept ? last_block_index : first_block_index) + 1));
-  }
-  std::array<ShardCost, 1> costs = {{{.shard_id = get_shard_id(inode_id)}}};
-  for (uint64_t block_index = first_block_index; block_index <= last_block_index; ++block_index) {
-    costs[0].space +=
-        get_block_cost(std::min(kBlockBytes, end_offset - (block_index * kBlockBytes))) -
-        get_block_cost(session_->blocks.get_stored_length(*inode, block_index));
-  }
-  RETURN_IF_ERROR(wait_for_space(costs));
-
-  Mutation mutation(*session_, check.is_edge_backed(), costs);
-  if (is_mode_changed) {
-    inode->access.set_mode(inode->access.mode() & ~options.mode_bits_to_clear);
-    mutation.change_access(*inode);
-  }
-  mutation.write_data(*inode, offset, data);
-  return offset;
 }
 
 }  // namespace epochfs

@@ -24,10 +24,15 @@ void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
   } else {
     require_access(inode_id, directory_id);
   }
-  if (directory_id == 0) {
-    if (const Inode* inode = session_.cache.find_inode(inode_id)) {
-      require_pins(inode->get_parent_id());
-    }
+  const Inode* inode = directory_id == 0 ? session_.cache.find_inode(inode_id) : nullptr;
+  if (inode == nullptr) {
+    return;
+  }
+  if (needs_.was_denied && !inode->is_directory()) {
+    // The file's first link may be out of the credential's reach. Only edge saves need the pins.
+    is_edge_backed_ = false;
+  } else {
+    require_pins(inode->get_parent_id());
   }
 }
 

@@ -54,6 +54,34 @@ bool is_ancestor(const ObjectCache& cache, InodeId ancestor_id, InodeId director
   return false;
 }
 
+// `access` has the group that it inherits from `parent`, if any.
+Result<void> authorize_creation(CredentialRights rights, const proto::Access& parent,
+                                const proto::Access& access) {
+  RETURN_IF_ERROR(rights.authorize_entry_change(parent));
+  if (!rights.has_group(access.group_id()) && !is_set_group_id_directory(parent)) {
+    return make_error(std::errc::operation_not_permitted, "group_id={} is not in the credential",
+                      access.group_id());
+  }
+  return rights.authorize_update({.after = access});
+}
+
+Result<void> authorize_removal(CredentialRights rights, const Inode& parent, const Inode& child) {
+  RETURN_IF_ERROR(rights.authorize_entry_change(parent.access));
+  if (rights.must_own_removed_child(parent.access) && !rights.is_owner(child.access)) {
+    return make_error(std::errc::operation_not_permitted,
+                      "only its owner may remove inode_id={} from a sticky directory",
+                      child.inode_id);
+  }
+  return {};
+}
+
+Result<void> authorize_rename(CredentialRights rights, const Inode& source_parent,
+                              const Inode& target_parent, const Inode& moved) {
+  RETURN_IF_ERROR(authorize_removal(rights, source_parent, moved));
+  RETURN_IF_ERROR(rights.authorize_entry_change(target_parent.access));
+  return &source_parent == &target_parent ? Result<void>() : rights.authorize_move(moved.access);
+}
+
 Result<proto::Access> build_access(const CreateOptions& options) {
   if (options.type == proto::FILE_TYPE_UNSPECIFIED || !proto::FileType_IsValid(options.type)) {
     return make_error(std::errc::invalid_argument, "type={} is not a file type",
@@ -147,6 +175,7 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
 
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   inherit_group(parent->access, access);
+  RETURN_IF_ERROR(authorize_creation(session_->rights, parent->access, access));
   session_->allocator.consume_id();
   Mutation mutation(*session_, check.is_edge_backed(), costs);
   Inode& inode = mutation.create_inode(*inode_id, std::move(access));
@@ -180,6 +209,8 @@ Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent
   RETURN_IF_ERROR(wait_for_space(costs));
 
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
+  RETURN_IF_ERROR(session_->rights.authorize_link(inode->access));
+  RETURN_IF_ERROR(session_->rights.authorize_entry_change(parent->access));
   Mutation(*session_, check.is_edge_backed(), costs).add_link(*parent, entry_name, *inode);
   return make_view(*inode);
 }
@@ -207,6 +238,7 @@ Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view 
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   ASSIGN_OR_RETURN(Inode* const child, get_inode(target.child_id));
+  RETURN_IF_ERROR(authorize_removal(session_->rights, *parent, *child));
   RETURN_IF_ERROR(check_empty(*child));
 
   Mutation mutation(*session_, check.is_edge_backed());
@@ -255,6 +287,8 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
   ASSIGN_OR_RETURN(Inode* const source_parent, get_directory(source_parent_id));
   ASSIGN_OR_RETURN(Inode* const target_parent, get_directory(target_parent_id));
   ASSIGN_OR_RETURN(Inode* const moved, get_inode(source.child_id));
+  const CredentialRights rights = session_->rights;
+  RETURN_IF_ERROR(authorize_rename(rights, *source_parent, *target_parent, *moved));
   Inode* displaced = nullptr;
   absl::InlinedVector<ShardCost, 1> costs;
   if (target.child_id == 0) {
@@ -262,7 +296,10 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
     RETURN_IF_ERROR(wait_for_space(costs));
   } else {
     ASSIGN_OR_RETURN(displaced, get_inode(target.child_id));
-    if (!is_exchange) {
+    if (is_exchange) {
+      RETURN_IF_ERROR(authorize_rename(rights, *target_parent, *source_parent, *displaced));
+    } else {
+      RETURN_IF_ERROR(authorize_removal(rights, *target_parent, *displaced));
       RETURN_IF_ERROR(check_removable_type(target, is_directory(source)));
       RETURN_IF_ERROR(check_empty(*displaced));
     }

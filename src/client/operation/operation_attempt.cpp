@@ -49,6 +49,14 @@ OperationAttempt::OperationAttempt(const ClientGate& gate, OperationState& state
     : gate_(gate), session_(gate.session), state_(state), has_waited_(has_waited) {
   state_.lease_needs.needs.clear();
   state_.lease_needs.first_miss = {};
+  const auto is_denied = [](const SharedOutcome& request) {
+    return request->error && request->error->code == std::errc::permission_denied;
+  };
+  if (!state_.lease_needs.was_denied && std::erase_if(state_.requests, is_denied) != 0) {
+    PROBE("client.lease_denied");
+    state_.lease_needs.was_denied = true;
+    state_.earlier_needs.clear();
+  }
   for (const auto* requests : {&state_.requests, &state_.block_requests}) {
     for (const SharedOutcome& request : *requests) {
       if (request->error) {

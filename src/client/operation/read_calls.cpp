@@ -115,6 +115,11 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
   check.require_attributes(inode_id);
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
+  if (!session_->rights.may_read(inode->access)) {
+    // Its cached blocks hold only this client's own writes.
+    return make_error(std::errc::permission_denied, "the credential may not read inode_id={}",
+                      inode_id);
+  }
   const uint64_t file_bytes = inode->status.size_bytes();
   if (offset >= file_bytes || size_bytes == 0) {
     return std::string();

@@ -26,12 +26,16 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   last_sequence_ = batch.last_sequence();
   ASSIGN_OR_RETURN(parts_,
                    split_batch(std::move(batch), session_.leader.get_cluster_map().shards_size()));
+  if (Result<void> result = start_cycle_check(); !result) {
+    reset_batch();
+    return result;
+  }
   for (const auto& [shard_id, part] : parts_) {
     if (shard_id != session_.leader.get_shard_id()) {
       request_validation(shard_id, part);
     }
   }
-  if (!validation_calls_.empty()) {
+  if (!validation_calls_.empty() || cycle_check_) {
     on_done_ = std::move(on_done);
     return std::nullopt;
   }
@@ -41,11 +45,29 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
 }
 
 bool BatchCommitter::is_validating_remotely(ShardId shard_id) const {
-  return shard_id != session_.leader.get_shard_id() && parts_.contains(shard_id);
+  return depends_on_ancestors_ ||
+         (shard_id != session_.leader.get_shard_id() && parts_.contains(shard_id));
 }
 
 bool BatchCommitter::is_recovery() const {
   return session_.record.state().phase() == proto::SESSION_PHASE_RECOVERING;
+}
+
+Result<void> BatchCommitter::start_cycle_check() {
+  if (session_.record.credential().may_act_as_root()) {
+    return {};
+  }
+  CycleCheck& check = cycle_check_.emplace(session_.leader, session_.get_session_id(),
+                                           [this](const Result<void>& result) {
+                                             cycle_check_.reset();
+                                             handle_check_result(result);
+                                           });
+  std::optional<Result<void>> result = check.check_batch(parts_);
+  depends_on_ancestors_ = !result;
+  if (result) {
+    cycle_check_.reset();
+  }
+  return result.value_or(Result<void>());
 }
 
 void BatchCommitter::request_validation(ShardId shard_id, const proto::ChangeSet& part) {
@@ -62,12 +84,15 @@ void BatchCommitter::request_validation(ShardId shard_id, const proto::ChangeSet
 
 void BatchCommitter::handle_validation(ShardId shard_id, const proto::PeerReply& reply) {
   validation_calls_.erase(shard_id);
-  Result<void> result = reply.has_validate()
-                            ? add_validation(shard_id, reply.validate())
-                            : make_error(std::errc::protocol_error, "shard_id={}: {}", shard_id,
-                                         reply.failure().message());
+  handle_check_result(reply.has_validate()
+                          ? add_validation(shard_id, reply.validate())
+                          : make_error(std::errc::protocol_error, "shard_id={}: {}", shard_id,
+                                       reply.failure().message()));
+}
+
+void BatchCommitter::handle_check_result(Result<void> result) {
   if (result) {
-    if (!validation_calls_.empty()) {
+    if (!validation_calls_.empty() || cycle_check_) {
       return;
     }
     PROBE("coordinator.cross_shard_batch");
@@ -81,6 +106,7 @@ Result<void> BatchCommitter::add_validation(ShardId shard_id, const proto::Valid
   if (reply.has_rejection()) {
     return make_error(std::errc::invalid_argument, "shard_id={}: {}", shard_id, reply.rejection());
   }
+  entitlements_.add_part(reply);
   for (const proto::LinkImbalance& imbalance : reply.imbalances()) {
     const Link link{imbalance.parent_id(), imbalance.child_id(), imbalance.child_type()};
     imbalances_[link] += imbalance.count();
@@ -109,6 +135,7 @@ Result<void> BatchCommitter::validate_and_apply_home_part() {
                       "entries and parent pointers of parent_id={} child_id={} differ by count={}",
                       std::get<0>(link), std::get<1>(link), count);
   }
+  RETURN_IF_ERROR(entitlements_.check_balance());
   if (home_part) {
     session_.home_participant.apply_part(session_id, std::move(home_part.mapped()));
   }
@@ -123,7 +150,10 @@ Result<void> BatchCommitter::validate_and_apply_home_part() {
 void BatchCommitter::reset_batch() {
   parts_.clear();
   imbalances_.clear();
+  entitlements_ = {};
   validation_calls_.clear();
+  cycle_check_.reset();
+  depends_on_ancestors_ = false;
 }
 
 }  // namespace epochfs

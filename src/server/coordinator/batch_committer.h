@@ -9,6 +9,8 @@
 
 #include "base/result.h"
 #include "server/coordinator/batch_parts.h"
+#include "server/coordinator/cycle_check.h"
+#include "server/coordinator/entitlement_balance.h"
 #include "server/coordinator/outbox.h"
 #include "server/coordinator/session_context.h"
 
@@ -35,8 +37,12 @@ class BatchCommitter {
   using Link = std::tuple<InodeId, InodeId, proto::FileType>;  // Parent, child and child type.
 
   [[nodiscard]] bool is_recovery() const;
+  // Starts the check that a restricted credential needs. Fails if it can decide at once.
+  Result<void> start_cycle_check();
   void request_validation(ShardId shard_id, const proto::ChangeSet& part);
   void handle_validation(ShardId shard_id, const proto::PeerReply& reply);
+  // Finishes the batch, unless `result` is a success and further checks are pending.
+  void handle_check_result(Result<void> result);
   Result<void> add_validation(ShardId shard_id, const proto::ValidateReply& reply);
   Result<void> validate_and_apply_home_part();
   void reset_batch();
@@ -47,7 +53,10 @@ class BatchCommitter {
   BatchParts parts_;
   Sequence last_sequence_ = 0;
   std::map<Link, int64_t> imbalances_;  // Only those that are not zero.
+  EntitlementBalance entitlements_;
   std::map<ShardId, std::unique_ptr<PeerCall>> validation_calls_;
+  std::optional<CycleCheck> cycle_check_;  // While it is pending.
+  bool depends_on_ancestors_ = false;
 };
 
 }  // namespace epochfs

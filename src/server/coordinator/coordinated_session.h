@@ -15,8 +15,8 @@ namespace epochfs {
 // Takes one session through its phases, starting with the phase of its record.
 class CoordinatedSession {
  public:
-  // `on_freed` runs once the session holds nothing on any shard or edge. It may destroy this
-  // object.
+  // `on_freed` runs once the session holds nothing on any shard and its edge logs are not needed.
+  // It may destroy this object.
   CoordinatedSession(SessionContext session, Task on_freed);
 
   [[nodiscard]] const proto::SessionRecord& get_record() const { return session_.record; }
@@ -25,10 +25,15 @@ class CoordinatedSession {
   void handle_message(proto::Message message, const Requester& requester);
   [[nodiscard]] proto::NotifyReply handle_notification(
       const proto::ShardNotification& notification);
+  // See EvictionRequest. Both are idempotent. The latter may destroy this object.
+  Result<void> evict_session();
+  void release_edge_logs();
+  // Ends an active session, after it has recovered the epochs on its edges.
+  void expire_session();
 
  private:
+  void free_session_if_unused();
   Result<void> set_edge_attachment(const proto::SetEdgeAttachmentRequest& request);
-  void expire_session();
   void change_phase(proto::SessionPhase phase);
   void start_phase();
 

@@ -53,7 +53,9 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant)
       participant_(participant),
       record_(load_message_record<proto::CoordinatorRecord>(
                   context.get_records(), make_numbered_key(RecordPrefix::kCoordinator))
-                  .value_or(proto::CoordinatorRecord())) {
+                  .value_or(proto::CoordinatorRecord())),
+      edge_discarder_(context),
+      revocations_(context, [this] { expire_revoked_sessions(); }) {
   std::vector<proto::SessionRecord> records;
   scan_message_records<proto::SessionRecord>(context.get_records(), RecordPrefix::kSession,
                                              [&](proto::SessionRecord record) {
@@ -88,7 +90,7 @@ std::vector<proto::SessionSummary> Coordinator::list_sessions() const {
   std::vector<proto::SessionSummary> summaries;
   for (const auto& [session_id, session] : sessions_) {
     const proto::SessionRecord& record = session.get_record();
-    if (record.state().phase() != proto::SESSION_PHASE_ENDED) {
+    if (record.state().phase() != proto::SESSION_PHASE_ENDED || record.keeps_edge_logs()) {
       proto::SessionSummary& summary = summaries.emplace_back();
       *summary.mutable_state() = record.state();
       summary.set_client_name(record.client_name());
@@ -101,6 +103,14 @@ std::vector<proto::SessionSummary> Coordinator::list_sessions() const {
 Result<void> Coordinator::dispatch_message(proto::Message message,
                                            const proto::Credential& credential,
                                            const Requester& requester) {
+  const std::optional<SessionId> session_id = get_session_id(message);
+  // A revoked credential has no active session, and may still learn the outcomes of its sessions.
+  if (!session_id) {
+    RETURN_IF_ERROR(revocations_.check_credential(credential.credential_id()));
+  }
+  if (message.has_revocations()) {
+    return revocations_.handle_request(message.revocations(), credential, requester);
+  }
   if (message.has_open_session()) {
     return open_session(message.open_session(), credential, requester);
   }
@@ -109,10 +119,12 @@ Result<void> Coordinator::dispatch_message(proto::Message message,
     return {};
   }
   if (message.has_cluster_status_request()) {
-    start_status_query(message.cluster_status_request(), requester);
+    start_status_query(message.cluster_status_request(), credential, requester);
     return {};
   }
-  const std::optional<SessionId> session_id = get_session_id(message);
+  if (message.has_eviction_request()) {
+    return handle_eviction_request(message.eviction_request(), credential, requester);
+  }
   if (!session_id) {
     return make_error(std::errc::invalid_argument, "message body={} is not a request to a server",
                       static_cast<int>(message.body_case()));
@@ -145,7 +157,9 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   session.record.set_client_name(request.client_name());
   session.record.set_site_name(request.site_name());
   session.store_record();
-  send_reply_after_commit(context_, requester, make_state_reply(state));
+  proto::Message reply = make_state_reply(state);
+  *reply.mutable_session_state()->mutable_credential() = credential;
+  send_reply_after_commit(context_, requester, std::move(reply));
   add_session(std::move(session.record));
   return {};
 }
@@ -167,6 +181,38 @@ Result<void> Coordinator::send_outcome(SessionId session_id, const proto::Creden
   return {};
 }
 
+Result<void> Coordinator::handle_eviction_request(const proto::EvictionRequest& request,
+                                                  const proto::Credential& credential,
+                                                  const Requester& requester) {
+  if (!credential.may_act_as_root()) {
+    return make_error(std::errc::operation_not_permitted,
+                      "credential name={:?} may not act as root", credential.name());
+  }
+  const auto element = sessions_.find(request.session_id());
+  if (element == sessions_.end()) {
+    return make_error(std::errc::no_such_file_or_directory,
+                      "session_id={} is unknown, or has ended and keeps no epochs",
+                      request.session_id());
+  }
+  CoordinatedSession& session = element->second;
+  const proto::SessionRecord& record = session.get_record();
+  if (request.evict()) {
+    RETURN_IF_ERROR(session.evict_session());
+    send_reply_after_commit(context_, requester, make_state_reply(record.state()));
+  } else if (!record.keeps_edge_logs()) {
+    return make_error(std::errc::invalid_argument, "session_id={} keeps no evicted epochs",
+                      request.session_id());
+  } else if (request.discard()) {
+    send_reply_after_commit(context_, requester, make_state_reply(record.state()));
+    session.release_edge_logs();
+  } else {
+    const uint64_t query_id = ++last_query_id_;
+    epoch_queries_.try_emplace(query_id, context_, record, request.read_after_sequence(), requester,
+                               [this, query_id] { epoch_queries_.erase(query_id); });
+  }
+  return {};
+}
+
 void Coordinator::assign_home_shard(const Requester& requester) {
   proto::Message reply;
   reply.mutable_home_shard_reply()->set_shard_id(next_home_shard_id_);
@@ -175,10 +221,28 @@ void Coordinator::assign_home_shard(const Requester& requester) {
 }
 
 void Coordinator::start_status_query(const proto::ClusterStatusRequest& request,
+                                     const proto::Credential& credential,
                                      const Requester& requester) {
-  const uint64_t query_id = ++last_status_query_id_;
-  status_queries_.try_emplace(query_id, context_, request, requester,
+  const auto is_waiter_visible = [this, credential](SessionId waiter_id) {
+    const auto session = sessions_.find(waiter_id);
+    return credential.may_act_as_root() ||
+           (session != sessions_.end() &&
+            session->second.get_record().credential().credential_id() ==
+                credential.credential_id());
+  };
+  const uint64_t query_id = ++last_query_id_;
+  status_queries_.try_emplace(query_id, context_, request, requester, is_waiter_visible,
                               [this, query_id] { status_queries_.erase(query_id); });
+}
+
+void Coordinator::expire_revoked_sessions() {
+  for (auto& [session_id, session] : sessions_) {
+    const proto::SessionRecord& record = session.get_record();
+    if (record.state().phase() == proto::SESSION_PHASE_ACTIVE &&
+        !revocations_.check_credential(record.credential().credential_id())) {
+      session.expire_session();
+    }
+  }
 }
 
 void Coordinator::add_session(proto::SessionRecord record) {
@@ -197,6 +261,7 @@ void Coordinator::replace_session_with_outcome(SessionId session_id) {
   records.put_record(make_numbered_key(RecordPrefix::kOutcome, {session_id}),
                      outcome.SerializeAsString());
   records.erase_record(make_numbered_key(RecordPrefix::kSession, {session_id}));
+  edge_discarder_.discard_logs(record);
   sessions_.erase(session_id);
   erase_old_outcomes();
 }

@@ -6,6 +6,9 @@
 
 #include "proto/coordinator_records.pb.h"
 #include "server/coordinator/coordinated_session.h"
+#include "server/coordinator/edge_discarder.h"
+#include "server/coordinator/evicted_epoch_query.h"
+#include "server/coordinator/revocation_list.h"
 #include "server/coordinator/status_query.h"
 #include "server/leader_context.h"
 #include "server/participant.h"
@@ -24,8 +27,9 @@ class Coordinator {
                       const Requester& requester);
   [[nodiscard]] proto::NotifyReply handle_notification(
       const proto::ShardNotification& notification);
-  // Omits ended sessions.
+  // Omits ended sessions, unless their evicted epochs are kept.
   [[nodiscard]] std::vector<proto::SessionSummary> list_sessions() const;
+  [[nodiscard]] RevocationList& get_revocations() { return revocations_; }
 
  private:
   Result<void> dispatch_message(proto::Message message, const proto::Credential& credential,
@@ -34,8 +38,13 @@ class Coordinator {
                             const proto::Credential& credential, const Requester& requester);
   Result<void> send_outcome(SessionId session_id, const proto::Credential& credential,
                             const Requester& requester);
+  Result<void> handle_eviction_request(const proto::EvictionRequest& request,
+                                       const proto::Credential& credential,
+                                       const Requester& requester);
   void assign_home_shard(const Requester& requester);
-  void start_status_query(const proto::ClusterStatusRequest& request, const Requester& requester);
+  void start_status_query(const proto::ClusterStatusRequest& request,
+                          const proto::Credential& credential, const Requester& requester);
+  void expire_revoked_sessions();
   void add_session(proto::SessionRecord record);
   void replace_session_with_outcome(SessionId session_id);
   void erase_old_outcomes();
@@ -43,9 +52,12 @@ class Coordinator {
   LeaderContext& context_;
   Participant& participant_;
   proto::CoordinatorRecord record_;
+  EdgeDiscarder edge_discarder_;
+  RevocationList revocations_;
   std::map<SessionId, CoordinatedSession> sessions_;
   std::map<uint64_t, StatusQuery> status_queries_;
-  uint64_t last_status_query_id_ = 0;
+  std::map<uint64_t, EvictedEpochQuery> epoch_queries_;
+  uint64_t last_query_id_ = 0;
   ShardId next_home_shard_id_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "server/coordinator/status_query.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "server/space/space_pool.h"
@@ -12,8 +13,10 @@ constexpr Duration kShardStatusTimeout = std::chrono::seconds(2);
 }  // namespace
 
 StatusQuery::StatusQuery(ShardContext& context, const proto::ClusterStatusRequest& request,
-                         Requester requester, Task on_finished)
+                         Requester requester, std::function<bool(SessionId)> is_waiter_visible,
+                         Task on_finished)
     : requester_(std::move(requester)),
+      is_waiter_visible_(std::move(is_waiter_visible)),
       on_finished_(std::move(on_finished)),
       timer_(context.get_runtime()) {
   const proto::ClusterMap& cluster_map = context.get_cluster_map();
@@ -37,6 +40,14 @@ StatusQuery::StatusQuery(ShardContext& context, const proto::ClusterStatusReques
 }
 
 void StatusQuery::finish_query() {
+  for (proto::ShardStatus& shard : *reply_.mutable_shards()) {
+    auto& blockers = *shard.mutable_blockers();
+    blockers.erase(std::remove_if(blockers.begin(), blockers.end(),
+                                  [&](const proto::Blocker& blocker) {
+                                    return !is_waiter_visible_(blocker.waiter_session_id());
+                                  }),
+                   blockers.end());
+  }
   proto::Message message;
   *message.mutable_cluster_status_reply() = std::move(reply_);
   requester_.send_reply(std::move(message));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -12,14 +13,16 @@ namespace epochfs {
 // Answers one ClusterStatusRequest with the status of the shards that reply within a timeout.
 class StatusQuery {
  public:
-  // `on_finished` may destroy this object.
+  // The reply has only the blockers of visible waiters. `on_finished` may destroy this object.
   StatusQuery(ShardContext& context, const proto::ClusterStatusRequest& request,
-              Requester requester, Task on_finished);
+              Requester requester, std::function<bool(SessionId)> is_waiter_visible,
+              Task on_finished);
 
  private:
   void finish_query();
 
   Requester requester_;
+  std::function<bool(SessionId)> is_waiter_visible_;
   Task on_finished_;
   proto::ClusterStatusReply reply_;
   std::vector<std::unique_ptr<PeerCall>> calls_;

@@ -4,8 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "model/credential_rights.h"
 #include "server/message_record.h"
-#include "server/participant/credential_rights.h"
 #include "server/participant/request_form.h"
 
 namespace epochfs {
@@ -139,7 +139,7 @@ Result<void> LockService::check_permission(SessionId session_id, InodeId inode_i
       proto::LEASE_MODE_NONE;
   const CredentialRights rights(credential);
   const bool is_accessible = rights.may_read(record.access()) || rights.may_write(record.access());
-  if (!credential.may_act_as_root() && !(is_leased && is_accessible)) {
+  if (rights.is_restricted() && !(is_leased && is_accessible)) {
     // Callers of fcntl take EACCES to mean that another owner holds the lock.
     return make_error(std::errc::no_lock_available,
                       "inode_id={} is not leased, or the credential may neither read nor write it",

@@ -46,8 +46,9 @@ void LeaderTerm::handle_peer_message(proto::PeerRequest request, const Requester
   });
 }
 
-void LeaderTerm::report_server_capacities(const std::vector<uint64_t>& capacity_bytes) {
-  ledger_->report_server_capacities(capacity_bytes);
+void LeaderTerm::report_server_limits(const std::vector<uint64_t>& capacity_bytes,
+                                      uint64_t disk_headroom_bytes) {
+  ledger_->report_server_limits(capacity_bytes, disk_headroom_bytes);
 }
 
 void LeaderTerm::run_after_commit(Task task) { group_commit_.run_after_commit(std::move(task)); }
@@ -64,6 +65,8 @@ std::unique_ptr<PeerCall> LeaderTerm::call_shard(ShardId shard_id, proto::PeerRe
 void LeaderTerm::handle_peer_request(proto::PeerRequest request, PeerResponder responder) {
   if (request.has_relayed()) {
     participant_->handle_relayed_request(request.relayed(), std::move(responder));
+  } else if (request.has_search_check()) {
+    participant_->handle_search_check(request.search_check(), std::move(responder));
   } else if (request.has_reclaim()) {
     ledger_->handle_reclaim_request(request.reclaim(), std::move(responder));
   } else {
@@ -81,6 +84,10 @@ proto::PeerReply LeaderTerm::execute_peer_request(proto::PeerRequest request) {
   } else if (request.has_apply()) {
     proto::BatchPart& part = *request.mutable_apply();
     participant_->apply_part(part.session_id(), std::move(*part.mutable_change_set()));
+  } else if (request.has_ancestors()) {
+    *reply.mutable_ancestors() = participant_->list_ancestors(request.ancestors());
+  } else if (request.has_revocations()) {
+    coordinator_->get_revocations().add_revocations(request.revocations());
   } else if (request.has_revoke()) {
     participant_->revoke_leases(request.revoke());
   } else if (request.has_end_session()) {

@@ -27,9 +27,14 @@ class LeaderTerm final : public LeaderContext {
 
   void handle_client_message(proto::Message message, const proto::Credential& credential,
                              const Requester& requester);
+  // Fails if the credential is revoked.
+  [[nodiscard]] Result<void> check_credential(const proto::Credential& credential) const {
+    return coordinator_->get_revocations().check_credential(credential.credential_id());
+  }
   void handle_peer_message(proto::PeerRequest request, const Requester& requester);
   // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
-  void report_server_capacities(const std::vector<uint64_t>& capacity_bytes);
+  void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
+                            uint64_t disk_headroom_bytes);
 
   [[nodiscard]] Runtime& get_runtime() override { return runtime_; }
   [[nodiscard]] RecordStore& get_records() override { return group_commit_; }

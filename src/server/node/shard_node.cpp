@@ -1,5 +1,6 @@
 #include "server/shard_node.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <utility>
@@ -7,6 +8,7 @@
 
 #include "base/probe.h"
 #include "raft/replica.h"
+#include "runtime/timer.h"
 #include "server/check/checked_store.h"
 #include "server/node/leader_term.h"
 #include "server/node/raft_transport.h"
@@ -14,6 +16,8 @@
 
 namespace epochfs {
 namespace {
+
+constexpr Duration kDiskPollInterval = std::chrono::milliseconds(200);
 
 // Returns the only role that may send `message`. The coordinator refuses what no client may send.
 proto::Role get_required_role(const proto::Message& message) {
@@ -40,13 +44,18 @@ class RoutingShardNode final : public ShardNode {
         store_(runtime, store, options.shard_id),
         options_(std::move(options)),
         server_capacity_bytes_(options_.cluster_map.server_addresses_size()),
-        transport_(runtime, options_) {
+        transport_(runtime, options_),
+        disk_timer_(runtime) {
     server_capacity_bytes_.at(options_.server_id) = options_.server_capacity_bytes;
     replica_ =
-        make_replica(runtime, log, store, make_replica_options(options_),
+        make_replica(runtime, log, store_, make_replica_options(options_),
                      {.send_message = std::bind_front(&RaftTransport::send_message, &transport_),
                       .on_leadership_acquired = [this](uint64_t term) { start_term(term); },
                       .on_leadership_lost = [this] { end_term(); }});
+    if (options_.get_disk_headroom_bytes) {
+      poll_disk_headroom();
+      disk_timer_.start_periodic(kDiskPollInterval, [this] { poll_disk_headroom(); });
+    }
     runtime.set_accept_handler(
         lifetime_.guard_callback(std::bind_front(&RoutingShardNode::accept_connection, this)));
   }
@@ -57,11 +66,32 @@ class RoutingShardNode final : public ShardNode {
   struct Inbound : InboundConnection {
     bool has_used_term = false;
     std::optional<ServerId> replica_server_id;  // From its ReplicaHello.
+    std::optional<uint64_t> disk_headroom_bytes;
   };
 
   void start_term(uint64_t term) {
     term_ = std::make_unique<LeaderTerm>(runtime_, *replica_, store_, options_, term);
-    term_->report_server_capacities(server_capacity_bytes_);
+    report_server_limits();
+  }
+
+  void poll_disk_headroom() {
+    const uint64_t headroom_bytes = options_.get_disk_headroom_bytes();
+    if (std::exchange(disk_headroom_bytes_, headroom_bytes) != headroom_bytes) {
+      transport_.announce_disk_headroom(headroom_bytes);
+      report_server_limits();
+    }
+  }
+
+  // The disk of a replica that is not connected sets no limit.
+  void report_server_limits() {
+    if (term_ == nullptr) {
+      return;
+    }
+    uint64_t headroom_bytes = disk_headroom_bytes_;
+    for (const auto& [connection_id, inbound] : connections_) {
+      headroom_bytes = std::min(headroom_bytes, inbound->disk_headroom_bytes.value_or(UINT64_MAX));
+    }
+    term_->report_server_limits(server_capacity_bytes_, headroom_bytes);
   }
 
   // Closing the connections makes their senders repeat the requests that the term left unanswered.
@@ -82,7 +112,12 @@ class RoutingShardNode final : public ShardNode {
     connections_.emplace(connection_id, inbound);
   }
 
-  void close_connection(uint64_t connection_id) { connections_.erase(connection_id); }
+  void close_connection(uint64_t connection_id) {
+    const auto element = connections_.extract(connection_id);
+    if (element && element.mapped()->disk_headroom_bytes) {
+      report_server_limits();
+    }
+  }
 
   void handle_message(uint64_t connection_id, proto::Message message) {
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
@@ -103,8 +138,7 @@ class RoutingShardNode final : public ShardNode {
         replica_->receive_message(std::move(*message.mutable_raft()));
       }
     } else if (message.has_replica_hello()) {
-      inbound->replica_server_id = message.replica_hello().server_id();
-      record_server_capacity(message.replica_hello());
+      handle_replica_hello(*inbound, message.replica_hello());
     } else if ((message.has_start_check() || message.has_replica_check_request()) &&
                !credential.may_act_as_root()) {
       requester.send_failure(
@@ -118,29 +152,37 @@ class RoutingShardNode final : public ShardNode {
       if (message.has_peer_request()) {
         term_->handle_peer_message(std::move(*message.mutable_peer_request()), requester);
       } else if (message.has_start_check()) {
-        start_check(message.start_check().check_id(), requester);
+        start_check(credential, requester);
       } else {
         term_->handle_client_message(std::move(message), credential, requester);
       }
     }
   }
 
-  void start_check(uint64_t check_id, const Requester& requester) {
-    replica_->propose_batch(CheckedStore::make_marker_batch(check_id), [requester] {
+  void start_check(const proto::Credential& credential, const Requester& requester) {
+    if (const Result<void> result = term_->check_credential(credential); !result) {
+      requester.send_failure(result.error());
+      return;
+    }
+    // A repeated request must not repeat the id, or replicas could snapshot at different markers.
+    const uint64_t check_id = runtime_.generate_random_number();
+    replica_->propose_batch(CheckedStore::make_marker_batch(check_id), [requester, check_id] {
       proto::Message reply;
-      reply.mutable_replica_check_reply();
+      reply.mutable_replica_check_reply()->set_check_id(check_id);
       requester.send_reply(std::move(reply));
     });
   }
 
-  void record_server_capacity(const proto::ReplicaHello& hello) {
+  void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello) {
     if (hello.server_id() >= server_capacity_bytes_.size()) {
       return;
     }
     server_capacity_bytes_[hello.server_id()] = hello.server_capacity_bytes();
-    if (term_ != nullptr) {
-      term_->report_server_capacities(server_capacity_bytes_);
+    inbound.replica_server_id = hello.server_id();
+    if (hello.has_disk_headroom_bytes()) {
+      inbound.disk_headroom_bytes = hello.disk_headroom_bytes();
     }
+    report_server_limits();
   }
 
   void send_leader_hint(const Requester& requester) const {
@@ -156,7 +198,9 @@ class RoutingShardNode final : public ShardNode {
   CheckedStore store_;
   const ShardNodeOptions options_;
   std::vector<uint64_t> server_capacity_bytes_;  // Indexed by server_id. 0 if unknown.
+  uint64_t disk_headroom_bytes_ = UINT64_MAX;
   RaftTransport transport_;
+  Timer disk_timer_;
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
   uint64_t last_connection_id_ = 0;
   std::unique_ptr<Replica> replica_;

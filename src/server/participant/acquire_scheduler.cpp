@@ -35,7 +35,7 @@ bool conflicts_with_claims(SessionId session_id, const proto::AcquireRequest& re
 void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
                                       PeerResponder responder) {
   const RecallOrigin origin{request.request().acquire().priority(), request.request().session_id()};
-  const auto [element, is_new] = waiters_.try_emplace({origin, request.client_request_id()});
+  const auto [element, is_new] = waiters_.try_emplace({origin, request.client_request_id(), 0});
   Waiter& waiter = element->second;
   waiter.responder = std::move(responder);
   if (!is_new) {
@@ -45,6 +45,31 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   waiter.origin = origin;
   waiter.request = request.request().acquire();
   waiter.credential = request.credential();
+  if (CredentialRights(waiter.credential).is_restricted()) {
+    waiter.paths = start_path_check(make_path_query(request));
+  }
+  admit_waiter(element);
+}
+
+void AcquireScheduler::check_paths(PathQuery query, ReplyBuilder build_reply,
+                                   PeerResponder responder) {
+  const RecallOrigin origin{query.priority, query.session_id};
+  const auto element = waiters_.try_emplace({origin, 0, ++path_check_count_}).first;
+  Waiter& waiter = element->second;
+  waiter.origin = origin;
+  waiter.responder = std::move(responder);
+  waiter.paths = start_path_check(std::move(query));
+  waiter.build_reply = std::move(build_reply);
+  admit_waiter(element);
+}
+
+std::unique_ptr<PathCheck> AcquireScheduler::start_path_check(PathQuery query) {
+  return std::make_unique<PathCheck>(context_, tables_, changes_, std::move(query),
+                                     [this] { schedule_pass(); });
+}
+
+void AcquireScheduler::admit_waiter(Waiters::iterator element) {
+  Waiter& waiter = element->second;
   waiter.start_time = context_.get_runtime().get_time();
   uint64_t record_budget = kMaxGrantRecordCount;
   if (!conflicts_with_claims(waiter.get_session_id(), waiter.request, claims_) &&
@@ -64,6 +89,13 @@ void AcquireScheduler::schedule_pass() {
 
 void AcquireScheduler::remove_waiters(SessionId session_id) {
   schedule_pass();
+  for (const auto& [key, waiter] : waiters_) {
+    // A request on another shard may wait for this reply, and keep its ranges reserved.
+    if (waiter.get_session_id() == session_id && waiter.build_reply) {
+      waiter.responder(make_shard_request_failure(
+          {std::errc::io_error, fmt::format("session_id={} has expired", session_id)}));
+    }
+  }
   std::erase_if(waiters_,
                 [&](const auto& element) { return element.second.get_session_id() == session_id; });
 }
@@ -169,9 +201,31 @@ AcquireScheduler::LimitsByHolder AcquireScheduler::find_required_conflicts(
   return conflicts;
 }
 
+// A writer that loses an object's status cannot use its other keys either, so downgrading those
+// that the reader desires costs the writer nothing and saves the reader a second recall.
+void AcquireScheduler::add_desired_downgrades(const Waiter& waiter,
+                                              LimitsByHolder& conflicts) const {
+  for (const proto::Lease& lease : waiter.request.desired()) {
+    if (is_exclusive(lease.mode())) {
+      continue;
+    }
+    for (auto& [holder_id, limits] : conflicts) {
+      bool is_status_recalled = false;
+      limits.visit_limits(make_key_range(lease.begin_inode_id(), kStatusPosition),
+                          [&](const KeyRange&, LeaseMode) { is_status_recalled = true; });
+      if (is_status_recalled) {
+        limits.add_limit(make_object_range(lease.begin_inode_id(), kStatusPosition),
+                         proto::LEASE_MODE_SHARED);
+      }
+    }
+  }
+}
+
 void AcquireScheduler::recall_required_ranges(const Waiter& waiter) {
   const TimePoint now = context_.get_runtime().get_time();
-  for (const auto& [holder_id, limits] : find_required_conflicts(waiter)) {
+  LimitsByHolder conflicts = find_required_conflicts(waiter);
+  add_desired_downgrades(waiter, conflicts);
+  for (const auto& [holder_id, limits] : conflicts) {
     if (recalls_.share_or_start_recall(holder_id, limits, waiter.origin)) {
       limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
         // The ranges of neighboring objects may have coalesced.
@@ -197,13 +251,38 @@ bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft
     recalls_.share_or_start_recall(holder_id, limits, waiter.origin);
     wait.holder_ids.push_back(holder_id);
   }
+  if (waiter.paths != nullptr) {
+    waiter.paths->forget_answers();
+  }
   wait.last_generation = recalls_.get_last_generation();
   wait.timeout.start_once(kPrefetchRecallTimeout, [this] { schedule_pass(); });
   schedule_pass();  // All of the recalls may be stalled already.
   return true;
 }
 
+bool AcquireScheduler::advance_path_check(Waiter& waiter) {
+  auto& required = *waiter.request.mutable_required();
+  std::vector<InodeId> contested_ids;
+  if (waiter.paths->decide_paths(contested_ids)) {
+    required.erase(required.end() - std::exchange(waiter.ancestor_range_count, 0), required.end());
+    return true;
+  }
+  for (const InodeId inode_id : contested_ids) {
+    required.Add(make_lease(make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_SHARED));
+    ++waiter.ancestor_range_count;
+    schedule_pass();
+  }
+  return false;
+}
+
 bool AcquireScheduler::serve_waiter(Waiter& waiter, uint64_t& record_budget) {
+  if (waiter.paths != nullptr && !advance_path_check(waiter)) {
+    return false;
+  }
+  if (waiter.build_reply) {
+    waiter.responder(waiter.build_reply(*waiter.paths));
+    return true;
+  }
   const bool may_recall = waiter.request.prefetch().may_recall() && !waiter.prefetch_wait;
   const CredentialRights rights(waiter.credential);
   GrantDraft draft(tables_.objects, rights);
@@ -212,6 +291,7 @@ bool AcquireScheduler::serve_waiter(Waiter& waiter, uint64_t& record_budget) {
                         .claims = claims_,
                         .contention = contention_,
                         .rights = rights,
+                        .paths = waiter.paths.get(),
                         .now = context_.get_runtime().get_time(),
                         .session_id = waiter.get_session_id(),
                         .record_limit = std::max(record_budget, kMinGrantRecordLimit),

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "model/block_set.h"
 #include "model/limits.h"
 #include "model/name.h"
 
@@ -38,7 +39,7 @@ Result<void> check_extended_attributes(const proto::Access& access) {
       return make_error(kInvalid, "extended attribute name={:?} is empty or out of order", name);
     }
     previous_name = name;
-    total_bytes += name.size() + attribute.value().size();
+    total_bytes += name.size() + attribute.value().size() + attribute.hidden_value_bytes();
   }
   if (total_bytes > kMaxExtendedAttributeBytes) {
     return make_error(kInvalid, "extended attributes have {} bytes, the limit is {}", total_bytes,
@@ -117,6 +118,24 @@ Result<void> check_entries(const proto::ObjectChange& change) {
   return {};
 }
 
+Result<void> check_allocation(const proto::ObjectChange& change) {
+  const proto::Status& status = change.status();
+  if (!is_valid_block_set(status.holes(), get_block_count(status.size_bytes())) ||
+      get_run_count(status.holes()) > kMaxHoleCount) {
+    return make_error(kInvalid, "holes with boundary_count={} are invalid for size_bytes={}",
+                      status.holes_size(), status.size_bytes());
+  }
+  if (!is_valid_block_set(change.punched_blocks(), get_block_count(kMaxFileBytes))) {
+    return make_error(kInvalid, "punched_blocks with boundary_count={} are invalid",
+                      change.punched_blocks_size());
+  }
+  if (status.reserved_bytes() > kMaxReservedBytes) {
+    return make_error(kInvalid, "reserved_bytes={} exceeds {}", status.reserved_bytes(),
+                      kMaxReservedBytes);
+  }
+  return {};
+}
+
 Result<void> check_writes(const proto::ObjectChange& change) {
   const uint64_t size_bytes = change.status().size_bytes();
   uint64_t previous_end = 0;
@@ -168,6 +187,7 @@ Result<void> check_object_change_form(SessionId session_id, const proto::ChangeS
   }
   RETURN_IF_ERROR(check_status(session_id, change_set, change.status()));
   RETURN_IF_ERROR(check_entries(change));
+  RETURN_IF_ERROR(check_allocation(change));
   return check_writes(change);
 }
 

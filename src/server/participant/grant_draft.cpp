@@ -80,6 +80,7 @@ GrantDraft::LoadedObject& GrantDraft::get_loaded_object(InodeId inode_id) {
       if (!rights_.may_read(object->access())) {
         object->clear_inline_data();
       }
+      rights_.hide_attribute_values(*object->mutable_access());
       element->second.object = std::move(object);
     }
   }

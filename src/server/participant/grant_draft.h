@@ -6,10 +6,10 @@
 #include <memory>
 
 #include "base/units.h"
+#include "model/credential_rights.h"
 #include "model/lease_mode.h"
 #include "model/range_map.h"
 #include "proto/shard.pb.h"
-#include "server/participant/credential_rights.h"
 #include "server/participant/shard_object_store.h"
 
 namespace epochfs {
@@ -22,7 +22,7 @@ class GrantDraft {
   // A directory with at most this many entries is not split to meet kTargetBytes.
   static constexpr uint64_t kSmallDirectoryEntryCount = 1024;
 
-  // Omits the inline data that `rights` may not read.
+  // Omits the inline data and the attribute values that `rights` may not read.
   GrantDraft(const ShardObjectStore& store, CredentialRights rights)
       : store_(store), rights_(rights) {}
 

@@ -57,7 +57,8 @@ Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
     }
   }
   for (const proto::Lease& lease : request.desired()) {
-    if (inputs_.tables.inode_ids.is_allocated(lease.begin_inode_id())) {
+    if (inputs_.tables.inode_ids.is_allocated(lease.begin_inode_id()) &&
+        is_optional_object_reachable(lease.begin_inode_id())) {
       add_desired_range(get_range(lease), lease.mode());
     }
   }
@@ -72,6 +73,10 @@ Result<void> GrantPlanner::add_required_range(const proto::AcquireRequest& reque
                                               const proto::Lease& lease) {
   const KeyRange range = get_range(lease);
   const InodeId inode_id = range.begin.inode_id;
+  if (inputs_.paths != nullptr && !inputs_.paths->is_reachable(inode_id)) {
+    return make_error(std::errc::permission_denied,
+                      "the credential may not search a path to inode_id={}", inode_id);
+  }
   const proto::Object* object = draft_.load_object(inode_id);
   if (range.overlaps(ObjectParts(inode_id).entries) && !may_list(object)) {
     if (!inputs_.rights.may_search(object->access()) || !requires_single_entry(request, inode_id)) {
@@ -118,14 +123,25 @@ void GrantPlanner::add_prefetch(const proto::Prefetch& prefetch) {
   absl::flat_hash_set<InodeId> queued_ids;
   const auto enqueue_object = [&](InodeId inode_id) {
     if (inputs_.tables.inode_ids.is_allocated(inode_id) && queue.size() < kMaxGrantRecordCount &&
+        (inputs_.paths == nullptr || inputs_.paths->is_unchanged(inode_id)) &&
         queued_ids.insert(inode_id).second) {
       queue.push_back(inode_id);
     }
   };
-  std::ranges::for_each(prefetch.root_inode_ids(), enqueue_object);
+  for (const InodeId inode_id : prefetch.root_inode_ids()) {
+    // A draft with another writer's access key only selects recalls, so it needs no verdict.
+    if (is_optional_object_reachable(inode_id) ||
+        (inputs_.ignores_holders &&
+         inputs_.tables.leases.get_table().has_conflict(inputs_.session_id,
+                                                        make_key_range(inode_id, kAccessPosition),
+                                                        proto::LEASE_MODE_SHARED))) {
+      enqueue_object(inode_id);
+    }
+  }
   for (size_t index = 0; index < queue.size() && get_remaining_count(record_limit) > 0; ++index) {
-    if (const proto::Object* directory =
-            add_prefetched_object(prefetch, queue[index], record_limit, index == 0)) {
+    const proto::Object* directory =
+        add_prefetched_object(prefetch, queue[index], record_limit, index == 0);
+    if (directory != nullptr && inputs_.rights.may_search(directory->access())) {
       for (const proto::Entry& entry : directory->entries()) {
         enqueue_object(entry.child_id());
       }
@@ -222,6 +238,11 @@ LeaseMode GrantPlanner::limit_optional_mode(InodeId inode_id, const proto::Objec
     return proto::LEASE_MODE_SHARED;
   }
   return lower_if_contended(inode_id, mode);
+}
+
+bool GrantPlanner::is_optional_object_reachable(InodeId inode_id) const {
+  return inputs_.paths == nullptr ||
+         (inputs_.paths->is_reachable(inode_id) && inputs_.paths->is_unchanged(inode_id));
 }
 
 bool GrantPlanner::may_list(const proto::Object* object) const {

@@ -3,10 +3,11 @@
 #include <cstdint>
 
 #include "base/result.h"
+#include "model/credential_rights.h"
 #include "proto/shard.pb.h"
 #include "server/participant/contention_tracker.h"
-#include "server/participant/credential_rights.h"
 #include "server/participant/grant_draft.h"
+#include "server/participant/path_check.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
 #include "server/participant/waiter_claims.h"
@@ -23,6 +24,7 @@ class GrantPlanner {
     const WaiterClaims& claims;
     const ContentionTracker& contention;
     CredentialRights rights;
+    const PathCheck* paths = nullptr;  // Decided. Null for a credential that may act as root.
     TimePoint now;
     SessionId session_id = 0;
     // Optional ranges are added only while the draft has fewer records.
@@ -54,6 +56,8 @@ class GrantPlanner {
   // Returns the strongest mode up to `mode` in which the object is granted unless required.
   [[nodiscard]] LeaseMode limit_optional_mode(InodeId inode_id, const proto::Object* object,
                                               LeaseMode mode) const;
+  // Whether the session can reach the object of a desired range or the root of a prefetch.
+  [[nodiscard]] bool is_optional_object_reachable(InodeId inode_id) const;
   // Whether the credential may see all entries of `object`, which may be null.
   [[nodiscard]] bool may_list(const proto::Object* object) const;
   [[nodiscard]] LeaseMode lower_if_contended(InodeId inode_id, LeaseMode mode) const;

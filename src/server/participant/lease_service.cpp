@@ -1,6 +1,8 @@
 #include "server/participant/lease_service.h"
 
 #include <algorithm>
+#include <numeric>
+#include <vector>
 
 #include "base/probe.h"
 
@@ -12,9 +14,30 @@ bool contains_access_key(const KeyRange& range) {
          range.contains(Key{range.begin.inode_id + 1, kAccessPosition});
 }
 
+// Bisects, because most ids of a large range may be unused.
+void collect_directory_ids(const ShardObjectStore& objects, InodeId begin_id, InodeId end_id,
+                           std::vector<InodeId>& directory_ids) {
+  if (begin_id >= end_id || !objects.has_inode_in_range(begin_id, end_id)) {
+    return;
+  }
+  if (const InodeId middle_id = std::midpoint(begin_id, end_id); middle_id != begin_id) {
+    collect_directory_ids(objects, begin_id, middle_id, directory_ids);
+    collect_directory_ids(objects, middle_id, end_id, directory_ids);
+  } else if (proto::Object record; objects.read_inode(begin_id, record) &&
+                                   record.access().type() == proto::FILE_TYPE_DIRECTORY) {
+    directory_ids.push_back(begin_id);
+  }
+}
+
+// Returns the first inode id whose access key is not below `key`.
+InodeId round_up_to_object(Key key) {
+  return key.inode_id + (key.position == kAccessPosition ? 0 : 1);
+}
+
 }  // namespace
 
-void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequest& request) {
+void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequest& request,
+                                  CredentialRights rights) {
   const LeaseLimits* limits = recalls_.find_limits(session_id, request.generation());
   if (limits == nullptr) {
     PROBE("participant.stale_release");
@@ -22,8 +45,11 @@ void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequ
   }
   RangeMap<LeaseMode> retained_modes;
   for (const InodeId inode_id : request.referenced_inode_ids()) {
-    retained_modes.assign_value(make_key_range(inode_id, kAccessPosition),
-                                proto::LEASE_MODE_REFERENCED);
+    // A reference to an unused id would entitle the session to the object that later gets it.
+    if (!rights.is_restricted() || tables_.objects.has_inode_in_range(inode_id, inode_id + 1)) {
+      retained_modes.assign_value(make_key_range(inode_id, kAccessPosition),
+                                  proto::LEASE_MODE_REFERENCED);
+    }
   }
   limits->visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     retained_modes.visit_runs(range, [&](const KeyRange& run, LeaseMode retained_mode) {
@@ -56,6 +82,7 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
     return;
   }
   PROBE("participant.revoke");
+  lower_directories_to_pins(session_id, *limits);
   LeaseLimits revoked;
   bool is_stalled = false;
   const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
@@ -81,6 +108,25 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
   }
   // A grant to the expired session could block others until its recovery.
   scheduler_.remove_waiters(session_id);
+}
+
+// An exclusive lease on a directory's access key may have replaced a pin, on which the epochs in
+// the edge logs still depend.
+void LeaseService::lower_directories_to_pins(SessionId session_id, const LeaseLimits& limits) {
+  std::vector<InodeId> directory_ids;
+  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
+  limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
+    leases.visit_runs(range, [&](const KeyRange& run, LeaseMode held_mode) {
+      if (held_mode == proto::LEASE_MODE_EXCLUSIVE) {
+        collect_directory_ids(tables_.objects, round_up_to_object(run.begin),
+                              round_up_to_object(run.end), directory_ids);
+      }
+    });
+  });
+  for (const InodeId inode_id : directory_ids) {
+    PROBE("participant.revoke_keeps_pin");
+    lower_lease(session_id, make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED);
+  }
 }
 
 void LeaseService::end_session(SessionId session_id) {

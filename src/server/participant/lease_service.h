@@ -24,7 +24,16 @@ class LeaseService {
   void acquire_leases(const proto::RelayedRequest& request, PeerResponder responder) {
     scheduler_.handle_request(request, std::move(responder));
   }
-  void release_leases(SessionId session_id, const proto::ReleaseRequest& request);
+  void check_paths(PathQuery query, AcquireScheduler::ReplyBuilder build_reply,
+                   PeerResponder responder) {
+    scheduler_.check_paths(std::move(query), std::move(build_reply), std::move(responder));
+  }
+  // Call it before a part is applied.
+  void record_part(SessionId session_id, const proto::ChangeSet& part) {
+    scheduler_.record_part(session_id, part);
+  }
+  void release_leases(SessionId session_id, const proto::ReleaseRequest& request,
+                      CredentialRights rights);
   void relinquish_leases(SessionId session_id, const proto::RelinquishRequest& request);
   void revoke_leases(const proto::RevokeRequest& request);
   void end_session(SessionId session_id);
@@ -34,6 +43,7 @@ class LeaseService {
   }
 
  private:
+  void lower_directories_to_pins(SessionId session_id, const LeaseLimits& limits);
   void lower_lease(SessionId session_id, const KeyRange& range, LeaseMode limit);
 
   ShardTables& tables_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/credential_rights.h"
 #include "server/participant/change_cost.h"
 
 namespace epochfs {
@@ -11,6 +12,7 @@ namespace {
 // Applies `change` to the entries, to the blocks and to `record`, which it does not store.
 void apply_object_change(ShardTables& tables, proto::Object& record, proto::ObjectChange& change) {
   if (change.has_access()) {
+    restore_hidden_values(record.access(), *change.mutable_access());
     record.set_allocated_access(change.release_access());
   }
   if (record.access().type() == proto::FILE_TYPE_REGULAR) {

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "server/participant/change_authorizer.h"
 #include "server/participant/change_cost.h"
 #include "server/participant/change_form.h"
 
@@ -15,8 +17,10 @@ constexpr std::errc kInvalid = std::errc::invalid_argument;
 // Checks the object's state after `change`. `access` is its resulting access.
 Result<void> check_resulting_state(const proto::Access& access, const proto::ObjectChange& change) {
   const proto::Status& status = change.status();
-  if (access.type() != proto::FILE_TYPE_REGULAR && status.size_bytes() != 0) {
-    return make_error(kInvalid, "size_bytes={} requires a regular file", status.size_bytes());
+  if (access.type() != proto::FILE_TYPE_REGULAR &&
+      (status.size_bytes() != 0 || status.reserved_bytes() != 0)) {
+    return make_error(kInvalid, "size_bytes={} with reserved_bytes={} requires a regular file",
+                      status.size_bytes(), status.reserved_bytes());
   }
   if (access.type() != proto::FILE_TYPE_DIRECTORY && !change.entries().empty()) {
     return make_error(kInvalid, "entries require a directory");
@@ -64,14 +68,17 @@ Result<proto::ValidateReply> PartValidator::validate_part(const proto::ChangeSet
     }
   }
   RETURN_IF_ERROR(check_charge(get_part_charge(part), unused_grant, usage_));
-  return sum_link_changes();
+  RETURN_IF_ERROR(sum_link_changes());
+  return std::move(reply_);
 }
 
 Result<void> PartValidator::check_object_change(const proto::ObjectChange& change) {
   // The leases come first, so that a rejection reveals nothing about an unleased object.
   RETURN_IF_ERROR(check_leases(change));
   RETURN_IF_ERROR(load_expected_record(change));
-  RETURN_IF_ERROR(rights_.authorize_change(record_, change));
+  if (rights_.is_restricted()) {
+    RETURN_IF_ERROR(authorize_change(rights_, record_, change, reply_));
+  }
   RETURN_IF_ERROR(
       check_resulting_state(change.has_access() ? change.access() : record_.access(), change));
   RETURN_IF_ERROR(check_access_change(change));
@@ -132,6 +139,7 @@ Result<void> PartValidator::check_access_change(const proto::ObjectChange& chang
        before.device_number() != after.device_number())) {
     return make_error(kInvalid, "type, symlink_target and device_number are immutable");
   }
+  RETURN_IF_ERROR(check_hidden_values(before, after));
   if (!std::ranges::equal(before.parent_ids(), after.parent_ids())) {
     for (const InodeId parent_id : before.parent_ids()) {
       link_changes_.push_back({change.inode_id(), parent_id, after.type(), 1});
@@ -175,9 +183,8 @@ Result<void> PartValidator::check_entry_changes(const proto::ObjectChange& chang
   return {};
 }
 
-Result<proto::ValidateReply> PartValidator::sum_link_changes() {
+Result<void> PartValidator::sum_link_changes() {
   std::ranges::sort(link_changes_, {}, &LinkChange::get_link);
-  proto::ValidateReply reply;
   for (auto next = link_changes_.begin(); next != link_changes_.end();) {
     const LinkChange& link = *next;
     int64_t count = 0;
@@ -192,13 +199,13 @@ Result<proto::ValidateReply> PartValidator::sum_link_changes() {
                         "entries of parent_id={} and parent pointers of child_id={} differ by {}",
                         link.parent_id, link.child_id, count);
     }
-    proto::LinkImbalance& imbalance = *reply.add_imbalances();
+    proto::LinkImbalance& imbalance = *reply_.add_imbalances();
     imbalance.set_parent_id(link.parent_id);
     imbalance.set_child_id(link.child_id);
     imbalance.set_child_type(link.child_type);
     imbalance.set_count(count);
   }
-  return reply;
+  return {};
 }
 
 }  // namespace epochfs

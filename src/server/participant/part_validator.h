@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/result.h"
+#include "model/credential_rights.h"
 #include "proto/peer.pb.h"
-#include "server/participant/credential_rights.h"
 #include "server/participant/file_data.h"
 #include "server/participant/orphan_collector.h"
 #include "server/participant/shard_tables.h"
@@ -24,7 +24,7 @@ class PartValidator {
         session_id_(session_id),
         rights_(rights) {}
 
-  // Returns the imbalances of the links that have one end on another shard.
+  // Returns the imbalances of the links that have one end on another shard, and the entitlements.
   [[nodiscard]] Result<proto::ValidateReply> validate_part(const proto::ChangeSet& part,
                                                            const Space& unused_grant);
 
@@ -43,7 +43,7 @@ class PartValidator {
   Result<void> load_expected_record(const proto::ObjectChange& change);
   Result<void> check_access_change(const proto::ObjectChange& change);
   Result<void> check_entry_changes(const proto::ObjectChange& change);
-  Result<proto::ValidateReply> sum_link_changes();
+  Result<void> sum_link_changes();
 
   const ShardTables& tables_;
   const OrphanCollector& orphans_;
@@ -52,6 +52,7 @@ class PartValidator {
   CredentialRights rights_;
   proto::Object record_;  // Of the current object, before its change.
   UsageChange usage_;
+  proto::ValidateReply reply_;
   std::vector<LinkChange> link_changes_;
 };
 

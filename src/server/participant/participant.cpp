@@ -49,11 +49,11 @@ class ShardParticipant final : public Participant {
     } else if (request.has_space()) {
       ledger_.handle_space_request(session_id, request.space(), std::move(responder));
     } else if (request.has_read_blocks()) {
-      responder(
-          read_blocks(session_id, request.read_blocks(), CredentialRights(relayed.credential())));
+      handle_block_request(relayed, std::move(responder));
     } else {
       if (request.has_release()) {
-        leases_.release_leases(session_id, request.release());
+        leases_.release_leases(session_id, request.release(),
+                               CredentialRights(relayed.credential()));
       } else {
         leases_.relinquish_leases(session_id, request.relinquish());
       }
@@ -61,6 +61,23 @@ class ShardParticipant final : public Participant {
       reply.mutable_shard();
       responder(std::move(reply));
     }
+  }
+
+  void handle_search_check(const proto::SearchCheckRequest& request,
+                           PeerResponder responder) override {
+    leases_.check_paths(
+        make_path_query(request),
+        [](PathCheck& paths) {
+          proto::PeerReply reply;
+          *reply.mutable_search_check() = paths.describe_directories();
+          return reply;
+        },
+        std::move(responder));
+  }
+
+  [[nodiscard]] proto::AncestorReply list_ancestors(
+      const proto::AncestorRequest& request) const override {
+    return list_leased_ancestors(tables_, request);
   }
 
   proto::ValidateReply validate_part(SessionId session_id, const proto::ChangeSet& change_set,
@@ -90,6 +107,7 @@ class ShardParticipant final : public Participant {
     }
     progress.applied_sequence = change_set.last_sequence();
     write_session_progress(records_, session_id, progress);
+    leases_.record_part(session_id, change_set);
     applier_.apply_part(session_id, std::move(change_set));
   }
 
@@ -131,9 +149,23 @@ class ShardParticipant final : public Participant {
         .validate_part(part, ledger_.get_unused_grant(session_id));
   }
 
-  [[nodiscard]] proto::PeerReply read_blocks(SessionId session_id,
-                                             const proto::ReadBlocksRequest& request,
-                                             CredentialRights rights) const {
+  void handle_block_request(const proto::RelayedRequest& relayed, PeerResponder responder) {
+    if (!CredentialRights(relayed.credential()).is_restricted()) {
+      responder(read_blocks(relayed, nullptr));
+      return;
+    }
+    leases_.check_paths(
+        make_path_query(relayed),
+        [this, relayed](const PathCheck& paths) { return read_blocks(relayed, &paths); },
+        std::move(responder));
+  }
+
+  // `paths` is null for a credential that may act as root.
+  [[nodiscard]] proto::PeerReply read_blocks(const proto::RelayedRequest& relayed,
+                                             const PathCheck* paths) const {
+    const SessionId session_id = relayed.request().session_id();
+    const proto::ReadBlocksRequest& request = relayed.request().read_blocks();
+    const CredentialRights rights(relayed.credential());
     proto::PeerReply reply;
     proto::ReadBlocksReply& blocks = *reply.mutable_shard()->mutable_read_blocks();
     const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
@@ -145,7 +177,8 @@ class ShardParticipant final : public Participant {
         blocks.add_unleased_inode_ids(range.inode_id());
       } else if (!tables_.objects.read_inode(range.inode_id(), record)) {
         continue;
-      } else if (!rights.may_read(record.access())) {
+      } else if (paths != nullptr &&
+                 (!paths->is_reachable(range.inode_id()) || !rights.may_read(record.access()))) {
         // One unreadable file must not fail the read-ahead of the others.
         blocks.add_unleased_inode_ids(range.inode_id());
         ++denied_count;

@@ -28,7 +28,7 @@ Result<void> check_requested_lease(const proto::Lease& lease) {
                       range.begin.inode_id, range.begin.position, range.end.inode_id,
                       range.end.position);
   }
-  if (lease.mode() == proto::LEASE_MODE_NONE || !proto::LeaseMode_IsValid(lease.mode())) {
+  if (!is_readable(lease.mode()) || !proto::LeaseMode_IsValid(lease.mode())) {
     return make_error(kInvalid, "mode={} cannot be requested", static_cast<int>(lease.mode()));
   }
   return {};

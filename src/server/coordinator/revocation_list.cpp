@@ -1,0 +1,125 @@
+#include "server/coordinator/revocation_list.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/probe.h"
+#include "server/message_record.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kEdgeRetryDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+RevocationList::RevocationList(ShardContext& context, Task on_revoked)
+    : context_(context), on_revoked_(std::move(on_revoked)) {
+  if (const auto stored = load_message_record<proto::CredentialRevocations>(
+          context.get_records(), make_numbered_key(RecordPrefix::kRevocations))) {
+    credential_ids_.insert(stored->credential_ids().begin(), stored->credential_ids().end());
+  }
+  if (context.get_shard_id() != kRootShardId) {
+    return;
+  }
+  for (const proto::Site& site : context.get_cluster_map().sites()) {
+    for (const std::string& address : site.edge_addresses()) {
+      edge_feeds_.emplace_back(context.get_runtime(), address);
+    }
+  }
+  if (!credential_ids_.empty()) {
+    distribute_list();
+  }
+}
+
+Result<void> RevocationList::check_credential(uint64_t credential_id) const {
+  if (credential_ids_.contains(credential_id)) {
+    PROBE("coordinator.revoked_credential_refused");
+    return make_error(static_cast<std::errc>(EKEYREVOKED), "credential_id={} is revoked",
+                      credential_id);
+  }
+  return {};
+}
+
+void RevocationList::add_revocations(const proto::CredentialRevocations& revocations) {
+  const size_t previous_count = credential_ids_.size();
+  credential_ids_.insert(revocations.credential_ids().begin(), revocations.credential_ids().end());
+  if (credential_ids_.size() != previous_count) {
+    context_.get_records().put_record(make_numbered_key(RecordPrefix::kRevocations),
+                                      make_list_message().revocations().SerializeAsString());
+    on_revoked_();
+  }
+}
+
+Result<void> RevocationList::handle_request(const proto::CredentialRevocations& request,
+                                            const proto::Credential& sender,
+                                            const Requester& requester) {
+  if (!sender.may_act_as_root() || context_.get_shard_id() != kRootShardId) {
+    return make_error(std::errc::operation_not_permitted,
+                      "a revocation needs a credential that may act as root, and shard_id={}",
+                      kRootShardId);
+  }
+  // The sender could not repeat its request, and would not learn the outcome.
+  if (std::ranges::count(request.credential_ids(), sender.credential_id()) != 0) {
+    return make_error(std::errc::invalid_argument, "credential_id={} may not revoke itself",
+                      sender.credential_id());
+  }
+  for (const uint64_t credential_id : request.credential_ids()) {
+    spdlog::info("credential name={:?} revokes credential_id={}", sender.name(), credential_id);
+  }
+  add_revocations(request);
+  std::erase_if(requesters_, [](const Requester& other) { return !other.is_connected(); });
+  requesters_.push_back(requester);
+  distribute_list();
+  return {};
+}
+
+proto::Message RevocationList::make_list_message() const {
+  proto::Message message;
+  message.mutable_revocations()->mutable_credential_ids()->Add(credential_ids_.begin(),
+                                                               credential_ids_.end());
+  return message;
+}
+
+void RevocationList::distribute_list() {
+  proto::PeerRequest request;
+  *request.mutable_revocations() = make_list_message().revocations();
+  // The call to this shard returns once the list is committed here.
+  for (int shard_id = 0; shard_id < context_.get_cluster_map().shards_size(); ++shard_id) {
+    calls_[shard_id] =
+        context_.call_shard(shard_id, request, [this, shard_id](const proto::PeerReply&) {
+          calls_.erase(shard_id);
+          if (calls_.empty()) {
+            for (const Requester& requester : std::exchange(requesters_, {})) {
+              requester.send_reply(make_list_message());
+            }
+          }
+        });
+  }
+  context_.run_after_commit(lifetime_.guard_callback([this] {
+    for (EdgeFeed& feed : edge_feeds_) {
+      send_list_to_edge(feed);
+    }
+  }));
+}
+
+void RevocationList::send_list_to_edge(EdgeFeed& feed) {
+  if (feed.connection == nullptr) {
+    feed.retry_timer.cancel();
+    feed.connection =
+        context_.get_runtime().connect({.address = feed.address, .peer_role = proto::ROLE_EDGE});
+    feed.connection->set_handlers({.on_message = [](const proto::Message&) {},
+                                   .on_closed =
+                                       [this, &feed](const Error&) {
+                                         feed.retry_timer.start_once(
+                                             kEdgeRetryDelay,
+                                             [this, &feed] { send_list_to_edge(feed); });
+                                         feed.connection.reset();
+                                       }});
+  }
+  feed.connection->send_message(make_list_message());
+}
+
+}  // namespace epochfs

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "base/result.h"
+#include "runtime/timer.h"
+#include "server/requester.h"
+#include "server/shard_context.h"
+
+namespace epochfs {
+
+// The revoked client credentials. Every shard stores them, so that it refuses one without asking
+// another shard. The root shard accepts revocations and sends them to the other shards and to the
+// edges, again in each term.
+class RevocationList {
+ public:
+  // `on_revoked` runs in the task that adds credentials.
+  RevocationList(ShardContext& context, Task on_revoked);
+
+  // Fails with EKEYREVOKED.
+  [[nodiscard]] Result<void> check_credential(uint64_t credential_id) const;
+  void add_revocations(const proto::CredentialRevocations& revocations);
+  // Handles an administrator's request, and answers it once every shard has stored the list.
+  [[nodiscard]] Result<void> handle_request(const proto::CredentialRevocations& request,
+                                            const proto::Credential& sender,
+                                            const Requester& requester);
+
+ private:
+  // An edge keeps the list in memory, so it gets the list on each new connection.
+  struct EdgeFeed {
+    EdgeFeed(Runtime& runtime, std::string edge_address)
+        : address(std::move(edge_address)), retry_timer(runtime) {}
+
+    std::string address;
+    std::unique_ptr<Connection> connection;
+    Timer retry_timer;
+  };
+
+  [[nodiscard]] proto::Message make_list_message() const;
+  void distribute_list();
+  void send_list_to_edge(EdgeFeed& feed);
+
+  ShardContext& context_;
+  Task on_revoked_;
+  absl::btree_set<uint64_t> credential_ids_;
+  std::map<ShardId, std::unique_ptr<PeerCall>> calls_;  // To shards that lack the current list.
+  std::vector<Requester> requesters_;
+  std::list<EdgeFeed> edge_feeds_;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,158 @@
+#include "server/participant/ancestor_walk.h"
+
+#include <algorithm>
+
+namespace epochfs {
+
+AncestorWalk::Verdict AncestorWalk::judge_object(InodeId inode_id) {
+  // Without recursion, because a client chooses the depth of the tree.
+  std::vector<InodeId> path;
+  const auto visit_object = [&](InodeId visited_id) {
+    const bool is_new = get_shard_id(visited_id) == shard_id_ && !nodes_.contains(visited_id);
+    if (is_new) {
+      nodes_.emplace(visited_id, load_node(visited_id));
+      path.push_back(visited_id);
+    }
+    return is_new;
+  };
+  if (!visit_object(inode_id) && !nodes_.contains(inode_id)) {
+    return Verdict::kUnreachable;
+  }
+  while (!path.empty()) {
+    const InodeId child_id = path.back();
+    Node& node = nodes_.at(child_id);
+    if (node.verdict == Verdict::kReachable || node.pending_parent_ids.empty()) {
+      path.pop_back();
+    } else if (const InodeId parent_id = node.pending_parent_ids.back(); !visit_object(parent_id)) {
+      node.verdict = std::max(node.verdict, judge_link(parent_id, child_id));
+      node.pending_parent_ids.pop_back();
+    }
+  }
+  return nodes_.at(inode_id).verdict;
+}
+
+bool AncestorWalk::has_reached(InodeId inode_id) const {
+  const auto node = nodes_.find(inode_id);
+  return node != nodes_.end() && node->second.verdict == Verdict::kReachable;
+}
+
+std::optional<proto::SearchableDirectory> AncestorWalk::describe_directory(InodeId inode_id) {
+  if (!has_reached(inode_id) || !nodes_.at(inode_id).is_searchable) {
+    return std::nullopt;
+  }
+  proto::SearchableDirectory directory;
+  directory.set_inode_id(inode_id);
+  directory.set_is_listable(nodes_.at(inode_id).is_listable);
+  if (!directory.is_listable()) {
+    const std::vector<InodeId>& child_ids = get_named_child_ids(inode_id);
+    directory.mutable_named_child_ids()->Add(child_ids.begin(), child_ids.end());
+  }
+  return directory;
+}
+
+std::vector<InodeId> AncestorWalk::list_visited_ids() const {
+  std::vector<InodeId> inode_ids;
+  inode_ids.reserve(nodes_.size());
+  for (const auto& [inode_id, node] : nodes_) {
+    inode_ids.push_back(inode_id);
+  }
+  return inode_ids;
+}
+
+AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
+  if (tables_.leases.get_table().has_conflict(
+          session_id_, make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_SHARED)) {
+    contested_ids_.push_back(inode_id);
+    return {.verdict = Verdict::kUndecided};
+  }
+  proto::Object record;
+  if (!tables_.objects.read_inode(inode_id, record)) {
+    // Another shard may be ahead of this one in applying the session's own batch.
+    const bool is_own_directory = is_exclusive(get_access_mode(inode_id));
+    return {.verdict = Verdict::kReachable,
+            .is_searchable = is_own_directory,
+            .is_listable = is_own_directory};
+  }
+  const proto::Access& access = record.access();
+  Node node{
+      .is_searchable = access.type() == proto::FILE_TYPE_DIRECTORY && rights_.may_search(access),
+      .is_listable = rights_.may_read(access)};
+  if (inode_id == kRootInodeId ||
+      (access.parent_ids().empty() && get_access_mode(inode_id) != proto::LEASE_MODE_NONE)) {
+    node.verdict = Verdict::kReachable;
+  } else {
+    node.pending_parent_ids.assign(access.parent_ids().begin(), access.parent_ids().end());
+  }
+  return node;
+}
+
+AncestorWalk::Verdict AncestorWalk::judge_link(InodeId parent_id, InodeId child_id) {
+  // A session that holds the child has reached it by name before.
+  bool is_named = get_access_mode(child_id) != proto::LEASE_MODE_NONE;
+  if (get_shard_id(parent_id) == shard_id_) {
+    const Node& parent = nodes_.at(parent_id);
+    if (parent.verdict != Verdict::kReachable) {
+      return parent.verdict;
+    }
+    is_named = parent.is_searchable &&
+               (is_named || parent.is_listable ||
+                std::ranges::binary_search(get_named_child_ids(parent_id), child_id));
+  } else {
+    const auto answer = remote_directories_.find(parent_id);
+    if (answer == remote_directories_.end()) {
+      unknown_ids_.insert(parent_id);
+      return Verdict::kUndecided;
+    }
+    const std::optional<proto::SearchableDirectory>& parent = answer->second;
+    is_named = parent && (is_named || parent->is_listable() ||
+                          std::ranges::binary_search(parent->named_child_ids(), child_id));
+  }
+  return is_named ? Verdict::kReachable : Verdict::kUnreachable;
+}
+
+const std::vector<InodeId>& AncestorWalk::get_named_child_ids(InodeId directory_id) {
+  std::optional<std::vector<InodeId>>& child_ids = nodes_.at(directory_id).named_child_ids;
+  if (child_ids) {
+    return *child_ids;
+  }
+  std::vector<InodeId>& loaded_ids = child_ids.emplace();
+  const auto add_child = [&](const EntryRecord& entry) {
+    loaded_ids.push_back(entry.child_id);
+    return true;
+  };
+  tables_.leases.get_table()
+      .get_leases(session_id_)
+      .visit_runs(make_object_range(directory_id, kFirstEntryPosition),
+                  [&](const KeyRange& run, LeaseMode mode) {
+                    if (is_readable(mode)) {
+                      tables_.objects.visit_entries(run, add_child);
+                    }
+                  });
+  std::ranges::sort(loaded_ids);
+  return loaded_ids;
+}
+
+LeaseMode AncestorWalk::get_access_mode(InodeId inode_id) const {
+  return tables_.leases.get_table().get_leases(session_id_).get_value({inode_id, kAccessPosition});
+}
+
+proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
+                                           const proto::AncestorRequest& request) {
+  const RangeMap<LeaseMode>& leases = tables.leases.get_table().get_leases(request.session_id());
+  proto::AncestorReply reply;
+  absl::btree_set<InodeId> visited_ids;
+  proto::Object record;
+  for (InodeId inode_id : request.directory_ids()) {
+    while (inode_id != kRootInodeId && is_readable(leases.get_value({inode_id, kAccessPosition})) &&
+           visited_ids.insert(inode_id).second && tables.objects.read_inode(inode_id, record) &&
+           !record.access().parent_ids().empty()) {
+      proto::ParentLink& link = *reply.add_links();
+      link.set_directory_id(inode_id);
+      inode_id = record.access().parent_ids(0);
+      link.set_parent_id(inode_id);
+    }
+  }
+  return reply;
+}
+
+}  // namespace epochfs

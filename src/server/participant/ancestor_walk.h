@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "model/credential_rights.h"
+#include "proto/peer.pb.h"
+#include "server/participant/shard_tables.h"
+
+namespace epochfs {
+
+// Decides from the current records of one shard whether a restricted session can reach an object:
+// whether it can search every directory on a path from the root. Under a directory that it cannot
+// list, it must also have looked up the name. Valid until the records or leases change.
+class AncestorWalk {
+ public:
+  // Ordered, so that the best of an object's parents decides.
+  enum class Verdict : uint8_t { kUnreachable, kUndecided, kReachable };
+  // The answers of other shards, by directory. Empty for one that is not searchable.
+  using RemoteDirectories = absl::btree_map<InodeId, std::optional<proto::SearchableDirectory>>;
+
+  AncestorWalk(const ShardTables& tables, ShardId shard_id, SessionId session_id,
+               CredentialRights rights, const RemoteDirectories& remote_directories)
+      : tables_(tables),
+        shard_id_(shard_id),
+        session_id_(session_id),
+        rights_(rights),
+        remote_directories_(remote_directories) {}
+
+  // An id without an object is reachable, and so is an orphan that the session has open.
+  Verdict judge_object(InodeId inode_id);
+  // Whether an earlier judgment found the object reachable.
+  [[nodiscard]] bool has_reached(InodeId inode_id) const;
+  // Returns nothing unless has_reached holds and the session can search the object.
+  std::optional<proto::SearchableDirectory> describe_directory(InodeId inode_id);
+
+  // The reasons for undecided verdicts: local objects whose access key another session holds
+  // exclusively, and parents on other shards for which there is no answer.
+  [[nodiscard]] const std::vector<InodeId>& get_contested_ids() const { return contested_ids_; }
+  [[nodiscard]] const absl::btree_set<InodeId>& get_unknown_ids() const { return unknown_ids_; }
+  // The local objects whose access records the verdicts depend on.
+  [[nodiscard]] std::vector<InodeId> list_visited_ids() const;
+
+ private:
+  struct Node {
+    Verdict verdict = Verdict::kUnreachable;
+    std::vector<InodeId> pending_parent_ids;  // Those that have yet to contribute to the verdict.
+    bool is_searchable = false;
+    bool is_listable = false;
+    std::optional<std::vector<InodeId>> named_child_ids;  // Ascending. Loaded on demand.
+  };
+
+  Node load_node(InodeId inode_id);
+  // A local parent must have a node.
+  Verdict judge_link(InodeId parent_id, InodeId child_id);
+  const std::vector<InodeId>& get_named_child_ids(InodeId directory_id);
+  [[nodiscard]] LeaseMode get_access_mode(InodeId inode_id) const;
+
+  const ShardTables& tables_;
+  ShardId shard_id_;
+  SessionId session_id_;
+  CredentialRights rights_;
+  const RemoteDirectories& remote_directories_;
+  absl::btree_map<InodeId, Node> nodes_;
+  std::vector<InodeId> contested_ids_;
+  absl::btree_set<InodeId> unknown_ids_;
+};
+
+// Answers `request` from the directories whose access keys its session holds.
+[[nodiscard]] proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
+                                                         const proto::AncestorRequest& request);
+
+}  // namespace epochfs

@@ -1,0 +1,185 @@
+#include "server/participant/path_check.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/probe.h"
+#include "model/limits.h"
+
+namespace epochfs {
+namespace {
+
+using Verdict = AncestorWalk::Verdict;
+
+// A path of PATH_MAX bytes changes its shard at most this often.
+constexpr uint32_t kMaxHopCount = 2048;
+
+}  // namespace
+
+PathCheck::PathCheck(ShardContext& context, const ShardTables& tables, ChangeLog& changes,
+                     PathQuery query, Task on_answered)
+    : context_(context),
+      tables_(tables),
+      changes_(changes),
+      query_(std::move(query)),
+      on_answered_(std::move(on_answered)) {}
+
+bool PathCheck::decide_paths(std::vector<InodeId>& contested_ids) {
+  if (!calls_.empty()) {
+    return false;
+  }
+  bool is_decided = judge_required_objects();
+  if (are_answers_outdated()) {
+    PROBE("participant.search_check_outdated");
+    forget_answers();
+    is_decided = judge_required_objects();
+  }
+  if (!is_decided && !walk_->get_contested_ids().empty()) {
+    PROBE("participant.ancestor_contested");
+    contested_ids = walk_->get_contested_ids();
+    return false;
+  }
+  const absl::btree_set<InodeId> required_ids =
+      is_decided ? absl::btree_set<InodeId>() : walk_->get_unknown_ids();
+  for (const InodeId inode_id : query_.optional_ids) {
+    walk_->judge_object(inode_id);
+  }
+  // Optional objects get one round of calls, so that they cannot delay the request for ever.
+  if (is_decided && (observation_ || walk_->get_unknown_ids().empty())) {
+    if (has_changed_access()) {
+      judge_required_objects();  // Forgets the verdicts of the optional objects.
+    }
+    return true;
+  }
+  request_answers(required_ids);
+  return false;
+}
+
+void PathCheck::forget_answers() {
+  calls_.clear();
+  walk_.reset();
+  answers_.clear();
+  observation_.reset();
+}
+
+bool PathCheck::is_reachable(InodeId inode_id) const { return walk_->has_reached(inode_id); }
+
+proto::SearchCheckReply PathCheck::describe_directories() {
+  proto::SearchCheckReply reply;
+  const auto add_directory = [&](InodeId inode_id) {
+    if (std::optional<proto::SearchableDirectory> directory = walk_->describe_directory(inode_id)) {
+      *reply.add_directories() = *std::move(directory);
+    }
+  };
+  for (const KeyRange& range : query_.required_ranges) {
+    add_directory(range.begin.inode_id);
+  }
+  std::ranges::for_each(query_.optional_ids, add_directory);
+  return reply;
+}
+
+bool PathCheck::is_unchanged(InodeId inode_id) const {
+  return !has_changed(make_object_range(inode_id));
+}
+
+bool PathCheck::judge_required_objects() {
+  walk_ = std::make_unique<AncestorWalk>(tables_, context_.get_shard_id(), query_.session_id,
+                                         CredentialRights(query_.credential), answers_);
+  bool is_decided = true;
+  for (const KeyRange& range : query_.required_ranges) {
+    is_decided = walk_->judge_object(range.begin.inode_id) != Verdict::kUndecided && is_decided;
+  }
+  return is_decided;
+}
+
+bool PathCheck::has_changed(const KeyRange& range) const {
+  return observation_ && observation_->has_changed(range, query_.session_id);
+}
+
+bool PathCheck::are_answers_outdated() const {
+  return std::ranges::any_of(query_.required_ranges,
+                             std::bind_front(&PathCheck::has_changed, this)) ||
+         has_changed_access();
+}
+
+bool PathCheck::has_changed_access() const {
+  return observation_ && std::ranges::any_of(walk_->list_visited_ids(), [&](InodeId inode_id) {
+           return has_changed(make_key_range(inode_id, kAccessPosition));
+         });
+}
+
+void PathCheck::request_answers(const absl::btree_set<InodeId>& required_ids) {
+  PROBE("participant.search_check_sent");
+  if (!observation_) {
+    observation_.emplace(changes_);
+  }
+  std::map<ShardId, proto::PeerRequest> requests;
+  for (const InodeId inode_id : walk_->get_unknown_ids()) {
+    const bool is_required = required_ids.contains(inode_id);
+    if (is_required) {
+      answers_.try_emplace(inode_id);  // Not searchable, unless the reply lists it.
+    }
+    if (query_.hop_count < kMaxHopCount) {
+      proto::SearchCheckRequest& request = *requests[get_shard_id(inode_id)].mutable_search_check();
+      (is_required ? request.mutable_required_directory_ids()
+                   : request.mutable_optional_directory_ids())
+          ->Add(inode_id);
+    }
+  }
+  for (auto& [shard_id, peer_request] : requests) {
+    proto::SearchCheckRequest& request = *peer_request.mutable_search_check();
+    request.set_session_id(query_.session_id);
+    *request.mutable_credential() = query_.credential;
+    request.set_priority(query_.priority);
+    request.set_hop_count(query_.hop_count + 1);
+    calls_[shard_id] =
+        context_.call_shard(shard_id, std::move(peer_request),
+                            std::bind_front(&PathCheck::handle_answer, this, shard_id));
+  }
+  if (calls_.empty()) {
+    on_answered_();
+  }
+}
+
+void PathCheck::handle_answer(ShardId shard_id, const proto::PeerReply& reply) {
+  for (const proto::SearchableDirectory& directory : reply.search_check().directories()) {
+    answers_[directory.inode_id()] = directory;
+  }
+  calls_.erase(shard_id);
+  if (calls_.empty()) {
+    on_answered_();
+  }
+}
+
+PathQuery make_path_query(const proto::RelayedRequest& relayed) {
+  const proto::AcquireRequest& acquire = relayed.request().acquire();
+  PathQuery query{relayed.request().session_id(), relayed.credential(), acquire.priority()};
+  for (const proto::Lease& lease : acquire.required()) {
+    query.required_ranges.push_back(get_range(lease));
+  }
+  for (const proto::Lease& lease : acquire.desired()) {
+    query.optional_ids.push_back(lease.begin_inode_id());
+  }
+  const auto& root_ids = acquire.prefetch().root_inode_ids();
+  query.optional_ids.insert(
+      query.optional_ids.end(), root_ids.begin(),
+      root_ids.begin() + std::min<int>(root_ids.size(), kMaxGrantRecordCount));
+  for (const proto::BlockRange& range : relayed.request().read_blocks().ranges()) {
+    query.required_ranges.push_back(make_key_range(range.inode_id(), kStatusPosition));
+  }
+  return query;
+}
+
+PathQuery make_path_query(const proto::SearchCheckRequest& request) {
+  PathQuery query{request.session_id(), request.credential(), request.priority(),
+                  request.hop_count()};
+  for (const InodeId inode_id : request.required_directory_ids()) {
+    query.required_ranges.push_back(make_key_range(inode_id, kAccessPosition));
+  }
+  query.optional_ids.assign(request.optional_directory_ids().begin(),
+                            request.optional_directory_ids().end());
+  return query;
+}
+
+}  // namespace epochfs

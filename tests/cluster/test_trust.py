@@ -1,0 +1,195 @@
+"""The credential commands, and real mounts under a restricted credential."""
+
+import errno
+import json
+import os
+import signal
+import subprocess
+import tomllib
+from contextlib import ExitStack
+
+import pytest
+from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
+from posix_support import USER_ID, expect_errno, needs_root, run_as_user
+
+OTHER_ID = USER_ID + 1
+
+
+def issue_credential(authority, name, *options, check=True):
+    output_path = authority.parent / f"{name}.pem"
+    arguments = ("--name", name, "--output", output_path, *options)
+    return run_epochfs("credential", "issue", authority, *arguments, check=check)
+
+
+def list_credentials(authority):
+    rows = json.loads(run_epochfs("credential", "list", authority, "--json").stdout)
+    return {row["name"]: row for row in rows}
+
+
+def revoke_credential(cluster, credential_id, sender="credentials/admin.pem"):
+    return run_epochfs(
+        *("credential", "revoke", cluster.directory / "authority", credential_id),
+        *("--config", cluster.directory / "cluster.toml"),
+        *("--credential", cluster.directory / sender),
+        check=False,
+    )
+
+
+def get_mount_arguments(cluster):
+    config = tomllib.loads((cluster.directory / "cluster.toml").read_text())
+    return [
+        *("mount", cluster.directory / "workstation", "--foreground", "-o", "allow_other"),
+        *("--server", config["servers"][0], "--site", "site-0"),
+        *("--credential", cluster.directory / "alice.pem"),
+        *("--state-directory", cluster.directory / "data" / "workstation"),
+    ]
+
+
+def stop_mount(process):
+    if process.poll() is None:
+        process.send_signal(signal.SIGTERM)
+        process.wait(TIMEOUT_SECONDS)
+
+
+@pytest.fixture
+def workstation(start_cluster):
+    """A cluster, and the process of a mount at DIR/workstation that acts only for USER_ID."""
+    cluster = start_cluster(servers=3, mounts=1, rtt="2ms", lease="4s")
+    identity = ("--users", USER_ID, "--groups", USER_ID)
+    issue_credential(cluster.directory / "authority", "alice", "--role", "client", *identity)
+    mount = cluster.directory / "workstation"
+    mount.mkdir()
+    with ExitStack() as stack:
+        log = stack.enter_context(open(cluster.directory / "log" / "workstation.log", "w"))
+        process = subprocess.Popen([EPOCHFS, *get_mount_arguments(cluster)], stderr=log)
+        stack.callback(stop_mount, process)
+        wait_until(lambda: list_mount_points(mount))
+        yield cluster, process
+
+
+def create_owned(path, owner_id, mode, content=None):
+    if content is None:
+        path.mkdir()
+    else:
+        path.write_text(content)
+    os.chown(path, owner_id, owner_id)
+    path.chmod(mode)
+
+
+def test_issued_credentials_are_private_and_listed(tmp_path):
+    authority = tmp_path / "authority"
+    run_epochfs("credential", "init", authority)
+    issue_credential(authority, "alice", "--role", "client", "--users", "7,8", "--groups", "9")
+    issue_credential(authority, "builder", "--role", "client", "--root")
+
+    credentials = list_credentials(authority)
+
+    assert (tmp_path / "alice.pem").stat().st_mode & 0o777 == 0o600
+    assert (credentials["alice"]["user_ids"], credentials["alice"]["group_ids"]) == ([7, 8], [9])
+    assert [row["may_act_as_root"] for row in credentials.values()] == [False, True]
+    assert "users=7,8 groups=9" in run_epochfs("credential", "list", authority).stdout
+
+
+def test_invalid_credential_commands_change_nothing(tmp_path):
+    authority = tmp_path / "authority"
+    run_epochfs("credential", "init", authority)
+    issue_credential(authority, "edge", "--role", "edge")
+
+    results = [
+        run_epochfs("credential", "init", authority, check=False),
+        issue_credential(authority, "edge", "--role", "edge", check=False),
+        issue_credential(authority, "nobody", "--role", "client", check=False),
+        issue_credential(authority, "server", "--role", "server", "--root", check=False),
+    ]
+
+    assert [result.returncode for result in results] == [1] * 4
+    assert list(list_credentials(authority)) == ["edge"]
+
+
+@needs_root
+def test_root_on_a_workstation_gets_only_the_rights_of_its_credential(workstation):
+    cluster, _ = workstation
+    trusted, restricted = cluster.mounts[0], cluster.directory / "workstation"
+    create_owned(trusted / "private", OTHER_ID, 0o700)
+    create_owned(trusted / "private" / "file", OTHER_ID, 0o666, "secret")
+    create_owned(trusted / "tmp", 0, 0o1777)
+    create_owned(trusted / "tmp" / "key", OTHER_ID, 0o600, "secret")
+    os.setxattr(trusted / "tmp" / "key", "user.note", b"secret")
+    create_owned(trusted / "tmp" / "own", USER_ID, 0o644, "own")
+    key, own = restricted / "tmp" / "key", restricted / "tmp" / "own"
+
+    for error_number, call in [
+        (errno.EACCES, (restricted / "private" / "file").read_text),
+        (errno.EACCES, lambda: os.listdir(restricted / "private")),
+        (errno.EACCES, key.read_text),
+        (errno.EACCES, lambda: key.write_text("changed")),
+        (errno.EACCES, lambda: os.getxattr(key, "user.note")),
+        (errno.EPERM, key.unlink),
+        (errno.EPERM, lambda: key.chmod(0o666)),
+        (errno.EPERM, lambda: os.link(key, restricted / "tmp" / "link")),
+        (errno.EPERM, lambda: os.chown(own, 0, 0)),
+        (errno.EPERM, (restricted / "tmp" / "by_root").touch),
+    ]:
+        with expect_errno(error_number):
+            call()
+
+    run_epochfs("flush", restricted)
+    assert sorted(os.listdir(trusted / "tmp")) == ["key", "own"]
+    assert (trusted / "tmp" / "key").read_text() == "secret"
+
+
+@needs_root
+def test_the_owner_of_a_workstation_works_normally(workstation):
+    cluster, _ = workstation
+    trusted, restricted = cluster.mounts[0], cluster.directory / "workstation"
+    create_owned(trusted / "home", 0, 0o711)
+    create_owned(trusted / "home" / "alice", USER_ID, 0o700)
+    create_owned(trusted / "drop", OTHER_ID, 0o1733)
+    create_owned(trusted / "log", OTHER_ID, 0o622, "first\n")
+    script = """set -e
+        cd -P home/alice
+        mkdir -p tree/a/b && echo text > tree/a/b/file && ln tree/a/b/file tree/link
+        chmod 555 tree/a && tar cf archive.tar tree && mkdir copy && tar xpf archive.tar -C copy
+        chmod -R u+w tree && mv tree/a/b moved && rm -r tree
+        cp moved/file ../../drop/report && echo second >> ../../log"""
+
+    result = run_as_user(restricted, script)
+
+    assert (result.returncode, result.stderr) == (0, "")
+    run_epochfs("flush", restricted)
+    assert (trusted / "home/alice/copy/tree/a/b/file").read_text() == "text\n"
+    assert (trusted / "drop" / "report").read_text() == "text\n"
+    assert (trusted / "log").read_text() == "first\nsecond\n"
+    cluster.check_file_system(0)
+
+
+def is_listing_denied(path):
+    try:
+        os.listdir(path)
+    except PermissionError:
+        return True
+    return False
+
+
+@needs_root
+def test_revocation_ends_a_mount_and_outlasts_a_restart(workstation):
+    cluster, process = workstation
+    authority, restricted = cluster.directory / "authority", cluster.directory / "workstation"
+    ids = {name: row["credential_id"] for name, row in list_credentials(authority).items()}
+    assert "never issued" in revoke_credential(cluster, 1).stderr
+    assert "only a client's" in revoke_credential(cluster, ids["server-0"]).stderr
+    assert "may act as root" in revoke_credential(cluster, ids["admin"], "alice.pem").stderr
+    assert not is_listing_denied(restricted)
+
+    assert revoke_credential(cluster, ids["alice"]).returncode == 0
+
+    wait_until(lambda: is_listing_denied(restricted))
+    revoked = [name for name, row in list_credentials(authority).items() if row["is_revoked"]]
+    assert revoked == ["alice"]
+    stop_mount(process)
+    cluster.down()
+    cluster.up()
+    result = run_epochfs(*get_mount_arguments(cluster), check=False)
+    assert result.returncode == 1
+    assert f"credential_id={ids['alice']} is revoked" in result.stderr
+    assert os.listdir(cluster.mounts[0]) == []

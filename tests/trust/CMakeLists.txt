@@ -1,0 +1,1 @@
+epochfs_add_test(trust epochfs_simulated_cluster)

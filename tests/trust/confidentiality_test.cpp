@@ -1,0 +1,172 @@
+#include <algorithm>
+#include <array>
+#include <string>
+#include <vector>
+
+#include "model/limits.h"
+#include "trust/trust_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The shards of /top, /top/middle and /top/middle/file.
+using Placement = std::array<ShardId, 3>;
+
+class HiddenSubtree : public testing::TestWithParam<Placement>, protected TrustCluster {
+ protected:
+  InodeId top_id = commit_directory(GetParam()[0], "/top", 0755);
+  InodeId middle_id = commit_directory(GetParam()[1], "/top/middle", 0777);
+  InodeId file_id = commit_file(GetParam()[2], "/top/middle/file", 0666, "old");
+  TestClient& owner = *administrators[0];
+  TestClient& user = add_unchecked_user();
+};
+
+INSTANTIATE_TEST_SUITE_P(Shards, HiddenSubtree,
+                         testing::Values(Placement{0, 0, 0}, Placement{1, 1, 2},
+                                         Placement{1, 2, 1}));
+
+TEST_P(HiddenSubtree, IsUnreachableByLookupAndByInodeId) {
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0700}));
+  EXPECT_EQ(get_mode_by_id(user, top_id), 0700U);
+  EXPECT_THAT(user.read_file("/top/middle/file"), FailsWith(kEacces));
+  EXPECT_THAT(user.list_directory("/top"), FailsWith(kEacces));
+  EXPECT_THAT(get_mode_by_id(user, middle_id), FailsWith(kEacces));
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
+  EXPECT_THAT(write_by_id(user, file_id, "new"), FailsWith(kEacces));
+}
+
+TEST_P(HiddenSubtree, IsOmittedFromPrefetchesAndDesiredRanges) {
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0744}));
+  ASSERT_OK(owner.flush_mutations());
+  cluster.run_for(60s);
+  for (ShardId shard_id = 0; shard_id < 3; ++shard_id) {
+    const SessionId session_id = user.get_status().session_id;
+    proto::Message request;
+    request.mutable_shard_request()->set_session_id(session_id);
+    request.mutable_shard_request()->set_shard_id(shard_id);
+    proto::AcquireRequest& acquire = *request.mutable_shard_request()->mutable_acquire();
+    acquire.mutable_prefetch()->set_mode(proto::LEASE_MODE_SHARED);
+    acquire.mutable_prefetch()->set_record_limit(100);
+    acquire.mutable_prefetch()->set_may_recall(true);
+    for (const InodeId inode_id : {kRootInodeId, top_id, middle_id, file_id}) {
+      acquire.mutable_prefetch()->add_root_inode_ids(inode_id);
+      *acquire.add_desired() = make_lease(make_object_range(inode_id), proto::LEASE_MODE_SHARED);
+    }
+    const proto::Message reply = send_request(user, get_shard_id(session_id), request);
+    ASSERT_TRUE(reply.shard_reply().has_acquire()) << reply.ShortDebugString();
+    std::vector<InodeId> inode_ids;
+    for (const proto::Object& object : reply.shard_reply().acquire().objects()) {
+      inode_ids.push_back(object.inode_id());
+    }
+    EXPECT_EQ(std::erase(inode_ids, top_id), shard_id == GetParam()[0] ? 1 : 0);
+    std::erase(inode_ids, kRootInodeId);
+    EXPECT_THAT(inode_ids, IsEmpty());
+  }
+}
+
+TEST_P(HiddenSubtree, HidesWhatIsWrittenAfterAChangeOfModeOrOwner) {
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0700, .user_id = kUserId}));
+  EXPECT_EQ(user.read_file("/top/middle/file"), "old");
+  ASSERT_OK(owner.set_attributes("/top", {.user_id = kOtherUserId}));
+  ASSERT_OK(owner.write_file("/top/middle/file", 0, "secret"));
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0755}));
+  EXPECT_EQ(read_by_id(user, file_id), "secret");
+}
+
+TEST_P(HiddenSubtree, HidesWhatIsWrittenAfterAMove) {
+  commit_directory(0, "/private", 0700);
+  EXPECT_EQ(user.read_file("/top/middle/file"), "old");
+  ASSERT_OK(owner.rename_path("/top", "/private/top"));
+  ASSERT_OK(owner.write_file("/private/top/middle/file", 0, "secret"));
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
+}
+
+TEST_P(HiddenSubtree, RefusesBlocksUnderAnEarlierLease) {
+  const std::string content = make_content(8 * kMiB);
+  ASSERT_OK(owner.write_file("/top/middle/file", 0, content));
+  EXPECT_EQ(read_by_id(user, file_id, kBlockBytes), content.substr(kBlockBytes, 4096));
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0700}));
+  EXPECT_THAT(read_by_id(user, file_id, 7 * kMiB), FailsWith(kEacces));
+}
+
+TEST_P(HiddenSubtree, BelowASearchOnlyDirectoryNeedsTheName) {
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0711}));
+  EXPECT_THAT(user.list_directory("/top"), FailsWith(kEacces));
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
+  EXPECT_EQ(user.read_file("/top/middle/file"), "old");
+  EXPECT_THAT(user.get_attributes("/top/absent"), FailsWith(std::errc::no_such_file_or_directory));
+}
+
+TEST_P(HiddenSubtree, ExposesAFileOnlyThroughAReachableLink) {
+  commit_directory(GetParam()[2], "/public", 0755);
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0700}));
+  ASSERT_OK(owner.link_file("/top/middle/file", "/public/file"));
+  EXPECT_EQ(user.read_file("/public/file"), "old");
+  ASSERT_OK(user.write_file("/public/file", 0, "new"));
+  ASSERT_OK(user.save_mutations());
+  EXPECT_EQ(owner.read_file("/top/middle/file"), "new");
+  ASSERT_OK(owner.unlink_file("/public/file"));
+  EXPECT_THAT(read_by_id(user, file_id), FailsWith(kEacces));
+}
+
+TEST_P(HiddenSubtree, KeepsAnUnlinkedFileOnlyForThoseWhoHaveItOpen) {
+  EXPECT_EQ(user.read_file("/top/middle/file"), "old");
+  user.get_client().add_reference(file_id);
+  ASSERT_OK(owner.unlink_file("/top/middle/file"));
+  EXPECT_EQ(read_by_id(user, file_id), "old");
+  EXPECT_THAT(read_by_id(add_user(), file_id), FailsWith(kEacces));
+}
+
+class Confidentiality : public testing::Test, protected TrustCluster {};
+
+TEST_F(Confidentiality, APrivateFileShowsItsAttributesButNoDataOrAttributeValues) {
+  commit_directory(0, "/shared", 0777);
+  commit_file(1, "/shared/small", 0600);
+  commit_file(1, "/shared/large", 0600, make_content(kMiB));
+  TestClient& owner = *administrators[1];
+  for (const char* name : {"trusted.key", "user.key"}) {
+    ASSERT_OK(owner.set_attributes("/shared/small", {.extended_attribute = {{name, "secret"}}}));
+  }
+  TestClient& user = add_unchecked_user();
+  EXPECT_THAT(user.read_file("/shared/small"), FailsWith(kEacces));
+  EXPECT_THAT(user.read_file("/shared/large"), FailsWith(kEacces));
+  const auto list_values = [](TestClient& client, std::string_view path) {
+    const proto::Access access = client.get_attributes(path).value().access;
+    std::vector<std::string> values;
+    for (const proto::ExtendedAttribute& attribute : access.extended_attributes()) {
+      values.push_back(attribute.value());
+    }
+    return values;
+  };
+  EXPECT_THAT(list_values(user, "/shared/small"), ElementsAre("", ""));
+
+  ASSERT_OK(user.rename_path("/shared/small", "/shared/renamed"));
+  ASSERT_OK(user.flush_mutations());
+  EXPECT_THAT(list_values(owner, "/shared/renamed"), ElementsAre("secret", "secret"));
+  expect_clean_file_system();
+}
+
+TEST_F(Confidentiality, StatusOmitsTheBlockersOfOtherCredentials) {
+  commit_directory(0, "/private", 0700);
+  commit_file(0, "/private/file", 0644);
+  TestClient& user = add_user();
+  ASSERT_OK(user.get_attributes("/"));
+  administrators[0]->crash_client();
+  administrators[1]->start_attempt(
+      [](Operation& operation) { return resolve_path(operation, "/private/file"); });
+  cluster.run_for(1s);
+  proto::Message request;
+  request.mutable_cluster_status_request()->set_include_waiters(true);
+  const auto count_blockers = [&](TestClient& client) {
+    return send_request(client, 2, request).cluster_status_reply().shards(0).blockers_size();
+  };
+  EXPECT_EQ(count_blockers(*administrators[2]), 1);
+  EXPECT_EQ(count_blockers(user), 0);
+}
+
+}  // namespace
+}  // namespace epochfs

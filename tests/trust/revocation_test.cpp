@@ -1,0 +1,102 @@
+#include <cerrno>
+
+#include "trust/trust_fixture.h"
+
+namespace epochfs {
+namespace {
+
+proto::Message make_revocation(uint64_t credential_id) {
+  proto::Message request;
+  request.mutable_revocations()->add_credential_ids(credential_id);
+  return request;
+}
+
+class Revocation : public testing::Test, protected TrustCluster {
+ protected:
+  Revocation() : TrustCluster(1, 3) {
+    commit_directory(0, "/open", 0777);
+    EXPECT_THAT(user.create_object("/open/file", make_own_file()), Succeeds());
+    EXPECT_THAT(user.flush_mutations(), Succeeds());
+  }
+
+  void revoke_user() {
+    const proto::Message reply =
+        send_request(owner, kRootShardId, make_revocation(kUserCredentialId));
+    EXPECT_THAT(reply.revocations().credential_ids(), testing::ElementsAre(kUserCredentialId));
+  }
+
+  int send_to_edge(TestClient& client, proto::Message request) {
+    const ConnectOptions edge{.address = cluster.get_edge(0, 0).get_address(),
+                              .peer_role = proto::ROLE_EDGE};
+    return send_request(client, edge, std::move(request)).failure().error_number();
+  }
+
+  int attach_to_edge(TestClient& client) {
+    proto::Message request;
+    request.mutable_edge_attach()->set_session_id(12345);
+    return send_to_edge(client, std::move(request));
+  }
+
+  TestClient& owner = *administrators[0];
+  TestClient& user = add_user();
+};
+
+TEST_F(Revocation, EndsALiveSessionAndKeepsWhatItSaved) {
+  cluster.run_for(200ms);
+  ASSERT_OK(user.write_file("/open/file", 0, "saved"));
+  ASSERT_OK(user.save_mutations());
+  ASSERT_GT(user.get_status().saved_sequence, user.get_status().committed_sequence);
+  ASSERT_OK(user.write_file("/open/file", 5, ", then lost"));
+  revoke_user();
+  cluster.run_for(5s);
+  EXPECT_THAT(user.read_file("/open/file"), FailsWith(kEacces));
+  EXPECT_THAT(user.save_mutations(), FailsWith(std::errc::io_error));
+  EXPECT_EQ(owner.read_file("/open/file"), "saved");
+}
+
+TEST_F(Revocation, IsEnforcedByEveryShardAfterARestartOfTheCluster) {
+  revoke_user();
+  cluster.crash_all_servers();
+  cluster.restart_all_servers();
+  proto::Message request;
+  request.mutable_open_session();
+  for (ShardId shard_id = 0; shard_id < 3; ++shard_id) {
+    EXPECT_THAT(add_user(shard_id).get_attributes("/"), FailsWith(kEacces));
+    EXPECT_THAT(add_user(shard_id, kUserCredentialId + 1).get_attributes("/"), Succeeds());
+    EXPECT_EQ(send_request(user, shard_id, request).failure().error_number(), EKEYREVOKED);
+  }
+}
+
+TEST_F(Revocation, IsEnforcedByAnEdgeAfterItsRestart) {
+  EXPECT_EQ(attach_to_edge(user), 0);
+  revoke_user();
+  cluster.run_for(1s);
+  EXPECT_EQ(attach_to_edge(user), EACCES);
+  cluster.get_edge(0, 0).crash_host();
+  cluster.get_edge(0, 0).restart_host();
+  cluster.run_for(10s);
+  EXPECT_EQ(attach_to_edge(user), EACCES);
+  EXPECT_EQ(attach_to_edge(owner), 0);
+}
+
+TEST_F(Revocation, NeedsAnotherCredentialThatMayActAsRoot) {
+  const uint64_t owner_id = owner.get_process().get_options().credential.credential_id();
+  EXPECT_EQ(send_request(user, kRootShardId, make_revocation(owner_id)).failure().error_number(),
+            EPERM);
+  EXPECT_EQ(send_request(owner, kRootShardId, make_revocation(owner_id)).failure().error_number(),
+            EINVAL);
+  EXPECT_EQ(send_to_edge(user, make_revocation(owner_id)), EACCES);
+  EXPECT_EQ(attach_to_edge(owner), 0);
+}
+
+TEST_F(Revocation, AClientCannotActAsAServer) {
+  proto::Message recovery;
+  recovery.mutable_edge_recover_request()->set_session_id(owner.get_status().session_id);
+  EXPECT_EQ(send_to_edge(user, recovery), EACCES);
+  proto::Message peer_request;
+  peer_request.mutable_peer_request()->mutable_search_check();
+  EXPECT_EQ(send_request(user, kRootShardId, peer_request).failure().error_number(), EPERM);
+}
+
+}  // namespace
+}  // namespace epochfs
