@@ -90,11 +90,6 @@ const char* get_opcode_name(uint32_t opcode) {
   return entry == kOpcodeNames.end() ? "other" : entry->second;
 }
 
-bool is_lock_request(const char* request) {
-  const uint32_t opcode = load_struct<fuse_in_header>(request).opcode;
-  return opcode == FUSE_GETLK || opcode == FUSE_SETLK || opcode == FUSE_SETLKW;
-}
-
 DispatchScope::DispatchScope(int device_descriptor, char* buffer)
     : device_descriptor_(device_descriptor), buffer_(buffer) {
   current_scope = this;

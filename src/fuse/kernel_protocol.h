@@ -25,9 +25,6 @@ void negotiate_capabilities(void* context, fuse_conn_info* connection);
 // Returns "other" for rare and unknown opcodes.
 [[nodiscard]] const char* get_opcode_name(uint32_t opcode);
 
-// Whether `request` is a GETLK, SETLK or SETLKW.
-[[nodiscard]] bool is_lock_request(const char* request);
-
 // While an instance exists, libfuse dispatches one request on this thread, and the replies that the
 // thread makes are buffered. The destructor writes them.
 class DispatchScope {
