@@ -81,15 +81,18 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
                    claim_data_directory(options.data_directory, identity));
   spdlog::info("{} of cluster {} listens on {}", identity.node_name, identity.cluster_name,
                network->get_listen_address());
-  return Daemon{std::move(network), std::min(free_bytes, options.disk_limit_bytes)};
+  const uint64_t disk_bytes = std::min(free_bytes, options.disk_limit_bytes);
+  return Daemon{std::make_unique<DiskMonitor>(options.data_directory, disk_bytes),
+                std::move(network), disk_bytes};
 }
 
-void wait_for_termination_signal() {
+void wait_for_termination_signal(const Daemon& daemon) {
   sd_notify(0, "READY=1");
   const sigset_t signals = get_termination_signals();
   int signal_number = 0;
   CHECK(sigwait(&signals, &signal_number) == 0);
   spdlog::info("stopping on signal {}", signal_number);
+  daemon.disk_monitor->begin_shutdown();
 }
 
 }  // namespace epochfs

@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "config/node_identity.h"
 #include "net/network_node.h"
+#include "storage/disk_monitor.h"
 
 namespace epochfs {
 
@@ -25,6 +26,7 @@ struct DaemonOptions {
 void add_daemon_options(CLI::App& command, DaemonOptions& options);
 
 struct Daemon {
+  std::unique_ptr<DiskMonitor> disk_monitor;
   std::unique_ptr<NetworkNode> network;
   uint64_t disk_bytes = 0;  // The disk space that the node may use.
 };
@@ -35,6 +37,6 @@ struct Daemon {
                                           proto::Role role, const NodeIdentity& identity);
 
 // Reports readiness to the service manager, if any, then blocks until SIGTERM or SIGINT.
-void wait_for_termination_signal();
+void wait_for_termination_signal(const Daemon& daemon);
 
 }  // namespace epochfs

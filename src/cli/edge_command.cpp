@@ -8,6 +8,7 @@
 #include "config/cluster_config.h"
 #include "config/quantity.h"
 #include "edge/edge_node.h"
+#include "storage/disk_budget.h"
 #include "storage/storage_directory.h"
 
 namespace epochfs {
@@ -33,10 +34,10 @@ Result<std::string> find_edge_address(const proto::ClusterMap& map, const EdgeOp
   return site->edge_addresses(options.daemon.id);
 }
 
-// The log takes up to twice the capacity plus the slack.
+// The log takes up to twice the capacity plus the slack, and the ballast an eighth of the disk.
 EdgeNodeOptions fit_edge_to_disk(uint64_t disk_bytes) {
   EdgeNodeOptions options;
-  options.capacity_bytes = std::min(options.capacity_bytes, disk_bytes / 3);
+  options.capacity_bytes = std::min(options.capacity_bytes, disk_bytes / 4);
   options.log_slack_bytes = std::min(options.log_slack_bytes, disk_bytes / 6);
   return options;
 }
@@ -51,15 +52,21 @@ Result<void> run_edge(const EdgeOptions& options) {
                    start_daemon(options.daemon, address, proto::ROLE_EDGE, identity));
 
   ThreadedRuntime& runtime = daemon.network->create_runtime(0);
+  DiskMonitor& disk = *daemon.disk_monitor;
   const StorageDirectoryOptions storage_options{
-      .path = options.daemon.data_directory / "epochs", .has_store = false, .is_sync_inline = true};
+      .path = options.daemon.data_directory / "epochs",
+      .has_store = false,
+      .is_sync_inline = true,
+      .segment_bytes = make_disk_budget(daemon.disk_bytes, 1).segment_bytes,
+      .on_disk_full = [&disk] { disk.wait_for_space(); }};
   ASSIGN_OR_RETURN(const std::unique_ptr<StorageDirectory> storage,
                    open_storage_directory(runtime, storage_options));
-  const EdgeNodeOptions node_options = fit_edge_to_disk(daemon.disk_bytes);
+  EdgeNodeOptions node_options = fit_edge_to_disk(daemon.disk_bytes);
+  node_options.is_disk_full = [&disk] { return disk.get_headroom_bytes() == 0; };
   spdlog::info("storing up to {} of epochs", format_size_bytes(node_options.capacity_bytes));
   std::unique_ptr<EdgeNode> node;
   runtime.run_serialized([&] { node = make_edge_node(runtime, storage->get_log(), node_options); });
-  wait_for_termination_signal();
+  wait_for_termination_signal(daemon);
   daemon.network->stop();
   return {};
 }

@@ -11,13 +11,14 @@
 #include "config/quantity.h"
 #include "server/cluster_map_service.h"
 #include "server/shard_node.h"
+#include "storage/disk_budget.h"
+#include "storage/periodic_thread.h"
 #include "storage/storage_directory.h"
 
 namespace epochfs {
 namespace {
 
-// Covers the Raft log and the write buffers of one replica.
-constexpr uint64_t kReserveBytesPerReplica = 512 * kMiB;
+constexpr Duration kGarbageCollectionInterval = std::chrono::seconds(1);
 constexpr uint64_t kMinCacheBytesPerReplica = 16 * kMiB;
 
 struct ServerOptions {
@@ -42,12 +43,14 @@ std::vector<HostedReplica> list_replicas(const proto::ClusterMap& map, ServerId 
   return replicas;
 }
 
-// The reserve for logs and compaction is between a quarter and a half of the disk. The result is
-// never 0, which would mean no limit.
-uint64_t compute_capacity_bytes(uint64_t disk_bytes, size_t replica_count) {
-  const uint64_t reserve_bytes =
-      std::clamp(replica_count * kReserveBytesPerReplica, disk_bytes / 4, disk_bytes / 2);
-  return std::max<uint64_t>(disk_bytes - reserve_bytes, 1);
+// One replica at a time, so that only one compaction needs temporary space.
+void collect_garbage(const std::vector<HostedReplica>& replicas, const DiskMonitor& disk,
+                     const std::stop_token& stop_token) {
+  for (const HostedReplica& replica : replicas) {
+    replica.storage->get_store().collect_garbage({.temporary_bytes = disk.get_free_bytes() / 2,
+                                                  .is_space_scarce = disk.is_space_scarce(),
+                                                  .stop_token = stop_token});
+  }
 }
 
 NodeIdentity make_identity(const ClusterConfig& config, ServerId server_id) {
@@ -74,9 +77,10 @@ Result<void> run_server(const ServerOptions& options) {
   std::vector<HostedReplica> replicas = list_replicas(map, server_id);
   std::optional<ClusterMapService> map_service;
   const absl::Cleanup stop_network = [&daemon] { daemon.network->stop(); };
-  const uint64_t capacity_bytes = compute_capacity_bytes(daemon.disk_bytes, replicas.size());
+  DiskMonitor& disk = *daemon.disk_monitor;
+  const DiskBudget budget = make_disk_budget(daemon.disk_bytes, replicas.size());
   spdlog::info("hosting {} replicas with a capacity of {}", replicas.size(),
-               format_size_bytes(capacity_bytes));
+               format_size_bytes(budget.capacity_bytes));
   for (HostedReplica& replica : replicas) {
     // The store and the shard's own cache get one half each.
     const uint64_t cache_bytes =
@@ -84,23 +88,31 @@ Result<void> run_server(const ServerOptions& options) {
     replica.runtime = &daemon.network->create_runtime(replica.shard_id);
     const StorageDirectoryOptions storage_options{
         .path = options.daemon.data_directory / fmt::format("shard-{}", replica.shard_id),
-        .store_memory_bytes = cache_bytes};
+        .store_memory_bytes = cache_bytes,
+        .segment_bytes = budget.segment_bytes,
+        .on_disk_full = [&disk] { disk.wait_for_space(); }};
     ASSIGN_OR_RETURN(replica.storage, open_storage_directory(*replica.runtime, storage_options));
     replica.runtime->run_serialized([&] {
-      replica.node = make_shard_node(*replica.runtime, replica.storage->get_log(),
-                                     replica.storage->get_store(),
-                                     {.cluster_map = map,
-                                      .server_id = server_id,
-                                      .shard_id = replica.shard_id,
-                                      .server_capacity_bytes = capacity_bytes,
-                                      .cache_bytes = cache_bytes});
+      replica.node = make_shard_node(
+          *replica.runtime, replica.storage->get_log(), replica.storage->get_store(),
+          {.cluster_map = map,
+           .server_id = server_id,
+           .shard_id = replica.shard_id,
+           .server_capacity_bytes = budget.capacity_bytes,
+           .get_disk_headroom_bytes = [&disk] { return disk.get_headroom_bytes(); },
+           .cache_bytes = cache_bytes,
+           .replica = {.flush_interval_bytes = budget.flush_interval_bytes,
+                       .max_log_bytes = budget.max_log_bytes}});
     });
   }
   if (replicas.empty() || replicas.front().shard_id != kRootShardId) {
     ThreadedRuntime& runtime = daemon.network->create_runtime(kRootShardId);
     runtime.run_serialized([&] { map_service.emplace(runtime, map); });
   }
-  wait_for_termination_signal();
+  const std::jthread collector = start_periodic_thread(
+      kGarbageCollectionInterval,
+      [&](const std::stop_token& stop_token) { collect_garbage(replicas, disk, stop_token); });
+  wait_for_termination_signal(daemon);
   return {};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "base/units.h"
@@ -20,6 +21,8 @@ struct EdgeNodeOptions {
   // Beyond this many logs, the edge may forget those of ended or disconnected sessions that hold no
   // epoch. The client of an ended session has no valid lease, so it cannot save without the fence.
   uint64_t retained_log_count = 100'000;
+  // While it returns true, the edge refuses new epochs as if it were at its capacity.
+  std::function<bool()> is_disk_full = [] { return false; };
 };
 
 // An edge: the durable logs of an office's sessions, as specified in proto/edge.proto. It serves

@@ -33,7 +33,7 @@ Sequence SessionLog::get_durable_sequence() const {
 }
 
 EpochStore::EpochStore(AppendLog& log, EdgeNodeOptions options)
-    : append_log_(log), options_(options) {
+    : append_log_(log), options_(std::move(options)) {
   append_log_.replay_records(
       [this](Position position, std::string_view bytes) { replay_record(position, bytes); });
   for (auto& [key, session_log] : logs_) {
@@ -56,7 +56,8 @@ SessionLog& EpochStore::find_or_create_log(SessionLogKey key) {
 }
 
 bool EpochStore::has_capacity(uint64_t change_set_bytes) const {
-  return live_bytes_ + change_set_bytes + kRecordOverheadBytes <= options_.capacity_bytes;
+  return live_bytes_ + change_set_bytes + kRecordOverheadBytes <= options_.capacity_bytes &&
+         !options_.is_disk_full();
 }
 
 void EpochStore::append_epoch(SessionLog& log, proto::EdgeEpoch epoch) {

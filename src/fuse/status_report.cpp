@@ -153,6 +153,12 @@ std::string format_waits(const json& status) {
                     get_number(blocker, "inode_id"), get_text(blocker, "holder_name"),
                     get_text(blocker, "holder_site"), get_number(blocker, "holder_session_id"),
                     get_text(blocker, "holder_phase"), get_number(blocker, "wait_duration_ms")));
+    if (get_text(blocker, "holder_phase") == "recovering") {
+      text +=
+          format_row("", fmt::format("Its saved changes may be on the edges of that site. To go "
+                                     "on without them: epochfs admin evict --session {}",
+                                     get_number(blocker, "holder_session_id")));
+    }
   }
   return text;
 }

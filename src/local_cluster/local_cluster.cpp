@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "config/cluster_config.h"
@@ -105,6 +106,9 @@ void add_mounts(LocalCluster& cluster, const Settings& settings) {
     }
     // Only root can admit other users, or observe sync(2).
     append_option(node, "-o", is_root ? "allow_other" : "sync=ignore");
+    // The caches of all mounts fit in the reserve of one server.
+    const uint64_t cache_bytes = settings.disk_limit_bytes / 4 / settings.mount_count;
+    append_option(node, "-o", fmt::format("disk_cache={}", std::min(cache_bytes, 8 * kGiB)));
     for (const std::string& mount_option : settings.mount_options) {
       append_option(node, "-o", mount_option);
     }

@@ -29,14 +29,19 @@ void LogCompactor::compact_log(const Leadership* leadership) {
 
 void LogCompactor::start_flush_if_due() {
   const LogPosition position = context_.get_applied_position();
-  if (is_flushing_ || context_.get_log().get_range_bytes(flushed_position_.index, position.index) <
-                          context_.get_options().flush_interval_bytes) {
+  const uint64_t interval_bytes = context_.get_options().flush_interval_bytes;
+  const uint64_t unflushed_bytes =
+      context_.get_log().get_range_bytes(flushed_position_.index, position.index);
+  if (is_flushing_ || unflushed_bytes < interval_bytes) {
     return;
   }
   is_flushing_ = true;
-  store_.flush_in_background([this, position] {
+  // The latest interval is kept for followers that lag, unless a large batch has enlarged it.
+  const bool is_oversized = unflushed_bytes > 2 * interval_bytes;
+  store_.flush_in_background([this, position, is_oversized] {
     is_flushing_ = false;
-    discardable_position_ = std::exchange(flushed_position_, position);
+    discardable_position_ = is_oversized ? position : flushed_position_;
+    flushed_position_ = position;
   });
 }
 

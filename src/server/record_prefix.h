@@ -27,4 +27,33 @@ enum class RecordPrefix : char {
   kLockCreator = 'y',     // The sessions that received fresh inode ids.
 };
 
+// The compiler rejects a missing case, and two cases with one byte.
+constexpr bool is_record_prefix(char byte) {
+  switch (static_cast<RecordPrefix>(byte)) {
+    case RecordPrefix::kShardState:
+    case RecordPrefix::kObject:
+    case RecordPrefix::kBlock:
+    case RecordPrefix::kBlockLength:
+    case RecordPrefix::kGarbage:
+    case RecordPrefix::kOrphan:
+    case RecordPrefix::kLease:
+    case RecordPrefix::kParticipant:
+    case RecordPrefix::kSession:
+    case RecordPrefix::kOutcome:
+    case RecordPrefix::kEdgeDiscard:
+    case RecordPrefix::kPeerTerm:
+    case RecordPrefix::kOutbox:
+    case RecordPrefix::kCoordinator:
+    case RecordPrefix::kRevocations:
+    case RecordPrefix::kSpace:
+    case RecordPrefix::kSpaceGrant:
+    case RecordPrefix::kSpacePool:
+    case RecordPrefix::kLockDelegation:
+    case RecordPrefix::kLockCreator:
+      return true;
+  }
+  return false;
+}
+static_assert(!is_record_prefix('\0'));
+
 }  // namespace epochfs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "base/units.h"
@@ -20,6 +21,9 @@ struct ShardNodeOptions {
   // What this server can store for all its shards together, after the reserve for logs and
   // compaction. 0 sets no limit.
   uint64_t server_capacity_bytes = 0;
+  // Polled. Returns how much further file data the server's disk can take now. A shard's unused
+  // grants stay within the lowest result of its connected replicas. Null sets no limit.
+  std::function<uint64_t()> get_disk_headroom_bytes;
   uint64_t cache_bytes = 128 * kMiB;
   ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `member_ids`.
 };

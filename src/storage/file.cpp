@@ -84,11 +84,17 @@ Result<void> File::truncate_to(uint64_t size_bytes) const {
   return check_call(::ftruncate(descriptor_, static_cast<off_t>(size_bytes)), "ftruncate");
 }
 
+Result<void> File::allocate_blocks(uint64_t size_bytes) const {
+  return check_call(::fallocate(descriptor_, 0, 0, static_cast<off_t>(size_bytes)), "fallocate");
+}
+
 Result<void> File::sync_data() const { return check_call(::fdatasync(descriptor_), "fdatasync"); }
 
 Result<void> File::sync_data_and_metadata() const {
   return check_call(::fsync(descriptor_), "fsync");
 }
+
+Result<void> File::sync_file_system() const { return check_call(::syncfs(descriptor_), "syncfs"); }
 
 Result<void> File::lock_exclusively() const {
   return check_call(::flock(descriptor_, LOCK_EX | LOCK_NB), "flock");

@@ -13,6 +13,8 @@ namespace epochfs::storage {
 // The code of every error that reports damaged files, as opposed to a failed system call.
 inline constexpr std::errc kDamageErrorCode = std::errc::bad_message;
 
+inline bool is_disk_full(const Error& error) { return error.code == std::errc::no_space_on_device; }
+
 // An open file or directory. Errors name its path.
 class File {
  public:
@@ -28,8 +30,11 @@ class File {
   [[nodiscard]] Result<std::string> read_range(uint64_t offset, uint64_t size_bytes) const;
   [[nodiscard]] Result<void> write_range(uint64_t offset, std::string_view bytes) const;
   [[nodiscard]] Result<void> truncate_to(uint64_t size_bytes) const;
+  [[nodiscard]] Result<void> allocate_blocks(uint64_t size_bytes) const;
   [[nodiscard]] Result<void> sync_data() const;
   [[nodiscard]] Result<void> sync_data_and_metadata() const;
+  // Makes all files of its file system durable.
+  [[nodiscard]] Result<void> sync_file_system() const;
   // Does not wait. The lock lasts until the file is closed.
   [[nodiscard]] Result<void> lock_exclusively() const;
 

@@ -30,6 +30,16 @@ const std::string* find_payload(const RecordGroup& group, Position position) {
   return record != group.records.end() && record->position == position ? &record->payload : nullptr;
 }
 
+// Each call of SegmentWriter rewrites all its bytes, so it may be repeated.
+template <typename Call>
+Result<void> retry_while_disk_is_full(const FileAppendLogOptions& options, Call call) {
+  Result<void> result = call();
+  for (; !result && is_disk_full(result.error()) && options.on_disk_full; result = call()) {
+    options.on_disk_full();
+  }
+  return result;
+}
+
 // Buffers records, and runs one job at a time. A job writes and syncs the buffered records, and
 // removes at most one trimmed segment, so that a large trim delays no sync for long.
 class FileAppendLog final : public AppendLog {
@@ -38,7 +48,7 @@ class FileAppendLog final : public AppendLog {
                 std::shared_ptr<SegmentWriter> writer, VerifiedLog log)
       : runtime_(runtime),
         directory_(std::move(directory)),
-        options_(options),
+        options_(std::move(options)),
         writer_(std::move(writer)),
         segments_(std::move(log.segments)),
         trim_position_(segments_.front().start_position),
@@ -139,12 +149,14 @@ class FileAppendLog final : public AppendLog {
   void start_job() {
     running_job_ = std::make_shared<const Job>(take_job());
     const bool has_records = !running_job_->group.records.empty();
-    Task work = [writer = writer_, job = running_job_, has_records] {
+    Task work = [writer = writer_, options = options_, job = running_job_, has_records] {
       if (job->removed_segment) {
-        get_or_abort(writer->remove_segment(*job->removed_segment));
+        get_or_abort(retry_while_disk_is_full(
+            options, [&] { return writer->remove_segment(*job->removed_segment); }));
       }
       if (has_records) {
-        get_or_abort(writer->write_group(job->group));
+        get_or_abort(
+            retry_while_disk_is_full(options, [&] { return writer->write_group(job->group); }));
       }
     };
     Task on_done = lifetime_.guard_callback(
@@ -211,17 +223,18 @@ class FileAppendLog final : public AppendLog {
 
 Result<void> create_file_append_log(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(storage::create_directories_durably(directory));
-  return storage::SegmentWriter(directory).create_segment(storage::make_segment(0));
+  return storage::SegmentWriter(directory, 0).create_segment(storage::make_segment(0));
 }
 
 Result<std::unique_ptr<AppendLog>> open_file_append_log(Runtime& runtime,
                                                         const std::filesystem::path& directory,
                                                         FileAppendLogOptions options) {
   ASSIGN_OR_RETURN(storage::VerifiedLog log, storage::verify_log(directory));
-  auto writer = std::make_shared<storage::SegmentWriter>(directory);
-  RETURN_IF_ERROR(writer->resume_segment(log.segments.back(), log.end_position));
-  return std::make_unique<storage::FileAppendLog>(runtime, directory, options, std::move(writer),
-                                                  std::move(log));
+  auto writer = std::make_shared<storage::SegmentWriter>(directory, 2 * options.segment_bytes);
+  RETURN_IF_ERROR(storage::retry_while_disk_is_full(
+      options, [&] { return writer->resume_segment(log.segments.back(), log.end_position); }));
+  return std::make_unique<storage::FileAppendLog>(runtime, directory, std::move(options),
+                                                  std::move(writer), std::move(log));
 }
 
 }  // namespace epochfs

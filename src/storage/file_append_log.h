@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/result.h"
@@ -16,6 +17,7 @@ struct FileAppendLogOptions {
   uint64_t segment_bytes = 16 * kMiB;
   // See StorageDirectoryOptions::is_sync_inline.
   bool is_sync_inline = false;
+  std::function<void()> on_disk_full;  // See StorageDirectoryOptions.
 };
 
 // Creates an empty log in `directory`, an absolute path that does not exist.

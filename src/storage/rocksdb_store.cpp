@@ -12,15 +12,17 @@
 #include <utility>
 
 #include "storage/file.h"
+#include "storage/garbage_collector.h"
+#include "storage/retrying_environment.h"
 
 namespace epochfs {
 namespace {
 
 constexpr int kWriteBufferCount = 3;
 constexpr uint64_t kMinBlobBytes = 8 * kKiB;
-// Blob garbage is collected only above this share of the blob files. While collection is enabled,
-// compactions copy the live blobs of the oldest files, however little garbage those hold.
-constexpr double kMaxBlobGarbageRatio = 0.25;
+// While blob collection is enabled, compactions copy the live blobs of the oldest files, however
+// little garbage those hold.
+constexpr double kMaxBlobGarbageRatio = storage::GarbageCollector::kMaxBlobGarbageRatio;
 
 rocksdb::BlockBasedTableOptions make_table_options(uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions options;
@@ -86,8 +88,11 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& 
 // The reads and the error handling that a store shares with its snapshots. Thread-safe.
 class Database {
  public:
-  Database(std::unique_ptr<rocksdb::DB> database, std::function<void()> on_damage)
-      : database_(std::move(database)), on_damage_(std::move(on_damage)) {}
+  Database(std::unique_ptr<rocksdb::Env> environment, std::unique_ptr<rocksdb::DB> database,
+           std::function<void()> on_damage)
+      : environment_(std::move(environment)),
+        database_(std::move(database)),
+        on_damage_(std::move(on_damage)) {}
 
   [[nodiscard]] rocksdb::DB& get_handle() const { return *database_; }
 
@@ -125,6 +130,7 @@ class Database {
   }
 
  private:
+  std::unique_ptr<rocksdb::Env> environment_;  // Null for the default one.
   std::unique_ptr<rocksdb::DB> database_;
   std::function<void()> on_damage_;
 };
@@ -151,10 +157,10 @@ class RocksDbSnapshot final : public KeyValueReader {
   rocksdb::ReadOptions options_;
 };
 
-class RocksDbStore final : public KeyValueStore {
+class RocksDbStore final : public DiskStore {
  public:
   explicit RocksDbStore(std::shared_ptr<const Database> database)
-      : database_(std::move(database)) {}
+      : database_(std::move(database)), garbage_collector_(database_->get_handle()) {}
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
     return database_->get_value({}, key);
@@ -170,7 +176,12 @@ class RocksDbStore final : public KeyValueStore {
       database_->abort_on_error(write.has_value() ? writes.Put(write.key(), write.value())
                                                   : writes.Delete(write.key()));
     }
-    write_without_log(writes);
+    write_without_log(writes,
+                      std::ranges::count(batch.writes(), false, &proto::KeyValueWrite::has_value));
+  }
+
+  void collect_garbage(const CollectionLimits& limits) override {
+    database_->abort_on_error(garbage_collector_.collect_garbage(limits));
   }
 
   void flush_batches() override {
@@ -192,15 +203,16 @@ class RocksDbStore final : public KeyValueStore {
     if (last->Valid()) {
       rocksdb::WriteBatch writes;
       database_->abort_on_error(writes.DeleteRange("", last->key().ToString() + '\0'));
-      write_without_log(writes);
+      write_without_log(writes, /*deletion_count=*/UINT32_MAX);
     }
   }
 
  private:
-  void write_without_log(rocksdb::WriteBatch& writes) {
+  void write_without_log(rocksdb::WriteBatch& writes, uint64_t deletion_count) {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     database_->abort_on_error(database_->get_handle().Write(options, &writes));
+    garbage_collector_.record_writes(writes.GetDataSize(), deletion_count);
   }
 
   void update_blob_garbage_collection() {
@@ -218,6 +230,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::shared_ptr<const Database> database_;
+  storage::GarbageCollector garbage_collector_;
   std::atomic<bool> is_collecting_blobs_ = false;
 };
 
@@ -231,18 +244,25 @@ Result<void> create_rocksdb_store(const std::filesystem::path& directory) {
   return {};
 }
 
-Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::filesystem::path& directory,
-                                                          RocksDbStoreOptions options) {
+Result<std::unique_ptr<DiskStore>> open_rocksdb_store(const std::filesystem::path& directory,
+                                                      RocksDbStoreOptions options) {
   // RocksDB reports this case as an invalid argument.
   ASSIGN_OR_RETURN(const bool exists, storage::check_existence(directory / "CURRENT"));
   if (!exists) {
     return make_error(storage::kDamageErrorCode, "RocksDB directory={:?} has no CURRENT file",
                       directory.string());
   }
+  rocksdb::Options database_options = make_database_options(options.memory_bytes);
+  database_options.blob_file_size = options.blob_file_bytes;
+  std::unique_ptr<rocksdb::Env> environment;
+  if (options.on_disk_full) {
+    environment = storage::make_retrying_environment(std::move(options.on_disk_full));
+    database_options.env = environment.get();
+  }
   ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database,
-                   open_database(directory, make_database_options(options.memory_bytes)));
-  return std::make_unique<RocksDbStore>(
-      std::make_shared<Database>(std::move(database), std::move(options.on_damage)));
+                   open_database(directory, database_options));
+  return std::make_unique<RocksDbStore>(std::make_shared<Database>(
+      std::move(environment), std::move(database), std::move(options.on_damage)));
 }
 
 }  // namespace epochfs

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <stop_token>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -16,6 +17,23 @@ struct RocksDbStoreOptions {
   uint64_t memory_bytes = 128 * kMiB;
   // Runs on any thread that finds damaged data, before the store terminates the process.
   std::function<void()> on_damage = [] {};
+  std::function<void()> on_disk_full;  // See StorageDirectoryOptions.
+  // Garbage is freed one whole blob file at a time.
+  uint64_t blob_file_bytes = 64 * kMiB;
+};
+
+struct CollectionLimits {
+  uint64_t temporary_bytes = 0;  // The disk space that a compaction may take while it runs.
+  bool is_space_scarce = false;  // Collect small amounts too, and under load.
+  std::stop_token stop_token;
+};
+
+// A KeyValueStore on a real disk.
+class DiskStore : public KeyValueStore {
+ public:
+  // Frees some of the disk space of deleted values, if that is worth its cost. Blocks. Meant to be
+  // called about once a second, from one thread that runs concurrently with the other methods.
+  virtual void collect_garbage(const CollectionLimits& limits) = 0;
 };
 
 // Creates an empty store in `directory`, which does not exist.
@@ -23,7 +41,7 @@ struct RocksDbStoreOptions {
 
 // Fails with storage::kDamageErrorCode if files are missing or their metadata is damaged. Damage
 // elsewhere is found when it is read.
-[[nodiscard]] Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(
+[[nodiscard]] Result<std::unique_ptr<DiskStore>> open_rocksdb_store(
     const std::filesystem::path& directory, RocksDbStoreOptions options);
 
 }  // namespace epochfs

@@ -17,8 +17,6 @@ constexpr std::string_view kSpareFileName = "spare";
 // write that grows the file therefore pads it with zeros to a multiple of this size.
 constexpr uint64_t kGrowthBytes = 256 * kKiB;
 constexpr uint64_t kMaxPaddedWriteBytes = 64 * kKiB;
-// A segment that one large group has enlarged does not keep its size when it is recycled.
-constexpr uint64_t kMaxRecycledBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -28,7 +26,7 @@ Result<void> SegmentWriter::create_segment(const Segment& segment) {
   const std::filesystem::path path = get_segment_path(directory_, segment.start_position);
   ASSIGN_OR_RETURN(const File spare_file, File::open_path(spare_path, O_WRONLY | O_CREAT));
   ASSIGN_OR_RETURN(const uint64_t spare_bytes, spare_file.get_size());
-  file_bytes_ = std::clamp(spare_bytes, kSegmentHeaderBytes, kMaxRecycledBytes);
+  file_bytes_ = std::max(spare_bytes, kSegmentHeaderBytes);
   RETURN_IF_ERROR(spare_file.truncate_to(file_bytes_));
   RETURN_IF_ERROR(spare_file.write_range(0, encode_segment_header(segment)));
   RETURN_IF_ERROR(spare_file.sync_data());
@@ -72,8 +70,11 @@ Result<void> SegmentWriter::remove_segment(const Segment& segment) {
   }
   PROBE("storage.segment_removed");
   // Frees the previous spare file, if there is one.
-  return rename_durably(get_segment_path(directory_, segment.start_position),
-                        directory_ / kSpareFileName);
+  const std::filesystem::path spare_path = directory_ / kSpareFileName;
+  RETURN_IF_ERROR(rename_durably(get_segment_path(directory_, segment.start_position), spare_path));
+  ASSIGN_OR_RETURN(const File spare_file, File::open_path(spare_path, O_WRONLY));
+  ASSIGN_OR_RETURN(const uint64_t spare_bytes, spare_file.get_size());
+  return spare_bytes > max_spare_bytes_ ? spare_file.truncate_to(max_spare_bytes_) : Result<void>();
 }
 
 void SegmentWriter::close_files() {

@@ -26,7 +26,9 @@ struct RecordGroup {
 // Makes all changes to the directory of a log. Thread-safe; every method blocks.
 class SegmentWriter {
  public:
-  explicit SegmentWriter(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  // A removed segment is kept for reuse, with at most `max_spare_bytes`.
+  SegmentWriter(std::filesystem::path directory, uint64_t max_spare_bytes)
+      : directory_(std::move(directory)), max_spare_bytes_(max_spare_bytes) {}
 
   // Creates `segment` durably, and continues in it.
   [[nodiscard]] Result<void> create_segment(const Segment& segment);
@@ -45,6 +47,7 @@ class SegmentWriter {
   [[nodiscard]] Result<void> sync_and_mark(Position end_position);
 
   const std::filesystem::path directory_;
+  const uint64_t max_spare_bytes_;
   std::recursive_mutex mutex_;
   Segment segment_;
   std::optional<File> file_;

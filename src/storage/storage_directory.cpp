@@ -81,7 +81,7 @@ class LockedDirectory final : public StorageDirectory {
         lock_(std::move(lock)) {}
 
   [[nodiscard]] AppendLog& get_log() override { return *log_; }
-  [[nodiscard]] KeyValueStore& get_store() override {
+  [[nodiscard]] DiskStore& get_store() override {
     CHECK(store_ != nullptr);
     return *store_;
   }
@@ -120,7 +120,9 @@ class LockedDirectory final : public StorageDirectory {
       return make_error(storage::kDamageErrorCode, "an earlier process found damaged data");
     }
     ASSIGN_OR_RETURN(log_, open_file_append_log(runtime_, current_path_ / kLogName,
-                                                {.is_sync_inline = options_.is_sync_inline}));
+                                                {.segment_bytes = options_.segment_bytes,
+                                                 .is_sync_inline = options_.is_sync_inline,
+                                                 .on_disk_full = options_.on_disk_full}));
     if (options_.has_store) {
       const auto flag_damage = [flag_path] {
         if (const Result<void> result = storage::write_file_durably(flag_path, ""); !result) {
@@ -128,7 +130,10 @@ class LockedDirectory final : public StorageDirectory {
         }
       };
       ASSIGN_OR_RETURN(store_, open_rocksdb_store(current_path_ / kStoreName,
-                                                  {options_.store_memory_bytes, flag_damage}));
+                                                  {.memory_bytes = options_.store_memory_bytes,
+                                                   .on_damage = flag_damage,
+                                                   .on_disk_full = options_.on_disk_full,
+                                                   .blob_file_bytes = 4 * options_.segment_bytes}));
     }
     return {};
   }
@@ -148,7 +153,7 @@ class LockedDirectory final : public StorageDirectory {
   const Path current_path_;
   storage::File lock_;  // Released after the log and the store are closed.
   std::unique_ptr<AppendLog> log_;
-  std::unique_ptr<KeyValueStore> store_;
+  std::unique_ptr<DiskStore> store_;
 };
 
 }  // namespace

@@ -2,13 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/result.h"
 #include "base/units.h"
 #include "runtime/runtime.h"
 #include "storage/append_log.h"
-#include "storage/key_value_store.h"
+#include "storage/rocksdb_store.h"
 
 namespace epochfs {
 
@@ -22,6 +23,11 @@ struct StorageDirectoryOptions {
   // pending. This saves two thread wake-ups per sync, and blocks the runtime meanwhile. Meant for
   // an edge, whose only job is to sync.
   bool is_sync_inline = false;
+  // Of the log. The store's blob files are four times as large.
+  uint64_t segment_bytes = 16 * kMiB;
+  // Runs on any thread whose write fails for lack of space. The write is repeated when it returns.
+  // If it is null, such a failure terminates the process.
+  std::function<void()> on_disk_full;
 };
 
 // The files of one replica or edge, locked against other processes until destruction.
@@ -31,7 +37,7 @@ class StorageDirectory {
 
   [[nodiscard]] virtual AppendLog& get_log() = 0;
   // Only with `has_store`.
-  [[nodiscard]] virtual KeyValueStore& get_store() = 0;
+  [[nodiscard]] virtual DiskStore& get_store() = 0;
 };
 
 // Opens `options.path`, creating it and its parents if necessary, with mode 0700.

@@ -76,16 +76,18 @@ TEST_P(EdgeRecoveryTest, CommitsSavedEpochsBeforeItFreesTheLeases) {
   EXPECT_EQ(wait_for_final_sequence(), 3);
 }
 
-TEST_P(EdgeRecoveryTest, DiscardsTheEdgeLogsAfterwards) {
+TEST_P(EdgeRecoveryTest, DiscardsTheEdgeLogsAfterwardsEvenOnAnEdgeThatWasAway) {
   writer_.prepare_creations();
   epochs_.push_back(writer_.make_creation("a", 1));
   append_epochs_to_all_edges();
   ASSERT_GT(get_edge(2).find_service(0)->edge_node->get_stored_bytes(), kBlockBytes);
   get_edge(2).crash_host();
   EXPECT_EQ(wait_for_final_sequence(), 1);
-  cluster_.run_for(seconds(30));
+  cluster_.run_for(std::chrono::hours(2));
+  cluster_.crash_all_servers();
+  cluster_.restart_all_servers();
   get_edge(2).restart_host();
-  cluster_.run_for(seconds(10));
+  cluster_.run_for(seconds(30));
   for (const uint32_t edge_index : {0, 1, 2}) {
     // Only the fence remains.
     EXPECT_LT(get_edge(edge_index).find_service(0)->edge_node->get_stored_bytes(), kKiB);

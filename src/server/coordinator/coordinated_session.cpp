@@ -65,9 +65,45 @@ proto::NotifyReply CoordinatedSession::handle_notification(
   return reply;
 }
 
+Result<void> CoordinatedSession::evict_session() {
+  if (active_ != nullptr) {
+    return make_error(std::errc::device_or_resource_busy,
+                      "session_id={} is active: its client may still hold a valid lease",
+                      session_.get_session_id());
+  }
+  if (recovery_ == nullptr) {
+    return {};
+  }
+  if (!recovery_->are_edges_unreachable()) {
+    return make_error(std::errc::resource_unavailable_try_again,
+                      "session_id={} is being recovered from its edges", session_.get_session_id());
+  }
+  PROBE("coordinator.session_evicted");
+  spdlog::warn("evicted session_id={} of client={:?} at committed_sequence={}",
+               session_.get_session_id(), session_.record.client_name(),
+               session_.get_committed_sequence());
+  session_.record.mutable_state()->set_is_evicted(true);
+  session_.record.set_keeps_edge_logs(true);
+  change_phase(proto::SESSION_PHASE_ENDED);
+  return {};
+}
+
+void CoordinatedSession::release_edge_logs() {
+  session_.record.set_keeps_edge_logs(false);
+  session_.store_record();
+  free_session_if_unused();
+}
+
+void CoordinatedSession::free_session_if_unused() {
+  if (cleanup_ != nullptr && cleanup_->is_finished() && !session_.record.keeps_edge_logs()) {
+    std::exchange(on_freed_, nullptr)();
+  }
+}
+
 Result<void> CoordinatedSession::set_edge_attachment(
     const proto::SetEdgeAttachmentRequest& request) {
-  if (request.is_attached() && list_edge_addresses(session_).empty()) {
+  if (request.is_attached() &&
+      list_edge_addresses(session_.leader.get_cluster_map(), session_.record).empty()) {
     return make_error(std::errc::invalid_argument, "site={:?} has no edges",
                       session_.record.site_name());
   }
@@ -110,7 +146,8 @@ void CoordinatedSession::start_phase() {
           session_, outbox_, recalls_, [this] { change_phase(proto::SESSION_PHASE_ENDED); });
       break;
     default:
-      cleanup_ = std::make_unique<SessionCleanup>(session_, outbox_, on_freed_);
+      cleanup_ =
+          std::make_unique<SessionCleanup>(session_, outbox_, [this] { free_session_if_unused(); });
       break;
   }
 }

@@ -52,7 +52,7 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant)
     : context_(context),
       participant_(participant),
       record_(load_message_record<proto::CoordinatorRecord>(
-                  context.get_records(), make_numbered_key(RecordPrefix::kCoordinator))
+                  context.get_records(), encode_record_key(RecordPrefix::kCoordinator))
                   .value_or(proto::CoordinatorRecord())),
       edge_discarder_(context),
       revocations_(context, [this] { expire_revoked_sessions(); }) {
@@ -147,7 +147,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
                       kMaxNameBytes);
   }
   record_.set_opened_session_count(record_.opened_session_count() + 1);
-  context_.get_records().put_record(make_numbered_key(RecordPrefix::kCoordinator),
+  context_.get_records().put_record(encode_record_key(RecordPrefix::kCoordinator),
                                     record_.SerializeAsString());
   SessionContext session{context_, participant_};
   proto::SessionState& state = *session.record.mutable_state();
@@ -173,7 +173,7 @@ Result<void> Coordinator::send_outcome(SessionId session_id, const proto::Creden
   proto::SessionState state;
   state.set_session_id(session_id);
   if (const auto outcome = load_message_record<proto::OutcomeRecord>(
-          context_.get_records(), make_numbered_key(RecordPrefix::kOutcome, {session_id}))) {
+          context_.get_records(), encode_record_key(RecordPrefix::kOutcome, {session_id}))) {
     RETURN_IF_ERROR(check_owner(session_id, outcome->credential_id(), credential));
     state = outcome->state();
   }
@@ -258,9 +258,9 @@ void Coordinator::replace_session_with_outcome(SessionId session_id) {
   outcome.set_credential_id(record.credential().credential_id());
   outcome.set_end_time_ns(context_.get_runtime().get_wall_time_ns());
   RecordStore& records = context_.get_records();
-  records.put_record(make_numbered_key(RecordPrefix::kOutcome, {session_id}),
+  records.put_record(encode_record_key(RecordPrefix::kOutcome, {session_id}),
                      outcome.SerializeAsString());
-  records.erase_record(make_numbered_key(RecordPrefix::kSession, {session_id}));
+  records.erase_record(encode_record_key(RecordPrefix::kSession, {session_id}));
   edge_discarder_.discard_logs(record);
   sessions_.erase(session_id);
   erase_old_outcomes();
@@ -283,7 +283,7 @@ void Coordinator::erase_old_outcomes() {
         return session_ids.size() < kMaxErasedOutcomeCount;
       });
   for (const SessionId session_id : session_ids) {
-    context_.get_records().erase_record(make_numbered_key(RecordPrefix::kOutcome, {session_id}));
+    context_.get_records().erase_record(encode_record_key(RecordPrefix::kOutcome, {session_id}));
   }
 }
 

@@ -23,7 +23,8 @@ EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracke
       committer_(session, outbox),
       epochs_(session.get_committed_sequence()),
       unreachable_timer_(session.leader.get_runtime()) {
-  for (std::string& address : list_edge_addresses(session)) {
+  for (std::string& address :
+       list_edge_addresses(session.leader.get_cluster_map(), session.record)) {
     edges_.push_back(
         {std::make_unique<EdgeLink>(session.leader.get_runtime(), std::move(address))});
   }
@@ -43,9 +44,12 @@ void EdgeRecovery::request_epochs() {
     Edge& edge = edges_[index];
     // Before the quorum, the epochs that an edge has returned are still in `epochs_`.
     if (!edge.is_exhausted && !edge.link->is_waiting() && epochs_.is_empty()) {
-      edge.link->send_request({make_edge_recover_request(session_)},
-                              std::bind_front(&EdgeRecovery::handle_reply, this, index,
-                                              session_.get_committed_sequence()));
+      edge.link->send_request(
+          {make_edge_recover_request(session_.get_session_id(),
+                                     session_.record.credential().credential_id(),
+                                     session_.get_committed_sequence())},
+          std::bind_front(&EdgeRecovery::handle_reply, this, index,
+                          session_.get_committed_sequence()));
     }
   }
   if (!are_edges_unreachable_ && !unreachable_timer_.is_pending()) {
@@ -78,15 +82,14 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
   continue_recovery();
 }
 
-// A saved epoch reached a majority, so one edge of any complete majority still has it.
 bool EdgeRecovery::has_quorum(bool Edge::* condition) const {
-  size_t matching_count = 0;
-  size_t complete_count = 0;
+  EdgeQuorumCounter counter{.edge_count = edges_.size()};
   for (const Edge& edge : edges_) {
-    matching_count += edge.*condition ? 1 : 0;
-    complete_count += edge.*condition && edge.is_complete ? 1 : 0;
+    if (edge.*condition) {
+      counter.add_answer(edge.is_complete);
+    }
   }
-  return matching_count == edges_.size() || 2 * complete_count > edges_.size();
+  return counter.has_quorum();
 }
 
 void EdgeRecovery::continue_recovery() {

@@ -23,6 +23,7 @@ class EdgeRecovery {
   EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracker& recalls, Task on_finished);
 
   void handle_recall(const RecallTracker::RecallId& recall_id);
+  [[nodiscard]] bool are_edges_unreachable() const { return are_edges_unreachable_; }
 
  private:
   struct Edge {

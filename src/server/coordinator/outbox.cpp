@@ -17,8 +17,8 @@ Outbox::Outbox(SessionContext& session, Task on_part_applied)
     : session_(session), on_part_applied_(std::move(on_part_applied)) {
   const SessionId session_id = session.get_session_id();
   scan_message_records<proto::BatchPart>(
-      session.leader.get_records(), make_numbered_key(RecordPrefix::kOutbox, {session_id}),
-      make_numbered_key(RecordPrefix::kOutbox, {session_id + 1}), [this](proto::BatchPart part) {
+      session.leader.get_records(), encode_record_key(RecordPrefix::kOutbox, {session_id}),
+      encode_record_key(RecordPrefix::kOutbox, {session_id + 1}), [this](proto::BatchPart part) {
         PROBE("coordinator.outbox_resumed");
         const ShardId shard_id = get_part_shard_id(part.change_set());
         send_part(shard_id, std::move(part));
@@ -53,7 +53,7 @@ void Outbox::send_part(ShardId shard_id, proto::BatchPart part) {
 }
 
 std::string Outbox::make_key(ShardId shard_id, Sequence last_sequence) const {
-  return make_numbered_key(RecordPrefix::kOutbox,
+  return encode_record_key(RecordPrefix::kOutbox,
                            {session_.get_session_id(), shard_id, last_sequence});
 }
 

@@ -18,7 +18,7 @@ constexpr Duration kEdgeRetryDelay = std::chrono::seconds(1);
 RevocationList::RevocationList(ShardContext& context, Task on_revoked)
     : context_(context), on_revoked_(std::move(on_revoked)) {
   if (const auto stored = load_message_record<proto::CredentialRevocations>(
-          context.get_records(), make_numbered_key(RecordPrefix::kRevocations))) {
+          context.get_records(), encode_record_key(RecordPrefix::kRevocations))) {
     credential_ids_.insert(stored->credential_ids().begin(), stored->credential_ids().end());
   }
   if (context.get_shard_id() != kRootShardId) {
@@ -47,7 +47,7 @@ void RevocationList::add_revocations(const proto::CredentialRevocations& revocat
   const size_t previous_count = credential_ids_.size();
   credential_ids_.insert(revocations.credential_ids().begin(), revocations.credential_ids().end());
   if (credential_ids_.size() != previous_count) {
-    context_.get_records().put_record(make_numbered_key(RecordPrefix::kRevocations),
+    context_.get_records().put_record(encode_record_key(RecordPrefix::kRevocations),
                                       make_list_message().revocations().SerializeAsString());
     on_revoked_();
   }

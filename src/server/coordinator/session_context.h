@@ -19,7 +19,7 @@ struct SessionContext {
     return record.state().committed_sequence();
   }
   void store_record() const {
-    leader.get_records().put_record(make_numbered_key(RecordPrefix::kSession, {get_session_id()}),
+    leader.get_records().put_record(encode_record_key(RecordPrefix::kSession, {get_session_id()}),
                                     record.SerializeAsString());
   }
 };

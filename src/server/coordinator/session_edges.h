@@ -1,30 +1,51 @@
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <string>
 #include <vector>
 
-#include "server/coordinator/session_context.h"
+#include "model/identifiers.h"
+#include "proto/coordinator_records.pb.h"
+#include "proto/message.pb.h"
 
 namespace epochfs {
 
 // Empty if the session's site is unknown or has no edges.
-inline std::vector<std::string> list_edge_addresses(const SessionContext& session) {
-  for (const proto::Site& site : session.leader.get_cluster_map().sites()) {
-    if (!site.name().empty() && site.name() == session.record.site_name()) {
+inline std::vector<std::string> list_edge_addresses(const proto::ClusterMap& cluster_map,
+                                                    const proto::SessionRecord& session) {
+  for (const proto::Site& site : cluster_map.sites()) {
+    if (!site.name().empty() && site.name() == session.site_name()) {
       return {site.edge_addresses().begin(), site.edge_addresses().end()};
     }
   }
   return {};
 }
 
-// Asks for the epochs after the session's watermark.
-inline proto::Message make_edge_recover_request(const SessionContext& session) {
+inline proto::Message make_edge_recover_request(SessionId session_id, uint64_t credential_id,
+                                                Sequence after_sequence) {
   proto::Message message;
   proto::EdgeRecoverRequest& request = *message.mutable_edge_recover_request();
-  request.set_session_id(session.get_session_id());
-  request.set_credential_id(session.record.credential().credential_id());
-  request.set_after_sequence(session.get_committed_sequence());
+  request.set_session_id(session_id);
+  request.set_credential_id(credential_id);
+  request.set_after_sequence(after_sequence);
   return message;
 }
+
+// Counts answers of edges. A saved epoch reached a majority, so all edges together have it, and so
+// has one edge of any majority whose logs are complete.
+struct EdgeQuorumCounter {
+  size_t edge_count = 0;
+  size_t answer_count = 0;
+  size_t complete_count = 0;
+
+  void add_answer(bool is_complete) {
+    ++answer_count;
+    complete_count += is_complete ? 1 : 0;
+  }
+  [[nodiscard]] bool has_quorum() const {
+    return answer_count == edge_count || 2 * complete_count > edge_count;
+  }
+};
 
 }  // namespace epochfs

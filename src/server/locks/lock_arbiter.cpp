@@ -241,7 +241,7 @@ void LockArbiter::send_recall(SessionId session_id, Recall& recall) {
 void LockArbiter::persist_delegation(SessionId session_id, const Session& session) {
   RecordStore& records = context_.shard.get_records();
   const std::string key =
-      make_numbered_key(RecordPrefix::kLockDelegation,
+      encode_record_key(RecordPrefix::kLockDelegation,
                         {target_.inode_id, static_cast<uint64_t>(target_.family), session_id});
   if (session.delegation.is_empty()) {
     records.erase_record(key);

@@ -92,7 +92,7 @@ PeerResponder LockService::delegate_fresh_ids(SessionId session_id, PeerResponde
       record.set_inode_count(grant.fresh_inode_count());
       record.set_session_id(session_id);
       context_.shard.get_records().put_record(
-          make_numbered_key(RecordPrefix::kLockCreator, {record.first_inode_id()}),
+          encode_record_key(RecordPrefix::kLockCreator, {record.first_inode_id()}),
           record.SerializeAsString());
     }
     responder(std::move(reply));
@@ -105,7 +105,7 @@ void LockService::end_session(SessionId session_id) {
       return false;
     }
     context_.shard.get_records().erase_record(
-        make_numbered_key(RecordPrefix::kLockCreator, {element.first}));
+        encode_record_key(RecordPrefix::kLockCreator, {element.first}));
     return true;
   });
   for (auto element = arbiters_.begin(); element != arbiters_.end();) {

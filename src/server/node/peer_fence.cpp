@@ -11,7 +11,7 @@
 namespace epochfs {
 
 void PeerFence::handle_hello(const proto::PeerHello& hello, const Requester& requester) {
-  const std::string key = make_numbered_key(RecordPrefix::kPeerTerm, {hello.shard_id()});
+  const std::string key = encode_record_key(RecordPrefix::kPeerTerm, {hello.shard_id()});
   proto::PeerTermRecord record =
       load_message_record<proto::PeerTermRecord>(records_, key).value_or(proto::PeerTermRecord());
   Peer& peer = peers_[hello.shard_id()];

@@ -13,6 +13,26 @@ void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_m
   get_connection(destination).send_message(std::move(message));
 }
 
+void RaftTransport::announce_disk_headroom(uint64_t headroom_bytes) {
+  disk_headroom_bytes_ = headroom_bytes;
+  for (const auto& [server_id, connection] : connections_) {
+    if (connection != nullptr) {
+      send_hello(*connection);
+    }
+  }
+}
+
+void RaftTransport::send_hello(Connection& connection) const {
+  proto::Message message;
+  proto::ReplicaHello& hello = *message.mutable_replica_hello();
+  hello.set_server_id(options_.server_id);
+  hello.set_server_capacity_bytes(options_.server_capacity_bytes);
+  if (disk_headroom_bytes_) {
+    hello.set_disk_headroom_bytes(*disk_headroom_bytes_);
+  }
+  connection.send_message(std::move(message));
+}
+
 Connection& RaftTransport::get_connection(ServerId destination) {
   std::unique_ptr<Connection>& connection = connections_[destination];
   if (connection == nullptr) {
@@ -23,10 +43,7 @@ Connection& RaftTransport::get_connection(ServerId destination) {
     connection->set_handlers(
         {.on_message = [](const proto::Message&) {},
          .on_closed = [this, destination](const Error&) { connections_[destination].reset(); }});
-    proto::Message hello;
-    hello.mutable_replica_hello()->set_server_id(options_.server_id);
-    hello.mutable_replica_hello()->set_server_capacity_bytes(options_.server_capacity_bytes);
-    connection->send_message(std::move(hello));
+    send_hello(*connection);
   }
   return *connection;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "proto/raft.pb.h"
 #include "runtime/runtime.h"
@@ -18,12 +19,16 @@ class RaftTransport {
       : runtime_(runtime), options_(options) {}
 
   void send_message(ServerId destination, proto::RaftMessage raft_message);
+  // Tells the other replicas, now and on each new connection.
+  void announce_disk_headroom(uint64_t headroom_bytes);
 
  private:
+  void send_hello(Connection& connection) const;
   Connection& get_connection(ServerId destination);
 
   Runtime& runtime_;
   const ShardNodeOptions& options_;
+  std::optional<uint64_t> disk_headroom_bytes_;
   std::map<ServerId, std::unique_ptr<Connection>> connections_;
 };
 

@@ -1,58 +1,13 @@
 #include "server/participant/record_format.h"
 
-#include <endian.h>
-
-#include <cstring>
-
 #include "model/limits.h"
 
 namespace epochfs {
 namespace {
 
-constexpr size_t kFieldBytes = sizeof(uint64_t);
-constexpr size_t kEntryNameOffset = 1 + (2 * kFieldBytes);
-
-void append_fields(std::string& output, std::initializer_list<uint64_t> fields) {
-  size_t offset = output.size();
-  output.resize(offset + (fields.size() * kFieldBytes));
-  for (const uint64_t field : fields) {
-    const uint64_t big_endian_field = htobe64(field);
-    std::memcpy(&output[offset], &big_endian_field, kFieldBytes);
-    offset += kFieldBytes;
-  }
-}
+constexpr size_t kEntryNameOffset = 1 + (2 * kRecordFieldBytes);
 
 }  // namespace
-
-std::string encode_record_fields(std::initializer_list<uint64_t> fields) {
-  std::string value;
-  append_fields(value, fields);
-  return value;
-}
-
-Result<uint64_t> decode_record_field(std::string_view value, size_t index) {
-  if (value.size() < (index + 1) * kFieldBytes) {
-    return make_error(std::errc::bad_message, "size_bytes={} is too short for field index={}",
-                      value.size(), index);
-  }
-  uint64_t big_endian_field = 0;
-  std::memcpy(&big_endian_field, &value[index * kFieldBytes], kFieldBytes);
-  return be64toh(big_endian_field);
-}
-
-std::string encode_record_key(RecordPrefix prefix, std::initializer_list<uint64_t> fields) {
-  std::string key(1, static_cast<char>(prefix));
-  append_fields(key, fields);
-  return key;
-}
-
-Result<uint64_t> decode_record_key_field(std::string_view key, size_t index) {
-  return decode_record_field(key.substr(key.empty() ? 0 : 1), index);
-}
-
-std::string encode_record_prefix_end(RecordPrefix prefix) {
-  return {static_cast<char>(static_cast<char>(prefix) + 1)};
-}
 
 std::string encode_inode_key(InodeId inode_id) {
   return encode_record_key(RecordPrefix::kObject, {inode_id});
@@ -75,7 +30,7 @@ std::string encode_entry_key(InodeId directory_id, std::string_view name) {
   std::string key;
   key.reserve(kEntryNameOffset + name.size());
   key.push_back(static_cast<char>(RecordPrefix::kObject));
-  append_fields(key, {directory_id, get_entry_position(name)});
+  append_record_fields(key, {directory_id, get_entry_position(name)});
   key.append(name);
   return key;
 }
@@ -89,7 +44,7 @@ std::string encode_entry_value(InodeId child_id, proto::FileType child_type) {
 bool is_entry_key(std::string_view key) { return key.size() > kEntryNameOffset; }
 
 Result<EntryRecord> decode_entry_record(std::string_view key, std::string_view value) {
-  if (!is_entry_key(key) || value.size() != kFieldBytes + 1) {
+  if (!is_entry_key(key) || value.size() != kRecordFieldBytes + 1) {
     return make_error(std::errc::bad_message, "entry record has key_bytes={} and value_bytes={}",
                       key.size(), value.size());
   }

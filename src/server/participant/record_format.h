@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <initializer_list>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -12,25 +11,13 @@
 #include "model/identifiers.h"
 #include "model/key.h"
 #include "proto/model.pb.h"
-#include "server/record_prefix.h"
+#include "server/record_key.h"
 
-// The participant's records. A key is a prefix byte followed by big-endian 64-bit fields.
-// docs/formats.md lists the keys and values.
+// The participant's records. docs/formats.md lists the keys and values.
 namespace epochfs {
 
 // The first field of the kShardState record.
 inline constexpr uint64_t kParticipantFormatVersion = 1;
-
-// Returns `fields` as consecutive big-endian 64-bit integers.
-[[nodiscard]] std::string encode_record_fields(std::initializer_list<uint64_t> fields);
-// Returns field `index` of such a value. A missing field is an error.
-[[nodiscard]] Result<uint64_t> decode_record_field(std::string_view value, size_t index);
-
-[[nodiscard]] std::string encode_record_key(RecordPrefix prefix,
-                                            std::initializer_list<uint64_t> fields = {});
-[[nodiscard]] Result<uint64_t> decode_record_key_field(std::string_view key, size_t index);
-// Returns the first key after all keys that start with `prefix`.
-[[nodiscard]] std::string encode_record_prefix_end(RecordPrefix prefix);
 
 // The value is an Object with `access` and `status`, and with `inline_data` if is_stored_inline.
 [[nodiscard]] std::string encode_inode_key(InodeId inode_id);

@@ -23,6 +23,7 @@ ShardLedger::ShardLedger(ShardContext& context)
       accounts_(context.get_records()),
       pool_(context, accounts_, [this] { update_waiters(); }),
       reclaimer_(context, accounts_, pool_, [this] { schedule_update(); }),
+      disk_limit_(context.get_runtime(), [this] { update_waiters(); }),
       pool_timer_(context.get_runtime()) {
   // The previous leader may have missed a loan, or failed to report a return.
   pool_.request_exchange();
@@ -41,8 +42,13 @@ void ShardLedger::handle_reclaim_request(const proto::ReclaimRequest& request,
   schedule_update();
 }
 
-void ShardLedger::report_server_capacities(const std::vector<uint64_t>& capacity_bytes) {
+void ShardLedger::report_server_limits(const std::vector<uint64_t>& capacity_bytes,
+                                       uint64_t disk_headroom_bytes) {
   pool_.set_server_capacities(capacity_bytes);
+  disk_limit_.set_headroom(disk_headroom_bytes);
+  if (disk_limit_.is_exceeded(accounts_.get_granted_space())) {
+    recall_all_grants();
+  }
   schedule_update();
 }
 
@@ -75,6 +81,9 @@ void ShardLedger::consume_grant(SessionId session_id, const Space& charge) {
 
 void ShardLedger::update_usage(const Space& added, const Space& removed) {
   accounts_.update_usage(added, removed);
+  if (removed.bytes > added.bytes && disk_limit_.is_exhausted()) {
+    disk_limit_.end_shortage();
+  }
   schedule_update();
 }
 
@@ -96,6 +105,10 @@ Space ShardLedger::get_speculative_space(const Waiter& waiter) const {
   const Space base_total =
       get_maximum(waiter.required_total, accounts_.get_grant(waiter.session_id).granted_total);
   return get_minimum(waiter.desired_total - base_total, kMaxSpeculativeSpace);
+}
+
+Space ShardLedger::get_grantable_disk_space() const {
+  return disk_limit_.get_grantable_space(accounts_.get_granted_space());
 }
 
 Space ShardLedger::get_obtainable_space() const {
@@ -121,6 +134,31 @@ PoolClient::Demand ShardLedger::get_demand() const {
   return {required - accounts_.get_free_space(), desired - accounts_.get_free_space()};
 }
 
+void ShardLedger::recall_all_grants() {
+  PROBE("space.disk_shortage");
+  proto::ReclaimRequest request;
+  request.set_may_recall_grants(true);
+  *request.mutable_shortfall() = encode_space(kMaxRequiredSpace);
+  handle_reclaim_request(request, [](const proto::PeerReply&) {});
+}
+
+void ShardLedger::enforce_disk_limit() {
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    if (get_grantable_disk_space().covers(get_required_space(*waiter))) {
+      ++waiter;
+    } else if (disk_limit_.is_exhausted()) {
+      PROBE("space.refused_for_disk");
+      answer_waiter(*waiter);
+      waiter = waiters_.erase(waiter);
+    } else {
+      if (disk_limit_.start_shortage()) {
+        recall_all_grants();
+      }
+      ++waiter;
+    }
+  }
+}
+
 // The participant updates the accounts in several calls, so waiters are served in a later task.
 void ShardLedger::schedule_update() {
   const bool has_work = !waiters_.empty() || round_ != nullptr || reclaimer_.has_requests() ||
@@ -135,6 +173,7 @@ void ShardLedger::schedule_update() {
 
 void ShardLedger::update_waiters() {
   grant_free_space(true);
+  enforce_disk_limit();
   reclaimer_.serve_requests();
   escalate_waiters();
   if (pool_.is_exchange_due()) {
@@ -151,15 +190,18 @@ void ShardLedger::update_waiters() {
 void ShardLedger::grant_free_space(bool may_wait_for_pool) {
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const Space required = get_required_space(*waiter);
-    const Space free = accounts_.get_free_space();
+    const Space free = get_minimum(accounts_.get_free_space(), get_grantable_disk_space());
     const bool awaits_pool = may_wait_for_pool && !reclaimer_.has_requests() &&
                              !pool_.is_completed(waiter->exchange_number);
     if (!free.covers(required) || awaits_pool) {
       ++waiter;
       continue;
     }
-    const Space limit =
-        get_minimum(free - required, get_speculative_share(get_obtainable_space() - required));
+    const Space obtainable = get_minimum(get_obtainable_space(), get_grantable_disk_space());
+    const Space limit = get_minimum(free - required, get_speculative_share(obtainable - required));
+    if (required != Space{}) {
+      disk_limit_.end_shortage();
+    }
     accounts_.update_grant(waiter->session_id,
                            required + get_minimum(get_speculative_space(*waiter), limit), {});
     answer_waiter(*waiter);
@@ -171,7 +213,8 @@ void ShardLedger::grant_free_space(bool may_wait_for_pool) {
 void ShardLedger::escalate_waiters() {
   Reclaimed least_reclaimed = Reclaimed::kGrants;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-    if (!pool_.is_completed(waiter->exchange_number)) {
+    if (!pool_.is_completed(waiter->exchange_number) ||
+        !get_grantable_disk_space().covers(get_required_space(*waiter))) {
       ++waiter;
     } else if (get_obtainable_space().covers(get_required_space(*waiter)) ||
                waiter->exchange_number == 0) {

@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "runtime/timer.h"
+#include "server/space/disk_limit.h"
 #include "server/space/pool_client.h"
 #include "server/space/reclaim_round.h"
 #include "server/space/space_accounts.h"
@@ -23,7 +24,8 @@ class ShardLedger final : public SpaceLedger {
 
   void handle_reclaim_request(const proto::ReclaimRequest& request, PeerResponder responder);
   // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
-  void report_server_capacities(const std::vector<uint64_t>& capacity_bytes);
+  void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
+                            uint64_t disk_headroom_bytes);
 
   void handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
                             PeerResponder responder) override;
@@ -51,9 +53,12 @@ class ShardLedger final : public SpaceLedger {
   [[nodiscard]] Space get_required_space(const Waiter& waiter) const;
   // What the waiter asks for beyond the required space.
   [[nodiscard]] Space get_speculative_space(const Waiter& waiter) const;
+  [[nodiscard]] Space get_grantable_disk_space() const;
   [[nodiscard]] Space get_obtainable_space() const;
   [[nodiscard]] PoolClient::Demand get_demand() const;
 
+  void recall_all_grants();
+  void enforce_disk_limit();
   void schedule_update();
   void update_waiters();
   void grant_free_space(bool may_wait_for_pool);
@@ -66,6 +71,7 @@ class ShardLedger final : public SpaceLedger {
   SpaceAccounts accounts_;
   PoolClient pool_;
   SpaceReclaimer reclaimer_;
+  DiskLimit disk_limit_;
   std::list<Waiter> waiters_;  // In order of arrival.
   std::unique_ptr<ReclaimRound> round_;
   Reclaimed round_target_ = Reclaimed::kNothing;

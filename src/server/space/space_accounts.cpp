@@ -7,7 +7,7 @@ namespace epochfs {
 
 SpaceAccounts::SpaceAccounts(RecordStore& records) : records_(records) {
   if (const auto record = load_message_record<proto::ShardSpaceRecord>(
-          records, make_numbered_key(RecordPrefix::kSpace))) {
+          records, encode_record_key(RecordPrefix::kSpace))) {
     used_ = decode_space(record->used());
     borrowed_total_ = decode_space(record->borrowed_total());
     returned_total_ = decode_space(record->returned_total());
@@ -60,14 +60,14 @@ void SpaceAccounts::update_grant(SessionId session_id, const Space& granted, con
   record.set_session_id(session_id);
   *record.mutable_granted_total() = encode_space(grant.granted_total);
   *record.mutable_charged_total() = encode_space(grant.charged_total);
-  records_.put_record(make_numbered_key(RecordPrefix::kSpaceGrant, {session_id}),
+  records_.put_record(encode_record_key(RecordPrefix::kSpaceGrant, {session_id}),
                       record.SerializeAsString());
 }
 
 void SpaceAccounts::erase_grant(SessionId session_id) {
   if (const auto grant = grants_.extract(session_id)) {
     granted_ = granted_ - grant.mapped().get_unused_space();
-    records_.erase_record(make_numbered_key(RecordPrefix::kSpaceGrant, {session_id}));
+    records_.erase_record(encode_record_key(RecordPrefix::kSpaceGrant, {session_id}));
   }
 }
 
@@ -76,7 +76,7 @@ void SpaceAccounts::store_shard_record() {
   *record.mutable_used() = encode_space(used_);
   *record.mutable_borrowed_total() = encode_space(borrowed_total_);
   *record.mutable_returned_total() = encode_space(returned_total_);
-  records_.put_record(make_numbered_key(RecordPrefix::kSpace), record.SerializeAsString());
+  records_.put_record(encode_record_key(RecordPrefix::kSpace), record.SerializeAsString());
 }
 
 }  // namespace epochfs

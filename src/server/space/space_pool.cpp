@@ -18,7 +18,7 @@ SpacePool::SpacePool(RecordStore& records, const proto::ClusterMap& cluster_map)
     : records_(records),
       cluster_map_(cluster_map),
       record_(load_message_record<proto::SpacePoolRecord>(
-                  records, make_numbered_key(RecordPrefix::kSpacePool))
+                  records, encode_record_key(RecordPrefix::kSpacePool))
                   .value_or(proto::SpacePoolRecord())) {
   while (record_.loans_size() < cluster_map.shards_size()) {
     record_.add_loans();
@@ -55,7 +55,7 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
                               get_speculative_share(available - required));
     *loan.mutable_lent_total() = encode_space(lent_total);
   }
-  records_.put_record(make_numbered_key(RecordPrefix::kSpacePool), record_.SerializeAsString());
+  records_.put_record(encode_record_key(RecordPrefix::kSpacePool), record_.SerializeAsString());
   *reply.mutable_allowance()->mutable_lent_total() = encode_space(lent_total);
   *reply.mutable_allowance()->mutable_available() = encode_space(get_available_space(shard_id));
   return reply;

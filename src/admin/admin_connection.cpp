@@ -1,0 +1,100 @@
+#include "admin/admin_connection.h"
+
+#include <future>
+#include <utility>
+
+#include "client/link/reply_error.h"
+#include "client/link/session_opener.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kTimeout = std::chrono::seconds(30);
+constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
+    proto::ClusterMap cluster_map, const std::filesystem::path& credential_path) {
+  ASSIGN_OR_RETURN(std::unique_ptr<NetworkNode> network,
+                   NetworkNode::create({.credential_path = credential_path}));
+  return std::unique_ptr<AdminConnection>(
+      new AdminConnection(std::move(cluster_map), std::move(network)));
+}
+
+AdminConnection::AdminConnection(proto::ClusterMap cluster_map,
+                                 std::unique_ptr<NetworkNode> network)
+    : cluster_map_(std::move(cluster_map)),
+      network_(std::move(network)),
+      runtime_(network_->create_runtime(0)) {}
+
+AdminConnection::~AdminConnection() {
+  std::promise<void> shutdown;
+  if (client_ != nullptr) {
+    runtime_.run_serialized(
+        [&] { client_->shut_down([&](const Result<void>&) { shutdown.set_value(); }); });
+    shutdown.get_future().wait_for(kShutdownTimeout);
+  }
+  network_->stop();
+}
+
+Result<proto::Message> AdminConnection::call_shard(ShardId shard_id, proto::Message request) {
+  if (std::cmp_greater_equal(shard_id, cluster_map_.shards_size())) {
+    return make_error(std::errc::invalid_argument, "shard_id={} is not below shard_count={}",
+                      shard_id, cluster_map_.shards_size());
+  }
+  std::promise<proto::Message> promise;
+  std::future<proto::Message> future = promise.get_future();
+  std::unique_ptr<ShardLink> link;
+  runtime_.run_serialized([&] {
+    link = std::make_unique<ShardLink>(runtime_, make_link_options(cluster_map_, shard_id));
+    link->send_request(std::move(request), Channel::kControl,
+                       [&](proto::Message reply) { promise.set_value(std::move(reply)); });
+  });
+  const bool has_reply = future.wait_for(kTimeout) == std::future_status::ready;
+  std::string connection_error;
+  runtime_.run_serialized([&] {
+    connection_error = link->get_connection_error();
+    link.reset();
+  });
+  if (!has_reply) {
+    return make_error(std::errc::timed_out, "shard_id={} does not answer: {}", shard_id,
+                      connection_error);
+  }
+  proto::Message reply = future.get();
+  if (reply.has_failure()) {
+    return tl::unexpected(get_reply_error(reply));
+  }
+  return reply;
+}
+
+Result<void> AdminConnection::run_operation(std::function<Result<void>(Operation&)> attempt) {
+  std::promise<Result<void>> promise;
+  std::future<Result<void>> future = promise.get_future();
+  Client::OperationId operation_id = 0;
+  runtime_.run_serialized([&] {
+    if (client_ == nullptr) {
+      const auto& addresses = cluster_map_.server_addresses();
+      // Only a disk cache can make it fail.
+      client_ = make_client(runtime_,
+                            {.server_addresses = {addresses.begin(), addresses.end()},
+                             .client_name = "admin"},
+                            {})
+                    .value();
+    }
+    operation_id = client_->run_operation([&](Operation& operation) {
+      if (Result<void> result = attempt(operation); result || result.error().code != kWouldBlock) {
+        promise.set_value(std::move(result));
+      }
+    });
+  });
+  bool is_cancelled = false;
+  future.wait_for(kTimeout);
+  runtime_.run_serialized([&] { is_cancelled = client_->cancel_operation(operation_id); });
+  if (is_cancelled) {
+    return make_error(std::errc::timed_out, "a read of the file system timed out");
+  }
+  return future.get();
+}
+
+}  // namespace epochfs

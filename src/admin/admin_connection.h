@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "base/result.h"
+#include "client/client.h"
+#include "net/network_node.h"
+
+namespace epochfs {
+
+// Blocking access to a cluster for an administrative command. Used from one thread, which is not a
+// task of any runtime. Every call fails with ETIMEDOUT if the cluster does not answer.
+class AdminConnection {
+ public:
+  [[nodiscard]] static Result<std::unique_ptr<AdminConnection>> create(
+      proto::ClusterMap cluster_map, const std::filesystem::path& credential_path);
+  ~AdminConnection();
+
+  [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
+  // Sends an idempotent request to the shard's leader. Returns a Failure as an error.
+  Result<proto::Message> call_shard(ShardId shard_id, proto::Message request);
+  // Runs `attempt` until it returns anything but kWouldBlock. The first call opens a session.
+  Result<void> run_operation(std::function<Result<void>(Operation&)> attempt);
+
+ private:
+  AdminConnection(proto::ClusterMap cluster_map, std::unique_ptr<NetworkNode> network);
+
+  proto::ClusterMap cluster_map_;
+  std::unique_ptr<NetworkNode> network_;
+  ThreadedRuntime& runtime_;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,77 @@
+#include "admin/change_path_resolver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "model/key.h"
+#include "model/name.h"
+
+namespace epochfs {
+
+ChangePathResolver::ChangePathResolver(AdminConnection& connection, const proto::ChangeSet& changes)
+    : connection_(connection) {
+  // An object that only lost its entry keeps its former name.
+  for (const auto get_child_id :
+       {&proto::EntryChange::child_id, &proto::EntryChange::expected_child_id}) {
+    for (const proto::ObjectChange& change : changes.objects()) {
+      for (const proto::EntryChange& entry : change.entries()) {
+        add_link((entry.*get_child_id)(), change.inode_id(), entry.name());
+      }
+    }
+  }
+}
+
+std::filesystem::path ChangePathResolver::resolve_path(InodeId inode_id) {
+  std::filesystem::path path;
+  const auto prepend_name = [&](const std::filesystem::path& name) {
+    path = path.empty() ? name : name / path;
+  };
+  // Links of different times can form a cycle.
+  for (std::set<InodeId> visited_ids; inode_id != kRootInodeId;) {
+    if (!links_.contains(inode_id)) {
+      if (const Result<void> result = load_committed_links(inode_id); !result) {
+        spdlog::warn("inode_id={} has no known path: {}", inode_id, result.error().message);
+      }
+      add_link(inode_id, kRootInodeId, fmt::format("inode-{}", inode_id));
+    }
+    if (!visited_ids.insert(inode_id).second) {
+      prepend_name(fmt::format("inode-{}", inode_id));
+      break;
+    }
+    const Link& link = links_.at(inode_id);
+    prepend_name(link.name);
+    inode_id = link.parent_id;
+  }
+  return path.empty() ? "." : path;
+}
+
+// No server has validated the epochs, so a name could lead out of the export directory.
+void ChangePathResolver::add_link(InodeId child_id, InodeId parent_id, std::string_view name) {
+  if (validate_name(name)) {
+    links_.try_emplace(child_id, Link{parent_id, std::string(name)});
+  }
+}
+
+Result<void> ChangePathResolver::load_committed_links(InodeId inode_id) {
+  InodeId parent_id = 0;
+  RETURN_IF_ERROR(connection_.run_operation([&](Operation& operation) -> Result<void> {
+    ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+    parent_id = access->parent_ids().empty() ? 0 : access->parent_ids(0);
+    return {};
+  }));
+  if (parent_id == 0 || !listed_directory_ids_.insert(parent_id).second) {
+    return {};
+  }
+  for (uint64_t position = kFirstEntryPosition, previous = 0; position != previous;) {
+    previous = position;
+    RETURN_IF_ERROR(connection_.run_operation([&](Operation& operation) {
+      return operation.list_entries(parent_id, position, [&](const EntryView& entry) {
+        add_link(entry.child_id, parent_id, entry.name);
+        position = entry.position + 1;
+        return true;
+      });
+    }));
+  }
+  return {};
+}
+
+}  // namespace epochfs

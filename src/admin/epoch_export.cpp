@@ -1,0 +1,156 @@
+#include "admin/epoch_export.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "admin/change_path_resolver.h"
+#include "storage/file.h"
+
+namespace epochfs {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+bool has_new_content(const proto::ObjectChange& change) {
+  const bool is_new_file =
+      !change.has_expected_version() && change.access().type() == proto::FILE_TYPE_REGULAR;
+  const bool is_deleted = change.has_access() && change.access().parent_ids().empty();
+  return !is_deleted && (is_new_file || change.has_truncation_offset() || !change.writes().empty());
+}
+
+json describe_access(const proto::Access& access) {
+  json description = {{"type", proto::FileType_Name(access.type())},
+                      {"mode", fmt::format("{:04o}", access.mode())},
+                      {"user_id", access.user_id()},
+                      {"group_id", access.group_id()}};
+  if (access.type() == proto::FILE_TYPE_SYMLINK) {
+    description["symlink_target"] = absl::CEscape(access.symlink_target());
+  }
+  for (const proto::ExtendedAttribute& attribute : access.extended_attributes()) {
+    description["extended_attributes"][absl::CEscape(attribute.name())] =
+        absl::CEscape(attribute.value());
+  }
+  return description;
+}
+
+class ChangeExporter {
+ public:
+  ChangeExporter(AdminConnection& connection, const proto::ChangeSet& changes, fs::path directory)
+      : connection_(connection), paths_(connection, changes), directory_(std::move(directory)) {}
+
+  Result<void> export_change(const proto::ObjectChange& change) {
+    const fs::path path = paths_.resolve_path(change.inode_id());
+    json description = {{"path", absl::CEscape(path.string())},
+                        {"inode_id", change.inode_id()},
+                        {"is_created", !change.has_expected_version()},
+                        {"size_bytes", change.status().size_bytes()},
+                        {"modification_time_ns", change.status().modification_time_ns()}};
+    if (change.has_access()) {
+      description["is_deleted"] = change.access().parent_ids().empty();
+      description.update(describe_access(change.access()));
+    }
+    for (const proto::EntryChange& entry : change.entries()) {
+      description["entries"][absl::CEscape(entry.name())] =
+          entry.child_id() == 0 ? json() : json(entry.child_id());
+    }
+    if (has_new_content(change)) {
+      RETURN_IF_ERROR(export_content(change, path, description));
+    }
+    manifest_ += description.dump() + '\n';
+    ++summary_.change_count;
+    return {};
+  }
+
+  Result<ExportSummary> write_manifest() {
+    RETURN_IF_ERROR(storage::write_file_durably(directory_ / "changes.jsonl", manifest_));
+    return summary_;
+  }
+
+ private:
+  Result<void> export_content(const proto::ObjectChange& change, const fs::path& path,
+                              json& description) {
+    const fs::path temporary_path = directory_ / "content.tmp";
+    ASSIGN_OR_RETURN(const storage::File file,
+                     storage::File::open_path(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
+    const bool is_complete = copy_base_content(change, file).has_value();
+    if (!is_complete) {
+      RETURN_IF_ERROR(file.truncate_to(0));
+    }
+    for (const proto::DataWrite& write : change.writes()) {
+      RETURN_IF_ERROR(file.write_range(write.offset(), write.data()));
+      if (!is_complete) {
+        description["written_ranges"].push_back({write.offset(), write.data().size()});
+      }
+    }
+    RETURN_IF_ERROR(file.truncate_to(change.status().size_bytes()));
+    ++(is_complete ? summary_.complete_file_count : summary_.partial_file_count);
+
+    const fs::path tree = is_complete ? "files" : "partial";
+    // The path may be too long, or be taken by an object that had this name at another time.
+    for (const fs::path& target :
+         {tree / path, tree / fmt::format("inode-{}", change.inode_id())}) {
+      std::error_code error;
+      fs::create_directories((directory_ / target).parent_path(), error);
+      if (::renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, (directory_ / target).c_str(),
+                      RENAME_NOREPLACE) == 0) {
+        description["content"] = absl::CEscape(target.string());
+        return {};
+      }
+    }
+    return make_system_error(fmt::format("cannot export path={:?}", path.string()));
+  }
+
+  // Fails if the committed file no longer has the version that `change` modifies.
+  Result<void> copy_base_content(const proto::ObjectChange& change, const storage::File& file) {
+    uint64_t base_bytes = change.has_expected_version() ? change.status().size_bytes() : 0;
+    if (change.has_truncation_offset()) {
+      base_bytes = std::min(base_bytes, change.truncation_offset());
+    }
+    for (uint64_t offset = 0; offset < base_bytes; offset += kMaxTransferBytes) {
+      std::string data;
+      RETURN_IF_ERROR(connection_.run_operation([&](Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const InodeView view, operation.get_attributes(change.inode_id()));
+        if (!google::protobuf::util::MessageDifferencer::Equals(view.status->version(),
+                                                                change.expected_version())) {
+          return make_error(std::errc::invalid_argument, "the file has another version");
+        }
+        base_bytes = std::min(base_bytes, std::max(view.status->size_bytes(), offset));
+        ASSIGN_OR_RETURN(data,
+                         operation.read_data(change.inode_id(), offset,
+                                             std::min(kMaxTransferBytes, base_bytes - offset)));
+        return {};
+      }));
+      RETURN_IF_ERROR(file.write_range(offset, data));
+    }
+    return {};
+  }
+
+  AdminConnection& connection_;
+  ChangePathResolver paths_;
+  fs::path directory_;
+  std::string manifest_;
+  ExportSummary summary_;
+};
+
+}  // namespace
+
+Result<ExportSummary> export_changes(AdminConnection& connection, const proto::ChangeSet& changes,
+                                     const fs::path& output_directory) {
+  ChangeExporter exporter(connection, changes, output_directory);
+  for (const proto::ObjectChange& change : changes.objects()) {
+    RETURN_IF_ERROR(exporter.export_change(change));
+  }
+  // The administrator may discard the only other copy next.
+  ASSIGN_OR_RETURN(const storage::File directory,
+                   storage::File::open_path(output_directory, O_RDONLY | O_DIRECTORY));
+  RETURN_IF_ERROR(directory.sync_file_system());
+  return exporter.write_manifest();
+}
+
+}  // namespace epochfs

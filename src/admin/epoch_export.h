@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "admin/admin_connection.h"
+
+namespace epochfs {
+
+struct ExportSummary {
+  uint64_t change_count = 0;
+  uint64_t complete_file_count = 0;
+  uint64_t partial_file_count = 0;
+};
+
+// Writes `changes` into `output_directory`, which must be empty, as docs/operations.md describes.
+// It creates only directories and regular files, with access for their owner alone.
+[[nodiscard]] Result<ExportSummary> export_changes(AdminConnection& connection,
+                                                   const proto::ChangeSet& changes,
+                                                   const std::filesystem::path& output_directory);
+
+}  // namespace epochfs

@@ -1,0 +1,44 @@
+#include "server/coordinator/evicted_epoch_query.h"
+
+#include <utility>
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kEdgeTimeout = std::chrono::seconds(15);
+
+}  // namespace
+
+EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const proto::SessionRecord& session,
+                                     Sequence after_sequence, Requester requester, Task on_finished)
+    : requester_(std::move(requester)),
+      on_finished_(std::move(on_finished)),
+      timer_(context.get_runtime()) {
+  const proto::Message request = make_edge_recover_request(
+      session.state().session_id(), session.credential().credential_id(), after_sequence);
+  for (const std::string& address : list_edge_addresses(context.get_cluster_map(), session)) {
+    links_.emplace_back(context.get_runtime(), address)
+        .send_request({request}, std::bind_front(&EvictedEpochQuery::handle_reply, this));
+  }
+  exhausted_edges_.edge_count = links_.size();
+  timer_.start_once(kEdgeTimeout, [this] { finish_query({}); });
+}
+
+void EvictedEpochQuery::handle_reply(proto::EdgeRecoverReply reply) {
+  if (reply.epochs().empty()) {
+    exhausted_edges_.add_answer(reply.is_complete());
+  }
+  if (!reply.epochs().empty() || exhausted_edges_.has_quorum()) {
+    reply.set_is_complete(reply.epochs().empty());
+    finish_query(std::move(reply));
+  }
+}
+
+void EvictedEpochQuery::finish_query(proto::EdgeRecoverReply reply) {
+  proto::Message message;
+  *message.mutable_edge_recover_reply() = std::move(reply);
+  requester_.send_reply(std::move(message));
+  std::exchange(on_finished_, nullptr)();
+}
+
+}  // namespace epochfs

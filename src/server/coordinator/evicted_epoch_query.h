@@ -1,0 +1,31 @@
+#pragma once
+
+#include <list>
+
+#include "runtime/timer.h"
+#include "server/coordinator/edge_link.h"
+#include "server/coordinator/session_edges.h"
+#include "server/requester.h"
+#include "server/shard_context.h"
+
+namespace epochfs {
+
+// Answers one ReadEvictedEpochsRequest from the edges of an evicted session.
+class EvictedEpochQuery {
+ public:
+  // `on_finished` may destroy this object.
+  EvictedEpochQuery(ShardContext& context, const proto::SessionRecord& session,
+                    Sequence after_sequence, Requester requester, Task on_finished);
+
+ private:
+  void handle_reply(proto::EdgeRecoverReply reply);
+  void finish_query(proto::EdgeRecoverReply reply);
+
+  Requester requester_;
+  Task on_finished_;
+  std::list<EdgeLink> links_;
+  EdgeQuorumCounter exhausted_edges_;
+  Timer timer_;
+};
+
+}  // namespace epochfs

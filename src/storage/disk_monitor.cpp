@@ -1,0 +1,101 @@
+#include "storage/disk_monitor.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdlib>
+#include <utility>
+
+#include "base/probe.h"
+#include "storage/periodic_thread.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+// Keeps the three most significant bits.
+uint64_t round_down(uint64_t value) {
+  const uint64_t step = std::max<uint64_t>(std::bit_floor(value) / 4, 1);
+  return value / step * step;
+}
+
+}  // namespace
+
+DiskMonitor::DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes)
+    : directory_(std::move(directory)),
+      ballast_bytes_(std::min(disk_bytes / 8, 256 * kMiB)),
+      min_free_bytes_(ballast_bytes_ / 2),
+      scarcity_bytes_(std::min(disk_bytes / 2, 2 * kGiB)) {
+  update_headroom();
+  thread_ = start_periodic_thread(kPollInterval, [this](const auto&) { update_headroom(); });
+}
+
+void DiskMonitor::wait_for_space() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!is_full_) {
+      release_ballast();
+      return;
+    }
+    if (!std::exchange(has_reported_wait_, true)) {
+      spdlog::error("writes in directory={:?} wait until its disk has free space",
+                    directory_.string());
+    }
+  }
+  PROBE("storage.write_waits_for_space");
+  if (is_shutting_down_) {
+    // Equivalent to a crash, from which the files recover.
+    std::quick_exit(EXIT_SUCCESS);
+  }
+  std::this_thread::sleep_for(kRetryDelay);
+}
+
+void DiskMonitor::update_headroom() {
+  const std::lock_guard lock(mutex_);
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(directory_, error).available;
+  if (error) {
+    return;
+  }
+  free_bytes_ = free_bytes;
+  if (is_full_ && free_bytes > ballast_bytes_ + (2 * min_free_bytes_)) {
+    create_ballast();
+  } else if (!is_full_ && free_bytes < min_free_bytes_) {
+    release_ballast();
+  }
+  // Data is written twice: to the log, and to the store.
+  headroom_bytes_ = is_full_ ? 0 : round_down((free_bytes_ - min_free_bytes_) / 2);
+}
+
+void DiskMonitor::create_ballast() {
+  Result<storage::File> file = storage::File::open_path(directory_, O_TMPFILE | O_WRONLY);
+  const Result<void> result =
+      file ? file->allocate_blocks(ballast_bytes_) : tl::unexpected(file.error());
+  if (result) {
+    ballast_ = std::move(*file);
+    free_bytes_ -= ballast_bytes_;
+  } else if (storage::is_disk_full(result.error())) {
+    return;
+  } else {
+    spdlog::warn("no space is held back for a full disk: {}", result.error().message);
+  }
+  is_full_ = false;
+  has_reported_wait_ = false;
+  spdlog::info("the disk of directory={:?} accepts new data", directory_.string());
+}
+
+void DiskMonitor::release_ballast() {
+  PROBE("storage.ballast_released");
+  ballast_.reset();
+  is_full_ = true;
+  headroom_bytes_ = 0;
+  spdlog::warn("the disk of directory={:?} is full; new data is refused until it has free_bytes={}",
+               directory_.string(), ballast_bytes_ + (2 * min_free_bytes_));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "storage/file.h"
+
+namespace epochfs {
+
+// Watches the free space of a node's disk, and holds some of it back in an unlinked ballast file.
+// When the disk fills up, it releases the ballast, so that the node can still store the writes that
+// it has promised, and deletions. Thread-safe.
+class DiskMonitor {
+ public:
+  // `disk_bytes` is the space that the node may use in `directory`.
+  DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes);
+
+  // How much further data the node may promise to store. It is 0 while the ballast is released, and
+  // is rounded down so that it changes rarely.
+  [[nodiscard]] uint64_t get_headroom_bytes() const { return headroom_bytes_; }
+  [[nodiscard]] uint64_t get_free_bytes() const { return free_bytes_; }
+  // Whether garbage is worth collecting at any cost.
+  [[nodiscard]] bool is_space_scarce() const { return free_bytes_ < scarcity_bytes_; }
+
+  // Called by a writer that got ENOSPC, before it repeats the write. Releases the ballast, or
+  // blocks briefly if that is gone. After begin_shutdown it ends the process instead of blocking.
+  void wait_for_space();
+  void begin_shutdown() { is_shutting_down_ = true; }
+
+ private:
+  void update_headroom();
+  void create_ballast();
+  void release_ballast();
+
+  const std::filesystem::path directory_;
+  const uint64_t ballast_bytes_;
+  const uint64_t min_free_bytes_;  // The ballast is released below this.
+  const uint64_t scarcity_bytes_;
+  std::atomic<uint64_t> headroom_bytes_ = 0;
+  std::atomic<uint64_t> free_bytes_ = 0;
+  std::atomic<bool> is_shutting_down_ = false;
+  std::mutex mutex_;
+  std::optional<storage::File> ballast_;
+  bool is_full_ = true;  // False also where the file system supports no ballast.
+  bool has_reported_wait_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,105 @@
+#include "storage/garbage_collector.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace epochfs::storage {
+namespace {
+
+using Properties = rocksdb::DB::Properties;
+
+// The size of a deleted value is unknown. Most blobs are full blocks of file data.
+constexpr uint64_t kAssumedBlobBytes = 64 * kKiB;
+constexpr uint64_t kMinCollectedBytes = kMiB;
+constexpr uint64_t kMaxIdleWrittenBytes = kMiB;
+constexpr double kMaxScarceBlobGarbageRatio = 0.05;
+// One step rewrites at most this fraction of the blobs, whose old and new files coexist meanwhile.
+constexpr uint64_t kBlobStepDivisor = 8;
+
+}  // namespace
+
+rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits) {
+  const bool is_idle = written_bytes_.exchange(0) <= kMaxIdleWrittenBytes;
+  // A compaction that does not fit would block with the disk full. A snapshot retains the garbage.
+  if (get_property(Properties::kLiveSstFilesSize) > limits.temporary_bytes ||
+      get_property(Properties::kNumSnapshots) != 0) {
+    return rocksdb::Status::OK();
+  }
+  const rocksdb::Status status = apply_tombstones(limits);
+  return status.ok() && (is_idle || limits.is_space_scarce) ? rewrite_oldest_blob_files(limits)
+                                                            : status;
+}
+
+// Frees the blob files that become empty, and reveals the garbage in the others. Unless space is
+// scarce, the expected gain must exceed the cost of rewriting all tables.
+rocksdb::Status GarbageCollector::apply_tombstones(const CollectionLimits& limits) {
+  const uint64_t deletion_count = deletion_count_;
+  const uint64_t blob_bytes = get_property(Properties::kLiveBlobFileSize);
+  const uint64_t gain_bytes = std::min(deletion_count * kAssumedBlobBytes, blob_bytes);
+  const uint64_t min_gain_bytes = std::max({kMinCollectedBytes, blob_bytes / kBlobStepDivisor,
+                                            2 * get_property(Properties::kLiveSstFilesSize)});
+  if (deletion_count == 0 || (!limits.is_space_scarce && gain_bytes < min_gain_bytes)) {
+    return rocksdb::Status::OK();
+  }
+  PROBE("storage.tombstones_applied");
+  deletion_count_ -= deletion_count;
+  return compact_all_tables(limits, 0);
+}
+
+rocksdb::Status GarbageCollector::rewrite_oldest_blob_files(const CollectionLimits& limits) {
+  const uint64_t blob_bytes = get_property(Properties::kLiveBlobFileSize);
+  const uint64_t garbage_bytes = get_property(Properties::kLiveBlobFileGarbageSize);
+  const uint64_t table_bytes = get_property(Properties::kLiveSstFilesSize);
+  const double max_ratio =
+      limits.is_space_scarce ? kMaxScarceBlobGarbageRatio : kMaxBlobGarbageRatio;
+  if (garbage_bytes < std::max(kMinCollectedBytes, table_bytes) ||
+      static_cast<double>(garbage_bytes) <= max_ratio * static_cast<double>(blob_bytes)) {
+    return rocksdb::Status::OK();
+  }
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_.GetColumnFamilyMetaData(&metadata);
+  uint64_t live_bytes = 0;
+  size_t file_count = 0;
+  for (const rocksdb::BlobMetaData& file : metadata.blob_files) {  // Oldest first.
+    const bool is_step_complete = live_bytes > blob_bytes / kBlobStepDivisor;
+    live_bytes += file.total_blob_bytes - file.garbage_blob_bytes;
+    if (is_step_complete || table_bytes + live_bytes > limits.temporary_bytes) {
+      break;
+    }
+    ++file_count;
+  }
+  if (file_count == 0) {
+    return rocksdb::Status::OK();
+  }
+  PROBE("storage.blob_files_rewritten");
+  // RocksDB rounds the number of files down.
+  return compact_all_tables(limits,
+                            std::min(1.0, (static_cast<double>(file_count) + 0.5) /
+                                              static_cast<double>(metadata.blob_files.size())));
+}
+
+rocksdb::Status GarbageCollector::compact_all_tables(const CollectionLimits& limits,
+                                                     double blob_file_fraction) {
+  std::atomic<bool> is_cancelled = false;
+  const std::stop_callback cancellation(limits.stop_token, [&] { is_cancelled = true; });
+  rocksdb::CompactRangeOptions options;
+  options.canceled = &is_cancelled;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.blob_garbage_collection_policy = blob_file_fraction > 0
+                                               ? rocksdb::BlobGarbageCollectionPolicy::kForce
+                                               : rocksdb::BlobGarbageCollectionPolicy::kDisable;
+  options.blob_garbage_collection_age_cutoff = blob_file_fraction;
+  const rocksdb::Status status = database_.CompactRange(options, nullptr, nullptr);
+  return status.IsIncomplete() ? rocksdb::Status::OK() : status;
+}
+
+uint64_t GarbageCollector::get_property(const std::string& name) const {
+  uint64_t value = 0;
+  database_.GetIntProperty(name, &value);
+  return value;
+}
+
+}  // namespace epochfs::storage

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <cstdint>
+
+#include "storage/rocksdb_store.h"
+
+namespace epochfs::storage {
+
+// Returns the disk space of deleted values. RocksDB compacts only as further writes arrive, and a
+// tombstone is too small to count as one.
+class GarbageCollector {
+ public:
+  // Blob garbage is collected only above this share of the blob files, unless space is scarce.
+  static constexpr double kMaxBlobGarbageRatio = 0.25;
+
+  explicit GarbageCollector(rocksdb::DB& database) : database_(database) {}
+
+  // Thread-safe.
+  void record_writes(uint64_t size_bytes, uint64_t deletion_count) {
+    written_bytes_ += size_bytes;
+    deletion_count_ += deletion_count;
+  }
+  // Implements DiskStore::collect_garbage.
+  [[nodiscard]] rocksdb::Status collect_garbage(const CollectionLimits& limits);
+
+ private:
+  [[nodiscard]] rocksdb::Status apply_tombstones(const CollectionLimits& limits);
+  [[nodiscard]] rocksdb::Status rewrite_oldest_blob_files(const CollectionLimits& limits);
+  // Also rewrites this fraction of the blob files, oldest first.
+  [[nodiscard]] rocksdb::Status compact_all_tables(const CollectionLimits& limits,
+                                                   double blob_file_fraction);
+  [[nodiscard]] uint64_t get_property(const std::string& name) const;
+
+  rocksdb::DB& database_;
+  std::atomic<uint64_t> written_bytes_ = 0;  // Since the previous collection.
+  // Since tombstones were last applied. An earlier process may have left some.
+  std::atomic<uint64_t> deletion_count_ = 1;
+};
+
+}  // namespace epochfs::storage
