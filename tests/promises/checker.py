@@ -24,6 +24,7 @@ from promises.history import (
 from promises.report import Report
 from promises.timeline import Timeline
 
+MAX_NOTICE_DELAY_NS = 10 * 10**9
 REQUIRED_EVIDENCE = [
     "P1 a read includes what was saved before it",
     "P2 a read includes what earlier reads saw",
@@ -45,14 +46,21 @@ def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
     faults = select_records(common_records, Fault)
     for fault in faults:
         report.evidence.update(f"fault: {action.rstrip('-0123456789')}" for action in fault.actions)
-    for generation in select_records(common_records, Generation):
+    generations = select_records(common_records, Generation)
+    end_ns = max((generation.end_ns for generation in generations), default=0) - clock_error_ns
+    for generation in generations:
         streams = {stream: records_by_stream.pop(stream, []) for stream in generation.streams}
         check_streams(generation, streams, faults, clock_error_ns, report)
+        for stream, stream_records in streams.items():
+            if not select_records(stream_records, Retirement):
+                is_found = any(a.start_ns > end_ns for a in select_records(stream_records, Audit))
+                report.judge_case(
+                    "P1 a tree that is not deleted stays to the end", is_found, stream
+                )
     for failure in select_records(common_records, MaintenanceFailure):
         check_generation.check_maintenance_failure(failure, report)
     for read in select_records(common_records, ReadFailure):
-        is_allowed = read.error in ("EIO", *DISCONNECTION_ERRORS)
-        report.judge_case(f"read error {read.error}", is_allowed, read)
+        check_read_failure(read, common_records, report)
     for stream in records_by_stream:
         report.add_violation("every stream ends and is audited", f"stream={stream} did not end")
     return report
@@ -109,6 +117,19 @@ def check_stream(
     observations = select_records(records, Observation)
     check_observations(outcome, observations, saves, clock_error_ns, report)
     return outcome
+
+
+def check_read_failure(read: ReadFailure, records: list[Record], report: Report) -> None:
+    """Open descriptors may fail after a discard, which the mount's writer must notice as well."""
+    has_writer_failed = any(
+        isinstance(record, Generation | MaintenanceFailure)
+        and record.error
+        and record.mount_index == read.mount_index
+        and read.start_ns < record.end_ns < read.end_ns + MAX_NOTICE_DELAY_NS
+        for record in records
+    )
+    is_allowed = read.error in DISCONNECTION_ERRORS or read.error == "EIO" and has_writer_failed
+    report.judge_case(f"read error {read.error}", is_allowed, read)
 
 
 def check_secret_read(read: SecretRead, report: Report) -> None:

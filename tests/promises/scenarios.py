@@ -24,7 +24,7 @@ from promises.tree_model import Node
 PAGE_BYTES = 4096
 FILL_WRITE_BYTES = 32 * PAGE_BYTES
 FILL_FILE_BYTES = 8 * FILL_WRITE_BYTES
-GUARD_METHODS = ("chmod", "chown", "ancestor", "move")
+GUARD_METHODS = ("chmod", "chown", "acl", "ancestor", "move")
 Slot = tuple[Node, str]
 
 
@@ -90,6 +90,8 @@ def tighten_and_write(stream: Stream, tree: Node, method: str, size_bytes: int) 
         stream.change_mode(public, GUARDED_FILE, 0o600)
     elif method == "chown":
         stream.change_owner(public, GUARDED_FILE, 0)
+    elif method == "acl":
+        stream.set_acl(node, 0)
     elif method == "ancestor":
         stream.change_mode(tree, PUBLIC_DIRECTORY, 0o700)
     else:
@@ -101,8 +103,10 @@ def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -
     directory_mode = stat.S_IFDIR | (0o700 if method == "ancestor" else 0o755)
     public = stream.create_node(tree, PUBLIC_DIRECTORY, directory_mode)
     parent = tree.entries[PRIVATE_DIRECTORY] if method == "move" else public
-    permissions = 0o600 if method in ("chmod", "chown") else 0o644
+    permissions = 0o600 if method in ("chmod", "chown", "acl") else 0o644
     node = stream.create_node(parent, GUARDED_FILE, stat.S_IFREG | permissions)
+    if method == "acl":
+        stream.set_acl(node, 0)
     stream.write_data(node, 0, format_guarded_content("erased", method, node, size_bytes))
     yield from [None] * 3
     if size_bytes == PAGE_BYTES:
@@ -112,6 +116,8 @@ def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -
         stream.change_mode(public, GUARDED_FILE, 0o644)
     elif method == "chown":
         stream.change_owner(public, GUARDED_FILE, UNPRIVILEGED_ID)
+    elif method == "acl":
+        stream.set_acl(node, os.R_OK)
     elif method == "ancestor":
         stream.change_mode(tree, PUBLIC_DIRECTORY, 0o755)
     else:

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import stat
+import struct
 import subprocess
 import time
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from promises.layout import (
     APPEND_LOG,
     LOG_KEY,
     SHARD_ID_SHIFT,
+    UNPRIVILEGED_ID,
     Workload,
     format_digest,
     format_inode,
@@ -24,6 +26,7 @@ from promises.layout import (
 from promises.tree_model import Node, compute_effects, encode_nodes
 
 SAVE_METHODS = ("close", "fsync", "fdatasync", "directory_fsync", "O_SYNC", "syncfs", "sync")
+ACL_VERSION = 2
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -146,6 +149,21 @@ class Stream:
             "chown",
             lambda: os.chown(name, user_id, -1, dir_fd=parent.descriptor),
             lambda: setattr(node, "user_id", user_id),
+            [node],
+        )
+
+    def set_acl(self, node: Node, unprivileged_permissions: int) -> None:
+        """Sets mode 0644, with a separate entry for the unprivileged user."""
+        owner, user, group, mask, other = 0x01, 0x02, 0x04, 0x10, 0x20
+        entries = {owner: 6, user: unprivileged_permissions, group: 4, mask: 4, other: 4}
+        value = struct.pack("<I", ACL_VERSION) + b"".join(
+            struct.pack("<HHi", tag, permissions, UNPRIVILEGED_ID if tag == user else -1)
+            for tag, permissions in entries.items()
+        )
+        self._mutate(
+            "setxattr",
+            lambda: os.setxattr(node.descriptor, "system.posix_acl_access", value),
+            lambda: setattr(node, "mode", stat.S_IFREG | 0o644),
             [node],
         )
 

@@ -198,8 +198,17 @@ def test_harmless_fault_must_lose_nothing(kind, generation, check):
     assert list_violations(fault, generation=generation, prefix=2) == [check]
 
 
-def test_read_must_not_fail_with_another_error():
-    assert list_violations(ReadFailure(1, 2, 1, "", "ESTALE")) == ["read error ESTALE"]
+def test_read_must_not_fail_without_a_cause():
+    read = ReadFailure(1, 2, 0, "", "EIO")
+    assert list_violations(read, generation=DISCARDED, prefix=2) == []
+    assert list_violations(read) == ["read error EIO"]
+    assert list_violations(replace(read, error="ESTALE")) == ["read error ESTALE"]
+
+
+def test_tree_must_stay_until_it_is_deleted():
+    later_generation = Generation(200, 300)
+    assert list_violations(later_generation, Retirement(150, 150, 1, STREAM)) == []
+    assert list_violations(later_generation) == ["P1 a tree that is not deleted stays to the end"]
 
 
 def test_stream_must_end_and_be_audited_before_its_deletion():
