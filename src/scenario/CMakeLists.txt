@@ -1,0 +1,1 @@
+epochfs_add_library(scenario epochfs_client epochfs_local_cluster epochfs_net nlohmann_json::nlohmann_json)

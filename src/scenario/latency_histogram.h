@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <cmath>
+#include <cstdint>
+#include <numeric>
+
+#include "base/units.h"
+
+namespace epochfs {
+
+class Stopwatch {
+ public:
+  [[nodiscard]] Duration get_elapsed() const {
+    return std::chrono::steady_clock::now() - start_time_;
+  }
+  [[nodiscard]] double get_seconds() const {
+    return std::chrono::duration<double>(get_elapsed()).count();
+  }
+
+ private:
+  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+};
+
+// Counts latencies from 1 us to hours in buckets 2% apart. Safe in shared memory.
+class LatencyHistogram {
+ public:
+  void add_sample(Duration latency) {
+    const double microseconds = std::chrono::duration<double, std::micro>(latency).count();
+    const double index = std::ceil(std::log(std::max(microseconds, 1.0)) / std::log(kRatio));
+    ++counts_[std::min(static_cast<size_t>(index), counts_.size() - 1)];
+  }
+
+  [[nodiscard]] uint64_t get_sample_count() const {
+    return std::accumulate(counts_.begin(), counts_.end(), uint64_t{0});
+  }
+
+  // Returns the upper bound of the bucket, or 0 without samples.
+  [[nodiscard]] double get_quantile_ms(double quantile) const {
+    const double rank = std::ceil(quantile * static_cast<double>(get_sample_count()));
+    uint64_t count = 0;
+    for (size_t index = 0; rank > 0 && index < counts_.size(); ++index) {
+      count += counts_[index];
+      if (static_cast<double>(count) >= rank) {
+        return std::round(std::pow(kRatio, index)) / 1000;
+      }
+    }
+    return 0;
+  }
+
+ private:
+  static constexpr double kRatio = 1.02;
+
+  std::array<std::atomic<uint64_t>, 1200> counts_{};
+};
+
+}  // namespace epochfs
