@@ -26,9 +26,15 @@ LeaseMode ObjectCache::get_weakest_mode(const KeyRange& range) const {
 }
 
 Inode* ObjectCache::find_inode(InodeId inode_id) const {
-  const auto element = inodes_.find(inode_id);
-  return element == inodes_.end() || element->second->is_destroyed ? nullptr
-                                                                   : element->second.get();
+  Inode*& recent = get_recent_inode(inode_id);
+  if (recent == nullptr || recent->inode_id != inode_id) {
+    const auto element = inodes_.find(inode_id);
+    if (element == inodes_.end()) {
+      return nullptr;
+    }
+    recent = element->second.get();
+  }
+  return recent->is_destroyed ? nullptr : recent;
 }
 
 void ObjectCache::visit_inodes(const KeyRange& range,
@@ -124,8 +130,8 @@ void ObjectCache::drop_records(Inode& inode, const KeyRange& range) {
 }
 
 Inode& ObjectCache::create_inode(InodeId inode_id) {
-  CHECK(!inodes_.contains(inode_id), "inode_id={}", inode_id);
   Inode& inode = get_or_add_inode(inode_id);
+  CHECK(!inode.has_access && !inode.has_status, "inode_id={}", inode_id);
   inode.has_access = true;
   inode.has_status = true;
   return inode;
@@ -137,6 +143,7 @@ Inode& ObjectCache::get_or_add_inode(InodeId inode_id) {
     inode = std::make_unique<Inode>();
     inode->inode_id = inode_id;
     record_bytes_ += kInodeBytes;
+    get_recent_inode(inode_id) = inode.get();
   }
   return *inode;
 }
@@ -145,6 +152,7 @@ ObjectCache::Inodes::iterator ObjectCache::erase_inode(Inodes::iterator element)
   Inode& inode = *element->second;
   drop_records(inode, make_object_range(inode.inode_id));
   record_bytes_ -= kInodeBytes + inode.access_bytes;
+  get_recent_inode(inode.inode_id) = nullptr;
   return inodes_.erase(element);
 }
 

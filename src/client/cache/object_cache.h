@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -59,6 +60,9 @@ class ObjectCache {
  private:
   using Inodes = absl::btree_map<InodeId, std::unique_ptr<Inode>>;
 
+  [[nodiscard]] Inode*& get_recent_inode(InodeId inode_id) const {
+    return recent_inodes_[inode_id % recent_inodes_.size()];
+  }
   Inode& get_or_add_inode(InodeId inode_id);
   void install_object(proto::Object& object, const RangeMap<LeaseMode>& granted);
   [[nodiscard]] bool is_in_use(const Inode& inode) const;
@@ -70,6 +74,8 @@ class ObjectCache {
   BlockCache& blocks_;
   RangeMap<LeaseMode> leases_;
   Inodes inodes_;
+  // One call looks up the same few objects many times.
+  mutable std::array<Inode*, 1024> recent_inodes_{};
   uint64_t record_bytes_ = 0;
   uint64_t pin_generation_ = 1;
   InodeId next_eviction_id_ = 0;

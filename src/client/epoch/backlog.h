@@ -41,7 +41,9 @@ class Backlog {
   [[nodiscard]] Epochs::const_iterator find_epoch_after(Sequence sequence) const;
   // The memory of the epochs that end after `sequence`.
   [[nodiscard]] uint64_t get_bytes_after(Sequence sequence) const;
-  [[nodiscard]] uint64_t get_size_bytes() const { return get_bytes_after(0); }
+  [[nodiscard]] uint64_t get_size_bytes() const {
+    return epochs_.empty() ? 0 : total_bytes_ - epochs_.front().begin_offset_bytes;
+  }
 
   [[nodiscard]] Sequence get_committed_sequence() const { return committed_sequence_; }
   [[nodiscard]] Sequence get_sealed_sequence() const {
