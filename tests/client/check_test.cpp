@@ -66,6 +66,16 @@ TEST_F(CheckTest, ADeadServerIsOnlyAWarning) {
   EXPECT_EQ(report.object_count, 5);
 }
 
+TEST_F(CheckTest, ARepeatedStartRequestNamesOtherSnapshots) {
+  proto::Message request;
+  request.mutable_start_check();
+  const auto start_check = [&] {
+    return cluster_.send_request(kRootShardId, request).value().replica_check_reply().check_id();
+  };
+  const uint64_t first_check_id = start_check();
+  EXPECT_NE(start_check(), first_check_id);
+}
+
 TEST_F(CheckTest, FindsAMissingEntry) {
   damage_records([&](RecordStore& records) {
     records.erase_record(encode_entry_key(directory_id_, "small"));

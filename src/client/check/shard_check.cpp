@@ -21,17 +21,17 @@ ShardCheck::ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, S
                        Task on_done)
     : runtime_(runtime),
       link_options_(make_link_options(cluster_map, shard_id)),
-      check_id_(runtime.generate_random_number()),
       on_done_(std::move(on_done)),
       timer_(runtime) {
   timer_.start_periodic(kPollInterval, [this] { abandon_unreachable_servers(); });
   leader_.link = std::make_unique<ShardLink>(runtime, link_options_);
   proto::Message request;
-  request.mutable_start_check()->set_check_id(check_id_);
+  request.mutable_start_check();
   leader_.link->send_request(std::move(request), Channel::kControl,
                              [this](const proto::Message& reply) {
                                leader_.link.reset();
                                if (reply.has_replica_check_reply()) {
+                                 check_id_ = reply.replica_check_reply().check_id();
                                  request_digests();
                                } else {
                                  leader_.error = get_reply_error(reply).message;

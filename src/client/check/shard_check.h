@@ -39,7 +39,7 @@ class ShardCheck {
 
   Runtime& runtime_;
   ShardLinkOptions link_options_;
-  uint64_t check_id_;
+  uint64_t check_id_ = 0;
   Task on_done_;
   Replica leader_;
   std::vector<Replica> replicas_;
