@@ -198,6 +198,17 @@ TEST_F(Recall, RevocationKeepsPinnedLeasesAndDoesNotBlockOtherReaders) {
   EXPECT_TRUE(*writer);
 }
 
+TEST_F(Recall, RevocationKeepsAPinThatWasRaisedToExclusive) {
+  shard.acquire_range(kHolder, kRootAccess, kPinned);
+  shard.acquire_range(kHolder, kRoot, kExclusive);
+  const PendingReply writer = shard.send_acquire(kFirst, kRoot, kExclusive, 1);
+  shard.revoke_recall(kHolder, take_only_recall(kHolder).generation());
+  EXPECT_FALSE(*writer);
+
+  EXPECT_TRUE(*shard.send_acquire(kSecond, kRootAccess, kShared, 2));
+  EXPECT_TRUE(*shard.send_acquire(kSecond, kRootStatus, kExclusive, 3));
+}
+
 TEST_F(Recall, RevocationIsIgnoredOnceARecoveryHasValidatedAPart) {
   ChangeRecorder writer(shard, kHolder);
   writer.create_object(kRootInodeId, "file");
