@@ -24,6 +24,7 @@ from promises.history import (
 from promises.report import Report
 from promises.timeline import Timeline
 
+MIN_LEASE_NS = 10**9
 MAX_NOTICE_DELAY_NS = 10 * 10**9
 REQUIRED_EVIDENCE = [
     "P1 a read includes what was saved before it",
@@ -119,6 +120,11 @@ def check_stream(
     return outcome
 
 
+def is_orphan_expired(read: Record) -> bool:
+    """An open file without a name is destroyed when the session that holds it expires."""
+    return read.error == "ESTALE" and read.end_ns - read.start_ns >= MIN_LEASE_NS
+
+
 def check_read_failure(read: ReadFailure, records: list[Record], report: Report) -> None:
     """Open descriptors may fail after a discard, which the mount's writer must notice as well."""
     has_writer_failed = any(
@@ -129,12 +135,12 @@ def check_read_failure(read: ReadFailure, records: list[Record], report: Report)
         for record in records
     )
     is_allowed = read.error in DISCONNECTION_ERRORS or read.error == "EIO" and has_writer_failed
-    report.judge_case(f"read error {read.error}", is_allowed, read)
+    report.judge_case(f"read error {read.error}", is_allowed or is_orphan_expired(read), read)
 
 
 def check_secret_read(read: SecretRead, report: Report) -> None:
     if read.error not in ("", "EACCES", "ENOENT", "EIO", *DISCONNECTION_ERRORS):
-        report.add_violation(f"read error {read.error}", str(read))
+        report.judge_case(f"read error {read.error}", is_orphan_expired(read), read)
     if read.error == "EACCES" or read.content:
         kind = read.content.partition(" ")[0]
         is_leaked = kind == "erased" or kind == "secret" and read.second_content == read.content

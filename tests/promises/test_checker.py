@@ -203,6 +203,7 @@ def test_read_must_not_fail_without_a_cause():
     assert list_violations(read, generation=DISCARDED, prefix=2) == []
     assert list_violations(read) == ["read error EIO"]
     assert list_violations(replace(read, error="ESTALE")) == ["read error ESTALE"]
+    assert list_violations(replace(read, error="ESTALE", end_ns=2 * 10**9)) == []
 
 
 def test_tree_must_stay_until_it_is_deleted():
