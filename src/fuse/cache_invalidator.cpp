@@ -155,6 +155,10 @@ void CacheInvalidator::expire_directory(InodeId directory_id) {
 }
 
 void CacheInvalidator::drop_unused_names() {
+  if (std::vector<InodeId> directory_ids = cache_.take_excess_directories();
+      !directory_ids.empty()) {
+    notifier_.prune_inodes(std::move(directory_ids));
+  }
   if (cache_.has_unused_names()) {
     for (const auto& entry : cache_.take_unused_names()) {
       notifier_.invalidate_names(entry.first, entry.second,

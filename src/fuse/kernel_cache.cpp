@@ -99,6 +99,7 @@ void KernelCache::record_name(InodeId parent_id, std::string_view name, InodeId 
   if (++insertions_since_sweep_ == kInsertionsPerSweep) {
     insertions_since_sweep_ = 0;
     sweep_names(now);
+    sweep_directories();
   }
 }
 
@@ -164,6 +165,10 @@ StaleNames KernelCache::expire_names(InodeId directory_id, TimePoint now) {
 
 absl::btree_map<InodeId, std::vector<NameNotification>> KernelCache::take_unused_names() {
   return std::exchange(unused_names_, {});
+}
+
+std::vector<InodeId> KernelCache::take_excess_directories() {
+  return std::exchange(excess_directory_ids_, {});
 }
 
 void KernelCache::confirm_drop(InodeId parent_id, const std::vector<NameNotification>& names) {
@@ -236,6 +241,20 @@ void KernelCache::sweep_names(TimePoint now) {
     cached = is_gone ? names_.erase(cached) : std::next(cached);
   }
   sweep_key_ = cached == names_.end() ? Key{} : cached->first;
+}
+
+// Visits inodes and not names, because a directory stays in the kernel after its name is recalled.
+void KernelCache::sweep_directories() {
+  if (std::max(names_.size(), inodes_.size()) <= max_name_count_) {
+    return;
+  }
+  auto inode = inodes_.upper_bound(std::max(sweep_inode_id_, kRootInodeId));
+  for (uint32_t count = 0; count < kNamesPerSweep && inode != inodes_.end(); ++count, ++inode) {
+    if (inode->second.is_directory) {
+      excess_directory_ids_.push_back(inode->first);
+    }
+  }
+  sweep_inode_id_ = inode == inodes_.end() ? 0 : inode->first - 1;
 }
 
 void KernelCache::collect_inodes(const KeyRange& range, StaleState& state) const {

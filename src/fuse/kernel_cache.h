@@ -54,7 +54,8 @@ struct StaleState {
 // with their expiry. Performs no I/O. Not thread-safe.
 class KernelCache {
  public:
-  // Above `max_name_count`, absent names and those of idle files are evicted from the kernel.
+  // Above `max_name_count`, absent names, idle files and unused directories are evicted from the
+  // kernel.
   explicit KernelCache(uint64_t max_name_count);
 
   // Returns nullptr if the kernel does not know the inode. Valid until the next other call.
@@ -85,6 +86,9 @@ class KernelCache {
   [[nodiscard]] StaleNames expire_names(InodeId directory_id, TimePoint now);
   // Returns, by directory, names that are harmless but keep the kernel from forgetting a file.
   [[nodiscard]] absl::btree_map<InodeId, std::vector<NameNotification>> take_unused_names();
+  // Returns directories that the kernel should forget if it can. Dropping their names instead would
+  // make getcwd fail in those that are in use.
+  [[nodiscard]] std::vector<InodeId> take_excess_directories();
   // Reports that the kernel has dropped names that take_unused_names returned.
   void confirm_drop(InodeId parent_id, const std::vector<NameNotification>& names);
   [[nodiscard]] bool has_unused_names() const { return !unused_names_.empty(); }
@@ -108,6 +112,7 @@ class KernelCache {
   [[nodiscard]] bool is_idle_file(InodeId inode_id);
   void record_alias(InodeId parent_id, std::string_view name, InodeId child_id);
   void sweep_names(TimePoint now);
+  void sweep_directories();
   void collect_inodes(const KeyRange& range, StaleState& state) const;
   void collect_name(InodeId parent_id, CachedName cached, TimePoint now, StaleState& state);
 
@@ -117,8 +122,10 @@ class KernelCache {
   Names names_;
   absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;
   Key sweep_key_;
+  InodeId sweep_inode_id_ = 0;  // The sweep continues after it.
   uint32_t insertions_since_sweep_ = 0;
   absl::btree_map<InodeId, std::vector<NameNotification>> unused_names_;
+  std::vector<InodeId> excess_directory_ids_;
   // The recalled (parent_id, name) pairs of each open file, to be dropped when it is closed.
   absl::flat_hash_map<InodeId, absl::btree_set<std::pair<InodeId, std::string>>> open_file_names_;
 };

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "fuse/kernel_protocol.h"
 #include "fuse/thread_state.h"
 
 namespace epochfs {
@@ -127,6 +128,14 @@ void KernelNotifier::invalidate_names(InodeId parent_id, std::vector<NameNotific
     }
   };
   submit_blocking_job({std::move(work), std::move(on_done)});
+}
+
+void KernelNotifier::prune_inodes(std::vector<InodeId> inode_ids) {
+  submit_blocking_job({[this, inode_ids = std::move(inode_ids)] {
+                         send_prune_notification(fuse_session_fd(channel_.get_session()),
+                                                 inode_ids);
+                       },
+                       [] {}});
 }
 
 void KernelNotifier::submit_blocking_job(Job job) {

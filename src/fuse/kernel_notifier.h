@@ -30,6 +30,7 @@ class KernelNotifier final : public Notifier {
   void invalidate_pages(InodeId inode_id, Task on_done) override;
   void invalidate_names(InodeId parent_id, std::vector<NameNotification> names,
                         Task on_done) override;
+  void prune_inodes(std::vector<InodeId> inode_ids) override;
 
  private:
   struct Job {

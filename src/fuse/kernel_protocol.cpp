@@ -163,4 +163,20 @@ ssize_t DispatchScope::write_message(int descriptor, iovec* parts, int part_coun
   return header.len;
 }
 
+void send_prune_notification(int device_descriptor, std::span<const uint64_t> inode_ids) {
+  constexpr int32_t kPruneNotificationCode = 9;
+  struct {
+    fuse_out_header header;
+    uint32_t count;
+    uint32_t padding;
+    uint64_t spare;
+  } prefix{.header = {.error = kPruneNotificationCode},
+           .count = static_cast<uint32_t>(inode_ids.size())};
+  prefix.header.len = static_cast<uint32_t>(sizeof(prefix) + inode_ids.size_bytes());
+  const std::array<iovec, 2> parts{
+      {{&prefix, sizeof(prefix)},
+       {const_cast<uint64_t*>(inode_ids.data()), inode_ids.size_bytes()}}};
+  std::ignore = writev(device_descriptor, parts.data(), parts.size());
+}
+
 }  // namespace epochfs

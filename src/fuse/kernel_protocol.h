@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "base/units.h"
 #include "fuse/libfuse.h"
@@ -51,5 +52,8 @@ class DispatchScope {
   int device_descriptor_;
   char* buffer_;
 };
+
+// Sends FUSE_NOTIFY_PRUNE, which libfuse 3.14 does not know. Older kernels refuse it.
+void send_prune_notification(int device_descriptor, std::span<const uint64_t> inode_ids);
 
 }  // namespace epochfs

@@ -11,6 +11,7 @@
 #include "fuse/event_waiter.h"
 #include "fuse/host_resources.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/memory_budget.h"
 #include "fuse/state_directory.h"
 #include "fuse/sync_relay.h"
 
@@ -22,10 +23,6 @@ using Outcome = EventWaiter::Outcome;
 using CompletionCallback = std::function<void(Result<void>)>;
 
 constexpr Duration kStateLockTimeout = 10s;
-// Of the memory limit, the client gets 6/8 and KernelCache 1/8. The rest is for code and buffers.
-constexpr uint64_t kMemoryShareCount = 8;
-constexpr uint64_t kClientMemoryShareCount = 6;
-constexpr uint64_t kBytesPerKernelName = 256;
 
 tl::unexpected<Error> make_sync_error(std::string_view reason) {
   return make_error(std::errc::operation_not_permitted,
@@ -37,7 +34,9 @@ tl::unexpected<Error> make_sync_error(std::string_view reason) {
 class MountDaemon {
  public:
   MountDaemon(const MountDaemonOptions& options, StateDirectory state)
-      : options_(options), state_(std::move(state)) {}
+      : options_(options),
+        budget_(divide_memory_limit(options.mount.memory_limit_bytes, get_default_worker_count())),
+        state_(std::move(state)) {}
   MountDaemon(const MountDaemon&) = delete;
   MountDaemon& operator=(const MountDaemon&) = delete;
   ~MountDaemon();
@@ -58,6 +57,7 @@ class MountDaemon {
   void stop_requests();
 
   const MountDaemonOptions& options_;
+  const MemoryBudget budget_;
   StateDirectory state_;
   EventWaiter waiter_;
   bool uses_sync_relay_ = false;
@@ -93,17 +93,17 @@ MountDaemon::~MountDaemon() {
 Result<void> MountDaemon::start_client() {
   ASSIGN_OR_RETURN(FuseChannelOptions channel_options, make_channel_options());
   ASSIGN_OR_RETURN(ClientOptions client_options, make_client_options());
-  ASSIGN_OR_RETURN(network_, NetworkNode::create(options_.network));
+  NetworkNodeOptions network_options = options_.network;
+  network_options.bulk_thread_count = budget_.bulk_thread_count;
+  ASSIGN_OR_RETURN(network_, NetworkNode::create(network_options));
   runtime_ = &network_->create_runtime(0);
   ASSIGN_OR_RETURN(channel_,
                    FuseChannel::create(std::bind_front(&ThreadedRuntime::run_serialized, runtime_),
                                        FuseAdapter::make_operations(), std::move(channel_options)));
   notifier_ = std::make_unique<KernelNotifier>(*runtime_, *channel_);
-  const FuseAdapterOptions adapter_options{
-      .is_close_durable = options_.mount.is_close_durable,
-      .entry_timeout = options_.mount.entry_timeout,
-      .max_name_count =
-          options_.mount.memory_limit_bytes / kMemoryShareCount / kBytesPerKernelName};
+  const FuseAdapterOptions adapter_options{.is_close_durable = options_.mount.is_close_durable,
+                                           .entry_timeout = options_.mount.entry_timeout,
+                                           .max_name_count = budget_.kernel_name_count};
   Result<void> result;
   runtime_->run_serialized([&] {
     adapter_ = std::make_unique<FuseAdapter>(*runtime_, *channel_, *notifier_, adapter_options);
@@ -196,7 +196,7 @@ Result<FuseChannelOptions> MountDaemon::make_channel_options() {
   }
   return FuseChannelOptions{
       .mount_options = absl::StrJoin(kernel_options, ","),
-      .max_worker_count = mount.worker_count.value_or(get_default_worker_count()),
+      .max_worker_count = mount.worker_count.value_or(budget_.worker_count),
       .busy_poll_duration = mount.busy_poll_duration.value_or(get_default_busy_poll_duration()),
       .on_unmounted = [this] {
         is_unmounted_ = true;
@@ -208,8 +208,7 @@ Result<ClientOptions> MountDaemon::make_client_options() const {
   const MountOptions& mount = options_.mount;
   ClientOptions client = options_.client;
   ASSIGN_OR_RETURN(client.previous_session_id, state_.read_session_id());
-  client.memory_limit_bytes =
-      mount.memory_limit_bytes / kMemoryShareCount * kClientMemoryShareCount;
+  client.memory_limit_bytes = budget_.client_bytes;
   client.fold_duration = mount.fold_duration.value_or(client.fold_duration);
   client.disk_cache_bytes = mount.disk_cache_bytes.value_or(client.disk_cache_bytes);
   if (client.disk_cache_bytes != 0) {

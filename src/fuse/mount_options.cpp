@@ -7,11 +7,11 @@
 #include <array>
 
 #include "config/quantity.h"
+#include "fuse/memory_budget.h"
 
 namespace epochfs {
 namespace {
 
-constexpr uint64_t kMinMemoryLimitBytes = 32 * kMiB;
 constexpr uint32_t kMaxWorkerCount = 64;
 constexpr std::array<std::string_view, 9> kKernelOptions{
     "allow_other", "ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec"};
@@ -75,7 +75,7 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   close=sync|async         Whether close saves a changed file (default: sync)
   sync=auto|relay|ignore   How sync(2) is observed. Only ignore works without root; with it,
                            sync and syncfs return without saving (default: auto)
-  memory_limit=SIZE        Limit on the daemon's memory (default: 1GiB)
+  memory_limit=SIZE        Limit on the daemon's resident size, from 64MiB (default: 1GiB)
   disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB)
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
   entry_timeout=DURATION   How long the kernel keeps names, if longer than the lease. They stay

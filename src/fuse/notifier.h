@@ -44,6 +44,10 @@ class Notifier {
   // Waits for each request that holds the lock of the directory.
   virtual void invalidate_names(InodeId parent_id, std::vector<NameNotification> names,
                                 Task on_done) = 0;
+
+  // Makes the kernel forget those of the inodes that nothing uses. Needs Linux 6.18, and has no
+  // effect before.
+  virtual void prune_inodes(std::vector<InodeId> inode_ids) = 0;
 };
 
 }  // namespace epochfs

@@ -37,6 +37,7 @@ class ManualNotifier final : public Notifier {
                         Task on_done) override {
     blocked_jobs_.push_back(std::move(on_done));
   }
+  void prune_inodes(std::vector<InodeId> /*inode_ids*/) override {}
 
   void complete_jobs() {
     for (Task& on_done : std::exchange(blocked_jobs_, {})) {
@@ -77,7 +78,6 @@ class CacheInvalidatorTest : public testing::Test {
                           [this](Verdict verdict) { verdicts.push_back(verdict); });
     world.run_for(kShortWait);
   }
-
   void complete_jobs() {
     notifier.complete_jobs();
     world.run_for(kShortWait);

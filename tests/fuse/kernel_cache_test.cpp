@@ -147,6 +147,20 @@ TEST_F(KernelCacheTest, EvictedNameStaysRecordedUntilTheKernelHasDroppedIt) {
             1);
 }
 
+TEST_F(KernelCacheTest, DirectoriesArePrunedOnlyAboveTheLimit) {
+  for (InodeId inode_id = 100; inode_id < 100'000; ++inode_id) {
+    cache.add_lookup(inode_id, /*is_directory=*/true);
+    cache.record_name(kRootInodeId, std::to_string(inode_id), inode_id, kNow, kExpiryTime);
+    for (const InodeId directory_id : cache.take_excess_directories()) {
+      ASSERT_GT(inode_id, kMaxNameCount);
+      ASSERT_NE(directory_id, kFileId);
+      ASSERT_TRUE(cache.drop_lookups(directory_id, 1));
+    }
+  }
+  EXPECT_LT(cache.get_name_count(), 2 * kMaxNameCount);
+  EXPECT_LT(cache.get_inode_count(), 2 * kMaxNameCount);
+}
+
 TEST_F(KernelCacheTest, IdleFilesAreDroppedAboveTheLimit) {
   absl::flat_hash_map<std::string, InodeId> inode_ids{{"file", kFileId}};
   for (InodeId inode_id = 100; inode_id < 100'000; ++inode_id) {

@@ -7,7 +7,8 @@ namespace epochfs {
 
 size_t select_batch_length(const Backlog::Epochs& epochs,
                            const Backlog::Epochs::const_iterator& first,
-                           const Backlog::Epochs::const_iterator& last_due) {
+                           const Backlog::Epochs::const_iterator& last_due,
+                           uint64_t max_batch_bytes) {
   const auto count_epochs_within = [&](uint64_t size_bytes) {
     const auto end =
         std::ranges::upper_bound(first, epochs.end(), first->begin_offset_bytes + size_bytes, {},
@@ -15,8 +16,8 @@ size_t select_batch_length(const Backlog::Epochs& epochs,
     return std::max<std::ptrdiff_t>(end - first, 1);
   };
   const std::ptrdiff_t preferred_length =
-      std::min(last_due - first + 1, count_epochs_within(kPreferredBatchBytes));
-  const std::ptrdiff_t max_length = count_epochs_within(kMaxBatchBytes);
+      std::min(last_due - first + 1, count_epochs_within(max_batch_bytes / 4));
+  const std::ptrdiff_t max_length = count_epochs_within(max_batch_bytes);
 
   // From the newest epoch backwards: the nearest clean cut at or below the preferred length wins,
   // then the nearest above it.

@@ -7,15 +7,12 @@
 
 namespace epochfs {
 
-// A batch is folded from about this much of the backlog, and from more only to include the
-// destruction of a short-lived object.
-inline constexpr uint64_t kPreferredBatchBytes = 8 * kMiB;
-inline constexpr uint64_t kMaxBatchBytes = 32 * kMiB;
-
 // Returns how many epochs from `first` on form the next batch: at least one, and preferably those
-// up to `last_due`. It avoids ending a batch within the life of a short-lived object.
+// up to `last_due`. It avoids ending a batch within the life of a short-lived object, and
+// only for that exceeds a quarter of `max_batch_bytes`.
 [[nodiscard]] size_t select_batch_length(const Backlog::Epochs& epochs,
                                          const Backlog::Epochs::const_iterator& first,
-                                         const Backlog::Epochs::const_iterator& last_due);
+                                         const Backlog::Epochs::const_iterator& last_due,
+                                         uint64_t max_batch_bytes);
 
 }  // namespace epochfs

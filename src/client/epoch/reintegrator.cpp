@@ -18,6 +18,7 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxBatchCount = 64;
+constexpr uint64_t kMaxBatchBytes = 32 * kMiB;
 constexpr uint64_t kMaxInFlightBytes = 32 * kMiB;
 constexpr uint64_t kMaxHeldBytes = 64 * kMiB;
 // When the oldest epoch is due, those with at least this fraction of its age go with it.
@@ -49,6 +50,8 @@ void Reintegrator::request_flush(Sequence sequence) {
 }
 
 void Reintegrator::send_due_batches() {
+  // While it is folded, a batch of small records takes several times its serialized size.
+  const uint64_t max_batch_bytes = std::min(kMaxBatchBytes, context_.get_backlog_limit_bytes() / 4);
   while (can_send_batch()) {
     const auto first = backlog_.find_epoch_after(sent_sequence_);
     const std::optional<EpochIterator> last_due = find_last_due_epoch(first);
@@ -60,9 +63,10 @@ void Reintegrator::send_due_batches() {
       }
       return;
     }
-    start_batch(first, first->first_sequence <= last_unfolded_sequence_
-                           ? 1
-                           : select_batch_length(backlog_.get_epochs(), first, *last_due));
+    start_batch(
+        first, first->first_sequence <= last_unfolded_sequence_
+                   ? 1
+                   : select_batch_length(backlog_.get_epochs(), first, *last_due, max_batch_bytes));
   }
 }
 

@@ -1,0 +1,33 @@
+// Selects the options of jemalloc by subcommand.
+
+#include <algorithm>
+#include <span>
+#include <string_view>
+
+// jemalloc reads this at its first allocation. MALLOC_CONF in the environment overrides it.
+extern "C" {
+const char* malloc_conf = nullptr;
+}
+
+namespace epochfs {
+namespace {
+
+// By default each thread has its own arena, whose free pages no other thread can use, so the
+// resident size of a mount would be several times its allocations. Its client is serialized, so one
+// arena causes little contention.
+constexpr const char* kMountAllocatorOptions =
+    "narenas:1,oversize_threshold:0,lg_extent_max_active_fit:64,tcache_max:2048";
+
+void select_allocator_options(int argument_count, char** arguments, char** /*environment*/) {
+  const auto runs_client = [](std::string_view word) { return word == "mount" || word == "bench"; };
+  if (std::ranges::any_of(std::span(arguments, argument_count), runs_client)) {
+    malloc_conf = kMountAllocatorOptions;
+  }
+}
+
+// Shared libraries allocate in their constructors, which only .preinit_array precedes.
+[[gnu::used, gnu::section(".preinit_array")]] constexpr auto kInitializer =
+    select_allocator_options;
+
+}  // namespace
+}  // namespace epochfs
