@@ -43,6 +43,9 @@ Result<void> dispatch_call(Operation& operation, const FileSystemCall& call, Cal
                                     call.rename_mode);
     case CallKind::kSetAttributes:
       return store_attributes(operation.set_attributes(call.inode_id, call.changes), outcome);
+    case CallKind::kAllocate:
+      return operation.allocate_range(call.inode_id, call.offset, call.size_bytes,
+                                      call.allocation_options);
     case CallKind::kWrite:
       break;
   }
@@ -97,6 +100,12 @@ std::string describe_arguments(const FileSystemCall& call) {
                          call.other_name, static_cast<int>(call.rename_mode));
     case CallKind::kSetAttributes:
       return fmt::format("set_attributes({}{})", call.inode_id, describe_changes(call.changes));
+    case CallKind::kAllocate:
+      return fmt::format(
+          "allocate_range({}, offset={}, size_bytes={}, is_zeroing={}, is_reserving={}, "
+          "keeps_size={})",
+          call.inode_id, call.offset, call.size_bytes, call.allocation_options.is_zeroing,
+          call.allocation_options.is_reserving, call.allocation_options.keeps_size);
     case CallKind::kWrite:
       break;
   }

@@ -23,6 +23,7 @@ enum class CallKind : uint8_t {
   kRemoveDirectory,
   kRename,
   kSetAttributes,
+  kAllocate,
   kWrite,
 };
 
@@ -40,6 +41,7 @@ struct FileSystemCall {
   CreateOptions create_options;
   AttributeChanges changes;
   WriteOptions write_options;
+  AllocationOptions allocation_options;
 
   [[nodiscard]] bool is_mutation() const { return kind >= CallKind::kCreate; }
 };

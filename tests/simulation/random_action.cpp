@@ -262,6 +262,16 @@ class ActionAttempt {
     if (action_.kind == ActionKind::kTruncate) {
       return {.kind = CallKind::kSetAttributes, .changes = {.size_bytes = offset}};
     }
+    if (action_.kind == ActionKind::kAllocate) {
+      // The modes of fallocate: allocate, zero a range, or punch a hole.
+      const bool is_punching = random_.draw_chance(40);
+      return {.kind = CallKind::kAllocate,
+              .offset = offset,
+              .size_bytes = draw_offset() + 1,
+              .allocation_options = {.is_zeroing = is_punching || random_.draw_chance(50),
+                                     .is_reserving = !is_punching,
+                                     .keeps_size = is_punching || random_.draw_chance(50)}};
+    }
     if (action_.kind == ActionKind::kRead) {
       return random_.draw_chance(50)
                  ? FileSystemCall{.kind = CallKind::kRead, .size_bytes = kMiB}

@@ -17,7 +17,7 @@ struct ObjectHandle {
 };
 
 struct RandomAction {
-  ActionKind kind = ActionKind::kStat;  // Not kClose, kSave or kFlush.
+  ActionKind kind = ActionKind::kStat;  // Not kClose, kSave, kFlush or kLock.
   // Decides every choice, so that a repeated attempt makes the same calls in the same state.
   uint64_t seed = 0;
   uint32_t home_index = 0;  // Selects the client's own directory.

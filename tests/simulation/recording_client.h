@@ -8,6 +8,7 @@
 
 #include "simulated_cluster/simulated_cluster.h"
 #include "simulation/history.h"
+#include "simulation/lock_checker.h"
 #include "simulation/upper_cache_stub.h"
 
 namespace epochfs {
@@ -16,6 +17,7 @@ namespace epochfs {
 struct Recording {
   History history;
   std::set<SessionId> session_ids;
+  LockChecker locks;
   // Runs within the attempt of a save that succeeded before the datacenter's commit.
   std::function<void(const std::string& client_address)> on_edge_save = [](const std::string&) {};
 };

@@ -64,6 +64,7 @@ class ReferenceModel {
   Result<void> create_object(const FileSystemCall& call, InodeId inode_id);
   void rename_entry(const FileSystemCall& call);
   void set_attributes(const FileSystemCall& call);
+  void allocate_range(const FileSystemCall& call);
   Result<void> write_data(const FileSystemCall& call, uint64_t reported_offset);
   void add_entry(InodeId parent_id, const std::string& name, InodeId child_id);
   void remove_entry(InodeId parent_id, const std::string& name);

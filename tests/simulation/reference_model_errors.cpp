@@ -59,8 +59,8 @@ ReferenceModel::ErrorSet ReferenceModel::get_required_errors(const FileSystemCal
     }
     return call.kind == CallKind::kRename ? get_rename_errors(call) : get_entry_errors(call);
   }
-  const bool uses_data =
-      call.kind == CallKind::kRead || call.kind == CallKind::kWrite || call.changes.size_bytes;
+  const bool uses_data = call.kind == CallKind::kRead || call.kind == CallKind::kWrite ||
+                         call.kind == CallKind::kAllocate || call.changes.size_bytes;
   const bool is_regular = object.access.type() == proto::FILE_TYPE_REGULAR;
   return collect_errors(
       {{uses_data && object.is_directory(), errc::is_a_directory},

@@ -45,6 +45,9 @@ Result<void> ReferenceModel::apply_mutation(const FileSystemCall& call,
       return create_object(call, outcome.inode_id);
     case CallKind::kWrite:
       return write_data(call, outcome.write_offset);
+    case CallKind::kAllocate:
+      allocate_range(call);
+      break;
     case CallKind::kLink:
       add_entry(call.inode_id, call.name, call.other_id);
       break;
@@ -112,6 +115,20 @@ void ReferenceModel::set_attributes(const FileSystemCall& call) {
   change_time(changes.access_time_ns, object.access_time_ns);
   change_time(changes.modification_time_ns, object.modification_time_ns);
   object.change_time_ns.reset();
+}
+
+void ReferenceModel::allocate_range(const FileSystemCall& call) {
+  Object& object = objects_.at(call.inode_id);
+  std::string& content = object.content;
+  if (!call.allocation_options.keeps_size) {
+    content.resize(std::max<uint64_t>(content.size(), call.offset + call.size_bytes));
+  }
+  if (call.allocation_options.is_zeroing && call.offset < content.size()) {
+    const uint64_t size_bytes = std::min(call.size_bytes, content.size() - call.offset);
+    content.replace(call.offset, size_bytes, size_bytes, '\0');
+    object.written_bytes = count_written_bytes(content);
+  }
+  object.mark_modified();
 }
 
 Result<void> ReferenceModel::write_data(const FileSystemCall& call, uint64_t reported_offset) {

@@ -88,11 +88,13 @@ WorkloadOptions draw_workload_options(SeededRandom& random, Duration duration) {
                                                   {kRename, 4},
                                                   {kChangeAttributes, 3},
                                                   {kTruncate, 2},
+                                                  {kAllocate, 2},
                                                   {kWrite, 5},
                                                   {kOpen, 2},
                                                   {kClose, 1},
                                                   {kSave, 4},
-                                                  {kFlush, 1}});
+                                                  {kFlush, 1},
+                                                  {kLock, 2}});
   options.actions.insert(options.actions.end(), {kCreateFile, kCreateDirectory, kSave});
   options.client_count = random.draw_between(2, 4);
   options.thread_count = random.draw_between(1, 3);

@@ -21,11 +21,13 @@ enum class ActionKind : uint8_t {
   kRename,
   kChangeAttributes,
   kTruncate,
+  kAllocate,
   kWrite,
   kOpen,
   kClose,
   kSave,
   kFlush,
+  kLock,
 };
 
 enum class FaultKind : uint8_t {

@@ -76,6 +76,7 @@ class Simulation {
     const Result<void> result = finish_clients().and_then([this] { return audit_cluster(); });
     // A wrong answer is closer to the cause than the failure of a later phase.
     RETURN_IF_ERROR(running_check_);
+    RETURN_IF_ERROR(recording_.locks.get_result());
     const Result<HistoryFacts> facts = end_all_sessions();
     if (facts) {
       RETURN_IF_ERROR(check_history(recording_.history, *facts));
@@ -98,8 +99,12 @@ class Simulation {
                          receiver.get_options().service_id, describe_message(message));
     };
     TRACE_SIMULATION(spdlog::level::trace, world_, "{}", describe_delivery());
-    // ETIMEDOUT is how a lagging replica answers the polling of fsck.
-    const bool is_refusal = message.has_failure() && message.failure().error_number() != ETIMEDOUT;
+    // ETIMEDOUT is how a lagging replica answers the polling of fsck. EACCES answers a restricted
+    // request for an object that was unlinked meanwhile; the model checks that no call fails with
+    // it.
+    const int error_number = message.failure().error_number();
+    const bool is_refusal = message.has_failure() && error_number != ETIMEDOUT &&
+                            !(error_number == EACCES && scenario_.credential);
     if (running_check_ && (is_refusal || message.commit_reply().has_rejection())) {
       running_check_ = make_violation("an honest request was refused: {}", describe_delivery());
     }

@@ -4,12 +4,15 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "simulation/trace.h"
 
 namespace epochfs {
 namespace {
 
 constexpr size_t kMaxHandleCount = 4;
 constexpr Duration kMaxActionInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxLockDuration = std::chrono::milliseconds(300);
+constexpr uint64_t kLockedByteCount = 4;
 constexpr Duration kMaxInterruptDelay = std::chrono::milliseconds(200);
 
 TestClientOptions draw_client_options(SeededRandom& random, const Scenario& scenario,
@@ -30,6 +33,7 @@ WorkloadClient::WorkloadClient(SimulatedCluster& cluster, Recording& recording,
                                SessionId previous_session_id)
     : world_(cluster.get_world()),
       options_(scenario.workload),
+      lock_checker_(recording.locks),
       home_index_(home_index),
       site_index_(home_index % scenario.cluster.site_count),
       client_(cluster, recording,
@@ -90,6 +94,10 @@ void WorkloadClient::start_action(Thread& thread) {
     schedule_action(thread);
     return;
   }
+  if (action.kind == ActionKind::kLock) {
+    start_lock(thread);
+    return;
+  }
   thread.save_start_index.reset();
   const auto attempt = [this, &thread, action](Operation& operation) {
     if (action.kind != ActionKind::kSave && action.kind != ActionKind::kFlush) {
@@ -127,6 +135,51 @@ void WorkloadClient::start_operation(std::function<bool(Operation&)> attempt, co
           }
         });
   }
+}
+
+// The root directory is the one object that all clients can name and that is never stale.
+void WorkloadClient::start_lock(Thread& thread) {
+  SeededRandom& random = world_.get_random();
+  const uint64_t owner_id = lock_checker_.allocate_owner_id();
+  FileLock lock{.target = {kRootInodeId, proto::LOCK_FAMILY_FLOCK},
+                .owner_id = owner_id,
+                .file_handle = owner_id};
+  if (random.draw_chance(70)) {
+    lock.target.family = proto::LOCK_FAMILY_FCNTL;
+    lock.range.begin_offset = random.draw_below(kLockedByteCount);
+    lock.range.end_offset = random.draw_between(lock.range.begin_offset + 1, kLockedByteCount);
+  }
+  lock.range.mode = random.draw_chance(30) ? proto::LOCK_MODE_SHARED : proto::LOCK_MODE_EXCLUSIVE;
+  const LockAction action = random.draw_chance(30) ? LockAction::kTry : LockAction::kWait;
+  get_test_client().get_client().add_reference(kRootInodeId);
+  const auto attempt = [this, lock, action](Operation& operation) {
+    const auto conflict = operation.lock_range(lock, action);
+    if (!conflict && conflict.error().code == kWouldBlock) {
+      return false;
+    }
+    if (!conflict) {
+      lock_checker_.record_error(lock, conflict.error());
+    } else if (!*conflict) {
+      TRACE_SIMULATION(spdlog::level::debug, world_, "{} locks owner_id={}",
+                       get_test_client().get_address(), lock.owner_id);
+      lock_checker_.record_acquisition(get_test_client(), lock);
+    }
+    return true;
+  };
+  start_operation(attempt, [this, &thread, lock] {
+    get_test_client().get_process().start_timer(
+        world_.get_random().draw_duration(Duration(0), kMaxLockDuration), [this, &thread, lock] {
+          release_lock(lock);
+          schedule_action(thread);
+        });
+  });
+}
+
+void WorkloadClient::release_lock(const FileLock& lock) {
+  lock_checker_.record_release(lock.owner_id);
+  Client& client = get_test_client().get_client();
+  client.unlock_file_handle(kRootInodeId, lock.file_handle);
+  client.drop_references(kRootInodeId, 1);
 }
 
 void WorkloadClient::close_handle(Thread& thread) {

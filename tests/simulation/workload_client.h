@@ -44,11 +44,14 @@ class WorkloadClient {
   void start_action(Thread& thread);
   // `attempt` returns whether it completed. `on_done` also runs if the operation is interrupted.
   void start_operation(std::function<bool(Operation&)> attempt, const Task& on_done);
+  void start_lock(Thread& thread);
+  void release_lock(const FileLock& lock);
   void close_handle(Thread& thread);
   void write_back_pages(const std::vector<KeyRange>& ranges);
 
   SimulatedWorld& world_;
   const WorkloadOptions& options_;
+  LockChecker& lock_checker_;
   uint32_t home_index_;
   uint32_t site_index_;
   RecordingClient client_;
