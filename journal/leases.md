@@ -95,30 +95,10 @@ The cost is that a queued waiter's other recalls start later.
 
 ## Restricted credentials
 
-The first design recorded rights with each lease, because a folded history can look illegal. That is
-unnecessary. Only an owner changes permissions, an owner may grant itself anything, and another
-session's `chmod` recalls the status key and so flushes the writer. The state before a part
-therefore decides every mutation in it. `CredentialRights` judges grants and parts by that state.
-
-It sees one object at a time. What remains needs the parent's shard or the client:
-
-- **Ancestors.** An object below a 0700 directory is not found by lookup or prefetch, but its id can
-  be guessed, and then only its own mode protects it. The shard must ask the parent's shard whether
-  the session can reach and search the parent. That shard must first recall writers of the parent's
-  access key, because it may not have applied the part that created the parent.
-- **Sticky directories** need the child's owner where the entry is checked. A link imbalance could
-  carry it.
-- A new object may have any group, which it could have inherited from a set-group-ID directory. It
-  cannot run as that group.
-- The extended attributes of an unreadable file are visible, because `Access` is changed as a whole.
-- A partial write to a write-only file fails, because the client first reads the block.
-- A client that holds another user's file exclusively after a rename can accept a write through an
-  old descriptor, which validation then rejects. The client should apply the same rules first.
-- A denied request still causes its recalls.
+`trust.md` describes how grants and parts are authorized.
 
 ## Other open points
 
 - Truncation erases its blocks in one task, about 1 s for 100 GiB by extrapolation. Only destruction
   is incremental.
-- The shard does not check a directory move for cycles. The client's pins exclude them.
-- The record of an ended session is never erased.
+- Only the moves of restricted credentials are checked for cycles. Other clients' pins exclude them.

@@ -196,6 +196,21 @@ TEST_F(RestrictedCredential, KeepsNoReferenceToAnUnusedId) {
   EXPECT_EQ(shard.count_records(RecordPrefix::kLease), lease_record_count);
 }
 
+TEST_F(RestrictedCredential, CannotCreateAnObjectUnderAnIdOfAnotherSession) {
+  commit_modes(0755, 0644);
+  const InodeId foreign_id = file_id + 1;
+  ChangeRecorder writer(shard, kRestricted);
+  const InodeId own_id = writer.create_object(kRootInodeId, "new");
+  writer.change_access(own_id).set_user_id(kUserId);
+  proto::ChangeSet part = writer.take_part();
+  EXPECT_EQ(shard.validate_part(kRestricted, part).rejection(), "");
+
+  shard.acquire_range(kRestricted, make_object_range(foreign_id), kEdgeBacked);
+  part.mutable_objects(0)->mutable_entries(0)->set_child_id(foreign_id);
+  part.mutable_objects(1)->set_inode_id(foreign_id);
+  EXPECT_THAT(shard.validate_part(kRestricted, part).rejection(), HasSubstr("not a fresh id"));
+}
+
 TEST_F(RestrictedCredential, AsksAgainAboutARemoteParentAfterTheFileChanged) {
   constexpr InodeId kRemoteDirectoryId = make_id(1, 1);
   administrator.commit_changes();

@@ -197,5 +197,16 @@ TEST_F(Validation, DuplicatePartIsIgnoredInLaterTermsAndAfterTheSessionEnds) {
   EXPECT_EQ(shard.ledger.used, shard.measure_stored_space());
 }
 
+TEST(SessionProgress, OfEndedSessionsIsErasedOnceManyLaterOnesHaveEnded) {
+  FakeShard shard;
+  ChangeRecorder long_lived_writer(shard, 1);
+  long_lived_writer.create_object(kRootInodeId, "file");
+  long_lived_writer.commit_changes();
+  for (SessionId session_id = 2; session_id < 10000; ++session_id) {
+    shard.end_session(session_id);
+  }
+  EXPECT_EQ(shard.count_records(RecordPrefix::kParticipant), 1 + 4097);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -150,6 +150,24 @@ TEST_F(Confidentiality, APrivateFileShowsItsAttributesButNoDataOrAttributeValues
   expect_clean_file_system();
 }
 
+TEST_F(Confidentiality, ALookupThatRacesWithAnUnlinkIsNotDenied) {
+  TestClient& owner = *administrators[1];
+  TestClient& user = add_user();
+  commit_directory(0, "/top", 0755);
+  for (Duration delay = 0ms; delay < 400ms; delay += 10ms) {
+    // The open file outlives its name, and is then out of the user's reach.
+    const InodeId file_id = commit_file(1, "/top/file", 0644);
+    owner.get_client().add_reference(file_id);
+    const auto lookup = user.start_attempt(
+        [](Operation& operation) { return resolve_path(operation, "/top/file"); });
+    cluster.run_for(delay);
+    ASSERT_OK(owner.unlink_file("/top/file"));
+    ASSERT_TRUE(cluster.get_world().run_until([&] { return lookup->has_value(); }, 60s));
+    EXPECT_THAT(**lookup,
+                testing::AnyOf(Succeeds(), FailsWith(std::errc::no_such_file_or_directory)));
+  }
+}
+
 TEST_F(Confidentiality, StatusOmitsTheBlockersOfOtherCredentials) {
   commit_directory(0, "/private", 0700);
   commit_file(0, "/private/file", 0644);

@@ -55,7 +55,7 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
       continue;
     }
     PrefetchPlanner::Plan plan;
-    if (get_shard_id(needs.first_miss.inode_id) == shard_id) {
+    if (!needs.was_denied && get_shard_id(needs.first_miss.inode_id) == shard_id) {
       plan = planner_.plan_request(needs.first_miss,
                                    std::ranges::none_of(requests_, &Request::has_prefetch));
     }
@@ -72,6 +72,9 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
       }
     }
     outcomes.push_back(send_request(shard_id, std::move(request)));
+    if (needs.was_denied) {
+      requests_.back().exact_needs = needs.needs;
+    }
   }
   return outcomes;
 }
@@ -87,8 +90,9 @@ SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& ne
                                           uint64_t priority) const {
   const auto request = std::ranges::find_if(requests_, [&](const Request& candidate) {
     // A younger operation's request may wait behind one that waits for this operation.
-    return candidate.shard_id == shard_id &&
-           (needs.was_denied ? candidate.priority == priority : candidate.priority <= priority) &&
+    return candidate.shard_id == shard_id && candidate.priority <= priority &&
+           (!needs.was_denied ||
+            (candidate.exact_needs && are_same_needs(*candidate.exact_needs, needs.needs))) &&
            std::ranges::all_of(needs.needs, [&](const LeaseNeed& need) {
              return need.is_held || get_shard_id(need.range.begin.inode_id) != shard_id ||
                     find_first_gap(candidate.required, need.range, need.mode).is_empty();

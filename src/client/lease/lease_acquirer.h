@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "client/cache/object_cache.h"
@@ -54,6 +55,7 @@ class LeaseAcquirer {
     bool has_prefetch = false;
     std::vector<LeaseBarrier> barriers;
     SharedOutcome outcome;
+    std::optional<LeaseNeedList> exact_needs;  // Set if it requires nothing else.
   };
 
   [[nodiscard]] SharedOutcome find_request(ShardId shard_id, const LeaseNeeds& needs,

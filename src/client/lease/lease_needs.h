@@ -16,6 +16,15 @@ struct LeaseNeed {
   bool is_held = false;
 };
 
+using LeaseNeedList = absl::InlinedVector<LeaseNeed, 12>;
+
+// Ignores which of them are held.
+[[nodiscard]] inline bool are_same_needs(const LeaseNeedList& first, const LeaseNeedList& second) {
+  return std::ranges::equal(first, second, [](const LeaseNeed& left, const LeaseNeed& right) {
+    return left.range == right.range && left.mode == right.mode;
+  });
+}
+
 // Where in the tree an attempt first lacked a lease. It guides the prefetch.
 struct LeaseMiss {
   InodeId inode_id = 0;
@@ -27,10 +36,10 @@ struct LeaseMiss {
 
 // The leases that one attempt used or lacked.
 struct LeaseNeeds {
-  absl::InlinedVector<LeaseNeed, 12> needs;
+  LeaseNeedList needs;
   LeaseMiss first_miss;  // Its inode_id is 0 if at most pins are missing.
   // A shard has denied a request of an earlier attempt. The denial may have concerned another
-  // operation, an outdated need or a pin, so the operation asks once more for only what it needs.
+  // operation, an outdated need or a pin, so from now on each request names exactly `needs`.
   bool was_denied = false;
 
   [[nodiscard]] bool is_missing_on_shard(ShardId shard_id) const {

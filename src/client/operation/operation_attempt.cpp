@@ -47,16 +47,9 @@ void merge_earlier_needs(const ObjectCache& cache, OperationState& state) {
 
 OperationAttempt::OperationAttempt(const ClientGate& gate, OperationState& state, bool has_waited)
     : gate_(gate), session_(gate.session), state_(state), has_waited_(has_waited) {
+  take_lease_denial();
   state_.lease_needs.needs.clear();
   state_.lease_needs.first_miss = {};
-  const auto is_denied = [](const SharedOutcome& request) {
-    return request->error && request->error->code == std::errc::permission_denied;
-  };
-  if (!state_.lease_needs.was_denied && std::erase_if(state_.requests, is_denied) != 0) {
-    PROBE("client.lease_denied");
-    state_.lease_needs.was_denied = true;
-    state_.earlier_needs.clear();
-  }
   for (const auto* requests : {&state_.requests, &state_.block_requests}) {
     for (const SharedOutcome& request : *requests) {
       if (request->error) {
@@ -65,6 +58,23 @@ OperationAttempt::OperationAttempt(const ClientGate& gate, OperationState& state
     }
   }
   state_.requests.clear();
+}
+
+void OperationAttempt::take_lease_denial() {
+  const auto is_denied = [](const SharedOutcome& request) {
+    return request->error && request->error->code == std::errc::permission_denied;
+  };
+  const auto denied = std::ranges::find_if(state_.requests, is_denied);
+  if (denied == state_.requests.end()) {
+    return;
+  }
+  PROBE("client.lease_denied");
+  if (std::exchange(state_.lease_needs.was_denied, true)) {
+    denial_ =
+        std::make_unique<LeaseDenial>(LeaseDenial{*(*denied)->error, state_.lease_needs.needs});
+  }
+  state_.earlier_needs.clear();
+  std::erase_if(state_.requests, is_denied);
 }
 
 void OperationAttempt::request_leases(uint64_t priority) {
@@ -79,6 +89,9 @@ void OperationAttempt::request_leases(uint64_t priority) {
 tl::unexpected<Error> OperationAttempt::wait_for_retry() {
   if (request_error_) {
     return tl::unexpected(*request_error_);
+  }
+  if (denial_ && are_same_needs(denial_->needs, state_.lease_needs.needs)) {
+    return tl::unexpected(denial_->error);
   }
   is_waiting_ = true;
   return tl::unexpected(Error{kWouldBlock, {}});
@@ -144,19 +157,19 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) 
   return wait_for_retry();
 }
 
-Result<void> OperationAttempt::wait_for_blocks(Inode& inode, uint64_t first_block_index,
-                                               uint64_t end_block_index) {
+Result<void> OperationAttempt::wait_for_blocks(Inode& inode, std::span<const BlockRun> runs) {
   bool is_complete = true;
-  for (uint64_t block_index = first_block_index; block_index < end_block_index; ++block_index) {
-    is_complete = session_->blocks.load_block(inode, block_index) && is_complete;
+  for (const BlockRun& run : runs) {
+    for (uint64_t block_index = run.begin; block_index < run.end; ++block_index) {
+      is_complete = session_->blocks.load_block(inode, block_index) && is_complete;
+    }
   }
   if (is_complete) {
     return {};
   }
   if (!request_error_ && std::ranges::all_of(state_.block_requests, &RequestOutcome::is_finished)) {
     const bool includes_cached = ++state_.block_round_count > kMaxPartialBlockRoundCount;
-    state_.block_requests =
-        session_->fetcher.fetch_blocks(inode, first_block_index, end_block_index, includes_cached);
+    state_.block_requests = session_->fetcher.fetch_blocks(inode, runs, includes_cached);
   }
   return wait_for_retry();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -60,6 +61,14 @@ class OperationAttempt final : public Operation {
   Result<void> flush_mutations() override;
 
  private:
+  // A shard's refusal of exactly `needs`. It fails a call only if that still has those needs.
+  struct LeaseDenial {
+    Error error;
+    LeaseNeedList needs;
+  };
+
+  // Removes the denied lease requests of the previous attempt from the state.
+  void take_lease_denial();
   // Marks the attempt as waiting, unless a request that it waited for has failed.
   tl::unexpected<Error> wait_for_retry();
   // Each starts a call, and fails unless the client can serve it now.
@@ -68,8 +77,9 @@ class OperationAttempt final : public Operation {
   Result<void> wait_for_leases(const LeaseCheck& check);
   // Succeeds once the grants cover `costs`, which must name distinct shards.
   Result<void> wait_for_space(std::span<const ShardCost> costs);
-  // Succeeds once the blocks in [first_block_index, end_block_index) are in memory.
-  Result<void> wait_for_blocks(Inode& inode, uint64_t first_block_index, uint64_t end_block_index);
+  // Succeeds once the blocks in `runs` are in memory. A call must name all its blocks at once, or
+  // they could keep evicting each other.
+  Result<void> wait_for_blocks(Inode& inode, std::span<const BlockRun> runs);
   Result<void> wait_for_sequence(bool (EpochPipeline::*request_sequence)(Sequence));
 
   // The caller has checked the leases on the records that it will use.
@@ -89,6 +99,7 @@ class OperationAttempt final : public Operation {
   Session* session_;
   OperationState& state_;
   std::optional<Error> request_error_;
+  std::unique_ptr<LeaseDenial> denial_;
   bool has_waited_;
   bool is_waiting_ = false;
 };

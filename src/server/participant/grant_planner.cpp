@@ -94,7 +94,7 @@ Result<void> GrantPlanner::add_required_range(const proto::AcquireRequest& reque
     return make_error(std::errc::permission_denied, "the credential may not write to inode_id={}",
                       inode_id);
   }
-  draft_.add_range(range, lower_if_contended(inode_id, lease.mode()),
+  draft_.add_range(range, limit_edge_backing(inode_id, object, lease.mode()),
                    std::max<uint64_t>(get_remaining_count(kRequiredRecordLimit), 1));
   return {};
 }
@@ -204,7 +204,8 @@ void GrantPlanner::add_gaps() {
     const KeyRange& gap = runs[index].first;
     const LeaseMode mode = runs[index - 1].second;
     if (runs[index].second != proto::LEASE_MODE_NONE || runs[index + 1].second != mode ||
-        gap.begin.position != 0 || gap.end.position != 0) {
+        gap.begin.position != 0 || gap.end.position != 0 ||
+        (mode == proto::LEASE_MODE_EDGE_BACKED && inputs_.rights.is_restricted())) {
       continue;
     }
     const bool is_short = gap.end.inode_id - gap.begin.inode_id <= kMaxRecalledGapIdCount;
@@ -237,7 +238,7 @@ LeaseMode GrantPlanner::limit_optional_mode(InodeId inode_id, const proto::Objec
   if (object != nullptr && is_exclusive(mode) && !inputs_.rights.may_write(object->access())) {
     return proto::LEASE_MODE_SHARED;
   }
-  return lower_if_contended(inode_id, mode);
+  return limit_edge_backing(inode_id, object, mode);
 }
 
 bool GrantPlanner::is_optional_object_reachable(InodeId inode_id) const {
@@ -250,9 +251,11 @@ bool GrantPlanner::may_list(const proto::Object* object) const {
          inputs_.rights.may_read(object->access());
 }
 
-LeaseMode GrantPlanner::lower_if_contended(InodeId inode_id, LeaseMode mode) const {
+LeaseMode GrantPlanner::limit_edge_backing(InodeId inode_id, const proto::Object* object,
+                                           LeaseMode mode) const {
   const bool is_lowered = mode == proto::LEASE_MODE_EDGE_BACKED &&
-                          inputs_.contention.is_contended(inode_id, inputs_.now);
+                          ((object == nullptr && inputs_.rights.is_restricted()) ||
+                           inputs_.contention.is_contended(inode_id, inputs_.now));
   return is_lowered ? proto::LEASE_MODE_EXCLUSIVE : mode;
 }
 

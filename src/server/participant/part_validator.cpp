@@ -97,6 +97,10 @@ Result<void> PartValidator::check_leases(const proto::ObjectChange& change) cons
     return {};
   };
   RETURN_IF_ERROR(check_position(kStatusPosition));
+  if (rights_.is_restricted() && !change.has_expected_version() &&
+      leases.get_value({change.inode_id(), kAccessPosition}) != proto::LEASE_MODE_EDGE_BACKED) {
+    return make_error(std::errc::no_lock_available, "the id is not a fresh id of the session");
+  }
   if (change.has_access()) {
     RETURN_IF_ERROR(check_position(kAccessPosition));
   }

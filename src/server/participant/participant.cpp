@@ -123,6 +123,7 @@ class ShardParticipant final : public Participant {
       return;
     }
     write_session_progress(records_, session_id, progress);
+    erase_old_session_progress(records_, session_id);
     leases_.end_session(session_id);
     locks_.end_session(session_id);
     ledger_.end_session(session_id);

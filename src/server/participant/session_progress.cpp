@@ -1,5 +1,8 @@
 #include "server/participant/session_progress.h"
 
+#include <string>
+#include <vector>
+
 #include "server/participant/record_format.h"
 
 namespace epochfs {
@@ -7,6 +10,7 @@ namespace {
 
 constexpr uint64_t kRecoveringFlag = 1;
 constexpr uint64_t kEndedFlag = 2;
+constexpr uint64_t kRetainedSessionCount = 4096;
 
 }  // namespace
 
@@ -27,6 +31,26 @@ void write_session_progress(RecordStore& records, SessionId session_id,
       (progress.is_recovering ? kRecoveringFlag : 0) | (progress.is_ended ? kEndedFlag : 0);
   records.put_record(encode_record_key(RecordPrefix::kParticipant, {session_id}),
                      encode_record_fields({progress.applied_sequence, flags}));
+}
+
+void erase_old_session_progress(RecordStore& records, SessionId session_id) {
+  const SessionId first_id = make_id(get_shard_id(session_id), 0);
+  if (session_id - first_id <= kRetainedSessionCount) {
+    return;
+  }
+  std::vector<std::string> keys;
+  records.scan_range(
+      encode_record_key(RecordPrefix::kParticipant, {first_id}),
+      encode_record_key(RecordPrefix::kParticipant, {session_id - kRetainedSessionCount}),
+      [&](std::string_view key, std::string_view value) {
+        if ((require_well_formed(decode_record_field(value, 1)) & kEndedFlag) != 0) {
+          keys.emplace_back(key);
+        }
+        return true;
+      });
+  for (const std::string& key : keys) {
+    records.erase_record(key);
+  }
 }
 
 }  // namespace epochfs

@@ -6,7 +6,7 @@
 namespace epochfs {
 
 // What a shard stores about a session besides its leases. The record outlives the session, because
-// a duplicate of any request may arrive after the end.
+// a duplicate of any request may arrive soon after the end.
 struct SessionProgress {
   Sequence applied_sequence = 0;
   bool is_recovering = false;  // A recovery has validated a part, so leases are not revoked.
@@ -17,5 +17,7 @@ struct SessionProgress {
                                                     SessionId session_id);
 void write_session_progress(RecordStore& records, SessionId session_id,
                             const SessionProgress& progress);
+// Erases the records of ended sessions that their home shard opened long before `session_id`.
+void erase_old_session_progress(RecordStore& records, SessionId session_id);
 
 }  // namespace epochfs
