@@ -25,7 +25,7 @@ from comparison import REPOSITORY, SOURCE_ARCHIVE, SOURCE_NAME, run_command
 BUILD_TARGETS = ["kernel/", "mm/", "fs/", "lib/"]
 SOURCE_PATTERNS = [
     *("Makefile", "Kbuild", "*Kconfig*", "arch/x86", "include", "scripts", "tools", "usr"),
-    *("fs", "init", "kernel", "lib", "mm"),
+    *("fs", "init", "io_uring", "kernel", "lib", "mm"),
 ]
 COPY_THREAD_COUNT = 32
 

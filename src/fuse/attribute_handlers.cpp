@@ -96,12 +96,14 @@ Result<void> set_attributes(FuseRequest& request, Operation& operation, InodeId 
     RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
   }
   const Caller& caller = request.caller;
-  const bool needs_check = !file_handle && needs_permission_check(request, operation);
+  // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.
+  const bool needs_check = !file_handle && !caller.is_root();
   const bool has_clear_flag = (field_mask & FUSE_SET_ATTR_KILL_SUID) != 0;
   std::string acl_value;
   if (needs_check || has_clear_flag || field_mask == 0 || changes.mode) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-    if (needs_check) {
+    if (needs_check && (needs_permission_check(request, operation) ||
+                        (access->user_id() != caller.get_user_id() && !changes.size_bytes))) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
     }
     // An empty request stands for chown(-1, -1), or precedes a write to a set-id file.

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/probe.h"
 #include "fuse/attribute_conversion.h"
 #include "fuse/handlers.h"
 #include "model/range_map.h"
@@ -28,7 +29,8 @@ FuseAdapter::FuseAdapter(Runtime& runtime, const FuseChannel& channel, Notifier&
       options_(options),
       cache_(options.max_name_count),
       fences_(runtime, read_system_call),
-      invalidator_(runtime, notifier, cache_, fences_, recent_replies_) {}
+      invalidator_(runtime, notifier, cache_, fences_, recent_replies_),
+      lease_timer_(runtime) {}
 
 void FuseAdapter::attach_client(Client& client) {
   client_ = &client;
@@ -94,7 +96,7 @@ KeyRange FuseAdapter::get_protected_range(InodeId inode_id) {
 
 fuse_entry_param FuseAdapter::make_entry(const FuseRequest& request, InodeId parent_id,
                                          std::string_view name, const InodeView* child) {
-  const Duration lease_timeout = get_lease_timeout();
+  const Duration lease_timeout = begin_lease_timeout();
   fuse_entry_param entry{};
   if (child != nullptr) {
     entry.ino = child->inode_id;
@@ -119,8 +121,9 @@ void FuseAdapter::reply_with_attributes(const FuseRequest& request, const InodeV
   const struct stat attributes = make_stat(inode);
   recent_replies_.record_reply(request.caller.get_thread_id(), 0, inode.inode_id,
                                runtime_.get_time());
-  fuse_reply_attr(request.handle, &attributes,
-                  get_seconds(choose_attribute_timeout(request, attributes, get_lease_timeout())));
+  fuse_reply_attr(
+      request.handle, &attributes,
+      get_seconds(choose_attribute_timeout(request, attributes, begin_lease_timeout())));
 }
 
 void FuseAdapter::record_listing(const FuseRequest& request, InodeId directory_id) {
@@ -186,8 +189,23 @@ void FuseAdapter::record_change(InodeId inode_id) {
   }
 }
 
-Duration FuseAdapter::get_lease_timeout() const {
-  return std::max(client_->get_remaining_lease_duration(), kTimeoutMargin) - kTimeoutMargin;
+Duration FuseAdapter::begin_lease_timeout() {
+  const Duration remaining = client_->get_remaining_lease_duration();
+  if (!lease_timer_.is_pending()) {
+    lease_timer_.start_once(remaining, [this] { check_lease(); });
+  }
+  return std::max(remaining, kTimeoutMargin) - kTimeoutMargin;
+}
+
+// Timeouts do not cover mapped pages, and the kernel does not count them down during a suspend.
+void FuseAdapter::check_lease() {
+  if (const Duration remaining = client_->get_remaining_lease_duration();
+      remaining > Duration::zero()) {
+    lease_timer_.start_once(remaining, [this] { check_lease(); });
+  } else {
+    PROBE("fuse.lease_lapsed");
+    invalidator_.invalidate_ranges({kAllKeys}, [] {});
+  }
 }
 
 // Every path walk checks the attributes of its directories, and every use of a descriptor those of

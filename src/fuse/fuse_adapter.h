@@ -15,6 +15,7 @@
 #include "fuse/libfuse.h"
 #include "fuse/recent_replies.h"
 #include "fuse/request_runner.h"
+#include "runtime/timer.h"
 
 namespace epochfs {
 
@@ -84,7 +85,9 @@ class FuseAdapter {
   void record_change(InodeId inode_id);
 
  private:
-  [[nodiscard]] Duration get_lease_timeout() const;
+  // Returns how long the kernel may rely on the lease for a reply that is made now.
+  [[nodiscard]] Duration begin_lease_timeout();
+  void check_lease();
   [[nodiscard]] Duration choose_attribute_timeout(const FuseRequest& request,
                                                   const struct stat& attributes,
                                                   Duration lease_timeout);
@@ -101,6 +104,7 @@ class FuseAdapter {
   std::unique_ptr<RequestRunner> runner_;
   absl::flat_hash_map<uint64_t, OpenFile> open_files_;
   uint64_t last_file_handle_ = 0;
+  Timer lease_timer_;
 };
 
 }  // namespace epochfs

@@ -160,7 +160,7 @@ void MountDaemon::wait_for_termination() {
 
 // The first flush runs while saves are still served.
 Result<void> MountDaemon::shut_down() {
-  const Result<void> flush_result =
+  Result<void> flush_result =
       run_step([this](CompletionCallback on_done) { flush_mount(*adapter_, std::move(on_done)); });
   if (!flush_result && flush_result.error().code == std::errc::interrupted) {
     return flush_result;

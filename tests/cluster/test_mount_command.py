@@ -3,11 +3,13 @@
 import errno
 import mmap
 import os
+import re
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
@@ -156,6 +158,23 @@ def test_paused_mount_serves_nothing_stale_after_its_lease(start_cluster, entry_
         assert [future.result() for future in futures] == [b"new", True, 0o600]
 
 
+def test_mapped_pages_are_dropped_when_the_lease_lapses(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER, lease="3s")
+    first, second = (mount / "file" for mount in cluster.mounts)
+    first.write_bytes(b"old")
+    with second.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        assert mapping[:] == b"old"
+        cluster.partition("mount-1")
+        with first.open("r+b") as writer:
+            writer.write(b"new")
+        smaps = Path("/proc/self/smaps").read_text()
+        cluster.heal()
+        assert (
+            re.search(rf"{re.escape(str(second))}\n.*?^Rss: +(\d+)", smaps, re.S | re.M)[1] == "0"
+        )
+        assert mapping[:] == b"new"
+
+
 def test_discarded_epochs_fail_descriptors_and_mutations_until_recover(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER, lease="6s")
     mount = cluster.mounts[0]
@@ -184,3 +203,27 @@ def test_commands_refuse_a_path_outside_of_a_mount(tmp_path):
         result = run_epochfs(command, tmp_path, check=False)
         assert result.returncode == 1
         assert "is not in an epochfs mount" in result.stderr
+
+
+@needs_root
+def test_mount_returns_once_it_works_or_fails_with_the_reason(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL_CLUSTER, mounts=1)
+    (cluster.mounts[0] / "file").write_text("data")
+    words = Path(f"/proc/{cluster.get_pid('mount-0')}/cmdline").read_text().split("\0")
+    mount = tmp_path / "mount"
+    mount.mkdir()
+    command = ["mount", mount, "--state-directory", tmp_path / "state"]
+    for option in ("--server", "--credential"):
+        command += [option, words[words.index(option) + 1]]
+
+    refused = run_epochfs(*command, "--site", "nowhere", check=False)
+    assert refused.returncode == 1
+    assert "nowhere" in refused.stderr
+    assert list_mount_points(tmp_path) == []
+
+    run_epochfs(*command)
+    try:
+        assert (mount / "file").read_text() == "data"
+        assert "already mounted" in run_epochfs(*command, check=False).stderr
+    finally:
+        subprocess.run(["umount", mount], check=True)

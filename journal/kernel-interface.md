@@ -1,0 +1,100 @@
+# Keeping the kernel's caches coherent
+
+Speed is in [kernel-performance.md](kernel-performance.md). Kernel behavior below was read from the
+sources of Linux 6.1 and 6.12 and from `fs/fuse/dir.c` of a later release, and tested on 7.3 only.
+The machine was shared with other builds (load 50 to 100 on 32 CPUs), so counts are reliable and
+times are not.
+
+## Problem
+
+A lease may be released only once the kernel stops answering from what it cached under it. Two
+notifications can block:
+
+| Notification | Waits for |
+|---|---|
+| `INVAL_ENTRY`, expire-only too | the parent's `i_rwsem`, held during LOOKUP, READDIR and every entry mutation |
+| `INVAL_INODE` with pages | the page locks of an unanswered READ or partial-page WRITE |
+
+The request that holds the lock may wait for a lease, and that lease for this notification: on the
+same client, or through a second client in the same state. Two `mkdir` calls for one name that both
+kernels cached as absent are enough.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Wait for the dentry's timeout | Correct, but stalls for up to a lease period. Kept as the last resort. |
+| Zero timeouts in contended directories | Does nothing for the first conflict. Kept as a supplement. |
+| `INC_EPOCH` | Takes no lock, but every dentry of the mount then goes through `d_invalidate`, which breaks `getcwd`, detaches submounts and drops unused inodes with their pages. Rejected from the source. |
+| Fail the blocking request with `ESTALE` | The blocker is usually a LOOKUP. `mkdirat`, `mknodat`, `symlinkat` and `linkat` do not retry an error of that LOOKUP, and `getdents` retries nothing. Rejected from the source. |
+| Fence the inode, release the lease, invalidate later | Chosen. |
+
+## The fence
+
+Invalidating attributes takes no lock. With `default_permissions` each path walk checks the
+attributes of every directory, and with `AUTO_INVAL_DATA` each `read` checks those of its file. So
+while all replies carry a zero attribute timeout for an inode, every use of it sends a GETATTR, and
+postponing that GETATTR postpones the use.
+
+A recall first invalidates attributes, then names and pages on pool threads. If those make no
+progress for 2 ms while a request is blocked, the lease is released behind a fence. No release
+therefore depends on a blocked request, and no cycle can span clients. A directory that was fenced
+has all its names expired, and gets zero entry timeouts for 10 s.
+
+For files this is complete, because nobody sends a GETATTR while holding a page lock. For
+directories the holder of the lock sends one too (`may_create`, `may_delete`, `getdents`,
+`setxattr`), and postponing it blocks the notification until the dentries time out. The request does
+not say who sent it. The test was eight processes on two mounts that each make four random calls on
+four names, in one new directory per round:
+
+| How the caller is classified | Result |
+|---|---|
+| System call number from `/proc/TID/syscall`. Entry mutations get `ESTALE` once, which the VFS retries after unlocking | A 15 s stall within the first rounds of every run: `setxattr` also holds the lock |
+| Attribute calls are restarted too | Stalls in rounds 4 and 5: a restarted call met a second fence, and cannot be restarted again |
+| A fence expires all names of its directory | One stall in about 200 rounds. Probably a new call with the same registers as an earlier, restarted one. `open(O_CREAT)` also leaked `ESTALE` when another mount put a symlink at the name |
+| Kernel stack from `/proc/TID/stack`: only a path walk waits | No stall, unexpected error or difference between the mounts in 220 rounds |
+
+The stack is exact, but needs root and the names of three functions of `fs/namei.c`. The third row
+remains as the fallback for other mounts.
+
+## Replies in flight
+
+`write` of a reply returns before the requesting thread applies it. The kernel discards an overtaken
+GETATTR by its version, but not the reply to a SETATTR or a create, a LOOKUP of a new inode, or the
+new timeout of a revalidated dentry. An invalidation therefore waits until the replies are written,
+and until each thread with an affected reply from the last second has sent another request, sleeps,
+or has run for 200 µs. It gives up after 500 ms. Every run of the test above found threads that had
+not run yet (probe `fuse.reply_in_flight`).
+
+## Other findings
+
+- A rename moves the dentry with its timeout, and so out of the reach of a pending invalidation. The
+  target is fenced in that case.
+- A LOOKUP that finds a moved directory makes the kernel move its old dentry, for which it only
+  *tries* two locks, and then fails with `ESTALE`. This was missed in the design and found by the
+  promise check. The old dentry is now dropped before the reply.
+- Dropping the dentry of an open file marks it `(deleted)` in `/proc/PID/exe`. It is expired, and
+  dropped after the last close.
+- `fchmod` trusts the cached owner even after an invalidation, so the adapter checks non-owners.
+- A pool thread that waits for `i_rwsem` cannot be killed, and would keep `/dev/fuse` open after
+  `SIGKILL`, so that the lock holder is never aborted. Pool threads have their own descriptor table.
+  In 8 kills during a blocked notification the daemon always exited.
+- The kernel sends `INTERRUPT` for any signal, `SIGCHLD` included. Only a pending termination signal
+  cancels a request, except for a wait for a file lock.
+- Kernel timeouts count jiffies, which stop during suspend. A timer on `CLOCK_BOOTTIME` invalidates
+  everything when the lease lapses. That also unmaps mapped pages. Suspend itself is untested.
+- libfuse 3.14 reports `PARALLEL_DIROPS` as wanted, but does not send it. The adapter patches it and
+  `HANDLE_KILLPRIV_V2` into the INIT reply.
+
+## Limits
+
+- A load from a mapping passes no fence. It can see an old page while a blocked READ or WRITE of the
+  same file delays the invalidation, and for as long as the daemon is paused.
+- `open(O_CREAT)` fails with `ESTALE` if another mount creates a symlink at the name between the
+  LOOKUP and the CREATE, twice in one call.
+- After an append that raced with another mount's, the descriptor's offset is too low. The data is in
+  the right place.
+- `..` in a working directory that another mount moved leads to the old parent until the new path is
+  looked up.
+- The daemon cannot see `mmap`. A save writes back, and thereby drops, the pages of every file that
+  is open for reading and writing and has been read.
