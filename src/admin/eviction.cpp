@@ -43,7 +43,7 @@ Result<proto::SessionState> evict_session(AdminConnection& connection, SessionId
     if (reply) {
       return reply->session_state();
     }
-    if (reply.error().code != std::errc::resource_unavailable_try_again ||
+    if (reply.error().code != std::errc::operation_in_progress ||
         attempt_count == kMaxEvictionAttemptCount) {
       return tl::unexpected(reply.error());
     }

@@ -82,8 +82,11 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
   spdlog::info("{} of cluster {} listens on {}", identity.node_name, identity.cluster_name,
                network->get_listen_address());
   const uint64_t disk_bytes = std::min(free_bytes, options.disk_limit_bytes);
-  return Daemon{std::make_unique<DiskMonitor>(options.data_directory, disk_bytes),
-                std::move(network), disk_bytes};
+  // A full edge only has to store fences: its clients turn to the datacenter.
+  const uint64_t max_ballast_bytes = role == proto::ROLE_EDGE ? 32 * kMiB : 256 * kMiB;
+  return Daemon{
+      std::make_unique<DiskMonitor>(options.data_directory, disk_bytes, max_ballast_bytes),
+      std::move(network), disk_bytes};
 }
 
 void wait_for_termination_signal(const Daemon& daemon) {

@@ -69,7 +69,9 @@ void append_daemon_options(LocalNode& node, int id, const ClusterLayout& layout,
   append_option(node, "--id", std::to_string(id));
   append_option(node, "--config", layout.get_config_path());
   append_option(node, "--data-directory", node.data_directory);
-  append_option(node, "--disk-limit", std::to_string(settings.disk_limit_bytes));
+  // The edges fit in the reserves of the servers.
+  const uint64_t divisor = node.role == proto::ROLE_EDGE ? 4 : 1;
+  append_option(node, "--disk-limit", std::to_string(settings.disk_limit_bytes / divisor));
 }
 
 void add_servers_and_edges(LocalCluster& cluster, const Settings& settings) {

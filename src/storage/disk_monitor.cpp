@@ -26,9 +26,10 @@ uint64_t round_down(uint64_t value) {
 
 }  // namespace
 
-DiskMonitor::DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes)
+DiskMonitor::DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes,
+                         uint64_t max_ballast_bytes)
     : directory_(std::move(directory)),
-      ballast_bytes_(std::min(disk_bytes / 8, 256 * kMiB)),
+      ballast_bytes_(std::min(disk_bytes / 8, max_ballast_bytes)),
       min_free_bytes_(ballast_bytes_ / 2),
       scarcity_bytes_(std::min(disk_bytes / 2, 2 * kGiB)) {
   update_headroom();

@@ -17,7 +17,7 @@ namespace epochfs {
 class DiskMonitor {
  public:
   // `disk_bytes` is the space that the node may use in `directory`.
-  DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes);
+  DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes, uint64_t max_ballast_bytes);
 
   // How much further data the node may promise to store. It is 0 while the ballast is released, and
   // is rounded down so that it changes rarely.

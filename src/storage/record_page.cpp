@@ -15,6 +15,10 @@ constexpr uint16_t kExternalValue = UINT16_MAX;
 struct RecordHeader {
   uint16_t key_bytes;
   uint16_t value_bytes;
+
+  [[nodiscard]] size_t get_record_bytes() const {
+    return sizeof(RecordHeader) + key_bytes + (value_bytes == kExternalValue ? 0 : value_bytes);
+  }
 };
 
 // Equivalent to `left < right`, but compares whole words without calling memcmp.
@@ -37,8 +41,31 @@ bool is_less(std::string_view left, std::string_view right) {
 RecordPage::RecordPage() : encoding_(1, kPageVersion) {}
 
 RecordPage::RecordPage(std::string_view encoding) : encoding_(encoding) {
-  CHECK(encoding.starts_with(kPageVersion), "page has unknown format version={}, expected {}",
-        int{encoding_[0]}, int{kPageVersion});
+  const Result<void> result = validate_encoding(encoding);
+  CHECK(result.has_value(), "{}", result.error().message);
+}
+
+Result<void> RecordPage::validate_encoding(std::string_view encoding) {
+  if (!encoding.starts_with(kPageVersion)) {
+    return make_error(std::errc::not_supported, "page has unknown format version={}, expected {}",
+                      encoding.empty() ? -1 : int{encoding[0]}, int{kPageVersion});
+  }
+  std::optional<std::string_view> previous_key;
+  size_t offset = kFirstOffset;
+  while (offset + sizeof(RecordHeader) <= encoding.size()) {
+    const auto header = decode_struct<RecordHeader>(encoding.substr(offset));
+    const std::string_view key = encoding.substr(offset + sizeof(header), header.key_bytes);
+    if (previous_key && !is_less(*previous_key, key)) {
+      break;
+    }
+    previous_key = key;
+    offset += header.get_record_bytes();
+  }
+  if (offset != encoding.size()) {
+    return make_error(std::errc::bad_message, "page of size_bytes={} is malformed at offset={}",
+                      encoding.size(), offset);
+  }
+  return {};
 }
 
 std::optional<RecordPage::Record> RecordPage::get_record(size_t offset) const {
@@ -67,8 +94,7 @@ size_t RecordPage::find_offset(std::string_view key) const {
     if (!is_less(encoding.substr(offset + sizeof(header), header.key_bytes), key)) {
       break;
     }
-    offset += sizeof(header) + header.key_bytes +
-              (header.value_bytes == kExternalValue ? 0 : header.value_bytes);
+    offset += header.get_record_bytes();
   }
   return offset;
 }

@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/result.h"
+
 namespace epochfs::storage {
 
 // Sorted records, kept in their stored encoding (docs/formats.md). A page holds few records, so
@@ -23,8 +25,10 @@ class RecordPage {
   static constexpr size_t kMaxFieldBytes = UINT16_MAX - 1;
 
   RecordPage();
-  // Terminates the process if `encoding` has an unknown version.
+  // Terminates the process unless validate_encoding accepts `encoding`.
   explicit RecordPage(std::string_view encoding);
+  // Checks the version, and that the records are complete and ascending.
+  [[nodiscard]] static Result<void> validate_encoding(std::string_view encoding);
 
   [[nodiscard]] const std::string& get_encoding() const { return encoding_; }
   [[nodiscard]] bool is_empty() const { return encoding_.size() == kFirstOffset; }

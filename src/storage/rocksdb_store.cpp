@@ -5,9 +5,12 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <cstdio>
 #include <thread>
 #include <utility>
 
@@ -23,6 +26,23 @@ constexpr uint64_t kMinBlobBytes = 8 * kKiB;
 // While blob collection is enabled, compactions copy the live blobs of the oldest files, however
 // little garbage those hold.
 constexpr double kMaxBlobGarbageRatio = storage::GarbageCollector::kMaxBlobGarbageRatio;
+
+// Replaces the LOG file, whose writer fails an assertion once a full disk has failed a write.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  // Receives the dump of the options.
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level == rocksdb::ERROR_LEVEL || level == rocksdb::FATAL_LEVEL) {
+      std::array<char, kKiB> text{};
+      std::vsnprintf(text.data(), text.size(), format, arguments);
+      spdlog::error("RocksDB: {}", text.data());
+    }
+  }
+};
 
 rocksdb::BlockBasedTableOptions make_table_options(uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions options;
@@ -62,8 +82,7 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   // Preallocation would take tens of megabytes for each empty store.
   options.allow_fallocate = false;
   options.max_manifest_file_size = 16 * kMiB;
-  options.max_log_file_size = 4 * kMiB;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<ErrorLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;

@@ -6,6 +6,8 @@ import random
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from harness import wait_until
@@ -20,11 +22,15 @@ DISK_BYTES = 1200 * MIB
 @pytest.fixture
 def small_disk(tmp_path):
     """A tmpfs. Request it before start_cluster, so that it outlives the cluster."""
-    command = ["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", tmp_path]
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    command = ["mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", disk]
     if subprocess.run(command, capture_output=True).returncode != 0:
         pytest.skip("mounting a tmpfs needs root")
-    yield tmp_path
-    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+    yield disk
+    for log_directory in disk.glob("*/log"):
+        shutil.copytree(log_directory, tmp_path / "log")
+    subprocess.run(["umount", "--lazy", disk], check=True)
 
 
 def write_until_full(directory, limit_bytes=DISK_BYTES):
@@ -67,19 +73,25 @@ def get_blob_bytes(cluster):
     """Returns the size of the RocksDB blob files of server 0."""
     total_bytes = 0
     for path in (cluster.directory / "data" / "server-0").glob("*/current/store/*.blob"):
-        try:
+        with suppress(FileNotFoundError):
             total_bytes += path.stat().st_size
-        except FileNotFoundError:
-            continue
     return total_bytes
 
 
 def fill_disk(path):
     """Takes all the free space of the disk, as another program would."""
     with path.open("ab", buffering=0) as file, pytest.raises(OSError, match="No space"):
-        os.posix_fallocate(file.fileno(), path.stat().st_size, shutil.disk_usage(path).free)
         while True:
             file.write(CHUNK)
+
+
+def has_ballast(cluster, name):
+    """The ballast is the only file of a server that never had a name."""
+    for link in Path(f"/proc/{cluster.get_pid(name)}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if link.readlink().name.startswith("#"):
+                return True
+    return False
 
 
 def try_write(path):
@@ -167,18 +179,23 @@ def test_disk_that_another_program_fills_fails_writes_up_front(small_disk, start
 
 
 def test_servers_wait_while_their_disk_has_no_space_at_all(small_disk, start_cluster):
-    cluster = start_cluster(small_disk / "cluster", servers=3, edges=0, rtt="10ms")
+    cluster = start_cluster(small_disk / "cluster", servers=3, edges=0, lease="2min")
     running_nodes = cluster.list_running_nodes()
     path = make_directory(cluster, 0, "directory") / "file"
     cluster.flush(0)
-    logs = list((cluster.directory / "log").glob("server-*.log"))
+
+    def has_released_ballast():
+        fill_disk(small_disk / "filler")
+        return not any(has_ballast(cluster, f"server-{index}") for index in range(3))
 
     with ThreadPoolExecutor() as executor, path.open("wb", buffering=0) as file:
-        file.write(CHUNK * 4)
-        # The servers release their ballast, and the other program takes that too.
+        file.write(CHUNK)
+        # The data stays on the mount until the other program has taken the ballast too.
+        cluster.partition("mount-0")
+        file.write(CHUNK * 7)
+        wait_until(has_released_ballast)
         fill_disk(small_disk / "filler")
-        wait_until(lambda: all("is full" in log.read_text() for log in logs))
-        fill_disk(small_disk / "filler")
+        cluster.heal()
         save = executor.submit(os.fsync, file.fileno())
         try:
             with pytest.raises(TimeoutError):
@@ -187,6 +204,6 @@ def test_servers_wait_while_their_disk_has_no_space_at_all(small_disk, start_clu
             (small_disk / "filler").unlink()
         save.result()
 
-    assert (cluster.mounts[1] / "directory" / "file").read_bytes() == CHUNK * 4
+    assert (cluster.mounts[1] / "directory" / "file").read_bytes() == CHUNK * 8
     assert cluster.list_running_nodes() == running_nodes
     cluster.check_file_system(0)

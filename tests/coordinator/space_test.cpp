@@ -169,6 +169,43 @@ TEST_F(SpaceTest, GrantsAndLoansSurviveARestartOfAllServers) {
   EXPECT_EQ(holder.commit_batch(holder.make_charge(1, make_bytes(200))).rejection(), "");
 }
 
+// Server 2 is a follower of shard 0.
+class FullDisk : public testing::Test {
+ protected:
+  uint64_t headroom_bytes_ = 100 * kMiB;
+  SimulatedCluster cluster_{{.disk_headroom_getters = {{2, [this] { return headroom_bytes_; }}}}};
+  WireSession session_{cluster_, kRootShardId};
+};
+
+TEST_F(FullDisk, OfAFollowerLimitsTheGrants) {
+  cluster_.run_for(seconds(1));
+  EXPECT_EQ(session_.request_space(0, make_bytes(101), make_bytes(101)), Space{});
+  EXPECT_EQ(session_.request_space(0, make_bytes(60), make_bytes(500)), make_bytes(70));
+}
+
+TEST_F(FullDisk, RecallsTheGrantsAndStillCommitsTheirCharges) {
+  session_.enable_grant_returns();
+  session_.request_space(0, make_bytes(50), make_bytes(50));
+  headroom_bytes_ = 0;
+  cluster_.run_for(seconds(2));
+  EXPECT_EQ(session_.get_space_recall_count(), 1);
+  EXPECT_EQ(get_cluster_status(cluster_).shards(0).granted().bytes(), 0);
+}
+
+TEST_F(FullDisk, RequestWaitsForACompaction) {
+  headroom_bytes_ = 0;
+  cluster_.run_for(seconds(1));
+  cluster_.get_world().schedule_task(seconds(5), [this] { headroom_bytes_ = kGiB; });
+  EXPECT_EQ(session_.request_space(0, make_bytes(1), make_bytes(1)), make_bytes(1));
+}
+
+TEST_F(FullDisk, OfAServerThatIsDownSetsNoLimit) {
+  headroom_bytes_ = 0;
+  cluster_.run_for(seconds(1));
+  cluster_.get_server(2).crash_host();
+  EXPECT_EQ(session_.request_space(0, make_bytes(1), make_bytes(1)), make_bytes(1));
+}
+
 TEST(SpaceAvailability, ShardGrantsItsAllowanceWhileThePoolIsDown) {
   SimulatedCluster cluster({.server_count = 2, .replica_count = 1});
   WireSession session(cluster, 1);

@@ -150,13 +150,15 @@ void SimulatedCluster::add_server(ServerId server_id) {
     }
   }
   const auto make_node = [this, server_id](SimulatedProcess& process, HostedService& service) {
-    service.shard_node = make_shard_node(process, *service.log, *service.store,
-                                         {.cluster_map = cluster_map_,
-                                          .server_id = server_id,
-                                          .shard_id = process.get_options().service_id,
-                                          .server_capacity_bytes = options_.server_capacity_bytes,
-                                          .cache_bytes = options_.shard_cache_bytes,
-                                          .replica = options_.replica_options});
+    service.shard_node =
+        make_shard_node(process, *service.log, *service.store,
+                        {.cluster_map = cluster_map_,
+                         .server_id = server_id,
+                         .shard_id = process.get_options().service_id,
+                         .server_capacity_bytes = options_.server_capacity_bytes,
+                         .get_disk_headroom_bytes = options_.disk_headroom_getters[server_id],
+                         .cache_bytes = options_.shard_cache_bytes,
+                         .replica = options_.replica_options});
   };
   servers_.emplace_back(
       world_, make_process_options(cluster_map_.server_addresses(server_id), proto::ROLE_SERVER),

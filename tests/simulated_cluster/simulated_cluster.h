@@ -3,6 +3,8 @@
 #include <chrono>
 #include <cstdint>
 #include <deque>
+#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,6 +27,8 @@ struct SimulatedClusterOptions {
   Duration lease_duration = std::chrono::seconds(20);
   uint64_t capacity_bytes = 0;  // As in the cluster map.
   uint64_t server_capacity_bytes = 1024 * kGiB;
+  // By server id, for the servers with a limit. See ShardNodeOptions.
+  std::map<ServerId, std::function<uint64_t()>> disk_headroom_getters;
   uint64_t shard_cache_bytes = 16 * kMiB;
   ReplicaOptions replica_options;  // Without the ids.
   EdgeNodeOptions edge_options;

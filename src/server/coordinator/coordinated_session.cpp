@@ -75,7 +75,7 @@ Result<void> CoordinatedSession::evict_session() {
     return {};
   }
   if (!recovery_->are_edges_unreachable()) {
-    return make_error(std::errc::resource_unavailable_try_again,
+    return make_error(std::errc::operation_in_progress,
                       "session_id={} is being recovered from its edges", session_.get_session_id());
   }
   PROBE("coordinator.session_evicted");

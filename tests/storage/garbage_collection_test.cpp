@@ -1,0 +1,76 @@
+#include <fmt/format.h>
+
+#include "storage/disk_budget.h"
+#include "storage/file.h"
+#include "storage/rocksdb_store.h"
+#include "storage/storage_fixture.h"
+
+namespace epochfs {
+namespace {
+
+// A store with 16 MiB of values in blob files of 1 MiB.
+class GarbageCollection : public StorageFixture {
+ protected:
+  GarbageCollection() {
+    storage::get_or_abort(create_rocksdb_store(directory_));
+    store_ = storage::get_or_abort(open_rocksdb_store(directory_, {.blob_file_bytes = kMiB}));
+    for (int index = 0; index < 256; ++index) {
+      const std::string key = fmt::format("{:03}", index);
+      records_[key] = make_random_bytes(world.get_random(), 64 * kKiB);
+      store_->apply_batch(make_batch({{key, records_[key]}}));
+    }
+    store_->flush_batches();
+  }
+
+  void erase_all_but_every_fourth_value() {
+    for (int index = 0; index < 256; ++index) {
+      if (const std::string key = fmt::format("{:03}", index); index % 4 != 0) {
+        records_.erase(key);
+        store_->apply_batch(make_batch({{key, std::nullopt}}));
+      }
+    }
+  }
+
+  // Returns the size of the blob files after enough collections for all of them.
+  uint64_t collect_garbage(uint64_t temporary_bytes) {
+    for (int count = 0; count < 32; ++count) {
+      store_->collect_garbage({.temporary_bytes = temporary_bytes});
+    }
+    EXPECT_TRUE(read_range(*store_) == records_);
+    store_.reset();  // Waits for the deletion of obsolete files.
+    uint64_t size_bytes = 0;
+    for (const std::filesystem::path& path : list_files(directory_, ".blob")) {
+      size_bytes += std::filesystem::file_size(path);
+    }
+    return size_bytes;
+  }
+
+  std::filesystem::path directory_ = root_directory / "store";
+  std::unique_ptr<DiskStore> store_;
+  RecordMap records_;
+};
+
+TEST_F(GarbageCollection, FreesInterleavedValuesWithoutFurtherWrites) {
+  erase_all_but_every_fourth_value();
+  EXPECT_LT(collect_garbage(kMiB), 6 * kMiB);
+}
+
+TEST_F(GarbageCollection, CopiesNoFileThatExceedsTheTemporarySpace) {
+  erase_all_but_every_fourth_value();
+  EXPECT_GT(collect_garbage(128 * kKiB), 15 * kMiB);
+}
+
+TEST(DiskBudget, LogsFitInTheReserve) {
+  for (const uint64_t disk_bytes : {400 * kMiB, 10 * kGiB, 4096 * kGiB}) {
+    for (const size_t replica_count : {1, 10, 40}) {
+      const DiskBudget budget = make_disk_budget(disk_bytes, replica_count);
+      // A log can keep a trimmed segment, and a spare file of two segments.
+      const uint64_t log_bytes = budget.max_log_bytes + (3 * budget.segment_bytes);
+      EXPECT_GE(budget.capacity_bytes, disk_bytes / 2);
+      EXPECT_LE(replica_count * log_bytes, (disk_bytes - budget.capacity_bytes) / 2);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace epochfs
