@@ -8,12 +8,14 @@ import os
 import shutil
 import signal
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
 
 from harness import Cluster, wait_until
 
 from promises.history import Fault, HistoryFile
+from promises.supervisor import CORRUPTED_SERVER, Supervisor
 
 DISK_FAULTS = ("empty", "old", "corrupt")
 PROCESS_FAULTS = ("kill", "pause", "partition")
@@ -37,7 +39,8 @@ class FaultInjector:
         self._topology = topology
         self._history = history
         self._random = Random(seed)
-        self._nodes = cluster.list_running_nodes()
+        self._supervisor = Supervisor(cluster)
+        self._nodes = self._supervisor.nodes
         self._servers = [name for name in self._nodes if name.startswith("server")]
         self._edges = [name for name in self._nodes if name.startswith("edge")]
         self._pending_kinds: list[str] = []
@@ -64,7 +67,7 @@ class FaultInjector:
         # A second fault after about one lease hits the recovery from the first.
         is_staggered = len(actions) == 2 and self._random.random() < 0.5
         delay_seconds = self._random.uniform(0.5, 1.2) * lease_seconds * is_staggered
-        self.check_running_nodes()
+        self._supervisor.check_running_nodes()
         if actions[0][1].startswith("mount"):
             self._wait_for_unsaved_mutations(int(actions[0][1].removeprefix("mount-")))
         descriptions = [" ".join(action) for action in actions]
@@ -78,10 +81,6 @@ class FaultInjector:
         self._history.append_record(
             Fault(start_ns, time.time_ns(), 0, "", "", kind, descriptions, bool(self._edges))
         )
-
-    def check_running_nodes(self) -> None:
-        if stopped_nodes := set(self._nodes) - set(self._cluster.list_running_nodes()):
-            raise AssertionError(f"{sorted(stopped_nodes)} exited without a fault")
 
     def _wait_for_unsaved_mutations(self, mount_index: int) -> None:
         """Makes a loss likely. Returns after five seconds at the latest."""
@@ -98,8 +97,7 @@ class FaultInjector:
         mount, site_index = f"mount-{mount_index}", mount_index % topology.site_count
         site_edges = self._edges[site_index * topology.edge_count :][: topology.edge_count]
         servers = self._random.sample(self._servers, len(self._servers))
-        # Corruption can stay undetected, so one server gets all of it and always counts as damaged.
-        damaged_servers = [(choose(DISK_FAULTS), self._servers[0])]
+        damaged_servers = [(choose(DISK_FAULTS), CORRUPTED_SERVER)]
         damaged_servers += [(choose(DISK_FAULTS[:2] + PROCESS_FAULTS), choose(self._servers[1:]))]
         damaged_edges = [(choose(DISK_FAULTS), choose(site_edges))] if site_edges else []
         restarted_nodes = choose([self._servers, self._servers + self._edges, self._nodes])
@@ -123,12 +121,12 @@ class FaultInjector:
             if action == "partition":
                 self._cluster.partition(name)
             elif action == "terminate":
-                self._cluster.kill_node(name, signal.SIGTERM)
+                self._signal_node(name, signal.SIGTERM)
             else:
-                self._cluster.signal_node(name, signal.SIGSTOP)
+                self._signal_node(name, signal.SIGSTOP)
         for action, name in actions:
             if action in ("kill", *DISK_FAULTS):
-                self._cluster.kill_node(name)
+                self._signal_node(name, signal.SIGKILL)
             if action in ("empty", "old"):
                 self._cluster.delete_node_state(name)
             if action == "old":
@@ -141,25 +139,28 @@ class FaultInjector:
         self._cluster.heal()
         for action, name in actions:
             if action == "pause":
-                self._cluster.signal_node(name, signal.SIGCONT)
-        self._cluster.up()
-        wait_until(self._is_healthy)
+                self._signal_node(name, signal.SIGCONT)
+        self._supervisor.start_nodes()
 
-    def _is_healthy(self) -> bool:
-        self.check_running_nodes()
-        time.sleep(0.2)
-        shards = self._cluster.get_status(0)["cluster"].get("shards", [])
-        return {len(shard["healthy_server_ids"]) for shard in shards} == {len(self._servers)}
+    def _signal_node(self, name: str, signal_number: int) -> None:
+        """Waits for the exit after SIGKILL and SIGTERM, and for the stop after SIGSTOP."""
+        try:
+            if signal_number in (signal.SIGKILL, signal.SIGTERM):
+                self._cluster.kill_node(name, signal_number)
+            else:
+                self._cluster.signal_node(name, signal_number)
+            if signal_number == signal.SIGSTOP:
+                wait_until(lambda: is_process_stopped(self._cluster.get_pid(name)))
+        except (ProcessLookupError, FileNotFoundError):
+            if name != CORRUPTED_SERVER or not self._supervisor.has_found_corruption():
+                raise
 
     def _copy_disk(self, name: str) -> None:
         directory = self._cluster.directory
         shutil.rmtree(directory / "old-data" / name, ignore_errors=True)
-        self._cluster.signal_node(name, signal.SIGSTOP)
-        try:
-            wait_until(lambda: is_process_stopped(self._cluster.get_pid(name)))
-            shutil.copytree(directory / "data" / name, directory / "old-data" / name)
-        finally:
-            self._cluster.signal_node(name, signal.SIGCONT)
+        self._signal_node(name, signal.SIGSTOP)
+        shutil.copytree(directory / "data" / name, directory / "old-data" / name)
+        self._signal_node(name, signal.SIGCONT)
 
     def _corrupt_disk(self, name: str) -> None:
         """Inverts one byte in each of up to three logs and tables."""
@@ -176,8 +177,8 @@ class FaultInjector:
 
 
 def is_process_stopped(pid: int) -> bool:
-    states = []
+    states = set()
     for task in os.listdir(f"/proc/{pid}/task"):
-        with open(f"/proc/{pid}/task/{task}/stat") as file:
-            states.append(file.read().rpartition(")")[2].split()[0])
-    return set(states) == {"T"}
+        with suppress(OSError), open(f"/proc/{pid}/task/{task}/stat") as file:
+            states.add(file.read().rpartition(")")[2].split()[0])
+    return states <= {"T", "Z"}

@@ -14,6 +14,7 @@ from promises.layout import Workload
 from promises.reader import audit_finished_streams
 from promises.recorder import Recorder
 from promises.report import Report
+from promises.supervisor import Supervisor
 from promises.writer import is_tree_prepared
 
 STOP_TIMEOUT_SECONDS = 120
@@ -38,13 +39,15 @@ def run_local_check(
         for index, mount in enumerate(cluster.mounts)
     ]
     cluster.up()
+    supervisor = Supervisor(cluster)
     try:
         failures = record_history(cluster, topology, workloads, duration_seconds)
+        failures = failures or audit_cluster(cluster, supervisor, workloads[0])
     finally:
         cluster.down()
     report = check_history(read_history(directory / "history"))
     report.require_evidence(REQUIRED_EVIDENCE + ["P5 deletions after ENOSPC"] * bool(capacity))
-    for message in failures + cluster.list_crash_messages():
+    for message in failures + supervisor.list_crash_messages():
         report.add_violation("the cluster recovers, and fsck is clean", message)
     if not report.violations:
         shutil.rmtree(directory / "data")
@@ -73,13 +76,18 @@ def record_history(
         recorder.request_stop()
     for recorder in recorders:
         failures += recorder.join_processes(STOP_TIMEOUT_SECONDS)
-    if failures:
-        return failures
-    # The final audit reads from the servers' disks, through mounts with empty caches.
+    return failures
+
+
+def audit_cluster(cluster: Cluster, supervisor: Supervisor, workload: Workload) -> list[str]:
+    """Reads from the servers' disks, through a mount with an empty cache. Returns the defects."""
     cluster.down()
-    cluster.up()
-    audit_finished_streams(workloads[0], history)
+    supervisor.start_nodes()
+    audit_finished_streams(workload, HistoryFile(cluster.directory / "history" / "audit.jsonl"))
     fsck = run_epochfs("fsck", cluster.mounts[0], check=False)
+    while supervisor.has_found_corruption():
+        supervisor.start_nodes()
+        fsck = run_epochfs("fsck", cluster.mounts[0], check=False)
     output = fsck.stdout + fsck.stderr
     print(output, end="")
     return [output] if fsck.returncode != 0 or "not compared" in output else []
