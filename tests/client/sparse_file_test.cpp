@@ -72,6 +72,18 @@ TEST(SparseFile, FoldedWritesPunchesAndReservationsMatchAStringAndAreAccountedEx
   EXPECT_LT(clients[0]->check_file_system().value().used.bytes, kKiB);
 }
 
+TEST(SparseFile, ZeroingCompletesAlthoughItsTwoPartialBlocksExceedTheCache) {
+  SimulatedCluster cluster;
+  std::string expected = make_content(4 * kBlockBytes);
+  const InodeId inode_id = add_writer(cluster, "/d").create_file("/d/file", expected).value();
+  TestClient& client = cluster.add_client({.client = {.memory_limit_bytes = 16 * kKiB}});
+
+  ASSERT_OK(allocate_range(client, inode_id, {100, 100 + (3 * kBlockBytes)}, {.is_zeroing = true}));
+
+  expected.replace(100, 3 * kBlockBytes, 3 * kBlockBytes, '\0');
+  EXPECT_TRUE(client.read_file("/d/file") == expected);
+}
+
 TEST(SparseFile, AnUnlistedHoleReadsAsZerosBeforeItsCommit) {
   constexpr uint64_t kBlockCount = 2 * (uint64_t{kMaxHoleCount} + 4);
   SimulatedCluster cluster;

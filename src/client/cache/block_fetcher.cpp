@@ -81,27 +81,32 @@ class BlockFetcher::RequestBuilder {
   uint64_t total_bytes_ = 0;
 };
 
-std::vector<SharedOutcome> BlockFetcher::fetch_blocks(Inode& inode, uint64_t first_block_index,
-                                                      uint64_t end_block_index,
+std::vector<SharedOutcome> BlockFetcher::fetch_blocks(Inode& inode, std::span<const BlockRun> runs,
                                                       bool includes_cached) {
-  end_block_index = std::min(end_block_index, get_block_count(inode.fetchable_bytes));
+  const uint64_t fetchable_block_count = get_block_count(inode.fetchable_bytes);
   RequestBuilder builder(*this, kMaxReadBytes);
-  if (includes_cached) {
-    for (uint64_t block_index = first_block_index; block_index < end_block_index; ++block_index) {
-      builder.add_block(inode, block_index);
+  for (const BlockRun& run : runs) {
+    const uint64_t end_block_index = std::min(run.end, fetchable_block_count);
+    if (includes_cached) {
+      for (uint64_t block_index = run.begin; block_index < end_block_index; ++block_index) {
+        builder.add_block(inode, block_index);
+      }
+    } else {
+      builder.add_missing_blocks(inode, run.begin, end_block_index * kBlockBytes);
     }
-  } else {
-    builder.add_missing_blocks(inode, first_block_index, end_block_index * kBlockBytes);
   }
   builder.send_requests();
 
   std::vector<SharedOutcome> outcomes;
-  requests_.visit_runs(make_block_range(inode.inode_id, first_block_index, end_block_index),
-                       [&](const KeyRange&, const SharedOutcome& outcome) {
-                         if (outcome) {
-                           outcomes.push_back(outcome);
-                         }
-                       });
+  for (const BlockRun& run : runs) {
+    requests_.visit_runs(
+        make_block_range(inode.inode_id, run.begin, std::min(run.end, fetchable_block_count)),
+        [&](const KeyRange&, const SharedOutcome& outcome) {
+          if (outcome) {
+            outcomes.push_back(outcome);
+          }
+        });
+  }
   return outcomes;
 }
 

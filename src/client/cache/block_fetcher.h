@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "client/cache/block_cache.h"
 #include "client/cache/miss_tracker.h"
 #include "client/cache/object_cache.h"
 #include "client/link/shard_requester.h"
+#include "model/block_set.h"
 #include "model/range_map.h"
 
 namespace epochfs {
@@ -18,11 +20,11 @@ class BlockFetcher {
                BlockCache& blocks)
       : context_(context), requester_(requester), cache_(cache), blocks_(blocks), misses_(cache) {}
 
-  // Requests the blocks in [first_block_index, end_block_index) that are neither cached nor in
-  // flight. With `includes_cached`, one reply delivers all of them, so that eviction cannot starve
-  // the caller. Returns the requests to wait for.
-  std::vector<SharedOutcome> fetch_blocks(Inode& inode, uint64_t first_block_index,
-                                          uint64_t end_block_index, bool includes_cached);
+  // Requests the blocks in `runs` that are neither cached nor in flight. With `includes_cached`,
+  // one reply delivers all of them, so that eviction cannot starve the caller. Returns the requests
+  // to wait for.
+  std::vector<SharedOutcome> fetch_blocks(Inode& inode, std::span<const BlockRun> runs,
+                                          bool includes_cached);
 
   // Reports a read that had to wait.
   void record_read_miss(Inode& inode, uint64_t offset, uint64_t size_bytes);

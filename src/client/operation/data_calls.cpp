@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <string>
 
 #include "client/cache/pending_change.h"
@@ -37,6 +38,15 @@ absl::InlinedVector<ByteRange, 2> get_partial_ranges(const proto::Status& status
     }
   }
   return ranges;
+}
+
+// Each of `ranges` lies within one block.
+absl::InlinedVector<BlockRun, 2> get_block_runs(std::span<const ByteRange> ranges) {
+  absl::InlinedVector<BlockRun, 2> runs;
+  for (const ByteRange& range : ranges) {
+    runs.push_back({range.begin / kBlockBytes, (range.begin / kBlockBytes) + 1});
+  }
+  return runs;
 }
 
 Result<void> authorize_write(CredentialRights rights, const proto::Access& access,
@@ -105,8 +115,9 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   if (!session_->rights.may_read(inode->access)) {
     prepare_blind_write(session_->pipeline, *inode, {offset, end_offset});
   } else if (is_head_kept || is_tail_kept) {
-    RETURN_IF_ERROR(wait_for_blocks(*inode, is_head_kept ? first_block_index : last_block_index,
-                                    (is_tail_kept ? last_block_index : first_block_index) + 1));
+    const BlockRun run{is_head_kept ? first_block_index : last_block_index,
+                       (is_tail_kept ? last_block_index : first_block_index) + 1};
+    RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
   }
   const Space cost = get_write_cost(session_->blocks, *inode, {offset, end_offset});
   const Space reservation = get_reservation_cost(inode->status);
@@ -141,10 +152,14 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   Space cost;
   absl::InlinedVector<ByteRange, 2> zeroed_ranges;
   if (options.is_zeroing) {
-    for (ByteRange part : get_partial_ranges(status, range)) {
-      if (session_->rights.may_read(inode->access)) {
+    const auto partial_ranges = get_partial_ranges(status, range);
+    const bool may_read = session_->rights.may_read(inode->access);
+    if (may_read) {
+      RETURN_IF_ERROR(wait_for_blocks(*inode, get_block_runs(partial_ranges)));
+    }
+    for (ByteRange part : partial_ranges) {
+      if (may_read) {
         const uint64_t index = part.begin / kBlockBytes;
-        RETURN_IF_ERROR(wait_for_blocks(*inode, index, index + 1));
         part.end = std::min(
             part.end, (index * kBlockBytes) + session_->blocks.get_data(*inode, index).size());
       } else {

@@ -131,9 +131,8 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
   }
   const uint64_t end_offset = offset + size_bytes;
   const bool is_first_round = state_.block_round_count == 0;
-  if (auto loaded =
-          wait_for_blocks(*inode, offset / kBlockBytes, ((end_offset - 1) / kBlockBytes) + 1);
-      !loaded) {
+  const BlockRun run{offset / kBlockBytes, get_block_count(end_offset)};
+  if (auto loaded = wait_for_blocks(*inode, {&run, 1}); !loaded) {
     if (is_first_round) {
       session_->fetcher.record_read_miss(*inode, offset, size_bytes);
     }
