@@ -81,6 +81,7 @@ struct AllocationOptions {
   bool is_zeroing = false;   // Remove the data in the range.
   bool is_reserving = true;  // Charge the space for writing the range to the file.
   bool keeps_size = false;
+  uint32_t mode_bits_to_clear = 0;  // As in WriteOptions.
 };
 
 struct SpaceUsage {
@@ -117,7 +118,8 @@ class Operation {
   virtual Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) = 0;
   virtual Result<SpaceUsage> get_space_usage() = 0;
 
-  // Each mutation is atomic. An attempt must not make another call that can wait after one.
+  // Each mutation is atomic. An attempt must not make another call that can wait after one. A
+  // change of a file's data or size removes its file capabilities.
   virtual Result<InodeView> create_object(InodeId parent_id, std::string_view name,
                                           const CreateOptions& options) = 0;
   virtual Result<InodeView> link_object(InodeId inode_id, InodeId parent_id,

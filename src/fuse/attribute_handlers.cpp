@@ -106,9 +106,8 @@ Result<void> set_attributes(FuseRequest& request, Operation& operation, InodeId 
                         (access->user_id() != caller.get_user_id() && !changes.size_bytes))) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
     }
-    // An empty request stands for chown(-1, -1), or precedes a write to a set-id file.
-    if (has_clear_flag ||
-        (field_mask == 0 && (caller.is_owner(*access) || caller.check_access(*access, W_OK)))) {
+    // An empty request stands for chown(-1, -1), or precedes a write that clears the bits itself.
+    if (has_clear_flag || (field_mask == 0 && caller.is_owner(*access))) {
       clear_set_id_bits(caller, *access, changes);
     }
     if (std::optional<PosixAcl> acl = PosixAcl::find_in(*access);

@@ -34,6 +34,7 @@ class Caller {
   [[nodiscard]] Result<void> check_changes(const proto::Access& access,
                                            const AttributeChanges& changes) const;
   [[nodiscard]] bool is_owner(const proto::Access& access) const;
+  [[nodiscard]] bool has_capability(int capability) const;
 
   // Returns the set-id bits of `access` that a write, truncation or chown by this caller removes.
   [[nodiscard]] uint32_t get_set_id_bits_to_clear(const proto::Access& access) const;
@@ -42,7 +43,6 @@ class Caller {
  private:
   [[nodiscard]] const ThreadStatus& get_thread_status() const;
   [[nodiscard]] bool is_group_member(uint32_t group_id) const;
-  [[nodiscard]] bool has_capability(int capability) const;
 
   uint32_t user_id_;
   uint32_t group_id_;

@@ -1,6 +1,7 @@
 // READ, WRITE, FALLOCATE and LSEEK.
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <unistd.h>
 
 #include <string>
@@ -9,14 +10,12 @@
 #include "fuse/fuse_channel.h"
 #include "fuse/handlers.h"
 #include "model/file_allocation.h"
-#include "model/posix_acl.h"
 #include "model/range_map.h"
 
 namespace epochfs {
 namespace {
 
 constexpr uint64_t kMinPageBytes = 4 * kKiB;
-constexpr std::string_view kCapabilityName = "security.capability";
 
 // Only a complete page can be mapped.
 void record_filled_page(FuseAdapter& adapter, InodeId inode_id) {
@@ -43,7 +42,7 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
 }
 
 // The body of a WRITE. For a write that bypasses the page cache, it also does what the kernel does
-// for the others: it removes file capabilities, keeps cached pages coherent, and honors O_DSYNC.
+// for the others: it keeps cached pages coherent and honors O_DSYNC.
 struct DataWriter {
   Result<void> operator()(FuseRequest& request, Operation& operation) {
     FuseAdapter& adapter = get_adapter(request.handle);
@@ -55,12 +54,6 @@ struct DataWriter {
     const bool must_save = file->is_direct && (flags & O_DSYNC) != 0;
     if (!is_written) {
       ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-      if (file->is_direct && find_extended_attribute(*access, kCapabilityName) != nullptr) {
-        RETURN_IF_ERROR(operation.set_attributes(
-            inode_id, {.extended_attribute = ExtendedAttributeChange{kCapabilityName}}));
-        adapter.get_runtime().post_task(make_continuation());
-        return tl::unexpected(Error{kPostponed});
-      }
       RETURN_IF_ERROR(write_data(adapter, request, operation, *file, *access));
       is_written = true;
       const KernelInode* inode = adapter.get_cache().find_inode(inode_id);
@@ -135,11 +128,19 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t of
       [=, &adapter, file_handle = info->fh](FuseRequest& request,
                                             Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(adapter.find_open_file(file_handle));
+        // The kernel has no flag for this in FALLOCATE.
+        ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+        const uint32_t set_id_bits = request.caller.get_set_id_bits_to_clear(*access);
+        const bool keeps_bits = set_id_bits == 0 || request.caller.has_capability(CAP_FSETID);
         RETURN_IF_ERROR(operation.allocate_range(
             inode_id, offset, size_bytes,
             {.is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0,
              .is_reserving = (mode & FALLOC_FL_PUNCH_HOLE) == 0,
-             .keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0}));
+             .keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
+             .mode_bits_to_clear = keeps_bits ? 0 : set_id_bits}));
+        if (!keeps_bits) {
+          adapter.get_notifier().invalidate_attributes(inode_id);
+        }
         adapter.record_change(inode_id);
         return reply_with_success(request);
       });

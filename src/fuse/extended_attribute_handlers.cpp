@@ -22,6 +22,9 @@ bool is_acl_name(std::string_view name) {
 }
 
 Result<void> validate_namespace(std::string_view name) {
+  if (name == kUserPrefix || name == kTrustedPrefix || name == kSecurityPrefix) {
+    return make_error(std::errc::invalid_argument, "extended attribute {:?} has no suffix", name);
+  }
   if (name.starts_with(kUserPrefix) || name.starts_with(kTrustedPrefix) ||
       name.starts_with(kSecurityPrefix) || is_acl_name(name)) {
     return {};

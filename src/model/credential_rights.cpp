@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::errc kDenied = std::errc::operation_not_permitted;
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
-constexpr std::string_view kCapabilityName = "security.capability";
 
 bool is_trusted_name(std::string_view name) { return name.starts_with("trusted."); }
 

@@ -16,6 +16,7 @@ namespace epochfs {
 
 // The extended attributes that hold ACLs, in the encoding of Linux. The owner, mask and other
 // entries of an access ACL mirror the mode of its object.
+inline constexpr std::string_view kCapabilityName = "security.capability";
 inline constexpr std::string_view kAccessAclName = "system.posix_acl_access";
 inline constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
 

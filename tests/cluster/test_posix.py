@@ -8,9 +8,10 @@ import shutil
 import socket
 import stat
 import subprocess
+import sys
 
 import pytest
-from posix_support import USER_ID, expect_errno, needs_root, run_as_user
+from posix_support import FILE_CAPABILITY, USER_ID, expect_errno, needs_root, run_as_user
 from system_calls import (
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_PUNCH_HOLE,
@@ -209,6 +210,28 @@ def test_change_by_other_user_clears_set_id_bits(directories, command):
 
 
 @needs_root
+def test_fallocate_through_an_inherited_descriptor_clears_set_id_bits(directory):
+    (directory / "file").touch(0o600)
+    (directory / "file").chmod(0o6600)
+    with open(directory / "file", "wb") as file:
+        command = [sys.executable, "-c", "import os; os.posix_fallocate(1, 0, 9)"]
+        subprocess.run(command, stdout=file, user=USER_ID, group=USER_ID, extra_groups=[])
+    attributes = (directory / "file").stat()
+    assert (attributes.st_size, stat.S_IMODE(attributes.st_mode)) == (9, 0o600)
+
+
+@needs_root
+@pytest.mark.parametrize(
+    "command", ["echo x >> file", "echo x 1<> file", ": > file", "fallocate -l 9 file"]
+)
+def test_change_of_content_removes_file_capabilities(directories, command):
+    (directories[0] / "file").write_text("program")
+    os.setxattr(directories[0] / "file", "security.capability", FILE_CAPABILITY)
+    subprocess.run(command, shell=True, cwd=directories[1], check=True)
+    assert os.listxattr(directories[0] / "file") == []
+
+
+@needs_root
 def test_root_keeps_set_id_bits_on_write_but_not_on_chown(directory):
     (directory / "file").touch()
     (directory / "file").chmod(0o6755)
@@ -284,14 +307,3 @@ def test_overwrite_that_restores_mtime_is_read_back(directory):
         os.utime(descriptor, (1, 1))
         os.close(descriptor)
         assert (directory / "file").read_bytes() == content
-
-
-@needs_root
-@pytest.mark.parametrize("mode", ["ab", "r+b"])
-def test_write_removes_file_capabilities(directory, mode):
-    (directory / "file").touch()
-    os.setxattr(directory / "file", "security.capability", b"\0\0\0\2\1" + bytes(15))
-    with open(directory / "file", mode) as file:
-        file.write(b"program")
-    assert os.listxattr(directory / "file") == []
-    assert (directory / "file").read_bytes() == b"program"

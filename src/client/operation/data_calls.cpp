@@ -8,6 +8,7 @@
 #include "client/cache/pending_change.h"
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
+#include "client/operation/privileges.h"
 #include "model/file_allocation.h"
 #include "model/limits.h"
 
@@ -55,7 +56,7 @@ Result<void> authorize_write(CredentialRights rights, const proto::Access& acces
     return {};
   }
   proto::Access after = access;
-  after.set_mode(access.mode() & ~mode_bits_to_clear);
+  remove_privileges(after, mode_bits_to_clear);
   return rights.authorize_update({.before = &access, .after = after, .changes_data = true});
 }
 
@@ -91,10 +92,8 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
                       data.size(), kMaxTransferBytes);
   }
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
-  const Inode* cached = session_->cache.find_inode(inode_id);
-  const bool is_mode_changed = cached != nullptr && cached->has_access &&
-                               (cached->access.mode() & options.mode_bits_to_clear) != 0;
-  check.require_object_change(inode_id, is_mode_changed);
+  check.require_object_change(
+      inode_id, has_privileges(session_->cache.find_inode(inode_id), options.mode_bits_to_clear));
   session_->grants.prepare_space(get_shard_id(inode_id), get_block_cost(data.size()));
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
@@ -125,10 +124,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   RETURN_IF_ERROR(wait_for_space(costs));
 
   Mutation mutation(*session_, check.is_edge_backed(), costs);
-  if (is_mode_changed) {
-    inode->access.set_mode(inode->access.mode() & ~options.mode_bits_to_clear);
-    mutation.change_access(*inode);
-  }
+  mutation.drop_privileges(*inode, options.mode_bits_to_clear);
   mutation.write_data(*inode, offset, data);
   inode->status.set_reserved_bytes((reservation - cost).bytes);
   return offset;
@@ -142,10 +138,11 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   }
   RETURN_IF_ERROR(check_file_range(offset, size_bytes));
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
-  check.require_object_change(inode_id, false);
+  check.require_object_change(
+      inode_id, has_privileges(session_->cache.find_inode(inode_id), options.mode_bits_to_clear));
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
-  RETURN_IF_ERROR(authorize_write(session_->rights, inode->access, 0));
+  RETURN_IF_ERROR(authorize_write(session_->rights, inode->access, options.mode_bits_to_clear));
   const ByteRange range{offset, offset + size_bytes};
 
   proto::Status status = inode->status;
@@ -184,6 +181,7 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   RETURN_IF_ERROR(wait_for_space(costs));
 
   Mutation mutation(*session_, check.is_edge_backed(), costs);
+  mutation.drop_privileges(*inode, options.mode_bits_to_clear);
   mutation.change_content(*inode);
   for (const ByteRange& part : zeroed_ranges) {
     mutation.write_data(*inode, part.begin, std::string(part.end - part.begin, '\0'));

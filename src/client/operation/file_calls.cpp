@@ -5,6 +5,7 @@
 #include "client/operation/extended_attributes.h"
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
+#include "client/operation/privileges.h"
 #include "model/limits.h"
 
 namespace epochfs {
@@ -14,6 +15,9 @@ Result<proto::Access> apply_access_changes(proto::Access access, const Attribute
   access.set_mode(changes.mode.value_or(access.mode()) & kModeMask);
   access.set_user_id(changes.user_id.value_or(access.user_id()));
   access.set_group_id(changes.group_id.value_or(access.group_id()));
+  if (changes.size_bytes) {
+    remove_privileges(access, 0);
+  }
   if (changes.extended_attribute) {
     RETURN_IF_ERROR(change_extended_attribute(*changes.extended_attribute, access));
   }
@@ -27,7 +31,8 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   RETURN_IF_ERROR(check_file_range(0, changes.size_bytes.value_or(0)));
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
   const bool is_access_changed =
-      changes.mode || changes.user_id || changes.group_id || changes.extended_attribute;
+      changes.mode || changes.user_id || changes.group_id || changes.extended_attribute ||
+      (changes.size_bytes && has_privileges(session_->cache.find_inode(inode_id), 0));
   check.require_object_change(inode_id, is_access_changed);
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode,

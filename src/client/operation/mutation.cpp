@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "client/operation/privileges.h"
 #include "model/limits.h"
 
 namespace epochfs {
@@ -78,6 +79,13 @@ void Mutation::change_access(Inode& inode) {
   session_.cache.update_access_bytes(inode);
   epoch_.record_access_change(inode);
   inode.status.set_change_time_ns(time_ns_);
+}
+
+void Mutation::drop_privileges(Inode& inode, uint32_t mode_bits) {
+  if (has_privileges(&inode, mode_bits)) {
+    remove_privileges(inode.access, mode_bits);
+    change_access(inode);
+  }
 }
 
 void Mutation::change_content(Inode& inode) {

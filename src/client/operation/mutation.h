@@ -33,6 +33,8 @@ class Mutation {
   // Each sets the change time. Call change_access after modifying inode.access.
   void change_status(Inode& inode);
   void change_access(Inode& inode);
+  // Applies remove_privileges. Changes nothing unless has_privileges holds.
+  void drop_privileges(Inode& inode, uint32_t mode_bits);
   // Each sets the modification time too. The blocks that a write covers in part must be loaded.
   void change_content(Inode& inode);
   void resize_file(Inode& inode, uint64_t size_bytes);
