@@ -85,6 +85,7 @@ void KernelCache::record_name(InodeId parent_id, std::string_view name, InodeId 
                               TimePoint now, TimePoint expiry_time) {
   record_alias(parent_id, name, child_id);
   const Key key = make_entry_key(parent_id, name);
+  record_name_key(child_id, key);
   if (const auto cached = find_name(key, name); cached != names_.end()) {
     cached->second.child_id = child_id;
     cached->second.is_being_evicted = false;
@@ -112,6 +113,7 @@ void KernelCache::move_name(InodeId source_parent_id, std::string_view source_na
                             bool is_exchange) {
   const auto insert_name = [this](InodeId parent_id, std::string_view name, CachedName cached) {
     record_alias(parent_id, name, cached.child_id);
+    record_name_key(cached.child_id, make_entry_key(parent_id, name));
     cached.name = name;
     cached.is_being_evicted = false;
     names_.emplace(make_entry_key(parent_id, name), std::move(cached));
@@ -146,6 +148,9 @@ StaleState KernelCache::take_stale_state(const std::vector<KeyRange>& ranges, Ti
       collect_name(cached->first.inode_id, std::move(cached->second), now, state);
       cached = names_.erase(cached);
     }
+  }
+  for (const KeyRange& range : ranges) {
+    collect_names_of_inodes(range, now, state);
   }
   return state;
 }
@@ -219,6 +224,21 @@ bool KernelCache::is_idle_file(InodeId inode_id) {
   return inode != nullptr && !inode->is_directory && inode->open_count == 0;
 }
 
+void KernelCache::record_name_key(InodeId child_id, const Key& key) {
+  KernelInode* child = child_id == 0 ? nullptr : find_inode(child_id);
+  if (child == nullptr) {
+    return;
+  }
+  auto& keys = child->name_keys;
+  if (keys.size() == keys.capacity()) {
+    const auto is_unneeded = [&](const Key& other) {
+      return other == key || !names_.contains(other);
+    };
+    keys.erase(std::remove_if(keys.begin(), keys.end(), is_unneeded), keys.end());
+  }
+  keys.push_back(key);
+}
+
 void KernelCache::record_alias(InodeId parent_id, std::string_view name, InodeId child_id) {
   if (const auto alias = aliases_.find(child_id); alias != aliases_.end()) {
     alias->second.parent_id = parent_id;
@@ -272,6 +292,32 @@ void KernelCache::collect_inodes(const KeyRange& range, StaleState& state) const
     }
     if (has_status && inode.was_opened) {
       state.files_with_pages.push_back(inode_id);
+    }
+  }
+}
+
+// For chmod, chown, utimensat and the sticky bit, the kernel uses its cached owner even after the
+// attributes were invalidated. An expired name makes the path walk refresh it.
+void KernelCache::collect_names_of_inodes(const KeyRange& range, TimePoint now, StaleState& state) {
+  for (auto entry = inodes_.lower_bound(range.begin.inode_id);
+       entry != inodes_.end() && Key{entry->first, kAccessPosition} < range.end; ++entry) {
+    if (!range.contains(Key{entry->first, kAccessPosition})) {
+      continue;
+    }
+    for (const Key& key : entry->second.name_keys) {
+      for (auto [name, end] = names_.equal_range(key); name != end; ++name) {
+        CachedName& cached = name->second;
+        if (cached.child_id != entry->first || cached.expiry_time <= now ||
+            !inodes_.contains(key.inode_id)) {
+          continue;
+        }
+        if (!state.live_names.contains(key.inode_id)) {
+          state.inodes.push_back({.inode_id = key.inode_id});
+        }
+        StaleNames& stale = state.live_names[key.inode_id];
+        stale.names.push_back({.name = cached.name, .is_expire_only = true});
+        stale.expiry_time = std::max(stale.expiry_time, std::exchange(cached.expiry_time, now));
+      }
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <optional>
@@ -19,6 +20,8 @@ namespace epochfs {
 struct KernelInode {
   uint64_t lookup_count = 0;
   uint64_t change_count = 0;  // Local mutations of its data or attributes.
+  // The keys of its cached names. Some may be outdated or repeated.
+  absl::InlinedVector<Key, 1> name_keys;
   uint32_t open_count = 0;
   uint32_t read_write_count = 0;  // Descriptors that allow a writable shared mapping.
   uint32_t write_back_count = 0;  // Write-backs in progress.
@@ -110,10 +113,12 @@ class KernelCache {
   [[nodiscard]] Names::iterator find_name(const Key& key, std::string_view name);
   [[nodiscard]] std::optional<CachedName> take_name(InodeId parent_id, std::string_view name);
   [[nodiscard]] bool is_idle_file(InodeId inode_id);
+  void record_name_key(InodeId child_id, const Key& key);
   void record_alias(InodeId parent_id, std::string_view name, InodeId child_id);
   void sweep_names(TimePoint now);
   void sweep_directories();
   void collect_inodes(const KeyRange& range, StaleState& state) const;
+  void collect_names_of_inodes(const KeyRange& range, TimePoint now, StaleState& state);
   void collect_name(InodeId parent_id, CachedName cached, TimePoint now, StaleState& state);
 
   uint64_t max_name_count_;

@@ -1,5 +1,6 @@
 """Kernel caches never hide another mount's changes, and recalls never deadlock."""
 
+import errno
 import mmap
 import os
 import signal
@@ -10,7 +11,7 @@ from threading import Barrier, Event
 
 import pytest
 from harness import TIMEOUT_SECONDS, wait_until
-from posix_support import needs_root, run_as_user
+from posix_support import USER_ID, expect_errno, needs_root, run_as_user
 
 
 def run_concurrently(function, argument_lists):
@@ -104,6 +105,32 @@ def test_tightened_mode_applies_at_once(directories):
     assert run_as_user(directories[1], "cat child/file").stdout == "public"
     (directories[0] / "child").chmod(0o700)
     assert "Permission denied" in run_as_user(directories[1], "cat child/file").stderr
+
+
+@needs_root
+def test_new_owner_may_change_the_mode_at_once(directories):
+    (directories[0] / "file").touch()
+    os.chown(directories[1] / "file", USER_ID, -1)
+    # The chmod program would refresh the attributes with a stat.
+    command = "python3 -c 'import os; os.chmod(\"file\", 0o600)'"
+    assert run_as_user(directories[0], command).stderr == ""
+
+
+@needs_root
+def test_former_owner_cannot_change_the_mode_through_a_descriptor(directories):
+    (directories[0] / "file").touch(0o600)
+    os.chown(directories[0] / "file", USER_ID, USER_ID)
+    descriptor = os.open(directories[1] / "file", os.O_RDONLY)
+    os.chown(directories[0] / "file", 0, 0)
+    # This mount gets its leases back without a refresh of the kernel's attributes.
+    os.setxattr(descriptor, "security.test", b"")
+    os.seteuid(USER_ID)
+    try:
+        with expect_errno(errno.EPERM):
+            os.fchmod(descriptor, 0o666)
+    finally:
+        os.seteuid(0)
+        os.close(descriptor)
 
 
 def test_store_to_a_mapping_is_written_back_on_recall(directories):

@@ -101,6 +101,14 @@ TEST_F(KernelCacheTest, PagesAreStaleOnlyWithTheStatusKeyOfAnOpenedFile) {
       ElementsAre(kFileId));
 }
 
+TEST_F(KernelCacheTest, AccessKeyExpiresEveryNameOfTheInode) {
+  cache.record_name(kDirectoryId, "link", kFileId, kNow, kExpiryTime);
+  cache.move_name(kRootInodeId, "file", kDirectoryId, "moved", /*is_exchange=*/false);
+  EXPECT_THAT(
+      take_live_names(make_key_range(kFileId, kAccessPosition), kDirectoryId),
+      UnorderedElementsAre(NameNotification{"link", true}, NameNotification{"moved", true}));
+}
+
 TEST_F(KernelCacheTest, RenamedNameIsRecalledByItsNewKey) {
   cache.move_name(kRootInodeId, "file", kDirectoryId, "moved", /*is_exchange=*/false);
   EXPECT_THAT(take_live_names(make_name_range(kRootInodeId, "file"), kRootInodeId), IsEmpty());
