@@ -4,8 +4,8 @@
 set -euo pipefail
 
 missing_packages=()
-while read -r group package; do
-  if [[ -n $group && " $* " == *" $group "* &&
+while read -r group package program; do
+  if [[ -n $group && " $* " == *" $group "* && (-z $program || -z $(command -v "$program")) &&
     $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
     missing_packages+=("$package")
   fi
