@@ -76,6 +76,19 @@ TEST_F(CheckTest, ARepeatedStartRequestNamesOtherSnapshots) {
   EXPECT_NE(start_check(), first_check_id);
 }
 
+TEST_F(CheckTest, APartThatHasNotReachedItsShardIsOnlyAWarning) {
+  cluster_.get_network().set_message_filter(
+      [](const auto&, const auto&, const proto::Message& message) {
+        return !message.peer_request().has_apply();
+      });
+  ASSERT_OK(client_.link_file("/d/small", "/remote/small"));
+  ASSERT_OK(client_.flush_mutations());
+
+  const CheckReport report = run_check();
+  EXPECT_THAT(report.defects, IsEmpty());
+  EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("being applied")));
+}
+
 TEST_F(CheckTest, FindsAMissingEntry) {
   damage_records([&](RecordStore& records) {
     records.erase_record(encode_entry_key(directory_id_, "small"));

@@ -13,7 +13,7 @@ struct CheckReport {
   Space used;
   uint64_t compared_replica_count = 0;
   std::vector<std::string> defects;
-  std::vector<std::string> warnings;  // Replicas that could not be compared.
+  std::vector<std::string> warnings;  // What could not be checked.
 };
 
 }  // namespace epochfs

@@ -12,7 +12,7 @@ namespace epochfs {
 namespace {
 
 constexpr int kMaxRoundCount = 3;
-// Far longer than a committed batch takes to reach its other shards, even across an election.
+// The shards take their snapshots at different times, so a defect counts only if it persists.
 constexpr Duration kRoundDelay = std::chrono::seconds(3);
 
 std::string append_version(const std::string& defect, const proto::Version& version) {
@@ -71,11 +71,22 @@ void FileSystemCheck::start_round() {
 void FileSystemCheck::finish_round() {
   CheckReport report;
   std::vector<proto::RemoteLink> links;
+  std::set<InodeId> pending_ids;
   for (const auto& shard : shards_) {
     if (const Result<void> result = shard->collect_findings(report, links); !result) {
       std::exchange(on_done_, nullptr)(tl::unexpected(result.error()));
       return;
     }
+    shard->collect_pending_ids(pending_ids);
+  }
+  const auto is_pending = [&](const proto::RemoteLink& link) {
+    return pending_ids.contains(link.parent_id()) || pending_ids.contains(link.child_id());
+  };
+  if (std::erase_if(links, is_pending) != 0) {
+    report.warnings.push_back(
+        fmt::format("the links of {} objects were not checked, because their committed changes are "
+                    "being applied",
+                    pending_ids.size()));
   }
   std::set<std::string> defects = find_remote_link_defects(links);
   if (round_count_++ > 0) {

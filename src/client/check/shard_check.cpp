@@ -145,4 +145,8 @@ Result<void> ShardCheck::collect_findings(CheckReport& report,
   return {};
 }
 
+void ShardCheck::collect_pending_ids(std::set<InodeId>& inode_ids) const {
+  inode_ids.insert(findings_->pending_inode_ids().begin(), findings_->pending_inode_ids().end());
+}
+
 }  // namespace epochfs

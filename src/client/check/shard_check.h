@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,9 @@ class ShardCheck {
   // Adds the shard's findings to `report` and its remote links to `links`. Fails if no replica
   // could check the records.
   Result<void> collect_findings(CheckReport& report, std::vector<proto::RemoteLink>& links);
+  // Adds the objects on other shards whose committed changes may not be applied yet. Call it after
+  // collect_findings has succeeded.
+  void collect_pending_ids(std::set<InodeId>& inode_ids) const;
 
  private:
   struct Replica {

@@ -7,6 +7,7 @@
 #include "model/limits.h"
 #include "model/name.h"
 #include "model/space.h"
+#include "proto/peer.pb.h"
 #include "server/check/defect_list.h"
 #include "server/check/link_checker.h"
 #include "server/participant/record_format.h"
@@ -32,6 +33,7 @@ class RecordChecker {
     scan_prefix(RecordPrefix::kBlock, &RecordChecker::check_block);
     scan_prefix(RecordPrefix::kBlockLength, &RecordChecker::count_block_length);
     scan_prefix(RecordPrefix::kOrphan, &RecordChecker::check_orphan_marker);
+    scan_prefix(RecordPrefix::kOutbox, &RecordChecker::list_pending_objects);
     if (unmatched_length_count_ != 0) {
       add_defect(report_, "{} block lengths have no block", unmatched_length_count_);
     }
@@ -159,6 +161,17 @@ class RecordChecker {
     ASSIGN_OR_RETURN(const proto::Object orphan, read_object(inode_id));
     if (!orphan.access().parent_ids().empty()) {
       return make_defect("the object has a parent but is listed as an orphan");
+    }
+    return {};
+  }
+
+  Result<void> list_pending_objects(std::string_view /*key*/, std::string_view value) {
+    proto::BatchPart part;
+    if (!part.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
+      return make_defect("an outbox record is malformed");
+    }
+    for (const proto::ObjectChange& change : part.change_set().objects()) {
+      report_.add_pending_inode_ids(change.inode_id());
     }
     return {};
   }
