@@ -10,3 +10,6 @@ file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_test ${test_sources})
 target_link_libraries(simulation_test PRIVATE epochfs_simulation GTest::gmock GTest::gtest_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+# Sanitizers make a seed about ten times slower.
+target_compile_definitions(
+  simulation_test PRIVATE EPOCHFS_SEEDS_PER_GROUP=$<IF:$<BOOL:${EPOCHFS_SANITIZERS}>,5,50>)

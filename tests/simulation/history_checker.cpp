@@ -42,9 +42,11 @@ class HistoryChecker {
  private:
   Result<void> check_body(const HistoryEvent& event, const CallEvent& call) {
     const Loss* loss = find_unacknowledged_loss(event);
-    const PermittedErrors permitted_errors = {.is_stale_permitted = call.uses_expired_reference,
-                                              .is_no_space_permitted = facts_.capacity_bytes != 0,
-                                              .is_io_error_permitted = loss != nullptr};
+    const PermittedErrors permitted_errors = {
+        .is_stale_permitted = call.uses_expired_reference,
+        .is_denial_permitted = facts_.is_credential_restricted,
+        .is_no_space_permitted = facts_.capacity_bytes != 0,
+        .is_io_error_permitted = loss != nullptr};
     if (call.sequence != 0 && loss != nullptr && loss->session_id != event.session_id) {
       return make_violation("P3: accepted although session_id={} lost sequence={}",
                             loss->session_id, loss->first_sequence);

@@ -12,6 +12,7 @@ struct HistoryFacts {
   // The final watermark of each session. A mutation after it is lost.
   std::map<SessionId, Sequence> committed_sequences;
   uint64_t capacity_bytes = 0;  // 0 if space cannot run out.
+  bool is_credential_restricted = false;
 };
 
 // Checks the promises:

@@ -14,6 +14,7 @@ namespace epochfs {
 // The errors that the circumstances of a call permit, besides those that the state requires.
 struct PermittedErrors {
   bool is_stale_permitted = false;     // ESTALE for an orphan that no reference protects.
+  bool is_denial_permitted = false;    // EACCES for such an orphan, which has no path to search.
   bool is_no_space_permitted = false;  // ENOSPC for a mutation that can add to the usage.
   bool is_io_error_permitted = false;  // EIO for a mutation.
 };

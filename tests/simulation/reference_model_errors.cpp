@@ -118,7 +118,8 @@ bool ReferenceModel::is_error_permitted(const FileSystemCall& call, errc error,
   const auto is_orphan = [&](InodeId inode_id) {
     return objects_.contains(inode_id) && objects_.at(inode_id).is_orphan();
   };
-  if (error == kStale) {
+  if (error == kStale ||
+      (error == errc::permission_denied && permitted_errors.is_denial_permitted)) {
     return permitted_errors.is_stale_permitted &&
            (is_orphan(call.inode_id) || is_orphan(call.other_id));
   }

@@ -209,7 +209,8 @@ class Simulation {
     if (auditor_) {
       auditor_->get_test_client().crash_client();
     }
-    HistoryFacts facts{.capacity_bytes = scenario_.cluster.capacity_bytes};
+    HistoryFacts facts{.capacity_bytes = scenario_.cluster.capacity_bytes,
+                       .is_credential_restricted = scenario_.credential.has_value()};
     for (const SessionId session_id : recording_.session_ids) {
       RETURN_IF_ERROR(poll_until_success(cluster_, liveness_timeout_, [&]() -> Result<void> {
         ASSIGN_OR_RETURN(const proto::SessionState state, cluster_.query_session(session_id));

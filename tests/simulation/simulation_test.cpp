@@ -6,7 +6,7 @@
 namespace epochfs {
 namespace {
 
-constexpr uint64_t kSeedsPerGroup = 50;
+constexpr uint64_t kSeedsPerGroup = EPOCHFS_SEEDS_PER_GROUP;
 constexpr uint64_t kGroupCount = 8;
 
 class Simulation : public testing::TestWithParam<uint64_t> {

@@ -151,8 +151,16 @@ void WorkloadClient::start_lock(Thread& thread) {
   }
   lock.range.mode = random.draw_chance(30) ? proto::LOCK_MODE_SHARED : proto::LOCK_MODE_EXCLUSIVE;
   const LockAction action = random.draw_chance(30) ? LockAction::kTry : LockAction::kWait;
-  get_test_client().get_client().add_reference(kRootInodeId);
-  const auto attempt = [this, lock, action](Operation& operation) {
+  thread.has_root_reference = false;
+  const auto attempt = [this, &thread, lock, action](Operation& operation) {
+    // Like the kernel, it opens the object before it locks it.
+    if (!thread.has_root_reference) {
+      if (client_.perform_call(operation, {.inode_id = kRootInodeId}).error == kWouldBlock) {
+        return false;
+      }
+      get_test_client().get_client().add_reference(kRootInodeId);
+      thread.has_root_reference = true;
+    }
     const auto conflict = operation.lock_range(lock, action);
     if (!conflict && conflict.error().code == kWouldBlock) {
       return false;
@@ -169,7 +177,9 @@ void WorkloadClient::start_lock(Thread& thread) {
   start_operation(attempt, [this, &thread, lock] {
     get_test_client().get_process().start_timer(
         world_.get_random().draw_duration(Duration(0), kMaxLockDuration), [this, &thread, lock] {
-          release_lock(lock);
+          if (thread.has_root_reference) {
+            release_lock(lock);
+          }
           schedule_action(thread);
         });
   });

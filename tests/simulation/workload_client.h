@@ -37,6 +37,7 @@ class WorkloadClient {
     std::vector<ObjectHandle> handles;
     uint64_t remaining_burst_length = 0;
     std::optional<size_t> save_start_index;
+    bool has_root_reference = false;  // For the current lock.
   };
 
   void shut_down_when_idle();
