@@ -153,18 +153,20 @@ TEST_F(Confidentiality, APrivateFileShowsItsAttributesButNoDataOrAttributeValues
 TEST_F(Confidentiality, ALookupThatRacesWithAnUnlinkIsNotDenied) {
   TestClient& owner = *administrators[1];
   TestClient& user = add_user();
-  commit_directory(0, "/top", 0755);
-  for (Duration delay = 0ms; delay < 400ms; delay += 10ms) {
+  const InodeId top_id = commit_directory(1, "/top", 0755);
+  for (Duration delay = 0ms; delay < 100ms; delay += 5ms) {
     // The open file outlives its name, and is then out of the user's reach.
     const InodeId file_id = commit_file(1, "/top/file", 0644);
     owner.get_client().add_reference(file_id);
-    const auto lookup = user.start_attempt(
-        [](Operation& operation) { return resolve_path(operation, "/top/file"); });
+    // The user keeps the name, and must request the attributes again.
+    ASSERT_OK(user.get_attributes("/top/file"));
+    ASSERT_OK(owner.set_attributes("/top/file", {.mode = 0444}));
+    const auto unlink = owner.start_attempt(
+        [&](Operation& operation) { return operation.unlink_file(top_id, "file"); });
     cluster.run_for(delay);
-    ASSERT_OK(owner.unlink_file("/top/file"));
-    ASSERT_TRUE(cluster.get_world().run_until([&] { return lookup->has_value(); }, 60s));
-    EXPECT_THAT(**lookup,
+    EXPECT_THAT(user.get_attributes("/top/file"),
                 testing::AnyOf(Succeeds(), FailsWith(std::errc::no_such_file_or_directory)));
+    ASSERT_TRUE(cluster.get_world().run_until([&] { return unlink->has_value(); }, 60s));
   }
 }
 

@@ -213,7 +213,7 @@ Result<Inode*> OperationAttempt::get_inode(InodeId inode_id) {
 }
 
 Result<Inode*> OperationAttempt::get_directory(InodeId inode_id) {
-  const Result<Inode*> inode = get_inode(inode_id);
+  Result<Inode*> inode = get_inode(inode_id);
   if (inode && !(*inode)->is_directory()) {
     return make_error(std::errc::not_a_directory, "inode_id={} is not a directory", inode_id);
   }
