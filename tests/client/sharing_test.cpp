@@ -36,6 +36,25 @@ TEST(Sharing, AColdReaderFetchesALeasedTreeInFewRequests) {
   EXPECT_LT(reader.get_status().block_request_count, 50);
 }
 
+TEST(Sharing, ATraversalOfATreeThatExceedsTheCacheDoesNotRefetchWhatItPassed) {
+  SimulatedCluster cluster;
+  create_tree(add_writer(cluster, "/d"));
+  const auto measure_traversal = [&](uint64_t memory_limit_bytes) {
+    TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = memory_limit_bytes}});
+    std::vector<std::string> directories = reader.list_directory("/d").value();
+    std::ranges::sort(directories, {}, get_entry_position);  // The order of readdir.
+    for (const std::string& directory : directories) {
+      for (int file_index = 0; file_index < kFileCount; ++file_index) {
+        EXPECT_TRUE(reader.get_attributes(fmt::format("/d/{}/{}", directory, file_index)));
+      }
+    }
+    return reader.get_status().wan_received_bytes;
+  };
+
+  const uint64_t unlimited_bytes = measure_traversal(kGiB);
+  EXPECT_LT(measure_traversal(2 * kMiB), 2 * unlimited_bytes);
+}
+
 TEST(Sharing, AColdClientDeletesALeasedTreeInFewRequests) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d");

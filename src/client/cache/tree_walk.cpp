@@ -22,7 +22,18 @@ void walk_outward(const ObjectCache& cache, InodeId directory_id, InodeId scope_
       const Inode& directory = *stack.back();
       stack.pop_back();
       const auto stack_size = static_cast<std::ptrdiff_t>(stack.size());
-      for (const auto& [key, target] : directory.entries) {
+      const auto& entries = directory.entries;
+      auto entry = entries.begin();
+      if (&directory == top && finished_id != 0) {
+        entry = std::find_if(entry, entries.end(), [&](const auto& element) {
+          return element.second.child_id == finished_id;
+        });
+      }
+      for (size_t count = 0; count < entries.size(); ++count, ++entry) {
+        if (entry == entries.end()) {
+          entry = entries.begin();
+        }
+        const EntryTarget& target = entry->second;
         const WalkAction action =
             target.child_id == finished_id ? WalkAction::kSkip : visitor(target);
         if (action == WalkAction::kStop || ++visit_count > kMaxVisitCount) {
