@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
-#include <sched.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <cerrno>
 #include <chrono>
 
+#include "base/cpu_count.h"
 #include "fuse/kernel_protocol.h"
 
 namespace epochfs {
@@ -24,12 +24,6 @@ constexpr uint32_t kMaxDefaultWorkerCount = 8;
 constexpr Duration kDefaultBusyPollDuration = std::chrono::microseconds(50);
 // With fewer CPUs, a polling thread takes the time of its callers.
 constexpr uint32_t kMinBusyPollCpuCount = 4;
-
-uint32_t get_cpu_count() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus)
-                                                        : std::thread::hardware_concurrency();
-}
 
 ssize_t read_message(int descriptor, void* buffer, size_t size_bytes, void* /*context*/) {
   return read(descriptor, buffer, size_bytes);
@@ -57,7 +51,10 @@ Result<std::unique_ptr<FuseChannel>> FuseChannel::create(Serializer serializer,
     fuse_opt_add_arg(&arguments, argument);
   }
   if (operations.init == nullptr) {
-    operations.init = negotiate_capabilities;
+    operations.init = [](void* context, fuse_conn_info* connection) {
+      negotiate_capabilities(context, connection);
+      connection->max_write = static_cast<FuseChannel*>(context)->options_.max_write_bytes;
+    };
   }
   channel->session_ = fuse_session_new(&arguments, &operations, sizeof(operations), channel.get());
   fuse_opt_free_args(&arguments);

@@ -28,6 +28,7 @@ namespace epochfs {
 struct FuseChannelOptions {
   std::string mount_options;  // Comma-separated, as libfuse takes them.
   uint32_t max_worker_count = 1;
+  uint32_t max_write_bytes = kMiB;  // At most 1 MiB. The kernel splits larger writes and reads.
   // How long a worker polls for the next request before it sleeps. Most of the cost of a request is
   // the wake-up of a sleeping thread.
   Duration busy_poll_duration{};

@@ -14,6 +14,8 @@ inline constexpr uint64_t kMinMemoryLimitBytes = 64 * kMiB;
 struct MemoryBudget {
   uint32_t worker_count = 0;       // Threads that serve the kernel.
   uint32_t bulk_thread_count = 0;  // Threads that compress and encrypt.
+  // Each blocked writer holds one request, and an epoch may exceed its size by one.
+  uint32_t max_write_bytes = 0;
   uint64_t client_bytes = 0;
   uint64_t kernel_name_count = 0;  // See KernelCache.
 };

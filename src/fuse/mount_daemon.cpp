@@ -95,6 +95,7 @@ Result<void> MountDaemon::start_client() {
   ASSIGN_OR_RETURN(ClientOptions client_options, make_client_options());
   NetworkNodeOptions network_options = options_.network;
   network_options.bulk_thread_count = budget_.bulk_thread_count;
+  network_options.is_latency_critical = options_.mount.busy_poll_duration != Duration::zero();
   ASSIGN_OR_RETURN(network_, NetworkNode::create(network_options));
   runtime_ = &network_->create_runtime(0);
   ASSIGN_OR_RETURN(channel_,
@@ -197,6 +198,7 @@ Result<FuseChannelOptions> MountDaemon::make_channel_options() {
   return FuseChannelOptions{
       .mount_options = absl::StrJoin(kernel_options, ","),
       .max_worker_count = mount.worker_count.value_or(budget_.worker_count),
+      .max_write_bytes = budget_.max_write_bytes,
       .busy_poll_duration = mount.busy_poll_duration.value_or(get_default_busy_poll_duration()),
       .on_unmounted = [this] {
         is_unmounted_ = true;

@@ -70,9 +70,11 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
   auto message = std::make_shared<proto::Message>();
   proto::EdgeAppendRequest& request = *message->mutable_edge_append();
   request.set_committed_sequence(backlog_.get_committed_sequence());
+  // Each edge may hold its own copy of the message and of its encoding.
+  const uint64_t append_bytes = std::min(kAppendBytes, context_.get_backlog_limit_bytes() / 32);
   const auto first = backlog_.find_epoch_after(sent_sequence_);
   for (auto epoch = first; epoch != backlog_.get_epochs().end() &&
-                           epoch->begin_offset_bytes - first->begin_offset_bytes < kAppendBytes;
+                           epoch->begin_offset_bytes - first->begin_offset_bytes <= append_bytes;
        ++epoch) {
     proto::EdgeEpoch& copy = *request.add_epochs();
     copy.set_first_sequence(epoch->first_sequence);

@@ -68,7 +68,7 @@ OpenEpoch& EpochPipeline::begin_sequence(bool is_edge_backed) {
 
 void EpochPipeline::end_mutation() {
   if (open_epoch_.get_size_bytes() >=
-      std::min(context_.options.epoch_bytes, context_.get_data_limit_bytes() / 2)) {
+      std::min(context_.options.epoch_bytes, context_.get_data_limit_bytes() / 4)) {
     seal_epoch();
   }
 }

@@ -1,0 +1,91 @@
+"""-o memory_limit bounds the peak resident size of the mount daemon."""
+
+import filecmp
+import os
+import random
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+LIMIT_MIB = 64
+THREAD_COUNT = 4
+KERNEL_RELEASE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    options = f"memory_limit={LIMIT_MIB}MiB,close=async"
+    return start_cluster(servers=1, rtt="10ms", bandwidth="200Mbit", mount_options=options)
+
+
+def check_peak_resident_sizes(cluster):
+    for name in ("mount-0", "mount-1"):
+        status = Path(f"/proc/{cluster.get_pid(name)}/status").read_text()
+        peak_mib = int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) / 1024
+        print(f"{name} peaked at {peak_mib:.1f} MiB")
+        assert peak_mib <= LIMIT_MIB
+
+
+def run_in_threads(function):
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        return list(executor.map(function, map(str, range(THREAD_COUNT))))
+
+
+def create_tree(root, create_leaf):
+    """Returns the number of leaves, whose records together exceed the limit."""
+    directory_count, leaves_per_directory = 250, 100
+
+    def create_subtree(name):
+        for directory_index in range(directory_count):
+            directory = root / name / str(directory_index)
+            directory.mkdir(parents=True)
+            for index in range(leaves_per_directory):
+                create_leaf(directory / f"leaf-with-a-long-name-{index}")
+
+    run_in_threads(create_subtree)
+    return THREAD_COUNT * directory_count * leaves_per_directory
+
+
+def find_leaves(root, *conditions):
+    return subprocess.check_output(["find", root, "-name", "leaf-*", *conditions]).splitlines()
+
+
+def test_many_files_then_large_files_on_a_slow_link(cluster, tmp_path):
+    writer, reader = cluster.mounts
+    file_count = create_tree(writer, lambda path: path.write_bytes(b"x" * 200))
+    assert len(find_leaves(reader, "-size", "200c")) == file_count
+    check_peak_resident_sizes(cluster)
+
+    # The metadata caches stay full meanwhile.
+    writer, reader = writer / "large", reader / "large"
+    writer.mkdir()
+    content = random.Random(1).randbytes(LIMIT_MIB * 2**20 * 3 // 4)
+    (tmp_path / "expected").write_bytes(content)
+
+    run_in_threads(lambda name: (writer / name).write_bytes(content))
+    results = run_in_threads(lambda name: filecmp.cmp(reader / name, tmp_path / "expected", False))
+
+    assert results == [True] * THREAD_COUNT
+    check_peak_resident_sizes(cluster)
+
+
+@pytest.mark.skipif(KERNEL_RELEASE < (6, 18), reason="the kernel cannot prune directories")
+def test_many_directories_and_the_working_directory_survives(cluster):
+    writer, reader = cluster.mounts
+    (writer / "current").mkdir()
+
+    with subprocess.Popen(
+        ["sh", "-c", "read line; /bin/pwd -P"],
+        cwd=writer / "current",
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as shell:
+        directory_count = create_tree(writer, Path.mkdir)
+        assert shell.communicate()[0] == f"{writer}/current\n"
+
+    assert len(find_leaves(reader, "-empty")) == directory_count
+    check_peak_resident_sizes(cluster)
