@@ -85,6 +85,7 @@ void FaultInjector::register_hosts() {
   };
   const SimulatedClusterOptions& options = scenario_.cluster;
   std::vector<SimulatedHost*> hosts;
+  hosts.reserve(options.server_count);
   for (ServerId server_id = 0; server_id < options.server_count; ++server_id) {
     hosts.push_back(&cluster_.get_server(server_id));
   }
