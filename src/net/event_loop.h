@@ -18,7 +18,8 @@ namespace epochfs {
 // that is not marked thread-safe requires that mutex, except after stop.
 class EventLoop {
  public:
-  explicit EventLoop(const std::string& name) : thread_(name, 1) {}
+  EventLoop(const std::string& name, Duration busy_poll_duration)
+      : thread_(name, 1, busy_poll_duration) {}
 
   // Thread-safe. See ThreadedRuntime::run_serialized.
   void run_serialized(absl::FunctionRef<void()> function);
