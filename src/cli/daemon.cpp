@@ -68,7 +68,6 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
                             proto::Role role, const NodeIdentity& identity) {
   configure_process();
   NetworkNodeOptions network_options = options.network;
-  network_options.is_latency_critical = role == proto::ROLE_EDGE;
   if (network_options.listen_address.empty()) {
     network_options.listen_address = address;
   }

@@ -95,7 +95,6 @@ Result<void> MountDaemon::start_client() {
   ASSIGN_OR_RETURN(ClientOptions client_options, make_client_options());
   NetworkNodeOptions network_options = options_.network;
   network_options.bulk_thread_count = budget_.bulk_thread_count;
-  network_options.is_latency_critical = options_.mount.busy_poll_duration != Duration::zero();
   ASSIGN_OR_RETURN(network_, NetworkNode::create(network_options));
   runtime_ = &network_->create_runtime(0);
   ASSIGN_OR_RETURN(channel_,

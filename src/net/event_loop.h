@@ -18,8 +18,7 @@ namespace epochfs {
 // that is not marked thread-safe requires that mutex, except after stop.
 class EventLoop {
  public:
-  EventLoop(const std::string& name, Duration busy_poll_duration)
-      : thread_(name, 1, busy_poll_duration) {}
+  explicit EventLoop(const std::string& name) : thread_(name, 1) {}
 
   // Thread-safe. See ThreadedRuntime::run_serialized.
   void run_serialized(absl::FunctionRef<void()> function);

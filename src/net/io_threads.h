@@ -6,8 +6,6 @@
 #include <thread>
 #include <vector>
 
-#include "base/units.h"
-
 namespace epochfs {
 
 namespace asio = boost::asio;
@@ -21,8 +19,7 @@ void set_thread_name(const std::string& name);
 // the handlers of all, and only then destroy them.
 class IoThreads : public asio::io_context {
  public:
-  // During a sustained stream of events, each thread polls up to `busy_poll_duration` for the next.
-  IoThreads(const std::string& name, uint32_t thread_count, Duration busy_poll_duration = {});
+  IoThreads(const std::string& name, uint32_t thread_count);
   ~IoThreads() { join_threads(); }
 
   // Returns once no handler runs or will run. Idempotent.
@@ -31,8 +28,6 @@ class IoThreads : public asio::io_context {
   void discard_handlers() { shutdown(); }
 
  private:
-  void run_with_polling(Duration busy_poll_duration);
-
   std::vector<std::jthread> threads_;
 };
 

@@ -1,5 +1,4 @@
 #include "net/network_node.h"
-#include "base/cpu_count.h"
 
 #include <spdlog/spdlog.h>
 
@@ -15,15 +14,12 @@
 namespace epochfs {
 namespace {
 
-// Longer than the gap between the saves of one thread.
-constexpr Duration kBusyPollDuration = std::chrono::microseconds(800);
-constexpr uint32_t kMinBusyPollCpuCount = 8;
-
 constexpr auto kAcceptTimeout = std::chrono::seconds(10);
 
 uint32_t choose_bulk_thread_count(const NetworkNodeOptions& options) {
-  return options.bulk_thread_count != 0 ? options.bulk_thread_count
-                                        : std::clamp(get_cpu_count() / 2, 2U, 8U);
+  return options.bulk_thread_count != 0
+             ? options.bulk_thread_count
+             : std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U);
 }
 
 void log_refusal(const std::string& peer_address, const Error& error) {
@@ -37,11 +33,8 @@ void log_refusal(const std::string& peer_address, const Error& error) {
 
 class AsioNetworkNode final : public NetworkNode {
  public:
-  AsioNetworkNode(TlsContext tls_context, uint32_t bulk_thread_count, Duration busy_poll_duration)
-      : resources_{std::move(tls_context),
-                   {"network", bulk_thread_count},
-                   connect_tcp_stream,
-                   busy_poll_duration} {}
+  AsioNetworkNode(TlsContext tls_context, uint32_t bulk_thread_count)
+      : resources_{std::move(tls_context), {"network", bulk_thread_count}, connect_tcp_stream} {}
   ~AsioNetworkNode() override { stop(); }
 
   Result<void> enable_link_emulation(const std::filesystem::path& path, const std::string& name) {
@@ -135,10 +128,8 @@ class AsioNetworkNode final : public NetworkNode {
 
 Result<std::unique_ptr<NetworkNode>> NetworkNode::create(const NetworkNodeOptions& options) {
   ASSIGN_OR_RETURN(TlsContext tls_context, load_tls_context(options.credential_path));
-  auto node = std::make_unique<AsioNetworkNode>(
-      std::move(tls_context), choose_bulk_thread_count(options),
-      options.is_latency_critical && get_cpu_count() >= kMinBusyPollCpuCount ? kBusyPollDuration
-                                                                             : Duration::zero());
+  auto node =
+      std::make_unique<AsioNetworkNode>(std::move(tls_context), choose_bulk_thread_count(options));
   if (!options.link_conditions_path.empty()) {
     RETURN_IF_ERROR(node->enable_link_emulation(options.link_conditions_path, options.node_name));
   }

@@ -16,8 +16,6 @@ struct NetworkNodeOptions {
   std::string listen_address;             // HOST:PORT, or empty for no listener. PORT may be 0.
   // Threads for bulk connections and handshakes. 0 derives the number from the core count.
   uint32_t bulk_thread_count = 0;
-  // The runtimes poll during a stream of messages, if the machine has CPUs to spare.
-  bool is_latency_critical = false;
 
   // If set, outgoing connections are shaped as this LinkConditions file says.
   std::filesystem::path link_conditions_path;

@@ -55,7 +55,7 @@ ServiceRuntime::ServiceRuntime(uint32_t service_id, NodeResources& resources)
     : service_id_(service_id),
       resources_(resources),
       random_generator_(make_seeded_generator()),
-      loop_(fmt::format("runtime-{}", service_id), resources.busy_poll_duration),
+      loop_(fmt::format("runtime-{}", service_id)),
       timers_(loop_),
       background_pool_(fmt::format("background-{}", service_id)) {}
 

@@ -15,7 +15,6 @@ struct NodeResources {
   TlsContext tls_context;
   IoThreads bulk_threads;  // They also run the listener and all handshakes.
   StreamConnector connect_stream;
-  Duration busy_poll_duration{};
 };
 
 // The runtime of one service id.
