@@ -62,3 +62,39 @@ process first wrote until it was killed. The write loops now stop at the capacit
   refused although part of that grant may be idle.
 - A shard returns its allowance only when another one asks. Until then, speculative grants elsewhere
   are smaller than they could be.
+
+## Real disks
+
+### Problem
+
+The pool counts logical bytes against a capacity that is fixed at the first start. Three things
+break that on a real disk:
+
+- Raft logs had fixed limits, up to 512 MiB for each replica.
+- RocksDB frees a deleted blob only when later writes cause compactions.
+- Another program can fill the disk, and `ENOSPC` aborted the server, again at each restart.
+
+### Choice
+
+- **Budget.** The flush interval, the log limit and the segment size scale with the reserve of one
+  replica. An interval that one large batch has enlarged is not kept for lagging followers.
+- **Collection.** A thread compacts a store once its deletions could free an eighth of its blobs.
+  While the store is idle or the disk is nearly full, it also rewrites the oldest eighth of the blob
+  files in each step. One forced collection of all files would need a second copy of the live data.
+- **Headroom.** Each replica reports half of its free disk space to its leader, which keeps the
+  shard's unused grants below the lowest report and recalls them when it drops.
+- **Ballast.** An unlinked, allocated file is released when the disk fills up. Allocating the whole
+  capacity would make grants exact, but would take most of a developer's disk for a local cluster.
+- **Waiting.** A log or RocksDB write that gets `ENOSPC` is repeated until it succeeds.
+
+The ballast is a fixed amount, so it does not cover every grant. If the mounts have accepted more
+than it holds, their saves wait for an operator.
+
+### What failed
+
+- With the writes repeated, a server still died in 3 of 7 runs of
+  `test_small_disk_is_filled_and_emptied_repeatedly`. RocksDB writes its `LOG` file past the wrapped
+  file system, and Debian's build fails an assertion on the next write after an error. RocksDB's
+  errors now go to the process's log.
+- In those runs the shared disk of the local cluster reached zero: each edge had taken the share of
+  a whole server. Edges now get a quarter of it.

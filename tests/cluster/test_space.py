@@ -4,8 +4,9 @@ import errno
 import os
 import random
 import shutil
+import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 
@@ -85,13 +86,14 @@ def fill_disk(path):
             file.write(CHUNK)
 
 
-def has_ballast(cluster, name):
+def get_ballast_bytes(cluster, name):
     """The ballast is the only file of a server that never had a name."""
+    total_bytes = 0
     for link in Path(f"/proc/{cluster.get_pid(name)}/fd").iterdir():
         with suppress(FileNotFoundError):
             if link.readlink().name.startswith("#"):
-                return True
-    return False
+                total_bytes += link.stat().st_size
+    return total_bytes
 
 
 def try_write(path):
@@ -179,31 +181,34 @@ def test_disk_that_another_program_fills_fails_writes_up_front(small_disk, start
 
 
 def test_servers_wait_while_their_disk_has_no_space_at_all(small_disk, start_cluster):
-    cluster = start_cluster(small_disk / "cluster", servers=3, edges=0, lease="2min")
+    options = {"servers": 3, "edges": 0, "lease": "2min", "mount_options": "fold_time=1h"}
+    cluster = start_cluster(small_disk / "cluster", **options)
     running_nodes = cluster.list_running_nodes()
     path = make_directory(cluster, 0, "directory") / "file"
-    cluster.flush(0)
+    ballast_bytes = sum(get_ballast_bytes(cluster, f"server-{index}") for index in range(3))
+    obtainable_bytes = shutil.disk_usage(small_disk).free + ballast_bytes
 
-    def has_released_ballast():
+    def has_taken_all_space():
         fill_disk(small_disk / "filler")
-        return not any(has_ballast(cluster, f"server-{index}") for index in range(3))
+        # The nodes write a little meanwhile.
+        return (small_disk / "filler").stat().st_size > obtainable_bytes - 8 * MIB
 
+    # No subprocess may start while the file is open: it would close, and so save, its copy.
     with ThreadPoolExecutor() as executor, path.open("wb", buffering=0) as file:
-        file.write(CHUNK)
+        file.write(CHUNK * 12)
         # The data stays on the mount until the other program has taken the ballast too.
-        cluster.partition("mount-0")
-        file.write(CHUNK * 7)
-        wait_until(has_released_ballast)
-        fill_disk(small_disk / "filler")
-        cluster.heal()
-        save = executor.submit(os.fsync, file.fileno())
+        cluster.signal_node("mount-0", signal.SIGSTOP)
         try:
-            with pytest.raises(TimeoutError):
-                save.result(timeout=5)
+            wait_until(has_taken_all_space)
+            fill_disk(small_disk / "filler")
         finally:
-            (small_disk / "filler").unlink()
+            cluster.signal_node("mount-0", signal.SIGCONT)
+        save = executor.submit(os.fsync, file.fileno())
+        is_blocked = not wait([save], timeout=5).done
+        (small_disk / "filler").unlink()
         save.result()
 
-    assert (cluster.mounts[1] / "directory" / "file").read_bytes() == CHUNK * 8
+    assert is_blocked
+    assert (cluster.mounts[1] / "directory" / "file").read_bytes() == CHUNK * 12
     assert cluster.list_running_nodes() == running_nodes
     cluster.check_file_system(0)

@@ -1,6 +1,7 @@
 #include "model/name.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <string>
 
@@ -25,6 +26,12 @@ TEST(Name, RejectsPathSyntax) {
 // The hash is part of the stored format. 0x2D06800538D394C2 is the published XXH3 of no bytes.
 TEST(Name, EntryPositionIsStable) {
   EXPECT_EQ(get_entry_position(""), 16 + (0x2D06800538D394C2ULL >> 2U));
+}
+
+TEST(Name, WithTruncatedUtf8IsEscapedInAProgramThatLogs) {
+  spdlog::debug("links libspdlog, which has its own copy of the escaping code");
+  EXPECT_EQ(validate_name("/caf\xe9").error().message,
+            R"(name="/caf\xe9" is not a valid entry name)");
 }
 
 }  // namespace

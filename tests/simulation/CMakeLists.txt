@@ -11,5 +11,10 @@ add_executable(simulation_test ${test_sources})
 target_link_libraries(simulation_test PRIVATE epochfs_simulation GTest::gmock GTest::gtest_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 # Sanitizers make a seed about ten times slower.
+if(EPOCHFS_SANITIZERS)
+  set(seeds_per_group 5)
+else()
+  set(seeds_per_group 50)
+endif()
 target_compile_definitions(
-  simulation_test PRIVATE EPOCHFS_SEEDS_PER_GROUP=$<IF:$<BOOL:${EPOCHFS_SANITIZERS}>,5,50>)
+  simulation_test PRIVATE EPOCHFS_SEEDS_PER_GROUP=${seeds_per_group})
