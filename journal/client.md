@@ -46,3 +46,4 @@ only after misses under three of its children.
 |---|---|---|
 | Cold `rm -r` of 17,674 paths took 236 s | An `rmdir` miss prefetched the tree without edge backing. Each `unlink` then waited for its own upgrade, and the planner saw nothing to prefetch, because it counted any exclusive lease as held. | The planner compares with the requested mode. |
 | A reader of a freshly written tree paid two recalls per directory | The first took the status, the second the entries. | A recall of the status also downgrades the entries that the reader desires. |
+| A no-op build took 3.6 s against 1.3 s on an in-memory FUSE file system | More than 30 s had passed since the last mutation, so all exclusive leases had been downgraded. | Objects that the session created stay exclusive for 5 minutes. The price is that a cut office blocks them for that much longer after its last change. A request that upgrades whole ranges without resending their records would remove the trade-off; it was not built. |

@@ -36,7 +36,8 @@ struct ClientOptions {
   // An epoch is sealed at this size, if no save, recall or timeout seals it earlier.
   uint64_t epoch_bytes = 4 * kMiB;
   Duration epoch_duration = std::chrono::milliseconds(500);
-  // Exclusive leases are downgraded after this long without a mutation.
+  // Exclusive leases are downgraded after this long without a mutation, and those on objects that
+  // the session created after ten times as long.
   Duration exclusive_idle_timeout = std::chrono::seconds(30);
 };
 

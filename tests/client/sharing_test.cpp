@@ -165,11 +165,31 @@ TEST(Sharing, AReferencedFileOutlivesItsNameAndIsThenFreed) {
   EXPECT_EQ(writer.get_space_usage()->used, initial_usage);
 }
 
+TEST(Sharing, AfterAnIdleMinuteOnlyOwnObjectsAreStillExclusive) {
+  SimulatedCluster cluster({.site_count = 2});
+  TestClient& other = add_writer(cluster, "/other", {.site_index = 1});
+  TestClient& writer = add_writer(cluster, "/d");
+  ASSERT_OK(other.create_file("/other/a"));
+  ASSERT_OK(writer.write_file("/other/a", 0, "changed"));
+  for (const char* path : {"/d/a", "/d/b"}) {
+    ASSERT_OK(writer.create_file(path));
+  }
+  cluster.run_for(60s);
+  const uint64_t request_count = writer.get_status().lease_request_count;
+  for (const char* path : {"/d/a", "/d/b"}) {
+    ASSERT_OK(writer.write_file(path, 0, "changed"));
+  }
+  EXPECT_EQ(writer.get_status().lease_request_count, request_count + 1);  // The pin on the root.
+
+  cluster.cut_site(0);
+  EXPECT_EQ(other.read_file("/other/a"), "changed");
+}
+
 TEST(Sharing, IdleExclusiveLeasesAreDowngraded) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d");
   ASSERT_OK(writer.create_file("/d/a", "content"));
-  cluster.run_for(60s);
+  cluster.run_for(6min);
   const uint64_t recall_count = writer.get_status().recall_count;
 
   EXPECT_EQ(cluster.add_client().read_file("/d/a"), "content");

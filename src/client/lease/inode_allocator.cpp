@@ -32,6 +32,7 @@ SharedOutcome InodeAllocator::request_ids() {
         get_shard_id(context_.session_id), kRangeIdCount, [this](const proto::AcquireReply& reply) {
           const InodeId first_id = reply.first_fresh_inode_id();
           ranges_.push_back({{first_id, 0}, {first_id + reply.fresh_inode_count(), 0}});
+          own_ranges_.push_back(ranges_.back());
         });
   }
   return request_;

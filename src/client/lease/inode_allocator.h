@@ -22,11 +22,15 @@ class InodeAllocator {
   // The keys of the ids that are not consumed yet.
   [[nodiscard]] const std::deque<KeyRange>& get_fresh_ranges() const { return ranges_; }
 
+  // The keys of all ids that the session has obtained, consumed or not.
+  [[nodiscard]] const std::deque<KeyRange>& get_own_ranges() const { return own_ranges_; }
+
  private:
   SessionContext& context_;
   LeaseAcquirer& acquirer_;
   const ObjectCache& cache_;
   std::deque<KeyRange> ranges_;
+  std::deque<KeyRange> own_ranges_;
   SharedOutcome request_;
 };
 

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kReleaseDelay = std::chrono::milliseconds(20);
 constexpr int kIdleChecksPerTimeout = 4;
+// Objects that the session created, and that nobody else has asked for, stay exclusive this many
+// times longer. An incremental build would otherwise begin with dozens of round trips.
+constexpr int64_t kOwnObjectTimeoutFactor = 10;
 
 }  // namespace
 
@@ -77,19 +80,22 @@ void LeaseRelinquisher::downgrade_idle_leases() {
   if (++idle_check_count_ <= kIdleChecksPerTimeout) {
     return;
   }
-  const std::deque<KeyRange>& fresh_ranges = allocator_.get_fresh_ranges();
+  const std::deque<KeyRange>& kept_ranges =
+      idle_check_count_ <= kIdleChecksPerTimeout * kOwnObjectTimeoutFactor
+          ? allocator_.get_own_ranges()
+          : allocator_.get_fresh_ranges();
   RangeMap<bool> idle_keys;
   cache_.get_leases().visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
     if (mode > proto::LEASE_MODE_SHARED) {
       idle_keys.assign_value(range, true);
     }
   });
-  const auto remove_fresh_ranges = [&] {
-    for (const KeyRange& range : fresh_ranges) {
+  const auto remove_kept_ranges = [&] {
+    for (const KeyRange& range : kept_ranges) {
       idle_keys.assign_value(range, false);
     }
   };
-  remove_fresh_ranges();
+  remove_kept_ranges();
   // Name whole shards, because the servers may know of leases that the cache has evicted.
   absl::btree_set<ShardId> shard_ids;
   idle_keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_idle) {
@@ -100,7 +106,7 @@ void LeaseRelinquisher::downgrade_idle_leases() {
   for (const ShardId shard_id : shard_ids) {
     idle_keys.assign_value({{make_id(shard_id, 0), 0}, {make_id(shard_id + 1, 0) - 1, 0}}, true);
   }
-  remove_fresh_ranges();
+  remove_kept_ranges();
   std::vector<proto::Lease> limits;
   idle_keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_idle) {
     if (is_idle) {
