@@ -77,6 +77,29 @@ TEST(Expiry, AnOutageOfAllServersEndsNoSession) {
   EXPECT_EQ(cluster.add_client().read_file("/d/a"), "content");
 }
 
+TEST(Expiry, ARecreatedFileSystemIgnoresTheOldEdgeLogs) {
+  SimulatedCluster cluster({.shard_count = 1});
+  TestClientOptions options{.credential = proto::Credential()};
+  options.credential->set_credential_id(77);
+  options.credential->set_role(proto::ROLE_CLIENT);
+  options.credential->set_may_act_as_root(true);
+  TestClient& old_writer = add_writer(cluster, "/old", options);
+  ASSERT_OK(old_writer.create_file("/old/a"));
+  ASSERT_OK(old_writer.save_mutations());
+  old_writer.crash_client();
+  cluster.crash_all_servers();
+  for (ServerId server_id = 0; server_id < cluster.get_options().server_count; ++server_id) {
+    cluster.get_server(server_id).replace_disk({});
+  }
+  cluster.restart_all_servers();
+
+  TestClient& writer = add_writer(cluster, "/d", options);
+  ASSERT_OK(writer.create_file("/d/b"));
+  ASSERT_OK(writer.save_mutations());
+  writer.crash_client();
+  EXPECT_THAT(cluster.add_client().list_directory("/d").value(), ElementsAre("b"));
+}
+
 TEST(Expiry, ShutdownFlushesAndFreesTheLeases) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d");

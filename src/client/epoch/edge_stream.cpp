@@ -93,6 +93,7 @@ void EdgeStream::receive_message(const proto::Message& message) {
       std::min(message.edge_progress().durable_sequence(), backlog_.get_sealed_sequence());
   if (!durable_sequence_) {
     sent_sequence_ = sequence;
+    is_failure_logged_ = false;
   }
   durable_sequence_ = sequence;
   for (; !appends_.empty() && appends_.front().last_sequence <= sequence; appends_.pop_front()) {
@@ -108,8 +109,10 @@ void EdgeStream::handle_failure(const std::string& error) {
   appends_.clear();
   unacknowledged_bytes_ = 0;
   reconnect_timer_.start_once(kReconnectDelay, [this] { connect_to_edge(); });
+  if (!std::exchange(is_failure_logged_, true)) {
+    spdlog::warn("cannot use edge {}: {}", address_, error);
+  }
   if (std::exchange(durable_sequence_, std::nullopt)) {
-    spdlog::warn("lost edge {}: {}", address_, error);
     on_change_();
   }
 }

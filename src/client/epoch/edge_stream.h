@@ -48,6 +48,7 @@ class EdgeStream {
   Sequence sent_committed_sequence_ = 0;
   std::deque<Append> appends_;  // Not acknowledged yet.
   uint64_t unacknowledged_bytes_ = 0;
+  bool is_failure_logged_ = false;
   Timer reconnect_timer_;
 };
 

@@ -10,6 +10,7 @@
 namespace epochfs {
 namespace {
 
+constexpr uint64_t kFirstSessionNumberLimit = uint64_t{1} << (kShardIdShift - 1);
 // An outcome is erased once it is old by both measures, so a step of the wall clock erases none of
 // a recent session.
 constexpr Duration kOutcomeRetention = std::chrono::days(30);
@@ -146,12 +147,17 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
     return make_error(std::errc::invalid_argument, "client_name or site_name exceeds {} bytes",
                       kMaxNameBytes);
   }
-  record_.set_opened_session_count(record_.opened_session_count() + 1);
+  if (record_.last_session_number() == 0) {
+    // Edges may still hold the logs of an earlier file system with the same credentials.
+    record_.set_last_session_number(context_.get_runtime().generate_random_number() %
+                                    kFirstSessionNumberLimit);
+  }
+  record_.set_last_session_number(record_.last_session_number() + 1);
   context_.get_records().put_record(encode_record_key(RecordPrefix::kCoordinator),
                                     record_.SerializeAsString());
   SessionContext session{context_, participant_};
   proto::SessionState& state = *session.record.mutable_state();
-  state.set_session_id(make_id(context_.get_shard_id(), record_.opened_session_count()));
+  state.set_session_id(make_id(context_.get_shard_id(), record_.last_session_number()));
   state.set_phase(proto::SESSION_PHASE_ACTIVE);
   *session.record.mutable_credential() = credential;
   session.record.set_client_name(request.client_name());
@@ -269,8 +275,7 @@ void Coordinator::replace_session_with_outcome(SessionId session_id) {
 void Coordinator::erase_old_outcomes() {
   const int64_t end_time_limit_ns =
       context_.get_runtime().get_wall_time_ns() - kOutcomeRetention.count();
-  const SessionId last_session_id =
-      make_id(context_.get_shard_id(), record_.opened_session_count());
+  const SessionId last_session_id = make_id(context_.get_shard_id(), record_.last_session_number());
   std::vector<SessionId> session_ids;
   scan_message_records<proto::OutcomeRecord>(
       context_.get_records(), RecordPrefix::kOutcome, [&](const proto::OutcomeRecord& outcome) {
