@@ -49,3 +49,21 @@ could then see a state that the writer's history never had.
 **Slow edges.** Sending every saved epoch to the datacenter as well would make "whichever is first"
 literal, but would also send every temporary file. A save goes there only after 150–300 ms without a
 majority, or at once if no majority is connected.
+
+## Where the time of a close goes
+
+On 32 idle vCPUs at 40 ms, create + write 2 KiB + close takes 830–900 µs (medians of three runs). With
+`close=async` it takes 230 µs. Three concurrent 4 KiB `O_DSYNC` writes to that disk take 260 µs each,
+with or without `O_DIRECT`, so direct I/O was not built. The remaining 350–400 µs are three TLS records
+each way and the wake-ups of the edge, the mount's runtime, its FUSE worker and the caller.
+
+Commit 58c82b9 polls in the runtimes of the edges and the mount during a stream of saves. Alternating runs:
+
+| | Sleeping | Polling |
+|---|---|---|
+| 1 thread, median µs | 830, 892, 900 | 754, 761, 870 |
+| 1 thread, files/s | 1,122, 958, 874 | 1,073, 1,035, 922 |
+| 16 threads, files/s | 6,548, 6,957, 6,642 | 7,415, 7,754, 7,131 |
+
+I expected 200 µs from two fewer wake-ups. It gave about 80 µs and no clear gain in the rate of one
+thread, for up to four busy cores, so it was removed.
