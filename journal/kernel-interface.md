@@ -66,6 +66,34 @@ and until each thread with an affected reply from the last second has sent anoth
 or has run for 200 µs. It gives up after 500 ms. Every run of the test above found threads that had
 not run yet (probe `fuse.reply_in_flight`).
 
+## Replies that the kernel ignores
+
+The design assumed that the kernel uses the attributes of the reply for which a call waited. It does
+not if an `INVAL_INODE` followed the start of the request: it drops them, and the call continues with
+the attributes that it had before. A fence makes exactly that happen. The promise check found two
+symptoms, and a third followed from the cause:
+
+| Symptom, with a busy writer on another mount | Before | After |
+|---|---|---|
+| `open` succeeds after `chmod 600`, and reads the later secret | 14 to 17 of 267 files | 0 of 360 |
+| A read that races with a truncation returns zeros | 52 in 45 s | 0 |
+| A read misses an append that had completed | 222 in 45 s | 0 |
+
+- No `INVAL_INODE` is sent if no reply has left anything valid. Replies that may be ignored carry a
+  zero timeout.
+- After a recall of its access key, an inode counts as uncertain until a reply has surely been
+  applied. Meanwhile the adapter checks permissions itself, OPEN included. The names of an uncertain
+  directory are expired and not cached, so that each walk sends a LOOKUP.
+- No notification can set a size. When a read has waited across a recall, the daemon calls `statx` on
+  the reader's descriptor through `/proc/TID/fd`. That GETATTR begins after the invalidation, so the
+  kernel applies it, and the read continues afterwards.
+
+Tried first for the size: failing the overtaken read-ahead, which the kernel repeats, and deferring
+the page invalidation behind the repetition. That left 27 reads of zeros and 167 missed appends.
+
+The refresh costs a second lease acquisition when the writer recalls at once. In the append test the
+writer completed 25 to 60% fewer appends.
+
 ## Other findings
 
 - A rename moves the dentry with its timeout, and so out of the reach of a pending invalidation. The
@@ -90,6 +118,10 @@ not run yet (probe `fuse.reply_in_flight`).
 
 - A load from a mapping passes no fence. It can see an old page while a blocked READ or WRITE of the
   same file delays the invalidation, and for as long as the daemon is paused.
+- While the access of an inode is uncertain, `access` and `chdir` may answer by its old mode, and the
+  kernel may deny what the new mode allows. They send no request that the adapter could check.
+- The size refresh needs the reader in the daemon's PID namespace, and the file in its descriptor
+  table.
 - `open(O_CREAT)` fails with `ESTALE` if another mount creates a symlink at the name between the
   LOOKUP and the CREATE, twice in one call.
 - After an append that raced with another mount's, the descriptor's offset is too low. The data is in

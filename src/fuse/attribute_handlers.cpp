@@ -28,6 +28,14 @@ struct AttributeReader {
     if (file_handle) {
       RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
     }
+    SizeRefresher& refresher = adapter.get_size_refresher();
+    const pid_t thread_id = request.caller.get_thread_id();
+    if (is_refresh) {
+      ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
+      adapter.reply_with_attributes(request, inode);
+      refresher.record_reply(inode_id, thread_id, inode.get_size_bytes());
+      return {};
+    }
     InodeFences& fences = adapter.get_fences();
     RequestRunner& runner = adapter.get_runner();
     if (fences.has_stale_data(inode_id)) {
@@ -35,9 +43,13 @@ struct AttributeReader {
           inode_id, [&runner, held = request.shared_from_this()] { runner.run_request(held); });
       return tl::unexpected(Error{kPostponed});
     }
+    // If the kernel may search a directory by an old mode, each name must be checked by a LOOKUP.
+    if (adapter.has_uncertain_access(inode_id) && adapter.may_be_overtaken(request, inode_id)) {
+      adapter.get_invalidator().expire_directory(inode_id);
+    }
     if (!may_pass_fence && fences.has_stale_names(inode_id)) {
       // `held` owns this object.
-      fences.wait_for_names(inode_id, request.caller.get_thread_id(),
+      fences.wait_for_names(inode_id, thread_id,
                             [this, &runner, held = request.shared_from_this()](Verdict verdict) {
                               may_pass_fence = verdict == Verdict::kPass;
                               if (verdict == Verdict::kRestart) {
@@ -49,17 +61,34 @@ struct AttributeReader {
       return tl::unexpected(Error{kPostponed});
     }
     ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
+    // A GETATTR with a file handle precedes a read or a seek, which uses the kernel's size.
+    if (file_handle && !is_size_refreshed && adapter.may_span_recall(request, inode_id)) {
+      is_size_refreshed = true;
+      refresher.refresh_size(inode_id, thread_id,
+                             [&runner, held = request.shared_from_this()](std::optional<uint64_t>) {
+                               runner.run_request(held);
+                             });
+      return tl::unexpected(Error{kPostponed});
+    }
     adapter.reply_with_attributes(request, inode);
     return {};
   }
 
   InodeId inode_id = 0;
   std::optional<uint64_t> file_handle;
+  bool is_refresh = false;  // Caused by SizeRefresher.
   bool may_pass_fence = false;
+  bool is_size_refreshed = false;
 };
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
-  get_adapter(handle).run_request(handle, AttributeReader{inode_id, get_file_handle(info)});
+  FuseAdapter& adapter = get_adapter(handle);
+  const bool is_refresh =
+      adapter.get_size_refresher().is_refresh_request(inode_id, fuse_req_ctx(handle)->pid);
+  const FuseRequestPointer request =
+      adapter.make_request(handle, AttributeReader{inode_id, get_file_handle(info), is_refresh});
+  request->locked_file_id = is_refresh ? inode_id : 0;  // A READ may be waiting for it.
+  adapter.get_runner().run_request(request);
 }
 
 AttributeChanges decode_changes(const struct stat& attributes, int field_mask) {
@@ -102,7 +131,7 @@ Result<void> set_attributes(FuseRequest& request, Operation& operation, InodeId 
   std::string acl_value;
   if (needs_check || has_clear_flag || field_mask == 0 || changes.mode) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-    if (needs_check && (needs_permission_check(request, operation) ||
+    if (needs_check && (needs_permission_check(request, operation, inode_id) ||
                         (access->user_id() != caller.get_user_id() && !changes.size_bytes))) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
     }

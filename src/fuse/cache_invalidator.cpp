@@ -43,15 +43,44 @@ void CacheInvalidator::invalidate_ranges(std::vector<KeyRange> ranges, Task on_d
     batch->directory_ids.insert(directory_id);
     fences_.begin_name_invalidation(directory_id, stale.expiry_time);
   }
-  std::vector<InodeNotification> inodes = state.inodes;
-  Task on_invalidated = [this, batch, state = std::move(state)]() mutable {
+  for (const InodeId inode_id : state.access_ids) {
+    cache_.find_inode(inode_id)->has_uncertain_access = true;
+  }
+  const bool has_inodes = !state.inodes.empty();
+  std::vector<InodeNotification> inodes = select_needed_notifications(state.inodes);
+  Task on_invalidated = [this, batch, inodes, state = std::move(state)]() mutable {
+    for (const InodeNotification& inode : inodes) {
+      record_notification(inode.inode_id);
+    }
     start_blocking_jobs(batch, std::move(state));
   };
-  if (inodes.empty()) {
+  if (!has_inodes) {
     runtime_.post_task(std::move(on_invalidated));
   } else {
     notifier_.invalidate_inodes(std::move(inodes), recent_replies_.find_threads(ranges, now),
                                 std::move(on_invalidated));
+  }
+}
+
+// A needless notification would make the kernel ignore the replies to its pending requests.
+std::vector<InodeNotification> CacheInvalidator::select_needed_notifications(
+    const std::vector<InodeNotification>& candidates) {
+  std::vector<InodeNotification> inodes;
+  for (const InodeNotification& candidate : candidates) {
+    KernelInode& inode = *cache_.find_inode(candidate.inode_id);
+    inode.recall_time = runtime_.get_time();
+    const bool drops_listing = candidate.drops_listing && std::exchange(inode.has_listing, false);
+    if (std::exchange(inode.has_attributes, false) || drops_listing) {
+      ++inode.notification_count;
+      inodes.push_back({.inode_id = candidate.inode_id, .drops_listing = drops_listing});
+    }
+  }
+  return inodes;
+}
+
+void CacheInvalidator::record_notification(InodeId inode_id) {
+  if (KernelInode* inode = cache_.find_inode(inode_id)) {
+    inode->notification_time = runtime_.get_time();
   }
 }
 
@@ -61,7 +90,7 @@ void CacheInvalidator::start_blocking_jobs(const BatchPointer& batch, StaleState
     fences_.end_data_invalidation(inode.inode_id);
   }
   for (const InodeId file_id : batch->file_ids) {
-    notifier_.invalidate_pages(file_id, [this, batch, file_id] {
+    write_back_files({file_id}, [this, batch, file_id] {
       fences_.end_data_invalidation(file_id);
       batch->file_ids.erase(file_id);
       record_progress(*batch);
@@ -101,17 +130,19 @@ bool CacheInvalidator::write_back_ranges(const std::vector<KeyRange>& ranges, Ta
 }
 
 void CacheInvalidator::write_back_files(const std::vector<InodeId>& inode_ids, Task on_done) {
-  PROBE("fuse.mapping_write_back");
   const auto remaining_count = std::make_shared<size_t>(inode_ids.size());
   for (const InodeId inode_id : inode_ids) {
-    KernelInode& inode = *cache_.find_inode(inode_id);
-    inode.has_pages = false;
-    ++inode.write_back_count;
+    if (KernelInode* inode = cache_.find_inode(inode_id)) {
+      inode->has_pages = false;
+      ++inode->write_back_count;
+      ++inode->notification_count;
+    }
     notifier_.invalidate_pages(inode_id, [this, inode_id, remaining_count, on_done] {
       KernelInode* current = cache_.find_inode(inode_id);
       if (current != nullptr && current->write_back_count != 0) {
         --current->write_back_count;
       }
+      record_notification(inode_id);
       if (--*remaining_count == 0) {
         on_done();
       }
@@ -122,8 +153,7 @@ void CacheInvalidator::write_back_files(const std::vector<InodeId>& inode_ids, T
 void CacheInvalidator::invalidate_file(InodeId inode_id) {
   fences_.begin_data_invalidation(inode_id);
   notifier_.invalidate_attributes(inode_id);
-  notifier_.invalidate_pages(inode_id,
-                             [this, inode_id] { fences_.end_data_invalidation(inode_id); });
+  write_back_files({inode_id}, [this, inode_id] { fences_.end_data_invalidation(inode_id); });
 }
 
 void CacheInvalidator::invalidate_name(InodeId parent_id, std::string_view name,
@@ -147,8 +177,7 @@ void CacheInvalidator::expire_directory(InodeId directory_id) {
     fences_.end_name_invalidation(directory_id, /*has_raised_fence=*/true);
   };
   notifier_.invalidate_inodes(
-      {{.inode_id = directory_id}},
-      recent_replies_.find_threads({make_object_range(directory_id)}, now),
+      {}, recent_replies_.find_threads({make_object_range(directory_id)}, now),
       [this, directory_id, on_expired, names = std::move(stale.names)]() mutable {
         notifier_.invalidate_names(directory_id, std::move(names), on_expired);
       });

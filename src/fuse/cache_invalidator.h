@@ -38,6 +38,8 @@ class CacheInvalidator final : public UpperCache {
   // Each corrects what the kernel will wrongly infer from the reply that is being made.
   void invalidate_file(InodeId inode_id);
   void invalidate_name(InodeId parent_id, std::string_view name, TimePoint expiry_time);
+  // Expires the names of a directory whose attributes are invalid, behind a fence.
+  void expire_directory(InodeId directory_id);
 
   // Drops the names that KernelCache no longer needs. Nothing waits for that.
   void drop_unused_names();
@@ -61,7 +63,9 @@ class CacheInvalidator final : public UpperCache {
   using BatchPointer = std::shared_ptr<Batch>;
 
   void start_blocking_jobs(const BatchPointer& batch, StaleState state);
-  void expire_directory(InodeId directory_id);
+  [[nodiscard]] std::vector<InodeNotification> select_needed_notifications(
+      const std::vector<InodeNotification>& candidates);
+  void record_notification(InodeId inode_id);
   [[nodiscard]] bool is_finished_or_stalled(const Batch& batch) const;
   void record_progress(Batch& batch);
   void review_batches();

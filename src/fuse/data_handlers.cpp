@@ -4,6 +4,7 @@
 #include <linux/capability.h>
 #include <unistd.h>
 
+#include <optional>
 #include <string>
 
 #include "base/probe.h"
@@ -15,28 +16,50 @@
 namespace epochfs {
 namespace {
 
-constexpr uint64_t kMinPageBytes = 4 * kKiB;
-
-// Only a complete page can be mapped.
 void record_filled_page(FuseAdapter& adapter, InodeId inode_id) {
   if (KernelInode* inode = adapter.get_cache().find_inode(inode_id)) {
     inode->has_pages = true;
   }
 }
 
+// The body of a READ.
+struct DataReader {
+  Result<void> operator()(FuseRequest& request, Operation& operation) {
+    FuseAdapter& adapter = get_adapter(request.handle);
+    RETURN_IF_ERROR(adapter.find_open_file(file_handle));
+    ASSIGN_OR_RETURN(std::string data, operation.read_data(inode_id, offset, size_bytes));
+    if (data.size() < size_bytes) {
+      // Past the end of the file and up to its own size, the kernel would return zeros.
+      if (max_kernel_size_bytes > offset + data.size() &&
+          adapter.may_span_recall(request, inode_id)) {
+        adapter.get_size_refresher().refresh_size(
+            inode_id, request.caller.get_thread_id(),
+            [this, &adapter,
+             held = request.shared_from_this()](std::optional<uint64_t> file_bytes) {
+              max_kernel_size_bytes = file_bytes.value_or(0);  // `held` owns this object.
+              adapter.get_runner().run_request(held);
+            });
+        return tl::unexpected(Error{kPostponed});
+      }
+      adapter.record_data_reply(request, inode_id);
+    }
+    record_filled_page(adapter, inode_id);
+    fuse_reply_buf(request.handle, data.data(), data.size());
+    return {};
+  }
+
+  InodeId inode_id = 0;
+  uint64_t file_handle = 0;
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+  uint64_t max_kernel_size_bytes = UINT64_MAX;
+};
+
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_t offset,
                  fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
   const FuseRequestPointer read_request = adapter.make_request(
-      handle,
-      [=, &adapter, file_handle = info->fh](FuseRequest& request,
-                                            Operation& operation) -> Result<void> {
-        RETURN_IF_ERROR(adapter.find_open_file(file_handle));
-        ASSIGN_OR_RETURN(std::string data, operation.read_data(inode_id, offset, size_bytes));
-        record_filled_page(adapter, inode_id);
-        fuse_reply_buf(request.handle, data.data(), data.size());
-        return {};
-      });
+      handle, DataReader{inode_id, info->fh, static_cast<uint64_t>(offset), size_bytes});
   read_request->locked_file_id = inode_id;
   adapter.get_runner().run_request(read_request);
 }
@@ -105,7 +128,7 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, size
   const bool is_write_back = info->writepage != 0;
   const Result<OpenFile*> file = adapter.find_open_file(info->fh);
   const bool is_direct = file && (*file)->is_direct;
-  if (!is_direct && !is_write_back && size_bytes >= kMinPageBytes) {
+  if (!is_direct && !is_write_back) {
     record_filled_page(adapter, inode_id);
   }
   const FuseRequestPointer request = adapter.make_request(

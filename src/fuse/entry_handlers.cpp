@@ -29,7 +29,7 @@ Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry
 // Repeats the kernel's check that the caller may remove or replace `entry`, which may be absent.
 Result<void> recheck_removal(const FuseRequest& request, Operation& operation,
                              const EntryName& entry) {
-  if (!needs_permission_check(request, operation)) {
+  if (!needs_permission_check(request, operation, entry.parent_id)) {
     return {};
   }
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(entry.parent_id));

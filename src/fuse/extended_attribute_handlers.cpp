@@ -64,6 +64,9 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
                                         Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access,
                          get_checked_access(request, operation, inode_id, name, R_OK));
+        if (KernelInode* inode = get_adapter(request.handle).get_cache().find_inode(inode_id)) {
+          inode->has_attributes |= is_acl_name(name);  // The kernel caches ACLs without a timeout.
+        }
         const proto::ExtendedAttribute* attribute = find_extended_attribute(*access, name);
         if (attribute == nullptr) {
           return tl::unexpected(Error{std::errc::no_message_available});
@@ -93,7 +96,7 @@ void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_by
 Result<void> change_acl(const FuseRequest& request, Operation& operation, InodeId inode_id,
                         const std::string& name, const std::optional<std::string>& value) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  if (needs_permission_check(request, operation)) {
+  if (needs_permission_check(request, operation, inode_id)) {
     RETURN_IF_ERROR(request.caller.check_changes(*access, {.mode = access->mode()}));
   }
   AttributeChanges changes;

@@ -16,6 +16,8 @@ namespace {
 
 // The kernel starts a timeout when the requesting thread runs again, and rounds it up.
 constexpr Duration kTimeoutMargin = std::chrono::milliseconds(250);
+// Bounds the time from the start of a request in the kernel to its arrival here.
+constexpr Duration kMaxArrivalDelay = std::chrono::milliseconds(100);
 
 double get_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -30,10 +32,12 @@ FuseAdapter::FuseAdapter(Runtime& runtime, const FuseChannel& channel, Notifier&
       cache_(options.max_name_count),
       fences_(runtime, read_system_call),
       invalidator_(runtime, notifier, cache_, fences_, recent_replies_),
+      size_refresher_(notifier, cache_),
       lease_timer_(runtime) {}
 
 void FuseAdapter::attach_client(Client& client) {
   client_ = &client;
+  client.add_reference(kRootInodeId);
   runner_ = std::make_unique<RequestRunner>(runtime_, client, invalidator_);
 }
 
@@ -52,8 +56,10 @@ fuse_lowlevel_ops FuseAdapter::make_operations() {
 FuseRequestPointer FuseAdapter::make_request(fuse_req_t handle, FuseRequest::Body body) {
   const fuse_ctx& context = *fuse_req_ctx(handle);
   recent_replies_.record_request(context.pid);
-  return std::make_shared<FuseRequest>(handle, Caller(context.uid, context.gid, context.pid),
-                                       std::move(body));
+  auto request = std::make_shared<FuseRequest>(
+      handle, Caller(context.uid, context.gid, context.pid), std::move(body));
+  request->arrival_time = runtime_.get_time();
+  return request;
 }
 
 FuseRequestPointer FuseAdapter::make_mutation_request(fuse_req_t handle, FuseRequest::Body body) {
@@ -106,7 +112,8 @@ fuse_entry_param FuseAdapter::make_entry(const FuseRequest& request, InodeId par
     }
     entry.attr_timeout = get_seconds(choose_attribute_timeout(request, entry.attr, lease_timeout));
   }
-  const bool is_cached = lease_timeout > Duration::zero() && !fences_.is_contended(parent_id);
+  const bool is_cached = lease_timeout > Duration::zero() && !fences_.is_contended(parent_id) &&
+                         !has_uncertain_access(parent_id);
   const Duration timeout = std::max(lease_timeout, options_.entry_timeout);
   entry.entry_timeout = is_cached ? get_seconds(timeout) : 0;
   const TimePoint now = runtime_.get_time();
@@ -119,14 +126,38 @@ fuse_entry_param FuseAdapter::make_entry(const FuseRequest& request, InodeId par
 
 void FuseAdapter::reply_with_attributes(const FuseRequest& request, const InodeView& inode) {
   const struct stat attributes = make_stat(inode);
-  recent_replies_.record_reply(request.caller.get_thread_id(), 0, inode.inode_id,
-                               runtime_.get_time());
+  record_data_reply(request, inode.inode_id);
   fuse_reply_attr(
       request.handle, &attributes,
       get_seconds(choose_attribute_timeout(request, attributes, begin_lease_timeout())));
 }
 
+bool FuseAdapter::may_be_overtaken(const FuseRequest& request, InodeId inode_id) {
+  const KernelInode* inode = cache_.find_inode(inode_id);
+  return inode == nullptr || fences_.is_invalidating(inode_id) || inode->write_back_count != 0 ||
+         request.arrival_time - kMaxArrivalDelay < inode->notification_time;
+}
+
+bool FuseAdapter::may_span_recall(const FuseRequest& request, InodeId inode_id) {
+  const KernelInode* inode = cache_.find_inode(inode_id);
+  return request.is_held && inode != nullptr &&
+         (request.arrival_time - kMaxArrivalDelay < inode->recall_time ||
+          may_be_overtaken(request, inode_id));
+}
+
+bool FuseAdapter::has_uncertain_access(InodeId inode_id) {
+  const KernelInode* inode = cache_.find_inode(inode_id);
+  return inode != nullptr && inode->has_uncertain_access;
+}
+
+void FuseAdapter::record_data_reply(const FuseRequest& request, InodeId inode_id) {
+  recent_replies_.record_reply(request.caller.get_thread_id(), 0, inode_id, runtime_.get_time());
+}
+
 void FuseAdapter::record_listing(const FuseRequest& request, InodeId directory_id) {
+  if (KernelInode* directory = cache_.find_inode(directory_id)) {
+    directory->has_listing = true;
+  }
   recent_replies_.record_reply(request.caller.get_thread_id(), directory_id,
                                RecentReplies::kAnyInodeId, runtime_.get_time());
 }
@@ -213,16 +244,20 @@ void FuseAdapter::check_lease() {
 Duration FuseAdapter::choose_attribute_timeout(const FuseRequest& request,
                                                const struct stat& attributes,
                                                Duration lease_timeout) {
-  if (lease_timeout == Duration::zero() || fences_.is_invalidating(attributes.st_ino)) {
+  KernelInode* inode = cache_.find_inode(attributes.st_ino);
+  if (lease_timeout == Duration::zero() || may_be_overtaken(request, attributes.st_ino)) {
+    if (inode != nullptr && request.is_held) {
+      // The next requests of this caller must still find the access uncertain.
+      inode->notification_time = runtime_.get_time();
+    }
     return Duration::zero();
   }
+  inode->has_attributes = true;
+  // A write overtakes a request like a notification does.
+  inode->has_uncertain_access &= inode->open_count != 0;
   // The reply to a mutation can take effect after the invalidation by a concurrent open.
-  if (options_.entry_timeout <= lease_timeout || request.is_mutation ||
+  if (options_.entry_timeout <= lease_timeout || request.is_mutation || inode->open_count != 0 ||
       !(S_ISREG(attributes.st_mode) || S_ISLNK(attributes.st_mode))) {
-    return lease_timeout;
-  }
-  KernelInode* inode = cache_.find_inode(attributes.st_ino);
-  if (inode == nullptr || inode->open_count != 0) {
     return lease_timeout;
   }
   inode->has_long_timeout = true;

@@ -15,6 +15,7 @@
 #include "fuse/libfuse.h"
 #include "fuse/recent_replies.h"
 #include "fuse/request_runner.h"
+#include "fuse/size_refresher.h"
 #include "runtime/timer.h"
 
 namespace epochfs {
@@ -53,6 +54,7 @@ class FuseAdapter {
   [[nodiscard]] KernelCache& get_cache() { return cache_; }
   [[nodiscard]] InodeFences& get_fences() { return fences_; }
   [[nodiscard]] CacheInvalidator& get_invalidator() { return invalidator_; }
+  [[nodiscard]] SizeRefresher& get_size_refresher() { return size_refresher_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
   [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body);
@@ -73,6 +75,13 @@ class FuseAdapter {
   [[nodiscard]] fuse_entry_param make_entry(const FuseRequest& request, InodeId parent_id,
                                             std::string_view name, const InodeView* child);
   void reply_with_attributes(const FuseRequest& request, const InodeView& inode);
+  // Makes an invalidation of the inode wait until the kernel has applied the reply.
+  void record_data_reply(const FuseRequest& request, InodeId inode_id);
+  // Whether an INVAL_INODE may have followed the start of `request`. See KernelInode.
+  [[nodiscard]] bool may_be_overtaken(const FuseRequest& request, InodeId inode_id);
+  // Whether `request` has waited, and may have begun before a recall of the inode was complete.
+  [[nodiscard]] bool may_span_recall(const FuseRequest& request, InodeId inode_id);
+  [[nodiscard]] bool has_uncertain_access(InodeId inode_id);
   void record_listing(const FuseRequest& request, InodeId directory_id);
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
 
@@ -100,6 +109,7 @@ class FuseAdapter {
   InodeFences fences_;
   RecentReplies recent_replies_;
   CacheInvalidator invalidator_;
+  SizeRefresher size_refresher_;
   Client* client_ = nullptr;
   std::unique_ptr<RequestRunner> runner_;
   absl::flat_hash_map<uint64_t, OpenFile> open_files_;

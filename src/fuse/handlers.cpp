@@ -11,13 +11,15 @@ FuseAdapter& get_adapter(fuse_req_t handle) {
   return *static_cast<FuseAdapter*>(FuseChannel::get_handler_context(handle));
 }
 
-bool needs_permission_check(const FuseRequest& request, const Operation& operation) {
-  return (operation.has_waited() || request.is_held) && !request.caller.is_root();
+bool needs_permission_check(const FuseRequest& request, const Operation& operation,
+                            InodeId inode_id) {
+  return !request.caller.is_root() && (operation.has_waited() || request.is_held ||
+                                       get_adapter(request.handle).has_uncertain_access(inode_id));
 }
 
 Result<void> recheck_access(const FuseRequest& request, Operation& operation, InodeId inode_id,
                             uint32_t mask) {
-  if (!needs_permission_check(request, operation)) {
+  if (!needs_permission_check(request, operation, inode_id)) {
     return {};
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));

@@ -20,8 +20,9 @@ void add_open_file_handlers(fuse_lowlevel_ops& operations);
 
 [[nodiscard]] FuseAdapter& get_adapter(fuse_req_t handle);
 
-// Whether the kernel's permission check may be outdated.
-[[nodiscard]] bool needs_permission_check(const FuseRequest& request, const Operation& operation);
+// Whether the kernel's permission check on `inode_id` may be outdated.
+[[nodiscard]] bool needs_permission_check(const FuseRequest& request, const Operation& operation,
+                                          InodeId inode_id);
 // Repeats the kernel's check of `mask`, which combines R_OK, W_OK and X_OK, if it may be outdated.
 [[nodiscard]] Result<void> recheck_access(const FuseRequest& request, Operation& operation,
                                           InodeId inode_id, uint32_t mask);

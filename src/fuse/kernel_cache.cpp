@@ -52,7 +52,6 @@ bool KernelCache::drop_lookups(InodeId inode_id, uint64_t count) {
 
 void KernelCache::open_file(InodeId inode_id, bool is_read_write) {
   if (KernelInode* inode = find_inode(inode_id)) {
-    inode->was_opened = true;
     ++inode->open_count;
     if (is_read_write && inode->read_write_count++ == 0) {
       read_write_files_.insert(inode_id);
@@ -290,7 +289,10 @@ void KernelCache::collect_inodes(const KeyRange& range, StaleState& state) const
     if (has_access || has_status || has_listing) {
       state.inodes.push_back({.inode_id = inode_id, .drops_listing = has_listing});
     }
-    if (has_status && inode.was_opened) {
+    if (has_access) {
+      state.access_ids.push_back(inode_id);
+    }
+    if (has_status && inode.may_have_pages()) {
       state.files_with_pages.push_back(inode_id);
     }
   }

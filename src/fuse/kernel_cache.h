@@ -26,9 +26,17 @@ struct KernelInode {
   uint32_t read_write_count = 0;  // Descriptors that allow a writable shared mapping.
   uint32_t write_back_count = 0;  // Write-backs in progress.
   bool is_directory = false;
-  bool was_opened = false;
+  bool has_attributes = false;    // A reply since the last invalidation let it cache them.
   bool has_long_timeout = false;  // Its attributes may outlast the lease.
-  bool has_pages = false;         // A page was filled since the last write-back started.
+  bool has_listing = false;
+  bool has_pages = false;  // A page was filled since the last write-back started.
+
+  // The kernel ignores the attributes in the reply to a request that an INVAL_INODE overtook, and
+  // then checks permissions against those that it had before.
+  bool has_uncertain_access = false;  // Its access key was recalled, and no reply surely applied.
+  uint32_t notification_count = 0;
+  TimePoint notification_time = TimePoint::min();  // Of the last INVAL_INODE or its effect.
+  TimePoint recall_time = TimePoint::min();
 
   [[nodiscard]] bool may_have_pages() const { return has_pages || write_back_count != 0; }
 };
@@ -48,6 +56,7 @@ struct StaleNames {
 
 // What the kernel may have derived from some keys.
 struct StaleState {
+  std::vector<InodeId> access_ids;        // The inodes whose permissions may change.
   std::vector<InodeNotification> inodes;  // Includes the directories of `live_names`.
   std::vector<InodeId> files_with_pages;
   absl::btree_map<InodeId, StaleNames> live_names;

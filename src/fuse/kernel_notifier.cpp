@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <csignal>
 #include <utility>
 
 #include "base/probe.h"
@@ -138,14 +139,25 @@ void KernelNotifier::prune_inodes(std::vector<InodeId> inode_ids) {
                        [] {}});
 }
 
-void KernelNotifier::submit_blocking_job(Job job) {
+void KernelNotifier::request_attributes(pid_t thread_id, InodeId inode_id, Task on_done) {
+  submit_blocking_job({[=] { stat_descriptor(thread_id, inode_id); }, std::move(on_done)},
+                      /*is_urgent=*/true);
+}
+
+bool KernelNotifier::is_own_thread(pid_t thread_id) const {
+  return thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0;
+}
+
+void KernelNotifier::submit_blocking_job(Job job, bool is_urgent) {
   const std::lock_guard lock(mutex_);
-  blocking_jobs_.push_back(std::move(job));
+  blocking_jobs_.insert(is_urgent ? blocking_jobs_.begin() : blocking_jobs_.end(), std::move(job));
   if (!is_stopping_ && blocking_jobs_.size() > idle_thread_count_ &&
-      blocking_threads_.size() < kMaxBlockingThreadCount) {
+      (blocking_threads_.size() < kMaxBlockingThreadCount ||
+       (is_urgent && idle_thread_count_ <= urgent_job_count_))) {
     ++idle_thread_count_;
     blocking_threads_.emplace_back([this] { run_blocking_jobs(); });
   }
+  urgent_job_count_ += is_urgent ? 1 : 0;
   blocking_work_.notify_one();
 }
 
@@ -187,6 +199,7 @@ void KernelNotifier::run_blocking_jobs() {
     }
     Job job = std::move(blocking_jobs_.front());
     blocking_jobs_.pop_front();
+    urgent_job_count_ -= urgent_job_count_ != 0 ? 1 : 0;
     --idle_thread_count_;
     lock.unlock();
     job.work();

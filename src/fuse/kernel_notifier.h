@@ -31,6 +31,8 @@ class KernelNotifier final : public Notifier {
   void invalidate_names(InodeId parent_id, std::vector<NameNotification> names,
                         Task on_done) override;
   void prune_inodes(std::vector<InodeId> inode_ids) override;
+  void request_attributes(pid_t thread_id, InodeId inode_id, Task on_done) override;
+  [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
 
  private:
   struct Job {
@@ -38,7 +40,8 @@ class KernelNotifier final : public Notifier {
     Task on_done;
   };
 
-  void submit_blocking_job(Job job);
+  // An urgent job gets a thread at once, because the running jobs may be waiting for it.
+  void submit_blocking_job(Job job, bool is_urgent = false);
   void run_nonblocking_jobs();
   void run_blocking_jobs();
 
@@ -52,6 +55,7 @@ class KernelNotifier final : public Notifier {
   std::deque<Job> blocking_jobs_;
   std::vector<Task> completions_;
   size_t idle_thread_count_ = 0;
+  size_t urgent_job_count_ = 0;  // At the front of `blocking_jobs_`.
   bool is_stopping_ = false;
   std::vector<std::thread> blocking_threads_;
   std::thread nonblocking_thread_;

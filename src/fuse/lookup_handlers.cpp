@@ -104,6 +104,9 @@ void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_byte
   get_adapter(handle).run_request(
       handle, [=](FuseRequest& request, Operation& operation) -> Result<void> {
         const auto position = static_cast<uint64_t>(offset);
+        if (position == 0 && get_adapter(request.handle).has_uncertain_access(directory_id)) {
+          RETURN_IF_ERROR(recheck_access(request, operation, directory_id, R_OK));
+        }
         ListingBuilder builder(request, operation, directory_id, size_bytes, HasAttributes);
         RETURN_IF_ERROR(add_dot_entries(builder, operation, directory_id, position));
         RETURN_IF_ERROR(operation.list_entries(

@@ -48,6 +48,12 @@ class Notifier {
   // Makes the kernel forget those of the inodes that nothing uses. Needs Linux 6.18, and has no
   // effect before.
   virtual void prune_inodes(std::vector<InodeId> inode_ids) = 0;
+
+  // Makes the kernel send a new GETATTR for a file that `thread_id` has open, if that thread can be
+  // inspected. Waits for the reply, and then like invalidate_pages.
+  virtual void request_attributes(pid_t thread_id, InodeId inode_id, Task on_done) = 0;
+  // Whether request_attributes runs on this thread.
+  [[nodiscard]] virtual bool is_own_thread(pid_t thread_id) const = 0;
 };
 
 }  // namespace epochfs

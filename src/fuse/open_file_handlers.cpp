@@ -16,6 +16,10 @@ namespace epochfs {
 namespace {
 
 uint32_t get_access_mask(int open_flags) {
+  constexpr int kExecuteFlag = 040;  // The kernel's FMODE_EXEC, in the open of an execve.
+  if ((open_flags & kExecuteFlag) != 0) {
+    return X_OK;
+  }
   const int access_mode = open_flags & O_ACCMODE;
   return (access_mode != O_WRONLY ? R_OK : 0) |
          (access_mode != O_RDONLY || (open_flags & O_TRUNC) != 0 ? W_OK : 0);
@@ -35,11 +39,12 @@ Result<InodeView> truncate_file(const FuseRequest& request, Operation& operation
   return inode;
 }
 
-// Without O_TRUNC an open needs no lease, because the kernel has just checked valid attributes.
+// Most opens need no lease, because the kernel has just checked valid attributes.
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_info) {
   FuseAdapter& adapter = get_adapter(handle);
   adapter.get_fences().end_system_call(fuse_req_ctx(handle)->pid);
-  if ((raw_info->flags & O_TRUNC) == 0) {
+  if ((raw_info->flags & O_TRUNC) == 0 &&
+      (fuse_req_ctx(handle)->uid == 0 || !adapter.has_uncertain_access(inode_id))) {
     adapter.open_file(inode_id, *raw_info);
     fuse_reply_open(handle, raw_info);
     return;
@@ -49,9 +54,14 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_inf
       [&adapter, inode_id, info = *raw_info, clears_bits = FuseChannel::must_clear_set_id_bits()](
           FuseRequest& request, Operation& operation) mutable -> Result<void> {
         RETURN_IF_ERROR(recheck_access(request, operation, inode_id, get_access_mask(info.flags)));
-        RETURN_IF_ERROR(truncate_file(request, operation, inode_id, clears_bits));
+        const bool truncates = (info.flags & O_TRUNC) != 0;
+        if (truncates) {
+          RETURN_IF_ERROR(truncate_file(request, operation, inode_id, clears_bits));
+        }
         adapter.open_file(inode_id, info);
-        adapter.record_change(inode_id);
+        if (truncates) {
+          adapter.record_change(inode_id);
+        }
         fuse_reply_open(request.handle, &info);
         return {};
       });

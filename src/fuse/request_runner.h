@@ -29,6 +29,7 @@ struct FuseRequest : std::enable_shared_from_this<FuseRequest> {
   fuse_req_t handle;  // nullptr once answered.
   Caller caller;
   Body body;
+  TimePoint arrival_time;
   bool is_mutation = false;
   InodeId locked_file_id = 0;  // The file whose pages the kernel may hold locked meanwhile.
   bool is_cancelled_by_any_signal = false;

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
@@ -87,9 +89,14 @@ SystemCallKind classify_system_call(int64_t number, const std::array<uint64_t, 3
   }
 }
 
-std::optional<SystemCallKind> classify_kernel_stack(pid_t thread_id) {
+std::string read_kernel_stack(pid_t thread_id) {
   std::string stack;
   std::getline(open_thread_file(thread_id, "stack"), stack, '\0');
+  return stack;
+}
+
+std::optional<SystemCallKind> classify_kernel_stack(pid_t thread_id) {
+  const std::string stack = read_kernel_stack(thread_id);
   const auto has_frame = [&](std::string_view name) {
     return stack.find(name) != std::string::npos;
   };
@@ -133,10 +140,25 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   return status;
 }
 
-bool can_read_kernel_stacks() {
-  std::string line;
-  return static_cast<bool>(std::getline(open_thread_file(gettid(), "stack"), line));
+void stat_descriptor(pid_t thread_id, InodeId inode_id) {
+  const auto stat_link = [](const std::filesystem::path& link, int flags) {
+    struct statx attributes{};
+    return statx(AT_FDCWD, link.c_str(), flags, STATX_BASIC_STATS, &attributes) == 0
+               ? attributes.stx_ino
+               : 0;
+  };
+  std::error_code error;
+  for (std::filesystem::directory_iterator link(fmt::format("/proc/{0}/task/{0}/fd", thread_id),
+                                                error);
+       link != end(link); link.increment(error)) {
+    // The same number on another file system costs only a needless call.
+    if (stat_link(link->path(), AT_STATX_DONT_SYNC) == inode_id) {
+      stat_link(link->path(), AT_STATX_FORCE_SYNC);
+    }
+  }
 }
+
+bool can_read_kernel_stacks() { return !read_kernel_stack(gettid()).empty(); }
 
 std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {
   int64_t cpu_time_ns = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "model/identifiers.h"
 
 namespace epochfs {
 
@@ -45,5 +46,8 @@ struct SystemCall {
 // thread is readable, which needs root. Otherwise it is derived from the system call number.
 [[nodiscard]] std::optional<SystemCall> read_system_call(pid_t thread_id);
 [[nodiscard]] bool can_read_kernel_stacks();
+
+// Makes the kernel send a GETATTR for a file that the thread has open, and waits for it.
+void stat_descriptor(pid_t thread_id, InodeId inode_id);
 
 }  // namespace epochfs

@@ -21,11 +21,14 @@ def expect_errno(error_number):
     assert caught.value.errno == error_number
 
 
+def make_user_command(*arguments):
+    return ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups", *arguments]
+
+
 def run_as_user(directory, command):
     """Runs a shell command as USER_ID, who need not have access to the ancestors of `directory`."""
-    identity = [f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
     return subprocess.run(
-        ["setpriv", *identity, "sh", "-c", command],
+        make_user_command("sh", "-c", command),
         cwd=directory,
         env={"PATH": os.defpath, "LC_ALL": "C"},
         capture_output=True,

@@ -5,13 +5,14 @@ import mmap
 import os
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from threading import Barrier, Event
 
 import pytest
 from harness import TIMEOUT_SECONDS, wait_until
-from posix_support import USER_ID, expect_errno, needs_root, run_as_user
+from posix_support import USER_ID, expect_errno, make_user_command, needs_root, run_as_user
 
 
 def run_concurrently(function, argument_lists):
@@ -231,6 +232,86 @@ def test_busy_reader_never_sees_a_state_older_than_a_completed_write(directories
         lambda function, *arguments: function(*arguments),
         [[check_rounds], *([disturb_reader, action] for action in actions)],
     )
+
+
+def run_until_finished(write, read):
+    """Calls `read` repeatedly while `write` runs, and returns the set of its results."""
+    with ThreadPoolExecutor(1) as pool:
+        writer = pool.submit(write)
+        results = set()
+        while not writer.done():
+            results.add(read())
+        writer.result()
+    return results
+
+
+def test_read_that_races_with_a_truncation_returns_no_zeros(directories):
+    (directories[0] / "file").touch()
+    with open(directories[0] / "file", "r+b") as writer, open(directories[1] / "file") as reader:
+
+        def write_and_truncate():
+            for _ in range(80):
+                os.pwrite(writer.fileno(), b"x" * 4096, 0)
+                time.sleep(0.03)
+                writer.truncate(0)
+                time.sleep(0.03)
+
+        def read_uncached():
+            os.fstat(reader.fileno())
+            os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            return os.pread(reader.fileno(), 4, 0)
+
+        assert run_until_finished(write_and_truncate, read_uncached) == {b"", b"xxxx"}
+
+
+def test_read_covers_every_append_that_completed_before_it(directories):
+    with open(directories[0] / "file", "ab", buffering=0) as writer:
+        written_sizes = [0]
+
+        def append_records():
+            for _ in range(150):
+                written_sizes.append(written_sizes[-1] + writer.write(b"record"))
+                time.sleep(0.005)
+
+        def count_missing_bytes():
+            expected_size = written_sizes[-1]
+            return max(0, expected_size - len(os.pread(reader.fileno(), 4096, 0)))
+
+        with open(directories[1] / "file") as reader:
+            assert run_until_finished(append_records, count_missing_bytes) == {0}
+
+
+# Reads through old descriptors until the secret appears, and then tries to get at it anew.
+SECRET_READER = """
+import os
+descriptor = os.open("directory/file", os.O_RDONLY)
+print(flush=True)
+while os.pread(descriptor, 6, 0) != b"secret":
+    os.stat("directory")
+try:
+    print(open("directory/file").read())
+except PermissionError:
+    print("denied")
+"""
+
+
+@needs_root
+@pytest.mark.parametrize("protected_path", ["directory", "directory/file"])
+def test_open_fails_once_data_written_after_a_chmod_is_visible(directories, protected_path):
+    for index in range(20):
+        writer, reader = (path / str(index) for path in directories)
+        (writer / "directory").mkdir(parents=True)
+        descriptor = os.open(writer / "directory/file", os.O_RDWR | os.O_CREAT, 0o644)
+        os.pwrite(descriptor, b"public", 0)
+        command = make_user_command("/usr/bin/python3", "-Ic", SECRET_READER)
+        with subprocess.Popen(command, cwd=reader, stdout=subprocess.PIPE, text=True) as process:
+            process.stdout.readline()
+            for pause_seconds in (0, 0.002, 0.01, 0):
+                (writer / protected_path).chmod(0o700)
+                os.pwrite(descriptor, b"secret", 0)
+                time.sleep(pause_seconds)
+            assert process.stdout.read() == "denied\n"
+        os.close(descriptor)
 
 
 def test_second_make_does_nothing_on_either_mount(directories):

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "fuse/size_refresher.h"
 #include "model/range_map.h"
 #include "support/simulated_world.h"
 
@@ -16,6 +17,7 @@ using Verdict = InodeFences::Verdict;
 
 constexpr InodeId kFileId = 10;
 constexpr pid_t kThreadId = 77;
+constexpr pid_t kOwnThreadId = 78;
 constexpr Duration kNameTimeout = 15s;
 constexpr Duration kShortWait = 100ms;
 
@@ -25,9 +27,10 @@ class ManualNotifier final : public Notifier {
   explicit ManualNotifier(Runtime& runtime) : runtime_(runtime) {}
 
   void invalidate_attributes(InodeId /*inode_id*/) override {}
-  void invalidate_inodes(std::vector<InodeNotification> /*inodes*/, std::vector<pid_t> thread_ids,
+  void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
                          Task on_done) override {
     awaited_thread_ids = std::move(thread_ids);
+    notification_count += inodes.size();
     runtime_.post_task(std::move(on_done));
   }
   void invalidate_pages(InodeId /*inode_id*/, Task on_done) override {
@@ -39,6 +42,13 @@ class ManualNotifier final : public Notifier {
   }
   void prune_inodes(std::vector<InodeId> /*inode_ids*/) override {}
 
+  void request_attributes(pid_t /*thread_id*/, InodeId /*inode_id*/, Task on_done) override {
+    blocked_jobs_.push_back(std::move(on_done));
+  }
+  [[nodiscard]] bool is_own_thread(pid_t thread_id) const override {
+    return thread_id == kOwnThreadId;
+  }
+
   void complete_jobs() {
     for (Task& on_done : std::exchange(blocked_jobs_, {})) {
       runtime_.post_task(std::move(on_done));
@@ -46,6 +56,7 @@ class ManualNotifier final : public Notifier {
   }
 
   std::vector<pid_t> awaited_thread_ids;
+  size_t notification_count = 0;
 
  private:
   Runtime& runtime_;
@@ -123,6 +134,33 @@ TEST_F(CacheInvalidatorTest, RecallWaitsForThreadsWithAnAffectedReply) {
   EXPECT_THAT(notifier.awaited_thread_ids, ElementsAre(1));
 }
 
+TEST_F(CacheInvalidatorTest, InvalidAttributesAreNotInvalidatedAgain) {
+  cache.find_inode(kFileId)->has_attributes = true;
+  recall_object(kFileId);
+  recall_object(kFileId);
+  EXPECT_EQ(release_count, 2);
+  EXPECT_EQ(notifier.notification_count, 1);
+  EXPECT_TRUE(cache.find_inode(kFileId)->has_uncertain_access);
+}
+
+TEST_F(CacheInvalidatorTest, SizeRefreshIsRepeatedIfANotificationOvertakesIt) {
+  SizeRefresher refresher(notifier, cache);
+  std::vector<std::optional<uint64_t>> sizes;
+  const auto record_size = [&](std::optional<uint64_t> size_bytes) { sizes.push_back(size_bytes); };
+  refresher.refresh_size(kFileId, kThreadId, record_size);
+  EXPECT_TRUE(refresher.is_refresh_request(kFileId, kOwnThreadId));
+  EXPECT_FALSE(refresher.is_refresh_request(kFileId, kThreadId));
+  cache.find_inode(kFileId)->has_attributes = true;
+  recall_object(kFileId);
+  refresher.record_reply(kFileId, kOwnThreadId, 10);
+  refresher.record_reply(kFileId, kOwnThreadId, 20);
+  complete_jobs();
+  EXPECT_THAT(sizes, ElementsAre(20));
+  refresher.refresh_size(kFileId, kThreadId, record_size);
+  complete_jobs();
+  EXPECT_THAT(sizes, ElementsAre(20, std::nullopt));
+}
+
 TEST_F(CacheInvalidatorTest, PathWalkWaitsUntilStaleNamesAreInvalidated) {
   raise_name_fence();
   system_call = SystemCall{SystemCallKind::kPathWalk, "stat"};
@@ -192,6 +230,7 @@ TEST_F(CacheInvalidatorTest, FencedDirectoryIsContendedForALimitedTime) {
 }
 
 TEST_F(CacheInvalidatorTest, BlockedReadDelaysFurtherReadsButNotTheRecall) {
+  cache.find_inode(kFileId)->has_pages = true;
   invalidator.add_blocked_request(kFileId);
   recall_object(kFileId);
   EXPECT_EQ(release_count, 1);

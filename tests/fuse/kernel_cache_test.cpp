@@ -88,11 +88,10 @@ TEST_F(KernelCacheTest, ExpiredNamesDoNotDelayARecall) {
               ElementsAre(Pair(kRootInodeId, ElementsAre(NameNotification{"file", false}))));
 }
 
-TEST_F(KernelCacheTest, PagesAreStaleOnlyWithTheStatusKeyOfAnOpenedFile) {
+TEST_F(KernelCacheTest, PagesAreStaleOnlyWithTheStatusKeyOfAFileWithPages) {
   EXPECT_THAT(cache.take_stale_state({make_object_range(kFileId)}, kNow).files_with_pages,
               IsEmpty());
-  cache.open_file(kFileId, false);
-  cache.close_file(kFileId, false);
+  cache.find_inode(kFileId)->has_pages = true;
   EXPECT_THAT(
       cache.take_stale_state({make_key_range(kFileId, kAccessPosition)}, kNow).files_with_pages,
       IsEmpty());

@@ -1,0 +1,68 @@
+#include "fuse/size_refresher.h"
+
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+
+void SizeRefresher::refresh_size(InodeId inode_id, pid_t thread_id, SizeCallback on_refreshed) {
+  Refresh& refresh = refreshes_[inode_id];
+  refresh.callbacks.push_back(std::move(on_refreshed));
+  if (refresh.callbacks.size() == 1) {
+    refresh.reader_thread_id = thread_id;
+    start_refresh(inode_id, refresh);
+  }
+}
+
+bool SizeRefresher::is_refresh_request(InodeId inode_id, pid_t thread_id) const {
+  return started_counts_.contains(inode_id) && notifier_.is_own_thread(thread_id);
+}
+
+void SizeRefresher::record_reply(InodeId inode_id, pid_t thread_id, uint64_t size_bytes) {
+  const auto refresh = refreshes_.find(inode_id);
+  if (refresh == refreshes_.end()) {
+    return;
+  }
+  if (refresh->second.notification_count != get_notification_count(inode_id)) {
+    PROBE("fuse.size_refresh_overtaken");
+    start_refresh(inode_id, refresh->second);
+    return;
+  }
+  // The thread applies the size, and may then wait for the page of a pending READ.
+  notifier_.invalidate_inodes({}, {thread_id},
+                              [size_bytes, callbacks = std::move(refresh->second.callbacks)] {
+                                for (const SizeCallback& on_refreshed : callbacks) {
+                                  on_refreshed(size_bytes);
+                                }
+                              });
+  refreshes_.erase(refresh);
+}
+
+void SizeRefresher::start_refresh(InodeId inode_id, Refresh& refresh) {
+  PROBE("fuse.size_refresh");
+  refresh.refresh_id = ++last_refresh_id_;
+  refresh.notification_count = get_notification_count(inode_id);
+  ++started_counts_[inode_id];
+  notifier_.request_attributes(
+      refresh.reader_thread_id, inode_id, [this, inode_id, refresh_id = refresh.refresh_id] {
+        if (--started_counts_.at(inode_id) == 0) {
+          started_counts_.erase(inode_id);
+        }
+        const auto current = refreshes_.find(inode_id);
+        if (current != refreshes_.end() && current->second.refresh_id == refresh_id) {
+          PROBE("fuse.size_refresh_failed");
+          const auto node = refreshes_.extract(current);
+          for (const SizeCallback& on_refreshed : node.mapped().callbacks) {
+            on_refreshed(std::nullopt);
+          }
+        }
+      });
+}
+
+uint32_t SizeRefresher::get_notification_count(InodeId inode_id) {
+  const KernelInode* inode = cache_.find_inode(inode_id);
+  return inode == nullptr ? 0 : inode->notification_count;
+}
+
+}  // namespace epochfs
