@@ -149,7 +149,8 @@ class FaultInjector:
                 self._cluster.kill_node(name, signal_number)
             else:
                 self._cluster.signal_node(name, signal_number)
-            if signal_number == signal.SIGSTOP:
+            # A thread of a stopped mount may wait in the kernel for that mount, and never stop.
+            if signal_number == signal.SIGSTOP and not name.startswith("mount"):
                 wait_until(lambda: is_process_stopped(self._cluster.get_pid(name)))
         except (ProcessLookupError, FileNotFoundError):
             if name != CORRUPTED_SERVER or not self._supervisor.has_found_corruption():
