@@ -135,8 +135,11 @@ Result<void> set_attributes(FuseRequest& request, Operation& operation, InodeId 
                         (access->user_id() != caller.get_user_id() && !changes.size_bytes))) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
     }
-    // An empty request stands for chown(-1, -1), or precedes a write that clears the bits itself.
-    if (has_clear_flag || (field_mask == 0 && caller.is_owner(*access))) {
+    // An empty request stands for chown(-1, -1), or precedes a write that clears the bits itself,
+    // unless the writer may keep them.
+    if (has_clear_flag || (field_mask == 0 && caller.is_owner(*access) &&
+                           caller.get_set_id_bits_to_clear(*access) != 0 &&
+                           is_changing_owner(caller.get_thread_id()).value_or(true))) {
       clear_set_id_bits(caller, *access, changes);
     }
     if (std::optional<PosixAcl> acl = PosixAcl::find_in(*access);

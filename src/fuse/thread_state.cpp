@@ -8,11 +8,13 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
+#include <thread>
 
 namespace epochfs {
 namespace {
@@ -27,6 +29,13 @@ constexpr uint64_t kTerminationSignalMask = get_signal_bit(SIGHUP) | get_signal_
 // else.
 constexpr std::array<std::string_view, 3> kPathWalkFunctions{"link_path_walk", "path_lookupat",
                                                              "path_parentat"};
+
+constexpr Duration kSleepTimeout = std::chrono::milliseconds(50);
+constexpr auto kChownNumbers = std::to_array<int>({
+#ifdef SYS_chown
+    SYS_chown, SYS_lchown,
+#endif
+    SYS_fchown, SYS_fchownat});
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
   return std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
@@ -156,6 +165,22 @@ void stat_descriptor(pid_t thread_id, InodeId inode_id) {
       stat_link(link->path(), AT_STATX_FORCE_SYNC);
     }
   }
+}
+
+std::optional<bool> is_changing_owner(pid_t thread_id) {
+  const auto deadline = std::chrono::steady_clock::now() + kSleepTimeout;
+  std::string number;
+  while (open_thread_file(thread_id, "syscall") >> number) {
+    if (number != "running") {
+      return std::ranges::any_of(
+          kChownNumbers, [&](int chown_number) { return number == std::to_string(chown_number); });
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      break;
+    }
+    std::this_thread::yield();
+  }
+  return std::nullopt;
 }
 
 bool can_read_kernel_stacks() { return !read_kernel_stack(gettid()).empty(); }

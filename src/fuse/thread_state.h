@@ -45,6 +45,8 @@ struct SystemCall {
 // Returns the system call in which the thread sleeps. The kind is exact if the kernel stack of the
 // thread is readable, which needs root. Otherwise it is derived from the system call number.
 [[nodiscard]] std::optional<SystemCall> read_system_call(pid_t thread_id);
+// Returns whether that call is one of the chown family. Waits briefly for the thread to sleep.
+[[nodiscard]] std::optional<bool> is_changing_owner(pid_t thread_id);
 [[nodiscard]] bool can_read_kernel_stacks();
 
 // Makes the kernel send a GETATTR for a file that the thread has open, and waits for it.

@@ -307,3 +307,16 @@ def test_overwrite_that_restores_mtime_is_read_back(directory):
         os.utime(descriptor, (1, 1))
         os.close(descriptor)
         assert (directory / "file").read_bytes() == content
+
+
+@needs_root
+def test_root_keeps_set_id_bits_when_a_write_removes_capabilities(directory):
+    path = directory / "file"
+    path.touch()
+    path.chmod(0o4755)
+    os.setxattr(path, "security.capability", b"\0\0\0\2\1" + bytes(15))
+    with open(path, "r+b") as file:
+        file.write(b"program")
+    assert stat.S_IMODE(path.stat().st_mode) == 0o4755
+    os.chown(path, -1, -1)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o755
