@@ -4,11 +4,13 @@ import multiprocessing
 import time
 from pathlib import Path
 
+from harness import wait_until
+
 from promises.history import HistoryFile
 from promises.layout import Workload
 from promises.reader import Observer
 from promises.unprivileged_reader import read_secrets
-from promises.writer import Writer
+from promises.writer import Writer, is_tree_prepared
 
 ROLES = ("writer", "observer", "unprivileged")
 
@@ -46,7 +48,9 @@ class Recorder:
         is_stopped = self._stop_event.is_set
         if role == "writer":
             Writer(self._workload, history).run_generations(is_stopped)
-        elif role == "observer":
+            return
+        wait_until(lambda: is_tree_prepared(self._workload))
+        if role == "observer":
             Observer(self._workload, history).observe_streams(is_stopped)
         else:
             read_secrets(self._workload, history, is_stopped)
