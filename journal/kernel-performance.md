@@ -25,7 +25,9 @@ fewer requests per open than a durable `close` allows.
 | rename | 85, 83 | 30, 32 | 24, 24 |
 | unlink | 129, 130 | 51, 48 | 48, 46 |
 
-More than 8 workers lose, which points at the time under the runtime's mutex.
+More than 8 workers lose, which points at the time under the runtime's mutex. In a profile, B-tree
+searches of the kernel's names and inodes and of the client's entries took about 40% of that time.
+Hash tables for the point lookups are the next thing to try.
 
 ## Where the time goes
 
