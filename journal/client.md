@@ -47,3 +47,16 @@ only after misses under three of its children.
 | Cold `rm -r` of 17,674 paths took 236 s | An `rmdir` miss prefetched the tree without edge backing. Each `unlink` then waited for its own upgrade, and the planner saw nothing to prefetch, because it counted any exclusive lease as held. | The planner compares with the requested mode. |
 | A reader of a freshly written tree paid two recalls per directory | The first took the status, the second the entries. | A recall of the status also downgrades the entries that the reader desires. |
 | A no-op build took 3.6 s against 1.3 s on an in-memory FUSE file system | More than 30 s had passed since the last mutation, so all exclusive leases had been downgraded. | Objects that the session created stay exclusive for 5 minutes. The price is that a cut office blocks them for that much longer after its last change. A request that upgrades whole ranges without resending their records would remove the trade-off; it was not built. |
+
+## Large inputs and long uptimes
+
+The random simulation uses small trees and files. A review for what it cannot reach found these
+defects, each reproduced in `tests/client/scale_test.cpp`.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A recall expired a healthy writer on a 1 Mbit/s connection | Only a commit counted as progress, and one batch took longer than a lease period to arrive. | While the coordinator holds a request for a missing batch, the limit is eight lease periods. Reporting uploaded bytes was rejected: a link that resets in a loop would report progress for ever. |
+| A read did not complete while the same mount appended to the file | Evicting any modified block voided every fetch of the file. | It voids only the fetches of that block. |
+| A producer and a consumer each kept 3,000 leases after 3,000 deleted files | Eviction finds leases through cached objects, and a deleted object has none. | When the lease count has doubled, ranges with many leases and no object are relinquished, which also frees them on the shard. |
+| A write at depth 9,000 failed with `E2BIG` | One request named the pins of all ancestors. | The pins are requested in several rounds. |
+| Cold `diff -r` of Linux waited 34 s in 400 calls | A full prefetch lasted longer than the 10 s of miss history, so each began small again. Data was read ahead only after a miss, and only 512 KiB of each file. | The history lasts 60 s: 15 lease requests instead of 100. While a third of the prefetched data is read, read-ahead continues without misses and takes 8 MiB of a file: 165 waiting reads instead of 301. Together 13 s of waiting (one run each, on a loaded machine). |

@@ -18,6 +18,11 @@ constexpr uint64_t kMinFileWindowBytes = 256 * kKiB;
 constexpr uint64_t kFileWindowGrowthFactor = 4;
 // How much of each file a subtree read-ahead fetches.
 constexpr uint64_t kFilePrefixBytes = 512 * kKiB;
+// The same during a scan: at least this fraction of the recently prefetched bytes was read.
+constexpr uint64_t kScannedFilePrefixBytes = 8 * kMiB;
+constexpr uint64_t kScanUseDivisor = 3;
+constexpr uint64_t kMinScanBytes = 4 * kMiB;
+constexpr uint64_t kScanHistoryBytes = 256 * kMiB;
 constexpr uint64_t kMinSubtreeWindowBytes = 64 * kKiB;
 constexpr uint32_t kMaxSubtreeDoublingCount = 8;
 // A request may name at most kMaxReadBytes of blocks, however short they are.
@@ -121,6 +126,9 @@ void BlockFetcher::record_read(Inode& inode, uint64_t offset, uint64_t size_byte
   // The kernel issues its read-ahead concurrently, so sequential reads arrive slightly reordered.
   constexpr uint64_t kReorderBytes = 2 * kMiB;
   const uint64_t previous_offset = inode.sequential_read_offset;
+  if (previous_offset == 0 && inode.last_change_sequence == 0) {
+    record_first_read(inode);
+  }
   if (offset > previous_offset + kReorderBytes || offset + kReorderBytes < previous_offset) {
     inode.sequential_read_offset = offset + size_bytes;
     inode.sequential_read_bytes = 0;
@@ -137,6 +145,21 @@ void BlockFetcher::record_read(Inode& inode, uint64_t offset, uint64_t size_byte
         inode, inode.sequential_read_offset,
         std::min(inode.sequential_read_bytes, kMaxReadAheadBytes) * kFileWindowGrowthFactor);
   }
+}
+
+// A scan of a tree uses most of what is fetched for it, so the read-ahead continues without a miss.
+void BlockFetcher::record_first_read(const Inode& inode) {
+  const uint64_t size_bytes = std::min(inode.fetchable_bytes, kScannedFilePrefixBytes);
+  scan_.used_bytes += size_bytes;
+  scan_.used_bytes_in_window += size_bytes;
+  if (is_scanning() && scan_.used_bytes_in_window >= scan_.window_bytes / 2) {
+    read_ahead_in_subtree(inode);
+  }
+}
+
+bool BlockFetcher::is_scanning() const {
+  return scan_.fetched_bytes >= kMinScanBytes &&
+         scan_.used_bytes * kScanUseDivisor >= scan_.fetched_bytes;
 }
 
 void BlockFetcher::read_ahead_in_file(Inode& inode, uint64_t offset, uint64_t size_bytes) {
@@ -159,6 +182,8 @@ void BlockFetcher::read_ahead_in_subtree(const Inode& inode) {
   if (scope.item_count < 2 || in_flight_bytes_ > window_bytes / 2) {
     return;
   }
+  const uint64_t prefix_bytes =
+      is_scanning() ? std::min(kScannedFilePrefixBytes, window_bytes) : kFilePrefixBytes;
   RequestBuilder builder(*this, kReadAheadRequestBytes);
   walk_outward(cache_, directory_id, scope.directory_id, [&](const EntryTarget& target) {
     const Inode* file = target.child_type == proto::FILE_TYPE_REGULAR
@@ -167,11 +192,20 @@ void BlockFetcher::read_ahead_in_subtree(const Inode& inode) {
     // A file that was read or written here is probably in the kernel's page cache.
     if (file != nullptr && file->has_status && file->sequential_read_offset == 0 &&
         file->last_change_sequence == 0) {
-      builder.add_missing_blocks(*file, 0, kFilePrefixBytes);
+      builder.add_missing_blocks(*file, 0, prefix_bytes);
     }
     return builder.get_total_bytes() < window_bytes ? WalkAction::kDescend : WalkAction::kStop;
   });
   builder.send_requests();
+
+  scan_.window_bytes = window_bytes;
+  scan_.used_bytes_in_window = 0;
+  scan_.fetched_bytes += builder.get_total_bytes();
+  scan_.used_bytes = std::min(scan_.used_bytes, scan_.fetched_bytes);
+  if (scan_.fetched_bytes > kScanHistoryBytes) {
+    scan_.fetched_bytes /= 2;
+    scan_.used_bytes /= 2;
+  }
 }
 
 uint64_t BlockFetcher::get_read_ahead_budget_bytes() const {
@@ -182,11 +216,13 @@ bool BlockFetcher::is_in_flight(InodeId inode_id, uint64_t block_index) const {
   return requests_.get_value({inode_id, block_index}) != nullptr;
 }
 
-SharedOutcome BlockFetcher::send_request(const Request& request) {
+SharedOutcome BlockFetcher::send_request(Request request) {
   ++context_.counters.block_request_count;
   in_flight_bytes_ += request.size_bytes;
   proto::ShardRequest message;
-  for (const Span& span : request.spans) {
+  for (Span& span : request.spans) {
+    span.fetch_generation =
+        blocks_.begin_fetch(span.inode_id, {span.first_block_index, span.end_block_index});
     proto::BlockRange& range = *message.mutable_read_blocks()->add_ranges();
     range.set_inode_id(span.inode_id);
     range.set_first_block_index(span.first_block_index);
@@ -209,9 +245,8 @@ SharedOutcome BlockFetcher::send_request(const Request& request) {
                 }
               });
         }
-        if (reply && reply->has_read_blocks()) {
-          receive_reply(request, *reply->mutable_read_blocks());
-        }
+        receive_reply(request,
+                      reply && reply->has_read_blocks() ? reply->mutable_read_blocks() : nullptr);
       });
   for (const Span& span : request.spans) {
     requests_.assign_value(
@@ -220,21 +255,23 @@ SharedOutcome BlockFetcher::send_request(const Request& request) {
   return outcome;
 }
 
-void BlockFetcher::receive_reply(const Request& request, proto::ReadBlocksReply& reply) {
-  absl::btree_map<Key, std::string*> data_by_block;
-  for (proto::Block& block : *reply.mutable_blocks()) {
-    data_by_block[{block.inode_id(), block.block_index()}] = block.mutable_data();
+void BlockFetcher::receive_reply(const Request& request, proto::ReadBlocksReply* reply) {
+  absl::btree_map<Key, std::string> data_by_block;
+  if (reply != nullptr) {
+    for (proto::Block& block : *reply->mutable_blocks()) {
+      data_by_block[{block.inode_id(), block.block_index()}] = std::move(*block.mutable_data());
+    }
   }
   for (const Span& span : request.spans) {
     Inode* inode = cache_.find_inode(span.inode_id);
-    if (inode == nullptr || !inode->has_status || inode->data_generation != span.data_generation ||
-        std::ranges::count(reply.unleased_inode_ids(), span.inode_id) > 0) {
-      continue;
-    }
+    const bool is_span_current =
+        reply != nullptr && inode != nullptr && inode->has_status &&
+        inode->data_generation == span.data_generation &&
+        std::ranges::count(reply->unleased_inode_ids(), span.inode_id) == 0;
     for (uint64_t index = span.first_block_index; index < span.end_block_index; ++index) {
-      const auto data = data_by_block.find(Key{span.inode_id, index});
-      blocks_.insert_block(*inode, index,
-                           data == data_by_block.end() ? std::string() : std::move(*data->second));
+      if (blocks_.end_fetch(span.inode_id, index, span.fetch_generation) && is_span_current) {
+        blocks_.insert_block(*inode, index, std::move(data_by_block[Key{span.inode_id, index}]));
+      }
     }
   }
 }

@@ -37,20 +37,31 @@ class BlockFetcher {
     uint64_t first_block_index = 0;
     uint64_t end_block_index = 0;
     uint64_t data_generation = 0;
+    uint64_t fetch_generation = 0;
   };
   struct Request {
     std::vector<Span> spans;
     Sequence after_sequence = 0;
     uint64_t size_bytes = 0;
   };
+  // How much of the read-ahead across files has been useful.
+  struct ScanState {
+    uint64_t fetched_bytes = 0;
+    uint64_t used_bytes = 0;
+    uint64_t window_bytes = 0;  // Of the last read-ahead.
+    uint64_t used_bytes_in_window = 0;
+  };
   class RequestBuilder;
 
+  void record_first_read(const Inode& inode);
+  [[nodiscard]] bool is_scanning() const;
   void read_ahead_in_file(Inode& inode, uint64_t offset, uint64_t size_bytes);
   void read_ahead_in_subtree(const Inode& inode);
   [[nodiscard]] uint64_t get_read_ahead_budget_bytes() const;
   [[nodiscard]] bool is_in_flight(InodeId inode_id, uint64_t block_index) const;
-  SharedOutcome send_request(const Request& request);
-  void receive_reply(const Request& request, proto::ReadBlocksReply& reply);
+  SharedOutcome send_request(Request request);
+  // `reply` is null if the request failed.
+  void receive_reply(const Request& request, proto::ReadBlocksReply* reply);
 
   SessionContext& context_;
   ShardRequester& requester_;
@@ -59,6 +70,7 @@ class BlockFetcher {
   MissTracker misses_;
   RangeMap<SharedOutcome> requests_;  // By (inode id, block index).
   uint64_t in_flight_bytes_ = 0;
+  ScanState scan_;
 };
 
 }  // namespace epochfs

@@ -5,7 +5,8 @@
 namespace epochfs {
 namespace {
 
-constexpr Duration kHistoryTimeout = std::chrono::seconds(10);
+// Longer than a program takes to use a full prefetch, or the next one would start small again.
+constexpr Duration kHistoryTimeout = std::chrono::seconds(60);
 constexpr size_t kMaxHistoryCount = 16384;
 constexpr size_t kMaxItemCount = 4;
 constexpr size_t kWideningItemCount = 3;
