@@ -123,6 +123,17 @@ TEST_F(Session, ThatIgnoresARecallExpiresAfterItsLastGrantedRenewal) {
   EXPECT_THAT(waiter.wait_for_root_names(acquisition_id), ElementsAre());
 }
 
+TEST_F(Session, WhoseReleaseAwaitsABatchExpiresAfterEightLeasePeriods) {
+  session_.acquire_write_leases();
+  WireSession waiter(cluster_, 0);
+  waiter.send_root_acquisition(proto::LEASE_MODE_SHARED);
+  session_.send_release(session_.wait_for_recall(), 1);
+  cluster_.run_for(seconds(150));
+  EXPECT_EQ(get_phase(), proto::SESSION_PHASE_ACTIVE);
+  cluster_.run_for(seconds(50));
+  EXPECT_EQ(get_phase(), proto::SESSION_PHASE_ENDED);
+}
+
 TEST_F(Session, ThatKeepsCommittingDuringARecallIsRenewed) {
   session_.prepare_creations();
   WireSession waiter(cluster_, 0);

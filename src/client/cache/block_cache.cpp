@@ -64,6 +64,22 @@ uint64_t BlockCache::get_stored_length(const Inode& inode, uint64_t block_index)
   return block == nullptr ? 0 : block->stored_length;
 }
 
+uint64_t BlockCache::begin_fetch(InodeId inode_id, const BlockRun& run) {
+  for (uint64_t block_index = run.begin; block_index < run.end; ++block_index) {
+    ++pending_fetches_[Key{inode_id, block_index}].count;
+  }
+  return last_data_generation_;
+}
+
+bool BlockCache::end_fetch(InodeId inode_id, uint64_t block_index, uint64_t fetch_generation) {
+  const auto fetches = pending_fetches_.find(Key{inode_id, block_index});
+  const bool is_current = fetches->second.eviction_generation <= fetch_generation;
+  if (--fetches->second.count == 0) {
+    pending_fetches_.erase(fetches);
+  }
+  return is_current;
+}
+
 void BlockCache::insert_block(Inode& inode, uint64_t block_index, std::string data) {
   if (!has_block(inode, block_index)) {
     add_block(inode, block_index, std::move(data));
@@ -150,7 +166,10 @@ void BlockCache::evict_block(BlockList::iterator block) {
   if (std::exchange(block->is_modified, false)) {
     PROBE("client.evict_modified_block");
     inode.refetch_sequence = inode.last_change_sequence;
-    inode.data_generation = ++last_data_generation_;
+    if (const auto fetches = pending_fetches_.find(Key{inode.inode_id, block->block_index});
+        fetches != pending_fetches_.end()) {
+      fetches->second.eviction_generation = ++last_data_generation_;
+    }
     inode.fetchable_bytes =
         std::max(inode.fetchable_bytes, (block->block_index * kBlockBytes) + block->data.size());
   }

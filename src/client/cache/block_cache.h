@@ -32,6 +32,10 @@ class BlockCache {
   // A lower bound on the length of the block on the server, after all accepted mutations.
   [[nodiscard]] uint64_t get_stored_length(const Inode& inode, uint64_t block_index) const;
 
+  // Bracket each fetch of a block. end_fetch takes the result of begin_fetch, and returns false if
+  // a modified copy of the block was evicted in between, so that the fetched data is outdated.
+  uint64_t begin_fetch(InodeId inode_id, const BlockRun& run);
+  bool end_fetch(InodeId inode_id, uint64_t block_index, uint64_t fetch_generation);
   // Adds committed data, unless has_block holds.
   void insert_block(Inode& inode, uint64_t block_index, std::string data);
   // Requires load_block, unless `data` replaces all of the block's content.
@@ -56,6 +60,10 @@ class BlockCache {
     bool is_modified = false;
     uint64_t stored_length = 0;
   };
+  struct PendingFetches {
+    uint64_t count = 0;
+    uint64_t eviction_generation = 0;  // Fetches that began before it are outdated.
+  };
   using BlockList = std::list<Block>;
   using BlockIndex = absl::btree_map<Key, BlockList::iterator>;
 
@@ -70,6 +78,7 @@ class BlockCache {
   BlockIndex index_;           // By (inode id, block index).
   BlockList resident_blocks_;  // Least recently used first.
   BlockList spilled_blocks_;   // Oldest first.
+  absl::btree_map<Key, PendingFetches> pending_fetches_;
   uint64_t memory_bytes_ = 0;
   uint64_t last_data_generation_ = 0;
 };

@@ -77,7 +77,7 @@ struct Inode {
   uint64_t fetchable_bytes = 0;
   // Blocks that are not cached must be fetched after this mutation is committed.
   Sequence refetch_sequence = 0;
-  // Changes when a block that is being fetched may be outdated.
+  // Changes when any block that is being fetched may be outdated.
   uint64_t data_generation = 0;
   uint64_t sequential_read_offset = 0;  // The end of the last read.
   uint64_t sequential_read_bytes = 0;   // The length of the run of reads that ends there.

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace epochfs {
@@ -12,6 +13,47 @@ constexpr int kIdleChecksPerTimeout = 4;
 // Objects that the session created, and that nobody else has asked for, stay exclusive this many
 // times longer. An incremental build would otherwise begin with dozens of round trips.
 constexpr int64_t kOwnObjectTimeoutFactor = 10;
+constexpr size_t kMinSearchedBoundaryCount = 1024;
+// A range without cached objects is relinquished if it contains this many separate leases.
+constexpr size_t kMinVacantLeaseCount = 8;
+
+struct VacantRange {
+  KeyRange range;
+  size_t lease_count = 0;
+};
+
+// Returns ranges that start and end with a lease, lie on one shard, and contain neither a cached
+// object nor a leased part of `fresh_ranges`.
+std::vector<VacantRange> find_vacant_ranges(const ObjectCache& cache,
+                                            const std::deque<KeyRange>& fresh_ranges) {
+  std::vector<VacantRange> ranges;
+  const auto search_gap = [&](const KeyRange& gap) {
+    bool is_extending = false;
+    cache.get_leases().visit_runs(gap, [&](const KeyRange& run, LeaseMode mode) {
+      if (!is_readable(mode)) {
+        return;
+      }
+      if (std::ranges::any_of(fresh_ranges,
+                              [&](const KeyRange& fresh) { return fresh.overlaps(run); })) {
+        is_extending = false;
+        return;
+      }
+      if (!std::exchange(is_extending, true) ||
+          get_shard_id(ranges.back().range.begin.inode_id) != get_shard_id(run.begin.inode_id)) {
+        ranges.push_back({.range = run});
+      }
+      ranges.back().range.end = run.end;
+      ++ranges.back().lease_count;
+    });
+  };
+  Key gap_begin = kAllKeys.begin;
+  cache.visit_inodes(kAllKeys, [&](const Inode& inode) {
+    const KeyRange object = make_object_range(inode.inode_id);
+    search_gap({std::exchange(gap_begin, object.end), object.begin});
+  });
+  search_gap({gap_begin, kAllKeys.end});
+  return ranges;
+}
 
 }  // namespace
 
@@ -28,7 +70,10 @@ LeaseRelinquisher::LeaseRelinquisher(SessionContext& context, ShardRequester& re
       release_timer_(context.runtime),
       idle_timer_(context.runtime) {
   idle_timer_.start_periodic(context.options.exclusive_idle_timeout / kIdleChecksPerTimeout,
-                             [this] { downgrade_idle_leases(); });
+                             [this] {
+                               relinquish_vacant_ranges();
+                               downgrade_idle_leases();
+                             });
 }
 
 std::vector<InodeId> LeaseRelinquisher::retain_references(const KeyRange& range) {
@@ -67,6 +112,24 @@ void LeaseRelinquisher::relinquish_released_objects() {
     const Inode* inode = cache_.find_inode(inode_id);
     if (inode == nullptr || !inode->has_access || inode->is_orphan()) {
       limits.push_back(make_lease(make_object_range(inode_id), proto::LEASE_MODE_NONE));
+    }
+  }
+  send_limits(limits);
+}
+
+// A deleted object leaves its lease behind, here and on the shard. Eviction does not find it.
+void LeaseRelinquisher::relinquish_vacant_ranges() {
+  const size_t boundary_count = cache_.get_leases().get_boundary_count();
+  if (boundary_count < std::max(kMinSearchedBoundaryCount, 2 * retained_boundary_count_)) {
+    return;
+  }
+  retained_boundary_count_ = boundary_count;
+  std::vector<proto::Lease> limits;
+  for (const auto& [range, lease_count] :
+       find_vacant_ranges(cache_, allocator_.get_fresh_ranges())) {
+    if (lease_count >= kMinVacantLeaseCount) {
+      limits.push_back(make_lease(range, proto::LEASE_MODE_NONE));
+      retained_boundary_count_ -= std::min(retained_boundary_count_, 2 * lease_count);
     }
   }
   send_limits(limits);

@@ -13,7 +13,8 @@
 namespace epochfs {
 
 // Gives up the leases that the session no longer needs: those on objects that lost their last
-// reference, and idle exclusive ones, which would block other offices if this one were cut off.
+// reference, those on deleted objects, and idle exclusive ones, which would block other offices if
+// this one were cut off.
 class LeaseRelinquisher {
  public:
   LeaseRelinquisher(SessionContext& context, ShardRequester& requester, EpochPipeline& pipeline,
@@ -27,6 +28,7 @@ class LeaseRelinquisher {
 
  private:
   void downgrade_idle_leases();
+  void relinquish_vacant_ranges();
   void relinquish_released_objects();
   void send_limits(const std::vector<proto::Lease>& limits);
 
@@ -40,6 +42,7 @@ class LeaseRelinquisher {
   absl::btree_set<InodeId> released_ids_;  // To be relinquished.
   Sequence last_seen_sequence_ = 0;
   int64_t idle_check_count_ = 0;
+  size_t retained_boundary_count_ = 0;  // Of the leases, after the last search for vacant ranges.
   Timer release_timer_;
   Timer idle_timer_;
 };

@@ -1,6 +1,14 @@
 #include "client/operation/lease_check.h"
 
 namespace epochfs {
+namespace {
+
+// A shard limits the ranges in one request. An operation in a very deep directory omits its further
+// needs, the held ones first, and names the missing ones in a later attempt.
+constexpr size_t kMaxHeldNeedCount = 1024;
+constexpr size_t kMaxNeedCount = 2 * kMaxHeldNeedCount;
+
+}  // namespace
 
 void LeaseCheck::require_access(InodeId inode_id, InodeId directory_id) {
   require_shared(make_key_range(inode_id, kAccessPosition), {inode_id, directory_id});
@@ -48,7 +56,9 @@ void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& nam
 }
 
 void LeaseCheck::require_mode(const KeyRange& range, LeaseMode mode, bool is_held, LeaseMiss miss) {
-  needs_.needs.push_back({range, mode, is_held});
+  if (needs_.needs.size() < (is_held ? kMaxHeldNeedCount : kMaxNeedCount)) {
+    needs_.needs.push_back({range, mode, is_held});
+  }
   if (is_held) {
     return;
   }

@@ -55,7 +55,8 @@ void ActiveSession::forward_notification(const proto::ShardNotification& notific
     // The client is not responsible for the time that other shards take.
     recalls_.record_progress(get_time());
   }
-  if (notification.has_recall() && recalls_.record_recall(recall_id, get_time()) &&
+  if (notification.has_recall() &&
+      recalls_.record_recall(recall_id, get_time(), relay_.has_held_requests()) &&
       !std::exchange(is_renewal_refused_, true)) {
     PROBE("coordinator.renewal_refused");
     spdlog::warn("session_id={} is no longer renewed: its recall on shard_id={} makes no progress",

@@ -3,8 +3,15 @@
 #include <algorithm>
 
 namespace epochfs {
+namespace {
 
-bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now) {
+// With the default lease, the batches that a client has in flight need about 2 Mbit/s.
+constexpr int kUploadLeasePeriodCount = 8;
+
+}  // namespace
+
+bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now,
+                                  bool is_awaiting_batch) {
   // A recall ends without a release if its shard changes leaders, or its repetition crossed one.
   if (now >= next_pruning_time_) {
     std::erase_if(recalls_, [&](const auto& element) {
@@ -14,7 +21,8 @@ bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now) {
   }
   Recall& recall = recalls_.try_emplace(recall_id, Recall{now, now}).first->second;
   recall.latest_time = now;
-  return now - std::max(recall.first_time, progress_time_) >= lease_duration_;
+  return now - std::max(recall.first_time, progress_time_) >=
+         lease_duration_ * (is_awaiting_batch ? kUploadLeasePeriodCount : 1);
 }
 
 void RecallTracker::record_release(const RecallId& recall_id, TimePoint now) {

@@ -30,6 +30,7 @@ class RequestRelay {
   void handle_request(proto::ShardRequest request, const Requester& requester);
   // Must be called between batches.
   void relay_held_requests();
+  [[nodiscard]] bool has_held_requests() const { return !held_keys_.empty(); }
   // Sends `reply` for every unanswered request. The relay must not be used afterwards.
   void answer_all_requests(const proto::Message& reply);
 
