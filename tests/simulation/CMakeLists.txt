@@ -10,7 +10,7 @@ file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_test ${test_sources})
 target_link_libraries(simulation_test PRIVATE epochfs_simulation GTest::gmock GTest::gtest_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
-# Sanitizers make a seed about ten times slower.
+# Sanitizers make each seed much slower.
 if(EPOCHFS_SANITIZERS)
   set(seeds_per_group 5)
 else()

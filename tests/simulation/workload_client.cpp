@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMaxHandleCount = 4;
 constexpr Duration kMaxActionInterval = std::chrono::milliseconds(10);
-constexpr Duration kMaxLockDuration = std::chrono::milliseconds(300);
+constexpr Duration kUsualLockDuration = std::chrono::milliseconds(300);
 constexpr uint64_t kLockedByteCount = 4;
 constexpr Duration kMaxInterruptDelay = std::chrono::milliseconds(200);
 
@@ -34,6 +34,8 @@ WorkloadClient::WorkloadClient(SimulatedCluster& cluster, Recording& recording,
     : world_(cluster.get_world()),
       options_(scenario.workload),
       lock_checker_(recording.locks),
+      max_lock_duration_(scenario.faults.empty() ? kUsualLockDuration
+                                                 : 3 * scenario.cluster.lease_duration),
       home_index_(home_index),
       site_index_(home_index % scenario.cluster.site_count),
       client_(cluster, recording,
@@ -175,14 +177,19 @@ void WorkloadClient::start_lock(Thread& thread) {
     return true;
   };
   start_operation(attempt, [this, &thread, lock] {
-    get_test_client().get_process().start_timer(
-        world_.get_random().draw_duration(Duration(0), kMaxLockDuration), [this, &thread, lock] {
-          if (thread.has_root_reference) {
-            release_lock(lock);
-          }
-          schedule_action(thread);
-        });
+    get_test_client().get_process().start_timer(draw_lock_duration(), [this, &thread, lock] {
+      if (thread.has_root_reference) {
+        release_lock(lock);
+      }
+      schedule_action(thread);
+    });
   });
+}
+
+Duration WorkloadClient::draw_lock_duration() {
+  SeededRandom& random = world_.get_random();
+  const bool is_long = !is_stopped_ && random.draw_chance(5);
+  return random.draw_duration(Duration(0), is_long ? max_lock_duration_ : kUsualLockDuration);
 }
 
 void WorkloadClient::release_lock(const FileLock& lock) {

@@ -46,6 +46,7 @@ class WorkloadClient {
   // `attempt` returns whether it completed. `on_done` also runs if the operation is interrupted.
   void start_operation(std::function<bool(Operation&)> attempt, const Task& on_done);
   void start_lock(Thread& thread);
+  [[nodiscard]] Duration draw_lock_duration();
   void release_lock(const FileLock& lock);
   void close_handle(Thread& thread);
   void write_back_pages(const std::vector<KeyRange>& ranges);
@@ -53,6 +54,7 @@ class WorkloadClient {
   SimulatedWorld& world_;
   const WorkloadOptions& options_;
   LockChecker& lock_checker_;
+  Duration max_lock_duration_;  // With faults, long enough for the session to expire.
   uint32_t home_index_;
   uint32_t site_index_;
   RecordingClient client_;
