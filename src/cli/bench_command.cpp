@@ -45,7 +45,7 @@ Result<void> run_bench(const BenchArguments& arguments) {
   }
   const ClusterLayout layout = make_cluster_layout(directory);
   RETURN_IF_ERROR(start_cluster_from_child_process(layout, arguments.cluster));
-  const Result<void> result = run_on_cluster(arguments, layout);
+  Result<void> result = run_on_cluster(arguments, layout);
   if (!is_temporary) {
     return result;
   }
