@@ -58,5 +58,6 @@ defects, each reproduced in `tests/client/scale_test.cpp`.
 | A recall expired a healthy writer on a 1 Mbit/s connection | Only a commit counted as progress, and one batch took longer than a lease period to arrive. | While the coordinator holds a request for a missing batch, the limit is eight lease periods. Reporting uploaded bytes was rejected: a link that resets in a loop would report progress for ever. |
 | A read did not complete while the same mount appended to the file | Evicting any modified block voided every fetch of the file. | It voids only the fetches of that block. |
 | A producer and a consumer each kept 3,000 leases after 3,000 deleted files | Eviction finds leases through cached objects, and a deleted object has none. | When the lease count has doubled, ranges with many leases and no object are relinquished, which also frees them on the shard. |
+| One operation that listed 40,000 long names never completed | It kept requiring its earlier range, of which the shard granted the same prefix each time. | A later part of a listing replaces the earlier need. |
 | A write at depth 9,000 failed with `E2BIG` | One request named the pins of all ancestors. | The pins are requested in several rounds. |
 | Cold `diff -r` of Linux waited 34 s in 400 calls | A full prefetch lasted longer than the 10 s of miss history, so each began small again. Data was read ahead only after a miss, and only 512 KiB of each file. | The history lasts 60 s: 15 lease requests instead of 100. While a third of the prefetched data is read, read-ahead continues without misses and takes 8 MiB of a file: 165 waiting reads instead of 301. Together 13 s of waiting (one run each, on a loaded machine). |

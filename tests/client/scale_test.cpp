@@ -114,6 +114,23 @@ TEST(Scale, AWriteSucceedsThatNeedsMorePinsThanOneRequestMayName) {
   ASSERT_OK(writer.flush_mutations());
 }
 
+TEST(Scale, OneOperationListsADirectoryThatNeedsSeveralGrants) {
+  constexpr size_t kFileCount = 40'000;
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  for (size_t index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(writer.create_file(fmt::format("/d/{:0250}", index)));
+  }
+  ASSERT_OK(writer.flush_mutations());
+  TestClient& reader = cluster.add_client();
+  reader.set_timeout(5s);
+
+  const Result<std::vector<std::string>> names = reader.list_directory("/d");
+
+  ASSERT_OK(names);
+  EXPECT_EQ(names->size(), kFileCount);
+}
+
 TEST(Scale, ADirectoryWhoseExtendedAttributesExceedOneMessageIsCommittedAndRead) {
   constexpr int kFileCount = 600;
   SimulatedCluster cluster;

@@ -2,11 +2,13 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <fmt/core.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
 
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "model/fold.h"
@@ -32,24 +34,28 @@ class PathResolver {
     links_.try_emplace(child_id, parent_id, name);
   }
 
-  [[nodiscard]] std::string resolve_path(InodeId inode_id, std::string suffix = {}) const {
+  [[nodiscard]] std::string resolve_path(InodeId inode_id, std::string_view suffix = {}) const {
+    std::vector<std::string_view> names;  // Innermost first.
+    if (!suffix.empty()) {
+      names.push_back(suffix);
+    }
     // Former links can form a cycle with current ones.
-    for (size_t depth = 0; inode_id != kRootInodeId; ++depth) {
+    absl::flat_hash_set<InodeId> visited_ids;
+    std::string unresolved_name;
+    while (inode_id != kRootInodeId) {
       const auto link = links_.find(inode_id);
-      if (link == links_.end() || depth > links_.size()) {
-        return join_path(fmt::format("<inode {}>", inode_id), suffix);
+      if (link == links_.end() || !visited_ids.insert(inode_id).second) {
+        unresolved_name = fmt::format("<inode {}>", inode_id);
+        names.emplace_back(unresolved_name);
+        break;
       }
-      suffix = join_path(link->second.second, suffix);
+      names.push_back(link->second.second);
       inode_id = link->second.first;
     }
-    return suffix.empty() ? "." : suffix;
+    return names.empty() ? "." : fmt::to_string(fmt::join(names.rbegin(), names.rend(), "/"));
   }
 
  private:
-  static std::string join_path(std::string_view prefix, std::string_view suffix) {
-    return suffix.empty() ? std::string(prefix) : fmt::format("{}/{}", prefix, suffix);
-  }
-
   absl::flat_hash_map<InodeId, std::pair<InodeId, std::string_view>> links_;
 };
 

@@ -16,6 +16,13 @@ constexpr int kMaxPartialBlockRoundCount = 2;
 // Bounds the needs of an operation whose targets keep changing.
 constexpr size_t kMaxEarlierNeedCount = 128;
 
+// Whether a listing has advanced from `earlier` to `current`. A shard grants only a prefix of a
+// long range, so a request that still named `earlier` would never reach the remaining entries.
+bool is_continuation(const LeaseNeed& current, const LeaseNeed& earlier) {
+  return current.range.begin.position >= kFirstEntryPosition && current.mode == earlier.mode &&
+         current.range.end == earlier.range.end && earlier.range.begin < current.range.begin;
+}
+
 // An attempt that lost an early lease stops before it names the later ones. Unless it still
 // requests and defends them, two operations can take turns at losing one lease each for ever.
 void merge_earlier_needs(const ObjectCache& cache, OperationState& state) {
@@ -26,6 +33,8 @@ void merge_earlier_needs(const ObjectCache& cache, OperationState& state) {
   };
   auto& needs = state.lease_needs.needs;
   for (const LeaseNeed& need : needs) {
+    std::erase_if(state.earlier_needs,
+                  [&](const LeaseNeed& earlier) { return is_continuation(need, earlier); });
     if (state.earlier_needs.size() < kMaxEarlierNeedCount &&
         !contains_need(state.earlier_needs, need)) {
       state.earlier_needs.push_back(need);

@@ -14,7 +14,7 @@ namespace epochfs {
 // What an operation remembers between its attempts within one session.
 struct OperationState {
   LeaseNeeds lease_needs;                // Of the latest attempt.
-  std::vector<LeaseNeed> earlier_needs;  // Of all attempts, without repetition.
+  std::vector<LeaseNeed> earlier_needs;  // Of all attempts, without repeated or continued ones.
   std::vector<SharedOutcome> requests;  // For leases or ids. A failure fails the next call to wait.
   std::vector<SharedOutcome> block_requests;
   int block_round_count = 0;
