@@ -15,7 +15,13 @@ say nothing about speed.
 | A script of unusual calls, on ext4 and on a mount | An append kept `security.capability`. The attribute name `user.` was accepted. Most rows of the differences in `docs/posix.md`. |
 
 The external suites miss these because they use one mount or one user, or ignore results. After the
-fixes, 46 seeds of 1,500 calls showed no difference.
+fixes, 46 seeds of 1,500 calls showed no difference. That was premature: only 16 of them set file
+capabilities. Two of the next 34 showed that root's `fallocate` cleared the set-user-id bit of such
+a file, because the empty SETATTR that precedes it looks like `chown(-1, -1)`. With that fixed, 45
+seeds pass, including those two.
+
+fsx and fsstress ran for 30 minutes twice, before and after the fixes of the stale owner and of
+file capabilities. The first run had 537,416 and 930,297 operations; `docs/posix.md` has the second.
 
 ## Holes
 
