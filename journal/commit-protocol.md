@@ -95,3 +95,10 @@ the new leader.
 - Nothing limits the proposals in flight but the clients' own windows, and a renewal waits behind
   them.
 - A session validates one cross-shard batch at a time.
+
+## A stall of all servers
+
+When every replica of a home shard was paused, or blocked on a full disk, for longer than the lease, the
+leader kept its term and its expiry timers fired at once afterwards. Sessions without edges lost their
+unsaved epochs, although no client had been unreachable. The lease period now passes in four timer
+steps, so a stall uses up one step.

@@ -77,6 +77,24 @@ TEST(Expiry, AnOutageOfAllServersEndsNoSession) {
   EXPECT_EQ(cluster.add_client().read_file("/d/a"), "content");
 }
 
+TEST(Expiry, APauseOfAllServersEndsNoSession) {
+  for (const uint32_t server_count : {1U, 3U}) {
+    SimulatedCluster cluster({.server_count = server_count, .edge_count = 0});
+    TestClient& writer = add_writer(cluster, "/d");
+    const SessionId session_id = writer.get_status().session_id;
+    for (ServerId server_id = 0; server_id < server_count; ++server_id) {
+      cluster.get_server(server_id).pause_host();
+    }
+    ASSERT_OK(writer.create_file("/d/a", "content"));
+    cluster.run_for(60s);
+    for (ServerId server_id = 0; server_id < server_count; ++server_id) {
+      cluster.get_server(server_id).resume_host();
+    }
+    ASSERT_OK(writer.flush_mutations());
+    EXPECT_EQ(writer.get_status().session_id, session_id);
+  }
+}
+
 TEST(Expiry, ARecreatedFileSystemIgnoresTheOldEdgeLogs) {
   SimulatedCluster cluster({.shard_count = 1});
   TestClientOptions options{.credential = proto::Credential()};

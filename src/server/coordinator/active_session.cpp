@@ -81,10 +81,17 @@ void ActiveSession::answer_all_requests() {
   }
 }
 
-void ActiveSession::restart_lease_timer() {
+// The period passes in steps. A stall of this server, during which no renewal could arrive, then
+// uses up one step instead of the whole lease.
+void ActiveSession::restart_lease_timer(int elapsed_step_count) {
+  constexpr int kStepCount = 4;
+  const Duration lease_duration =
+      std::chrono::milliseconds(session_.leader.get_cluster_map().lease_duration_ms());
   lease_timer_.start_once(
-      std::chrono::milliseconds(session_.leader.get_cluster_map().lease_duration_ms()),
-      on_expired_);
+      lease_duration / kStepCount,
+      elapsed_step_count + 1 == kStepCount ? on_expired_ : [this, elapsed_step_count] {
+        restart_lease_timer(elapsed_step_count + 1);
+      });
 }
 
 void ActiveSession::handle_finished_batch(bool is_committed) {

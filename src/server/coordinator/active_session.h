@@ -32,7 +32,7 @@ class ActiveSession {
   void answer_all_requests();
 
  private:
-  void restart_lease_timer();
+  void restart_lease_timer(int elapsed_step_count = 0);
   void handle_finished_batch(bool is_committed);
   [[nodiscard]] TimePoint get_time() const { return session_.leader.get_runtime().get_time(); }
 
