@@ -134,3 +134,10 @@ second, the third needs a narrow race, and the fourth predates the cycle check t
 - Locks are taken on the root directory only, and a refused lock is not checked for a real conflict.
 - The restricted credential owns every object, so permissions never deny a call.
 - The FUSE adapter, the transport and RocksDB are not simulated.
+
+## Review of the relaxed checks
+
+A model that did not write the checker reviewed its three relaxations and accepted them. `ENOENT` for a
+discarded directory is what a removed one answers. An orphan ends with its session, which
+`docs/guarantees.md` states. `EACCES` and fsck's `ETIMEDOUT` on the wire are specified replies, and what
+the calls return is still checked.
