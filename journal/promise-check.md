@@ -1,0 +1,110 @@
+# The independent check of the promises
+
+## Problem
+
+The simulation runs the protocol code without the kernel, and its reference model was written by
+people who knew the implementation. This check was written from the design and the documents alone.
+It uses real mounts, system calls and the `epochfs` command. `tests/promises/README.md` has the method.
+
+## What is promised, and what checks it
+
+| Promise | Check |
+|---|---|
+| P1: `close`, `fsync`, `fdatasync`, directory `fsync`, `O_SYNC`, `sync` and `syncfs` save all earlier mutations of the mount | Final state and later reads, per method and across threads. One scripted mount loss per method. |
+| P1 through any restarts, and a minority of empty, old or corrupt disks of servers and edges | The same, and an audit of the remaining trees after a restart of everything |
+| `SIGTERM` flushes | No loss in a generation that it ended |
+| P2: epochs whole and in order, across shards, through kernel caches, after a crash | Every read matches a prefix that never shrinks. The final state is one prefix, also across threads. |
+| Rules 1, 2, 3 and 7 | Follow from the prefix check of entries, link counts and data, and from `fsck` |
+| P3, and rules 4, 5 and 6 | An unprivileged reader against `chmod`, `chown`, ACLs, ancestors and moves, in both directions |
+| P4: access recalls, failed lookups and listings included; a paused mount serves nothing stale | A read includes every earlier mutation that survives |
+| P4: a loss gives `EIO` until `recover`, which reports it; no error without a loss | Calls after each failure, and the report |
+| An office cut loses nothing | No loss in a tree that no other mount names, with edges |
+| P5: `ENOSPC` only up front; deletion works when full; 80% is usable | Writers fill a small file system. No epoch is ever rejected. Usage is counted, not required. |
+| `fsck` is clean; no node crashes; everything resumes | At the end of each run, and after each fault |
+| Not checked here | Shared mappings, locks, `link` as a change of access, credentials, the memory limit, eviction, a full real disk, the listed paths of a discard, and progress elsewhere during an office cut |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A general linearizability search over all calls | Not built. It is exponential, and a discard is not linearizable. |
+| Each thread owns its keys and records its effects | Chosen. The check is one greedy pass. Threads still share directories, blocks and an appended file. |
+| Faults at random times only | Five mount kills with edges lost nothing, so they proved little. The injector now waits for unsaved mutations, and some streams save rarely. |
+| Power loss at random times, to test the edges' sync | Too few hits on data that only the edges hold. A directed run does it: 200 files are closed, the mount is killed, and all edges lose power. |
+
+## Runs
+
+Local clusters have 5 servers, 2 sites, 3 mounts, a 10 ms round trip and a 3 s lease. The first
+machine was shared with builds. *Faults* counts each affected node. *Losses* are generations that
+lost an unsaved suffix, as they may.
+
+| Run | Code | Minutes | Faults | Mutations | Saves | Values read | Unprivileged opens | Losses | Findings |
+|---|---|---|---|---|---|---|---|---|---|
+| Edges, 48 MiB | e3bbdc2 | 19 | 378 | 75,140 | 3,873 | 336,703 | 36,834 | 20 | 2, 7 |
+| No edges | e3bbdc2 | 25 | 414 | 87,906 | 5,749 | 415,439 | 42,384 | 53 | 2, 7 |
+| 8 clusters | cfc04c5 | 103 | 2,063 | 375,158 | 22,917 | 1,732,466 | 184,414 | 148 | 3, 4, 6, 7 |
+| Edges, 48 MiB | cfc04c5 | 45 | 901 | 116,557 | 6,238 | 1,308,361 | 76,847 | 26 | 4 |
+| No edges, stopped before its final audit | 60d8912 | 26 | 456 | 81,791 | 5,105 | 510,292 | 46,948 | 52 | none |
+| 8 clusters | 60d8912 | 133 | 2,638 | 493,274 | 30,563 | 2,221,175 | 236,119 | 191 | 5 |
+| **13 clusters, after the last fixes** | 3033da3 | 123 | 2,476 | 450,455 | 26,986 | 2,016,447 | 217,471 | 180 | none |
+| 11 machines | e3bbdc2 | 17 | | 36,850 | 2,629 | 244,973 | 27,647 | 5 | none |
+| 11 machines | 60d8912 | 8 | | 19,616 | 1,472 | 127,758 | 15,072 | 3 | none |
+
+No single run lasted an hour: finding 7 ended both that were meant to. The rows of several clusters
+are sums, of runs with and without edges and a small capacity. Builds named e3bbdc2 and cfc04c5 also
+had uncommitted fixes, including that of finding 1.
+
+In the last run each way of saving was the last save before a loss 18 to 33 times. Of 323 fills, 322
+reached 80% of the capacity, and one stopped below 70%, with other writers and faults active. Of 61
+discards, the first error was `EIO` in 59. The others gave `ENOENT` and `ESTALE`, presumably from the
+lookup of a discarded name; the check accepts that, and all further calls gave `EIO`.
+
+The 11 machines were 5 servers, 3 edges and 3 mounts, 30 and 40 ms apart, with a 5 s lease and an
+assumed clock error of 100 ms. They had two-way and one-way partitions, power loss of single servers,
+all servers and all edges, paused and lost mounts and, in the first run, wiped disks and clock steps
+of an hour. In the directed run, all 200 files that only the edges held survived twice, once with a
+power loss of all servers too. With the edges' `fdatasync` disabled, none did.
+
+The short version passed five times on machines with 2 cores, in 89 to 103 s.
+
+## Findings
+
+No run lost a saved mutation, and no `fsck` found a defect. The wrong answers, 2 to 4, all came
+from the kernel interface, which the simulation cannot see, and needed no fault.
+
+| | Finding | Cause | State |
+|---|---|---|---|
+| 1 | `fsck` always failed | A node gave Raft the plain store, not the one that sees check markers | Fixed |
+| 2 | `ESTALE` for a directory that another mount had moved | The kernel cannot move the old dentry while a blocked rename holds its lock | Fixed, cc2594d |
+| 3 | **P3:** an unprivileged `open` succeeded after `chown` and read the later secret; 20 of 177 files in a directed run | The kernel ignores the attributes in a reply that an invalidation overtook, and checks the old ones | Fixed, 60d8912: 0 of 178. `access` and `chdir` keep a short window. |
+| 4 | **P2:** a read that raced with a truncation returned zeros, and one missed a completed extension | The same, for the size | Fixed, 60d8912 |
+| 5 | An office cut discarded 240 unsaved mutations, with `EIO`, in a tree that no other mount named | Inferred: another mount's `rm -rf` in sibling directories widened its prefetch to their parent and recalled the tree, whose leases were then not edge-backed. The needless recalls reproduce: 5 of 270 writes waited for the WAN. | **Open.** Seen once; the last run judged 38 such cuts without a loss. |
+| 6 | `ESTALE` from an open file without a name, after an expiry that lost nothing | The orphan ends with the session | Documented |
+| 7 | A corrupt table block aborts the whole server when it is read | Intended; the next start rebuilds the replica | Documented; needs a service manager |
+| 8 | The guarantees said that a cut office loses nothing | Untrue without edges, and in contended trees | Corrected, 834d64e |
+| 9 | Edges that kept the disks of an earlier file system refused the new sessions, and the mounts logged no reason | Session ids repeated; only the loss of a connection was logged | Fixed, fd3695a; not rerun |
+
+## Changes to the check after a failure
+
+The project's lead, who did not write them, reviewed and accepted the first two.
+
+- Finding 6: `ESTALE` is accepted in a sequence of reads that lasted at least the minimum lease.
+- Finding 7: the one server that gets corruption is restarted after exactly that abort.
+- A bug of the check: it waited for every thread of a paused mount to stop, but one may be blocked on
+  that mount. This hung 14 runs. The table omits them and the 5 runs beside them that passed. Up to
+  the hang their histories showed nothing else, apart from the next item.
+- A bug of the check: observers could start before the tree existed, and reported `ENOENT`.
+
+## Planted bugs
+
+Each ran for one round of faults. The unit tests also give each check a hand-made bad history.
+
+| Bug | Caught as |
+|---|---|
+| A save returns at once | P1, 51 times |
+| A release does not wait for the flush | `EIO` while the tree was being set up |
+| A recall leaves the kernel's cache | Stale reads under P1, P2 and P4, 256 times |
+| An epoch omits a change to mode 0600 | P3, 545 times, and rejected epochs |
+| An epoch omits some writes | P1 and P2, 101 times |
+| Large writes are not charged | P5: rejected epochs, 18 times |
+| A discard is not reported | P2: the final state is no prefix, 6 times |
