@@ -8,10 +8,12 @@ function(epochfs_add_subdirectories parent)
 endfunction()
 
 # Precompiles the headers that take most of the time to parse, if `target` has enough `sources` to
-# repay that. The remaining arguments are further headers.
+# repay that. The remaining arguments are further headers. With them g++ 12 reports false positives
+# inside std::string, so only clang uses them.
 function(epochfs_precompile_headers target sources)
   list(LENGTH sources source_count)
-  if(source_count GREATER_EQUAL 5 AND NOT target STREQUAL epochfs_base)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND source_count GREATER_EQUAL 5
+     AND NOT target STREQUAL epochfs_base)
     target_precompile_headers(
       ${target} PRIVATE <algorithm> <chrono> <filesystem> <functional> <map> <memory> <fmt/format.h>
       <google/protobuf/message.h> <google/protobuf/generated_message_reflection.h> <spdlog/spdlog.h>
