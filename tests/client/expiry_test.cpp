@@ -62,6 +62,21 @@ TEST(Expiry, AnOfficeCutLosesNothingAndBlocksOnlyWhatItWasChanging) {
   EXPECT_EQ(other.read_file("/build/unsaved"), "output");
 }
 
+TEST(Expiry, AnOfficeCutKeepsAMkdirInAnOwnDirectoryThatWasOnceRecalled) {
+  SimulatedCluster cluster({.site_count = 2});
+  TestClient& builder = add_writer(cluster, "/build");
+  TestClient& other = cluster.add_client({.site_index = 1});
+  ASSERT_OK(other.list_directory("/build"));
+  ASSERT_OK(builder.create_directory("/build/first"));
+  cluster.cut_site(0);
+  ASSERT_OK(builder.create_directory("/build/second"));
+  EXPECT_THAT(other.list_directory("/build"), FailsWith(std::errc::timed_out));
+
+  cluster.heal_all_cuts();
+  EXPECT_THAT(builder.list_directory("/build").value(), ElementsAre("first", "second"));
+  EXPECT_EQ(builder.get_client().get_discard_count(), 0);
+}
+
 TEST(Expiry, AnOutageOfAllServersEndsNoSession) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d");

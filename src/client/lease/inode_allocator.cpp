@@ -1,5 +1,7 @@
 #include "client/lease/inode_allocator.h"
 
+#include <algorithm>
+
 namespace epochfs {
 namespace {
 
@@ -24,6 +26,13 @@ void InodeAllocator::consume_id() {
   if (ranges_.size() == 1 && range.end.inode_id - range.begin.inode_id < kRangeIdCount / 2) {
     request_ids();
   }
+}
+
+bool InodeAllocator::is_own_id(InodeId inode_id) const {
+  // The shard allocates ranges in ascending order.
+  const Key key{inode_id, kAccessPosition};
+  const auto range = std::ranges::upper_bound(own_ranges_, key, {}, &KeyRange::end);
+  return range != own_ranges_.end() && range->contains(key);
 }
 
 SharedOutcome InodeAllocator::request_ids() {

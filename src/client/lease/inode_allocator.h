@@ -25,6 +25,8 @@ class InodeAllocator {
   // The keys of all ids that the session has obtained, consumed or not.
   [[nodiscard]] const std::deque<KeyRange>& get_own_ranges() const { return own_ranges_; }
 
+  [[nodiscard]] bool is_own_id(InodeId inode_id) const;
+
  private:
   SessionContext& context_;
   LeaseAcquirer& acquirer_;

@@ -50,8 +50,11 @@ void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& nam
                        .directory_id = directory_id,
                        .item = name.position,
                        .is_adding_entry = options.is_adding};
-  require_exclusive({directory_id, name.position}, options.prefers_edge_backing, miss);
-  require_exclusive({directory_id, kStatusPosition}, options.prefers_edge_backing, miss);
+  // In the session's own directories, every change must survive an office cut.
+  const bool prefers_edge_backing =
+      options.prefers_edge_backing || session_.allocator.is_own_id(directory_id);
+  require_exclusive({directory_id, name.position}, prefers_edge_backing, miss);
+  require_exclusive({directory_id, kStatusPosition}, prefers_edge_backing, miss);
   require_pins(directory_id);
 }
 
