@@ -62,18 +62,18 @@ TEST(Expiry, AnOfficeCutLosesNothingAndBlocksOnlyWhatItWasChanging) {
   EXPECT_EQ(other.read_file("/build/unsaved"), "output");
 }
 
-TEST(Expiry, AnOfficeCutKeepsAMkdirInAnOwnDirectoryThatWasOnceRecalled) {
+TEST(Expiry, AnOfficeCutKeepsARemovalInAnOwnDirectoryThatWasOnceRecalled) {
   SimulatedCluster cluster({.site_count = 2});
   TestClient& builder = add_writer(cluster, "/build");
   TestClient& other = cluster.add_client({.site_index = 1});
   ASSERT_OK(other.list_directory("/build"));
   ASSERT_OK(builder.create_directory("/build/first"));
   cluster.cut_site(0);
-  ASSERT_OK(builder.create_directory("/build/second"));
+  ASSERT_OK(builder.remove_directory("/build/first"));
   EXPECT_THAT(other.list_directory("/build"), FailsWith(std::errc::timed_out));
 
   cluster.heal_all_cuts();
-  EXPECT_THAT(builder.list_directory("/build").value(), ElementsAre("first", "second"));
+  EXPECT_THAT(builder.list_directory("/build").value(), ElementsAre());
   EXPECT_EQ(builder.get_client().get_discard_count(), 0);
 }
 
