@@ -37,7 +37,8 @@ or not, so the one recovery path loses nothing in an office cut. The cost is a c
 upgrading in the background saves nothing, because the first `close` then waits for the same round
 trip, and it sends the data of a temporary file over the WAN. `mkdir` and `rmdir` do not ask for
 backing on the parent: no `close` follows them, and a backed lease on a directory such as the root
-would block every other office during a cut.
+would block every other office during a cut. Directories that the session created are the exception,
+since the [promise check](promise-check.md) saw a cut discard work in a private tree.
 
 **Batches end between the lives of short-lived files.** Holding epochs for 5 s is not enough to keep
 temporary files off the WAN: a file that is created at 4.9 s and removed at 5.3 s straddles the cut.

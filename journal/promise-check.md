@@ -2,8 +2,8 @@
 
 ## Problem
 
-The simulation runs the protocol code without the kernel, and its reference model was written by
-people who knew the implementation. This check was written from the design and the documents alone.
+The simulation runs the protocol code without the kernel, and its reference model was written with
+knowledge of the implementation. This check was written from the design and the documents alone.
 It uses real mounts, system calls and the `epochfs` command. `tests/promises/README.md` has the method.
 
 ## What is promised, and what checks it
@@ -78,7 +78,7 @@ from the kernel interface, which the simulation cannot see, and needed no fault.
 | 2 | `ESTALE` for a directory that another mount had moved | The kernel cannot move the old dentry while a blocked rename holds its lock | Fixed, cc2594d |
 | 3 | **P3:** an unprivileged `open` succeeded after `chown` and read the later secret; 20 of 177 files in a directed run | The kernel ignores the attributes in a reply that an invalidation overtook, and checks the old ones | Fixed, 60d8912: 0 of 178. `access` and `chdir` keep a short window. |
 | 4 | **P2:** a read that raced with a truncation returned zeros, and one missed a completed extension | The same, for the size | Fixed, 60d8912 |
-| 5 | An office cut discarded 240 unsaved mutations, with `EIO`, in a tree that no other mount named | Inferred: another mount's `rm -rf` in sibling directories widened its prefetch to their parent and recalled the tree, whose leases were then not edge-backed. The needless recalls reproduce: 5 of 270 writes waited for the WAN. | **Open.** Seen once; the last run judged 38 such cuts without a loss. |
+| 5 | An office cut discarded 240 unsaved mutations, with `EIO`, in a tree that no other mount named | Inferred: another mount's `rm -rf` in sibling directories widened its prefetch to their parent and recalled the tree, whose leases were then not edge-backed. The needless recalls reproduce: 5 of 270 writes waited for the WAN. | Seen once. `mkdir` and `rmdir` took the recalled directories back without backing, which 75fe154 changes; the long runs were not repeated after it. **The needless recalls remain.** |
 | 6 | `ESTALE` from an open file without a name, after an expiry that lost nothing | The orphan ends with the session | Documented |
 | 7 | A corrupt table block aborts the whole server when it is read | Intended; the next start rebuilds the replica | Documented; needs a service manager |
 | 8 | The guarantees said that a cut office loses nothing | Untrue without edges, and in contended trees | Corrected, 834d64e |
@@ -86,7 +86,7 @@ from the kernel interface, which the simulation cannot see, and needed no fault.
 
 ## Changes to the check after a failure
 
-The project's lead, who did not write them, reviewed and accepted the first two.
+A model that did not write them reviewed and accepted all four.
 
 - Finding 6: `ESTALE` is accepted in a sequence of reads that lasted at least the minimum lease.
 - Finding 7: the one server that gets corruption is restarted after exactly that abort.
@@ -97,7 +97,7 @@ The project's lead, who did not write them, reviewed and accepted the first two.
 
 ## Planted bugs
 
-Each ran for one round of faults. The unit tests also give each check a hand-made bad history.
+Each ran for one round of faults. The unit tests also give each check a scripted bad history.
 
 | Bug | Caught as |
 |---|---|
