@@ -12,15 +12,13 @@ namespace epochfs {
 Result<std::unique_ptr<DiskCache>> DiskCache::create_cache(const std::string& path,
                                                            uint64_t capacity_bytes) {
   ::unlink(path.c_str());
-  const int descriptor = ::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  if (descriptor < 0) {
+  FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!descriptor.is_valid()) {
     return make_system_error(fmt::format("cannot create the disk cache {:?}", path));
   }
   ::unlink(path.c_str());
-  return std::make_unique<DiskCache>(descriptor, capacity_bytes);
+  return std::make_unique<DiskCache>(std::move(descriptor), capacity_bytes);
 }
-
-DiskCache::~DiskCache() { ::close(descriptor_); }
 
 std::optional<DiskCache::Location> DiskCache::write_record(std::string_view data) {
   if (data.size() > capacity_bytes_) {
@@ -31,7 +29,7 @@ std::optional<DiskCache::Location> DiskCache::write_record(std::string_view data
     next_offset_ += remaining_bytes;
   }
   const auto file_offset = static_cast<off_t>(next_offset_ % capacity_bytes_);
-  if (std::cmp_not_equal(::pwrite(descriptor_, data.data(), data.size(), file_offset),
+  if (std::cmp_not_equal(::pwrite(descriptor_.get(), data.data(), data.size(), file_offset),
                          data.size())) {
     // The disk is probably full. Reuse the part of the file that is already allocated.
     next_offset_ += capacity_bytes_ - static_cast<uint64_t>(file_offset);
@@ -45,7 +43,7 @@ std::optional<DiskCache::Location> DiskCache::write_record(std::string_view data
 std::optional<std::string> DiskCache::read_record(const Location& location) const {
   std::string data(location.size_bytes, '\0');
   const auto file_offset = static_cast<off_t>(location.offset % capacity_bytes_);
-  if (std::cmp_not_equal(::pread(descriptor_, data.data(), data.size(), file_offset),
+  if (std::cmp_not_equal(::pread(descriptor_.get(), data.data(), data.size(), file_offset),
                          data.size()) ||
       XXH3_64bits(data.data(), data.size()) != location.checksum) {
     return std::nullopt;

@@ -5,7 +5,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace epochfs {
@@ -23,11 +25,8 @@ class DiskCache {
   [[nodiscard]] static Result<std::unique_ptr<DiskCache>> create_cache(const std::string& path,
                                                                        uint64_t capacity_bytes);
 
-  DiskCache(int descriptor, uint64_t capacity_bytes)
-      : descriptor_(descriptor), capacity_bytes_(capacity_bytes) {}
-  DiskCache(const DiskCache&) = delete;
-  DiskCache& operator=(const DiskCache&) = delete;
-  ~DiskCache();
+  DiskCache(FileDescriptor descriptor, uint64_t capacity_bytes)
+      : descriptor_(std::move(descriptor)), capacity_bytes_(capacity_bytes) {}
 
   std::optional<Location> write_record(std::string_view data);
   [[nodiscard]] std::optional<std::string> read_record(const Location& location) const;
@@ -36,7 +35,7 @@ class DiskCache {
   }
 
  private:
-  int descriptor_;
+  FileDescriptor descriptor_;
   uint64_t capacity_bytes_;
   uint64_t next_offset_ = 0;
 };
