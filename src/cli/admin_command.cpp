@@ -9,6 +9,7 @@
 #include "admin/eviction.h"
 #include "cli/command.h"
 #include "config/cluster_config.h"
+#include "model/session_phase.h"
 
 namespace epochfs {
 namespace {
@@ -22,13 +23,6 @@ struct AdminOptions {
 };
 
 using AdminAction = Result<void> (*)(AdminConnection&, const AdminOptions&);
-
-std::string_view get_phase_name(const proto::SessionState& state) {
-  if (state.is_evicted()) {
-    return "evicted";
-  }
-  return state.phase() == proto::SESSION_PHASE_ACTIVE ? "active" : "recovering";
-}
 
 Result<void> check_all_shards_answered(const SessionList& list) {
   if (!list.unanswered_shard_ids.empty()) {

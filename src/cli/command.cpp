@@ -44,6 +44,13 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
       ->type_name("DURATION");
 }
 
+void add_metrics_option(CLI::App& command, std::string& address) {
+  command
+      .add_option("--metrics", address,
+                  "Address of the Prometheus endpoint, or `none` (default: on 127.0.0.1)")
+      ->type_name("HOST:PORT");
+}
+
 void add_administrator_options(CLI::App& command, std::filesystem::path& config_path,
                                std::filesystem::path& credential_path) {
   command.add_option("--config", config_path, "The cluster file")

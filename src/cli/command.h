@@ -25,6 +25,7 @@ void add_init_command(CLI::App& parent);
 void add_mount_command(CLI::App& parent);
 void add_recover_command(CLI::App& parent);
 void add_server_command(CLI::App& parent);
+void add_stats_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
 
 // Runs `action` if `command` is selected, once the whole command line is parsed. If it fails, the
@@ -37,6 +38,9 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
                              const std::string& description);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
                                  const std::string& description);
+
+// Adds --metrics, whose value is MetricsServerOptions::address.
+void add_metrics_option(CLI::App& command, std::string& address);
 
 // Adds --config and --credential, which name a cluster and a credential that may act as root.
 void add_administrator_options(CLI::App& command, std::filesystem::path& config_path,

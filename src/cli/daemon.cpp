@@ -32,6 +32,14 @@ void configure_process() {
   }
 }
 
+void add_disk_metrics(const Daemon& daemon, MetricList& list) {
+  list.add_metric("disk_limit_bytes", "Disk space that the node may use.", daemon.disk_bytes);
+  list.add_metric("disk_free_bytes", "Free space on the disk of the data directory.",
+                  daemon.disk_monitor->get_free_bytes());
+  list.add_metric("disk_headroom_bytes", "Further data that the node accepts; 0 on a full disk.",
+                  daemon.disk_monitor->get_headroom_bytes());
+}
+
 }  // namespace
 
 void add_daemon_options(CLI::App& command, DaemonOptions& options) {
@@ -55,6 +63,7 @@ void add_daemon_options(CLI::App& command, DaemonOptions& options) {
       ->type_name("HOST:PORT");
   add_size_option(command, "--disk-limit", options.disk_limit_bytes,
                   "Limit on the disk space used (default: what was free at the first start)");
+  add_metrics_option(command, options.metrics_address);
   CLI::Option* name = command.add_option("--name", options.network.node_name,
                                          "This node's name in the link conditions");
   command
@@ -84,12 +93,19 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
   const uint64_t disk_bytes = std::min(free_bytes, options.disk_limit_bytes);
   // A full edge only has to store fences: its clients turn to the datacenter.
   const uint64_t max_ballast_bytes = role == proto::ROLE_EDGE ? 32 * kMiB : 256 * kMiB;
+  ASSIGN_OR_RETURN(
+      std::unique_ptr<MetricsServer> metrics_server,
+      start_metrics_server(
+          {.address = options.metrics_address,
+           .default_port = role == proto::ROLE_EDGE ? kEdgeMetricsPort : kServerMetricsPort,
+           .directory = options.data_directory}));
   return Daemon{
       std::make_unique<DiskMonitor>(options.data_directory, disk_bytes, max_ballast_bytes),
-      std::move(network), disk_bytes};
+      std::move(network), disk_bytes, std::move(metrics_server)};
 }
 
 void wait_for_termination_signal(const Daemon& daemon) {
+  const MetricSource metrics([&](MetricList& list) { add_disk_metrics(daemon, list); });
   sd_notify(0, "READY=1");
   const sigset_t signals = get_termination_signals();
   int signal_number = 0;

@@ -6,9 +6,11 @@
 #include <memory>
 #include <string>
 
+#include "base/metrics.h"
 #include "base/result.h"
 #include "cli/command.h"
 #include "config/node_identity.h"
+#include "monitor/metrics_server.h"
 #include "net/network_node.h"
 #include "storage/disk_monitor.h"
 
@@ -21,6 +23,7 @@ struct DaemonOptions {
   std::filesystem::path data_directory;
   uint64_t disk_limit_bytes = std::numeric_limits<uint64_t>::max();
   NetworkNodeOptions network;
+  std::string metrics_address;
 };
 
 void add_daemon_options(CLI::App& command, DaemonOptions& options);
@@ -29,6 +32,7 @@ struct Daemon {
   std::unique_ptr<DiskMonitor> disk_monitor;
   std::unique_ptr<NetworkNode> network;
   uint64_t disk_bytes = 0;  // The disk space that the node may use.
+  std::unique_ptr<MetricsServer> metrics_server;
 };
 
 // Listens on `address` unless the options name another, checks that the credential has `role`, and
@@ -36,7 +40,8 @@ struct Daemon {
 [[nodiscard]] Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
                                           proto::Role role, const NodeIdentity& identity);
 
-// Reports readiness to the service manager, if any, then blocks until SIGTERM or SIGINT.
+// Reports readiness to the service manager, if any, then exports the metrics of the disk until
+// SIGTERM or SIGINT.
 void wait_for_termination_signal(const Daemon& daemon);
 
 }  // namespace epochfs

@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -66,8 +67,15 @@ Result<void> run_edge(const EdgeOptions& options) {
   spdlog::info("storing up to {} of epochs", format_size_bytes(node_options.capacity_bytes));
   std::unique_ptr<EdgeNode> node;
   runtime.run_serialized([&] { node = make_edge_node(runtime, storage->get_log(), node_options); });
+  const absl::Cleanup stop_network = [&daemon] { daemon.network->stop(); };
+  const MetricSource metrics([&](MetricList& list) {
+    runtime.run_serialized([&] {
+      list.add_metric("edge_stored_bytes", "Size of the stored epochs.", node->get_stored_bytes());
+    });
+    list.add_metric("edge_capacity_bytes", "Limit on the size of the stored epochs.",
+                    node_options.capacity_bytes);
+  });
   wait_for_termination_signal(daemon);
-  daemon.network->stop();
   return {};
 }
 

@@ -26,6 +26,7 @@ void configure_logging(CLI::App& app) {
 void add_commands(CLI::App& app) {
   add_mount_command(app);
   add_status_command(app);
+  add_stats_command(app);
   add_flush_command(app);
   add_recover_command(app);
   add_cluster_command(app);

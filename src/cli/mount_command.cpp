@@ -75,6 +75,7 @@ void add_mount_command(CLI::App& parent) {
                       "The office whose edges to use (default: none)");
   CLI::Option* name = command->add_option("--name", options.client.client_name,
                                           "The name that others see (default: the host name)");
+  add_metrics_option(*command, options.metrics_address);
   command->add_flag("--foreground", arguments->is_foreground,
                     "Do not return after mounting, and log to standard error");
   command->add_option("-o,--options", arguments->option_lists, "Comma-separated mount options")

@@ -10,6 +10,7 @@
 #include "config/cluster_config.h"
 #include "config/quantity.h"
 #include "server/cluster_map_service.h"
+#include "server/shard_metrics.h"
 #include "server/shard_node.h"
 #include "storage/disk_budget.h"
 #include "storage/periodic_thread.h"
@@ -112,6 +113,12 @@ Result<void> run_server(const ServerOptions& options) {
   const std::jthread collector = start_periodic_thread(
       kGarbageCollectionInterval,
       [&](const std::stop_token& stop_token) { collect_garbage(replicas, disk, stop_token); });
+  const MetricSource metrics([&](MetricList& list) {
+    for (const HostedReplica& replica : replicas) {
+      replica.runtime->run_serialized(
+          [&] { add_shard_metrics(*replica.node, replica.shard_id, list); });
+    }
+  });
   wait_for_termination_signal(daemon);
   return {};
 }

@@ -94,6 +94,8 @@ class SessionClient final : public Client {
   [[nodiscard]] ClientStatus get_status() const override {
     ClientStatus status;
     status.blocked_operation_count = operations_.get_waiting_count();
+    status.operation_count = operations_.get_operation_count();
+    status.cache_miss_count = operations_.get_miss_count();
     status.lease_request_count = counters_.lease_request_count;
     status.recall_count = counters_.recall_count;
     status.block_request_count = counters_.block_request_count;

@@ -47,6 +47,8 @@ struct ClientStatus {
   uint64_t memory_bytes = 0;
 
   // Totals since the client started.
+  uint64_t operation_count = 0;
+  uint64_t cache_miss_count = 0;  // Operations that requested a lease or file data.
   uint64_t lease_request_count = 0;
   uint64_t recall_count = 0;
   uint64_t block_request_count = 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/metrics.h"
 #include "base/probe.h"
 #include "fuse/status_report.h"
 #include "model/range_map.h"
@@ -74,6 +75,15 @@ void handle_fsck(FuseAdapter& adapter, const ControlRequest& request,
   });
 }
 
+// Replies with the sum over the labels of each metric. Runs outside a task, because it starts one.
+void handle_metrics(const ControlRequest& /*request*/, const ControlReplyCallback& on_reply) {
+  std::map<std::string, double> sums;
+  for (const Metric& metric : collect_metrics()) {
+    sums[metric.name] += metric.value;
+  }
+  on_reply(json(sums));
+}
+
 }  // namespace
 
 void flush_mount(FuseAdapter& adapter, std::function<void(Result<void>)> on_done) {
@@ -97,6 +107,7 @@ ControlHandlers make_control_handlers(ThreadedRuntime& runtime, FuseAdapter& ada
   return {
       {"flush", make_handler(handle_flush)},
       {"fsck", make_handler(handle_fsck)},
+      {"metrics", handle_metrics},
       {"recover", make_handler(handle_recover)},
       {"status", make_handler(handle_status)},
   };

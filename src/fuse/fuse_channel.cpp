@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <pthread.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <chrono>
 
 #include "base/cpu_count.h"
+#include "base/thread_name.h"
 #include "fuse/kernel_protocol.h"
 
 namespace epochfs {
@@ -130,7 +130,7 @@ bool FuseChannel::must_clear_set_id_bits() { return DispatchScope::has_clear_set
 
 // Idle workers wait here and not on the device, where each request would wake one of them.
 void FuseChannel::run_worker(Worker& worker) {
-  pthread_setname_np(pthread_self(), "fuse-worker");
+  set_thread_name("fuse-worker");
 
   const auto buffer = std::make_unique_for_overwrite<char[]>(kRequestBufferBytes);
   while (true) {

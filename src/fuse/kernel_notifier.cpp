@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <pthread.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "base/thread_name.h"
 #include "fuse/kernel_protocol.h"
 #include "fuse/thread_state.h"
 
@@ -162,7 +162,7 @@ void KernelNotifier::submit_blocking_job(Job job, bool is_urgent) {
 }
 
 void KernelNotifier::run_nonblocking_jobs() {
-  pthread_setname_np(pthread_self(), "fuse-notify");
+  set_thread_name("fuse-notify");
   std::unique_lock lock(mutex_);
   while (true) {
     nonblocking_work_.wait(lock, [this] {
@@ -189,7 +189,7 @@ void KernelNotifier::run_nonblocking_jobs() {
 
 // These threads cannot enter the runtime, whose descriptors they do not have.
 void KernelNotifier::run_blocking_jobs() {
-  pthread_setname_np(pthread_self(), "fuse-invalidate");
+  set_thread_name("fuse-invalidate");
   isolate_descriptors(fuse_session_fd(channel_.get_session()));
   std::unique_lock lock(mutex_);
   while (true) {

@@ -12,8 +12,10 @@
 #include "fuse/host_resources.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/memory_budget.h"
+#include "fuse/mount_metrics.h"
 #include "fuse/state_directory.h"
 #include "fuse/sync_relay.h"
+#include "monitor/metrics_server.h"
 
 namespace epochfs {
 namespace {
@@ -42,6 +44,7 @@ class MountDaemon {
   ~MountDaemon();
 
   Result<void> start_client();
+  Result<void> export_metrics();
   Result<void> wait_for_session();
   Result<void> mount_file_system(const std::filesystem::path& mount_path);
   void wait_for_termination();
@@ -70,6 +73,8 @@ class MountDaemon {
   std::unique_ptr<Client> client_;
   std::unique_ptr<SyncRelay> sync_relay_;
   std::unique_ptr<ControlServer> control_server_;
+  std::optional<MetricSource> metric_source_;
+  std::unique_ptr<MetricsServer> metrics_server_;
 
   std::atomic<bool> is_unmounted_ = false;
   std::optional<Result<void>> session_result_;  // Accessed only in tasks.
@@ -77,6 +82,7 @@ class MountDaemon {
 
 MountDaemon::~MountDaemon() {
   control_server_.reset();
+  metric_source_.reset();
   if (client_) {
     stop_requests();
   }
@@ -114,6 +120,16 @@ Result<void> MountDaemon::start_client() {
                  });
   });
   return result;
+}
+
+Result<void> MountDaemon::export_metrics() {
+  metric_source_.emplace([this](MetricList& list) {
+    runtime_->run_serialized([&] { add_mount_metrics(*adapter_, list); });
+  });
+  ASSIGN_OR_RETURN(metrics_server_, start_metrics_server({.address = options_.metrics_address,
+                                                          .default_port = kMountMetricsPort,
+                                                          .directory = options_.state_directory}));
+  return {};
 }
 
 Result<void> MountDaemon::wait_for_session() {
@@ -281,6 +297,7 @@ Result<void> run_mount_daemon(const MountDaemonOptions& options) {
                    StateDirectory::open_path(options.state_directory, kStateLockTimeout));
   MountDaemon daemon(options, std::move(state));
   RETURN_IF_ERROR(daemon.start_client());
+  RETURN_IF_ERROR(daemon.export_metrics());
   RETURN_IF_ERROR(daemon.wait_for_session());
   if (Result<void> result = daemon.mount_file_system(mount_path); !result) {
     std::ignore = daemon.shut_down();

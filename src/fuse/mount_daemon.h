@@ -15,6 +15,7 @@ struct MountDaemonOptions {
   NetworkNodeOptions network;
   ClientOptions client;  // Only the addresses and names; the rest derives from `mount`.
   MountOptions mount;
+  std::string metrics_address;  // As in MetricsServerOptions.
   // Called once the mount works, with a file in the state directory for a daemon's log.
   std::function<void(const std::filesystem::path& log_path)> on_mounted;
 };

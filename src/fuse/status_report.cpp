@@ -6,6 +6,7 @@
 #include <map>
 
 #include "config/quantity.h"
+#include "model/session_phase.h"
 
 namespace epochfs {
 namespace {
@@ -16,22 +17,9 @@ json encode_amount(const Space& space) {
   return {{"bytes", space.bytes}, {"inodes", space.inodes}};
 }
 
-std::string get_phase_name(proto::SessionPhase phase) {
-  switch (phase) {
-    case proto::SESSION_PHASE_ACTIVE:
-      return "active";
-    case proto::SESSION_PHASE_RECOVERING:
-      return "recovering";
-    case proto::SESSION_PHASE_ENDED:
-      return "ended";
-    default:
-      return "unknown";
-  }
-}
-
 json encode_session_state(const proto::SessionState& state) {
   return {{"session_id", state.session_id()},
-          {"phase", get_phase_name(state.phase())},
+          {"phase", get_phase_name(state)},
           {"committed_sequence", state.committed_sequence()}};
 }
 
@@ -52,7 +40,7 @@ json encode_blockers(const proto::ClusterStatusReply& cluster, SessionId waiter_
                             {"holder_session_id", blocker.holder_session_id()},
                             {"holder_name", holder.client_name()},
                             {"holder_site", holder.site_name()},
-                            {"holder_phase", get_phase_name(holder.state().phase())}});
+                            {"holder_phase", get_phase_name(holder.state())}});
       }
     }
   }

@@ -1,6 +1,6 @@
 #include "net/background_pool.h"
 
-#include "net/io_threads.h"
+#include "base/thread_name.h"
 
 namespace epochfs {
 namespace {

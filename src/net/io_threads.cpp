@@ -1,15 +1,10 @@
 #include "net/io_threads.h"
 
-#include <pthread.h>
-
 #include <boost/asio/executor_work_guard.hpp>
 
-namespace epochfs {
+#include "base/thread_name.h"
 
-void set_thread_name(const std::string& name) {
-  constexpr size_t kMaxNameBytes = 15;
-  pthread_setname_np(pthread_self(), name.substr(0, kMaxNameBytes).c_str());
-}
+namespace epochfs {
 
 IoThreads::IoThreads(const std::string& name, uint32_t thread_count)
     : asio::io_context(static_cast<int>(thread_count)) {

@@ -10,9 +10,6 @@ namespace epochfs {
 
 namespace asio = boost::asio;
 
-// Names the calling thread in `top` and in debuggers.
-void set_thread_name(const std::string& name);
-
 // An io_context and the threads that run it.
 //
 // A pending handler of one context may own a socket of another. So stop all instances, then discard

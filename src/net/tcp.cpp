@@ -40,12 +40,6 @@ Result<HostAndPort> parse_address(const std::string& address) {
   return HostAndPort{std::move(host), static_cast<uint16_t>(port)};
 }
 
-std::string format_endpoint(const tcp::endpoint& endpoint) {
-  const std::string host = endpoint.address().to_string();
-  return fmt::format("{}:{}", endpoint.address().is_v6() ? "[" + host + "]" : host,
-                     endpoint.port());
-}
-
 // Runs on one strand.
 class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
  public:
@@ -116,22 +110,33 @@ void connect_tcp_stream(const asio::any_io_executor& strand, const std::string& 
                       address, deadline] { attempt->start_connecting(address, deadline); });
 }
 
+std::string format_endpoint(const tcp::endpoint& endpoint) {
+  const std::string host = endpoint.address().to_string();
+  return fmt::format("{}:{}", endpoint.address().is_v6() ? "[" + host + "]" : host,
+                     endpoint.port());
+}
+
+Result<tcp::acceptor> open_acceptor(asio::io_context& context, const std::string& address) {
+  ASSIGN_OR_RETURN(const HostAndPort target, parse_address(address));
+  try {
+    const tcp::endpoint endpoint =
+        *tcp::resolver(context)
+             .resolve(target.host, std::to_string(target.port), tcp::resolver::passive)
+             .begin();
+    tcp::acceptor acceptor(context, endpoint, /*reuse_addr=*/true);
+    ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+    return acceptor;
+  } catch (const boost::system::system_error& error) {
+    return make_socket_error(fmt::format("cannot listen on {}", address), error.code());
+  }
+}
+
 TcpListener::TcpListener(asio::io_context& context, AcceptHandler handler)
     : context_(context), handler_(std::move(handler)), acceptor_(context), retry_timer_(context) {}
 
 Result<void> TcpListener::start_listening(const std::string& address) {
-  ASSIGN_OR_RETURN(const HostAndPort target, parse_address(address));
-  try {
-    const tcp::endpoint endpoint =
-        *tcp::resolver(context_)
-             .resolve(target.host, std::to_string(target.port), tcp::resolver::passive)
-             .begin();
-    acceptor_ = tcp::acceptor(context_, endpoint, /*reuse_addr=*/true);
-    bound_address_ = format_endpoint(acceptor_.local_endpoint());
-  } catch (const boost::system::system_error& error) {
-    return make_socket_error(fmt::format("cannot listen on {}", address), error.code());
-  }
-  ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+  ASSIGN_OR_RETURN(acceptor_, open_acceptor(context_, address));
+  bound_address_ = format_endpoint(acceptor_.local_endpoint());
   asio::post(context_, [this] { accept_next_socket(); });
   return {};
 }

@@ -16,6 +16,12 @@ namespace epochfs {
 void connect_tcp_stream(const asio::any_io_executor& strand, const std::string& address,
                         IoDeadline deadline, StreamHandler handler);
 
+[[nodiscard]] std::string format_endpoint(const asio::ip::tcp::endpoint& endpoint);
+
+// Returns a socket that listens on `address`, whose PORT may be 0.
+[[nodiscard]] Result<asio::ip::tcp::acceptor> open_acceptor(asio::io_context& context,
+                                                            const std::string& address);
+
 // Must be destroyed after the threads of its context have stopped.
 class TcpListener {
  public:

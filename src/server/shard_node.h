@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/units.h"
 #include "model/identifiers.h"
 #include "proto/cluster.pb.h"
+#include "proto/session.pb.h"
 #include "raft/replica_options.h"
 #include "runtime/runtime.h"
 #include "storage/append_log.h"
@@ -35,6 +37,8 @@ class ShardNode {
   virtual ~ShardNode() = default;
 
   [[nodiscard]] virtual bool is_leader() const = 0;
+  // Includes the waiters and sessions. Absent unless this replica leads.
+  [[nodiscard]] virtual std::optional<proto::ShardStatus> get_leader_status() const = 0;
 };
 
 // `runtime`, `log` and `store` must outlive the result.

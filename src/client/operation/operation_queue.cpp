@@ -14,7 +14,11 @@ namespace epochfs {
 Client::OperationId OperationQueue::run_operation(Client::Attempt attempt) {
   WaitingOperation operation{.attempt = std::move(attempt)};
   Client::OperationId operation_id = 0;
+  ++operation_count_;
   if (!run_attempt(operation, false)) {
+    if (!operation.state.requests.empty() || !operation.state.block_requests.empty()) {
+      ++miss_count_;
+    }
     operation_id = next_operation_id_++;
     operations_.emplace(operation_id, std::move(operation));
   }

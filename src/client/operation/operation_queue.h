@@ -24,6 +24,9 @@ class OperationQueue {
   // waits for something other than that shard's leases.
   [[nodiscard]] bool should_defer_recall(ShardId shard_id, const proto::Recall& recall) const;
   [[nodiscard]] size_t get_waiting_count() const { return operations_.size(); }
+  [[nodiscard]] uint64_t get_operation_count() const { return operation_count_; }
+  // Counts the operations whose first attempt requested a lease or file data.
+  [[nodiscard]] uint64_t get_miss_count() const { return miss_count_; }
 
  private:
   struct WaitingOperation {
@@ -40,6 +43,8 @@ class OperationQueue {
   const ClientGate& gate_;
   std::map<Client::OperationId, WaitingOperation> operations_;
   Client::OperationId next_operation_id_ = 1;
+  uint64_t operation_count_ = 0;
+  uint64_t miss_count_ = 0;
   bool is_in_attempt_ = false;
 };
 

@@ -35,6 +35,7 @@ class LeaderTerm final : public LeaderContext {
   // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
   void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
                             uint64_t disk_headroom_bytes);
+  [[nodiscard]] proto::ShardStatus get_status(const proto::ClusterStatusRequest& request) const;
 
   [[nodiscard]] Runtime& get_runtime() override { return runtime_; }
   [[nodiscard]] RecordStore& get_records() override { return group_commit_; }
@@ -53,7 +54,6 @@ class LeaderTerm final : public LeaderContext {
   void handle_peer_request(proto::PeerRequest request, PeerResponder responder);
   // Handles a request that never waits.
   proto::PeerReply execute_peer_request(proto::PeerRequest request);
-  [[nodiscard]] proto::ShardStatus get_status(const proto::ClusterStatusRequest& request) const;
 
   Runtime& runtime_;
   Replica& replica_;

@@ -62,6 +62,12 @@ class RoutingShardNode final : public ShardNode {
 
   [[nodiscard]] bool is_leader() const override { return term_ != nullptr; }
 
+  [[nodiscard]] std::optional<proto::ShardStatus> get_leader_status() const override {
+    proto::ClusterStatusRequest request;
+    request.set_include_waiters(true);
+    return is_leader() ? std::optional(term_->get_status(request)) : std::nullopt;
+  }
+
  private:
   struct Inbound : InboundConnection {
     bool has_used_term = false;
