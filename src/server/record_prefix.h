@@ -19,6 +19,7 @@ enum class RecordPrefix : char {
   kOutbox = 'x',       // Committed parts that another shard has yet to apply.
   kCoordinator = 'k',  // Counters of the coordinator.
   kRevocations = 'v',  // The revoked credentials.
+  kClusterMap = 'm',   // The latest map that a leader of the shard has used.
   kSpace = 'u',        // Usage and allowance.
   kSpaceGrant = 'g',   // Grants, by session.
   kSpacePool = 'a',    // Allowances of all shards. Only on the root shard.
@@ -45,6 +46,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kOutbox:
     case RecordPrefix::kCoordinator:
     case RecordPrefix::kRevocations:
+    case RecordPrefix::kClusterMap:
     case RecordPrefix::kSpace:
     case RecordPrefix::kSpaceGrant:
     case RecordPrefix::kSpacePool:
