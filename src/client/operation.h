@@ -92,7 +92,9 @@ struct SpaceUsage {
 // The file system calls available to one attempt; see Client::run_operation. Calls never block, and
 // all calls of one attempt see one state. They check the rights of the client's credential, but not
 // those of a calling process. Errors are those of the corresponding system calls, and ESTALE for an
-// inode id that no longer exists. As a parent, such an id behaves like a removed directory.
+// inode id that no longer exists. As a parent, such an id behaves like a removed directory. While
+// discarded epochs are unacknowledged, EIO replaces that, and also answers a lookup of a name that
+// they changed and any use of an object to which they had granted a permission.
 class Operation {
  public:
   // Returns whether the listing continues.

@@ -95,15 +95,22 @@ void PosixAcl::set_mode_bits(uint32_t mode) {
   entries_.back().permission_bits = mode & kAllPermissionBits;
 }
 
-const proto::ExtendedAttribute* find_extended_attribute(const proto::Access& access,
-                                                        std::string_view name) {
+int get_extended_attribute_index(const proto::Access& access, std::string_view name) {
   const auto& attributes = access.extended_attributes();
   const auto attribute =
       std::lower_bound(attributes.begin(), attributes.end(), name,
                        [](const proto::ExtendedAttribute& left, std::string_view right) {
                          return left.name() < right;
                        });
-  return attribute != attributes.end() && attribute->name() == name ? &*attribute : nullptr;
+  return static_cast<int>(attribute - attributes.begin());
+}
+
+const proto::ExtendedAttribute* find_extended_attribute(const proto::Access& access,
+                                                        std::string_view name) {
+  const auto& attributes = access.extended_attributes();
+  const int index = get_extended_attribute_index(access, name);
+  return index < attributes.size() && attributes[index].name() == name ? &attributes[index]
+                                                                       : nullptr;
 }
 
 bool is_access_granted(const proto::Access& access, uint32_t user_id,

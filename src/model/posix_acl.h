@@ -51,6 +51,8 @@ class PosixAcl {
   std::vector<AclEntry> entries_;
 };
 
+// Returns the index that the attribute `name` has in `access`, or at which it would be inserted.
+[[nodiscard]] int get_extended_attribute_index(const proto::Access& access, std::string_view name);
 // Returns the attribute `name` of `access`, or nullptr.
 [[nodiscard]] const proto::ExtendedAttribute* find_extended_attribute(const proto::Access& access,
                                                                       std::string_view name);

@@ -42,6 +42,42 @@ TEST(Expiry, DiscardedEpochsFailMutationsUntilTheyAreAcknowledged) {
   ASSERT_OK(writer.create_file("/d/later"));
 }
 
+TEST(Expiry, ReadsThatPrecedeAMutationOfDiscardedStateFailWithEio) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  for (const char* path : {"/d/removed", "/d/read_only", "/d/unchanged"}) {
+    ASSERT_OK(writer.create_file(path));
+  }
+  ASSERT_OK(writer.set_attributes("/d/read_only", {.mode = 0400}));
+  ASSERT_OK(writer.save_mutations());
+  cluster.isolate_host(writer.get_address());
+  ASSERT_OK(writer.create_directory("/d/created"));
+  const InodeId created_id = writer.get_attributes("/d/created")->inode_id;
+  ASSERT_OK(writer.unlink_file("/d/removed"));
+  ASSERT_OK(writer.set_attributes("/d/read_only", {.mode = 0600}));
+  cluster.run_for(30s);
+  cluster.heal_all_cuts();
+
+  for (const char* path : {"/d/created", "/d/removed", "/d/read_only"}) {
+    EXPECT_THAT(writer.get_attributes(path), FailsWith(std::errc::io_error)) << path;
+  }
+  const auto list_created = [&](Operation& operation) {
+    return operation.list_entries(created_id, 0, [](const EntryView&) { return true; });
+  };
+  const auto read_created = [&](Operation& operation) {
+    return operation.get_attributes(created_id).map([](const InodeView&) {});
+  };
+  EXPECT_THAT(writer.run_attempt(list_created), FailsWith(std::errc::io_error));
+  EXPECT_THAT(writer.run_attempt(read_created), FailsWith(std::errc::io_error));
+  ASSERT_OK(writer.get_attributes("/d/unchanged"));
+  EXPECT_THAT(writer.get_attributes("/d/absent"), FailsWith(std::errc::no_such_file_or_directory));
+
+  ASSERT_TRUE(writer.get_client().acknowledge_discarded_epochs());
+  EXPECT_THAT(writer.get_attributes("/d/created"), FailsWith(std::errc::no_such_file_or_directory));
+  ASSERT_OK(writer.get_attributes("/d/removed"));
+  EXPECT_EQ(writer.get_attributes("/d/read_only")->access.mode(), 0400);
+}
+
 TEST(Expiry, AnOfficeCutLosesNothingAndBlocksOnlyWhatItWasChanging) {
   SimulatedCluster cluster({.site_count = 2});
   TestClient& other = add_writer(cluster, "/other", {.site_index = 1});

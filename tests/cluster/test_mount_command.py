@@ -198,6 +198,32 @@ def test_discarded_epochs_fail_descriptors_and_mutations_until_recover(start_clu
     assert sorted(os.listdir(mount)) == ["accepted", "directory", "file"]
 
 
+def test_the_first_error_on_a_discarded_object_is_eio(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER, lease="4s")
+    directory = cluster.mounts[0] / "directory"
+    (directory / "removed").mkdir(parents=True)
+    cluster.flush(0)
+    cluster.partition("mount-0")
+    (directory / "created").mkdir()
+    (directory / "removed").rmdir()
+    descriptor = os.open(directory / "created", os.O_PATH)
+    assert os.listdir(cluster.mounts[1] / "directory") == ["removed"]
+    cluster.heal()
+    wait_until(lambda: cluster.get_status(0)["discarded"])
+    for call in (
+        (directory / "created").rmdir,
+        (directory / "removed").mkdir,
+        lambda: os.mkdir("child", dir_fd=descriptor),
+        lambda: os.fstat(descriptor),
+    ):
+        with expect_errno(errno.EIO):
+            call()
+    os.close(descriptor)
+    run_epochfs("recover", cluster.mounts[0])
+    assert os.listdir(directory) == ["removed"]
+    assert not (directory / "created").exists()
+
+
 def test_commands_refuse_a_path_outside_of_a_mount(tmp_path):
     for command in ("status", "flush", "recover"):
         result = run_epochfs(command, tmp_path, check=False)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <deque>
 #include <limits>
 #include <string>
 #include <vector>
@@ -22,6 +23,7 @@ struct Loss {
   Sequence last_sequence = 0;
   size_t first_event_index = 0;
   size_t acknowledgement_index = kNever;
+  CallTargets targets;
 };
 
 class HistoryChecker {
@@ -46,13 +48,13 @@ class HistoryChecker {
         .is_stale_permitted = call.uses_expired_reference,
         .is_denial_permitted = facts_.is_credential_restricted,
         .is_no_space_permitted = facts_.capacity_bytes != 0,
-        .is_io_error_permitted = loss != nullptr};
+        .lost_targets = loss != nullptr ? &loss->targets : nullptr};
     if (call.sequence != 0 && loss != nullptr && loss->session_id != event.session_id) {
       return make_violation("P3: accepted although session_id={} lost sequence={}",
                             loss->session_id, loss->first_sequence);
     }
     if (call.sequence > get_committed_sequence(event.session_id)) {
-      record_lost_mutation(event, call.sequence);
+      record_lost_mutation(event, call);
     }
     if (const auto view = private_views_.find(event.session_id); view != private_views_.end()) {
       if (!view->second) {
@@ -101,13 +103,17 @@ class HistoryChecker {
     return {};
   }
 
-  void record_lost_mutation(const HistoryEvent& event, Sequence sequence) {
-    std::vector<Loss>& losses = losses_[event.client_name];
-    if (private_views_.try_emplace(event.session_id, model_).second) {
+  void record_lost_mutation(const HistoryEvent& event, const CallEvent& call) {
+    std::deque<Loss>& losses = losses_[event.client_name];
+    const auto [view, is_first] = private_views_.try_emplace(event.session_id, model_);
+    if (is_first) {
       PROBE("simulation.session_lost_mutations");
-      losses.push_back({event.session_id, sequence, sequence, event_index_});
+      losses.push_back({event.session_id, call.sequence, call.sequence, event_index_});
     }
-    losses.back().last_sequence = sequence;
+    losses.back().last_sequence = call.sequence;
+    if (view->second) {
+      view->second->add_targets(call.call, losses.back().targets);
+    }
   }
 
   Result<void> publish_mutation(const HistoryEvent& event, const CallEvent& call) {
@@ -124,7 +130,7 @@ class HistoryChecker {
   }
 
   Loss* find_unacknowledged_loss(const HistoryEvent& event) {
-    std::vector<Loss>& losses = losses_[event.client_name];
+    std::deque<Loss>& losses = losses_[event.client_name];
     return losses.empty() || losses.back().acknowledgement_index != kNever ? nullptr
                                                                            : &losses.back();
   }
@@ -139,7 +145,7 @@ class HistoryChecker {
   // For each session from its first lost mutation on: the model with its lost mutations. It becomes
   // an error once another session makes a conflicting mutation.
   std::map<SessionId, Result<ReferenceModel>> private_views_;
-  std::map<std::string, std::vector<Loss>> losses_;  // By client name.
+  std::map<std::string, std::deque<Loss>> losses_;  // By client name.
 };
 
 }  // namespace

@@ -5,18 +5,26 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/result.h"
 #include "simulation/file_system_call.h"
 
 namespace epochfs {
 
+// The names and objects that some calls use. An object's parent is not among them.
+struct CallTargets {
+  std::set<std::pair<InodeId, std::string>> names;
+  std::set<InodeId> inode_ids;
+};
+
 // The errors that the circumstances of a call permit, besides those that the state requires.
 struct PermittedErrors {
   bool is_stale_permitted = false;     // ESTALE for an orphan that no reference protects.
   bool is_denial_permitted = false;    // EACCES for such an orphan, which has no path to search.
   bool is_no_space_permitted = false;  // ENOSPC for a mutation that can add to the usage.
-  bool is_io_error_permitted = false;  // EIO for a mutation.
+  // If set, EIO for a mutation, and for a read of one of these or of a destroyed object.
+  const CallTargets* lost_targets = nullptr;
 };
 
 // A sequential POSIX file system that shares no logic with the product. It takes inode ids and
@@ -29,6 +37,9 @@ class ReferenceModel {
   // leaves the model in an unspecified state.
   Result<void> apply_call(const FileSystemCall& call, const CallOutcome& outcome,
                           const PermittedErrors& permitted_errors);
+
+  // Adds the targets that `call` has in the current state.
+  void add_targets(const FileSystemCall& call, CallTargets& targets) const;
 
   // A lower bound on the space that the reachable objects use.
   [[nodiscard]] uint64_t get_minimum_used_bytes() const;

@@ -126,7 +126,30 @@ bool ReferenceModel::is_error_permitted(const FileSystemCall& call, errc error,
   if (error == errc::no_space_on_device) {
     return permitted_errors.is_no_space_permitted && can_add_usage(call);
   }
-  return error == errc::io_error && permitted_errors.is_io_error_permitted && call.is_mutation();
+  const CallTargets* lost = permitted_errors.lost_targets;
+  if (error != errc::io_error || lost == nullptr) {
+    return false;
+  }
+  return call.is_mutation() || !objects_.contains(call.inode_id) || is_orphan(call.inode_id) ||
+         lost->names.contains({call.inode_id, call.name}) ||
+         lost->inode_ids.contains(call.inode_id) ||
+         lost->inode_ids.contains(find_child(call.inode_id, call.name));
+}
+
+void ReferenceModel::add_targets(const FileSystemCall& call, CallTargets& targets) const {
+  for (const auto& [inode_id, name] :
+       {std::pair(call.inode_id, call.name), std::pair(call.other_id, call.other_name)}) {
+    if (!objects_.contains(inode_id)) {
+      continue;
+    }
+    if (!name.empty()) {
+      targets.names.emplace(inode_id, name);
+    }
+    if (const InodeId target_id = name.empty() ? inode_id : find_child(inode_id, name);
+        target_id != 0) {
+      targets.inode_ids.insert(target_id);
+    }
+  }
 }
 
 bool ReferenceModel::is_ancestor_or_self(InodeId ancestor_id, InodeId directory_id) const {

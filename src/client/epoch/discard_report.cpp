@@ -61,18 +61,19 @@ class PathResolver {
 
 }  // namespace
 
-DiscardedEpochs describe_discarded_epochs(const Backlog& backlog, Sequence committed_sequence,
-                                          const ObjectCache& cache) {
-  DiscardedEpochs report;
+proto::ChangeSet fold_epochs(const Backlog::Epochs::const_iterator& first,
+                             const Backlog::Epochs::const_iterator& end) {
   ChangeSetFolder folder;
-  for (auto epoch = backlog.find_epoch_after(committed_sequence);
-       epoch != backlog.get_epochs().end(); ++epoch) {
+  for (auto epoch = first; epoch != end; ++epoch) {
     proto::ChangeSet change_set;
     CHECK(change_set.ParseFromString(*epoch->change_set));
     folder.append_change_set(std::move(change_set));
-    ++report.epoch_count;
   }
-  const proto::ChangeSet lost = std::move(folder).take_result();
+  return std::move(folder).take_result();
+}
+
+DiscardedEpochs describe_discarded_epochs(const proto::ChangeSet& lost, const ObjectCache& cache) {
+  DiscardedEpochs report;
   report.first_sequence = lost.first_sequence();
   report.last_sequence = lost.last_sequence();
 

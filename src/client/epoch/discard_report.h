@@ -6,10 +6,12 @@
 
 namespace epochfs {
 
-// Describes the epochs of `backlog` after `committed_sequence`, of which there must be one. It
-// leaves the session id and the reason to the caller.
-[[nodiscard]] DiscardedEpochs describe_discarded_epochs(const Backlog& backlog,
-                                                        Sequence committed_sequence,
+// Returns the net effect of the epochs from `first` up to `end`, of which there is at least one.
+[[nodiscard]] proto::ChangeSet fold_epochs(const Backlog::Epochs::const_iterator& first,
+                                           const Backlog::Epochs::const_iterator& end);
+
+// Fills in the sequences and paths of `lost`, the net effect of the discarded epochs.
+[[nodiscard]] DiscardedEpochs describe_discarded_epochs(const proto::ChangeSet& lost,
                                                         const ObjectCache& cache);
 
 }  // namespace epochfs

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "model/limits.h"
+#include "model/posix_acl.h"
 
 namespace epochfs {
 
@@ -17,14 +18,8 @@ Result<void> change_extended_attribute(const ExtendedAttributeChange& change,
                       kMaxNameBytes);
   }
   auto& attributes = *access.mutable_extended_attributes();
-  const auto index =
-      std::lower_bound(attributes.begin(), attributes.end(), change.name,
-                       [](const proto::ExtendedAttribute& attribute, std::string_view name) {
-                         return attribute.name() < name;
-                       }) -
-      attributes.begin();
-  const bool is_present =
-      index < attributes.size() && attributes.begin()[index].name() == change.name;
+  const int index = get_extended_attribute_index(access, change.name);
+  const bool is_present = find_extended_attribute(access, change.name) != nullptr;
   if (!change.value) {
     if (!is_present) {
       return make_error(std::errc::no_message_available, "attribute {:?} does not exist",

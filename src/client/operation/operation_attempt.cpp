@@ -117,9 +117,7 @@ Result<LeaseCheck> OperationAttempt::begin_read() {
 }
 
 Result<LeaseCheck> OperationAttempt::begin_write() {
-  if (gate_.save_error) {
-    return tl::unexpected(*gate_.save_error);
-  }
+  RETURN_IF_ERROR(gate_.check_nothing_discarded());
   if (gate_.is_shutting_down) {
     return make_error(std::errc::read_only_file_system, "the client is shutting down");
   }
@@ -185,9 +183,7 @@ Result<void> OperationAttempt::wait_for_blocks(Inode& inode, std::span<const Blo
 
 Result<void> OperationAttempt::wait_for_sequence(
     bool (EpochPipeline::*request_sequence)(Sequence)) {
-  if (gate_.save_error) {
-    return tl::unexpected(*gate_.save_error);
-  }
+  RETURN_IF_ERROR(gate_.check_nothing_discarded());
   // Between sessions everything is either committed or discarded.
   if (session_ == nullptr) {
     return {};
@@ -215,7 +211,11 @@ Result<void> OperationAttempt::flush_mutations() {
 Result<Inode*> OperationAttempt::get_inode(InodeId inode_id) {
   Inode* inode = session_->cache.find_inode(inode_id);
   if (inode == nullptr || !inode->has_access) {
+    RETURN_IF_ERROR(gate_.check_nothing_discarded());
     return make_error(static_cast<std::errc>(ESTALE), "inode_id={} does not exist", inode_id);
+  }
+  if (gate_.discarded_changes && gate_.discarded_changes->has_lost_permission(*inode)) {
+    return gate_.discarded_changes->get_error();
   }
   inode->is_recently_used = true;
   return inode;
@@ -223,6 +223,9 @@ Result<Inode*> OperationAttempt::get_inode(InodeId inode_id) {
 
 Result<Inode*> OperationAttempt::get_directory(InodeId inode_id) {
   Result<Inode*> inode = get_inode(inode_id);
+  if (!inode && inode.error().code == std::errc::io_error) {
+    return inode;
+  }
   if (inode && !(*inode)->is_directory()) {
     return make_error(std::errc::not_a_directory, "inode_id={} is not a directory", inode_id);
   }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/operation.h"
+#include "client/operation/discarded_changes.h"
 #include "client/operation/lease_check.h"
 #include "client/operation/operation_state.h"
 #include "client/session.h"
@@ -18,8 +19,13 @@ namespace epochfs {
 struct ClientGate {
   Session* session = nullptr;       // Null while no session is usable.
   std::optional<Error> call_error;  // Fails every call.
-  std::optional<Error> save_error;  // Fails mutations and saves.
-  bool is_shutting_down = false;    // Fails mutations.
+  // Until it is acknowledged, it fails mutations, saves, and the reads that it affects.
+  std::optional<DiscardedChanges> discarded_changes;
+  bool is_shutting_down = false;  // Fails mutations.
+
+  [[nodiscard]] Result<void> check_nothing_discarded() const {
+    return discarded_changes ? discarded_changes->get_error() : Result<void>();
+  }
 };
 
 // One attempt of an operation. Its methods are grouped in read_calls.cpp, namespace_calls.cpp,

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/probe.h"
 #include "client/operation/operation_attempt.h"
 #include "model/limits.h"
 #include "model/name.h"
@@ -48,7 +49,9 @@ Result<const proto::Access*> OperationAttempt::get_access(InodeId inode_id) {
 }
 
 std::optional<InodeView> OperationAttempt::peek_attributes(InodeId inode_id) {
-  const bool is_serving = session_ != nullptr && session_->lease.is_valid();
+  // After a discard, only a lookup knows whether the name may be answered.
+  const bool is_serving =
+      session_ != nullptr && session_->lease.is_valid() && !gate_.discarded_changes;
   const Inode* inode = is_serving ? session_->cache.find_inode(inode_id) : nullptr;
   if (inode == nullptr || !inode->has_access || !inode->has_status) {
     return std::nullopt;
@@ -60,6 +63,10 @@ Result<InodeView> OperationAttempt::look_up_entry(InodeId parent_id, std::string
   RETURN_IF_ERROR(validate_name(name));
   ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
   const EntryName entry_name = make_entry_name(name);
+  if (gate_.discarded_changes && gate_.discarded_changes->has_entry(parent_id, entry_name)) {
+    PROBE("client.lookup_of_discarded_name");
+    return gate_.discarded_changes->get_error();
+  }
   check.require_entries(parent_id, make_key_range(parent_id, entry_name.position));
   check.require_access(parent_id);
   RETURN_IF_ERROR(wait_for_leases(check));
@@ -97,8 +104,9 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
 
   if (const Result<Inode*> directory = get_directory(directory_id); !directory) {
     // A removed directory is empty.
-    return directory.error().code == std::errc::not_a_directory ? tl::unexpected(directory.error())
-                                                                : Result<void>();
+    return directory.error().code == std::errc::no_such_file_or_directory
+               ? Result<void>()
+               : tl::unexpected(directory.error());
   }
   for (auto entry = cached->entries.lower_bound(first_name); is_listable(entry); ++entry) {
     const auto& [key, target] = *entry;

@@ -1,0 +1,41 @@
+#include "client/link/cluster_status_query.h"
+
+#include <chrono>
+#include <memory>
+#include <utility>
+
+#include "client/link/reply_error.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kClusterStatusTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+void query_cluster_status(Runtime& runtime, ShardLink* link,
+                          std::function<void(Result<proto::ClusterStatusReply>)> on_reply) {
+  // The reply and the timeout race; the first one takes the callback.
+  auto complete = [callback = std::make_shared<decltype(on_reply)>(std::move(on_reply))](
+                      Result<proto::ClusterStatusReply> result) {
+    if (*callback) {
+      std::exchange(*callback, nullptr)(std::move(result));
+    }
+  };
+  runtime.start_timer(link != nullptr ? kClusterStatusTimeout : Duration::zero(), [complete] {
+    complete(make_error(std::errc::timed_out, "the coordinator does not answer"));
+  });
+  if (link == nullptr) {
+    return;
+  }
+  proto::Message request;
+  request.mutable_cluster_status_request()->set_include_waiters(true);
+  link->send_request(
+      std::move(request), Channel::kControl, [complete](const proto::Message& reply) {
+        complete(reply.has_cluster_status_reply()
+                     ? Result<proto::ClusterStatusReply>(reply.cluster_status_reply())
+                     : tl::unexpected(get_reply_error(reply)));
+      });
+}
+
+}  // namespace epochfs

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+#include "client/link/shard_link.h"
+
+namespace epochfs {
+
+// Runs `on_reply` once, as a later task: with the answer of the coordinator behind `link`, or with
+// a timeout error, which comes at once if `link` is null.
+void query_cluster_status(Runtime& runtime, ShardLink* link,
+                          std::function<void(Result<proto::ClusterStatusReply>)> on_reply);
+
+}  // namespace epochfs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "base/result.h"
+#include "client/cache/inode.h"
+
+namespace epochfs {
+
+// What discarded epochs had changed. The kernel looks up names and checks permissions before it
+// sends a mutation. Unless those reads fail with EIO too, the writer's first error is ENOENT,
+// EEXIST or EACCES, which it may take for the state of its own making.
+class DiscardedChanges {
+ public:
+  // `lost` is the net effect of the epochs.
+  DiscardedChanges(const proto::ChangeSet& lost, std::string message);
+
+  // Always EIO.
+  [[nodiscard]] tl::unexpected<Error> get_error() const { return tl::unexpected(error_); }
+  [[nodiscard]] bool has_entry(InodeId directory_id, const EntryName& name) const {
+    return entry_keys_.contains(Key{directory_id, name.position});
+  }
+  // Whether the epochs may have granted a permission that `inode` lacks. False for the root, which
+  // must stay reachable for the acknowledgement.
+  [[nodiscard]] bool has_lost_permission(const Inode& inode) const;
+
+ private:
+  Error error_;
+  absl::btree_set<Key> entry_keys_;
+  absl::flat_hash_map<InodeId, proto::Access> accesses_;  // Of the objects that existed before.
+};
+
+}  // namespace epochfs

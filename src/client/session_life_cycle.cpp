@@ -1,0 +1,238 @@
+#include "client/session_life_cycle.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "client/epoch/discard_report.h"
+
+namespace epochfs {
+namespace {
+
+constexpr size_t kMaxLoggedPathCount = 100;
+
+}  // namespace
+
+SessionLifeCycle::SessionLifeCycle(Runtime& runtime, ClientOptions options,
+                                   ClientCallbacks callbacks, std::unique_ptr<DiskCache> disk_cache,
+                                   const ReferenceTable& references)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      callbacks_(std::move(callbacks)),
+      disk_cache_(std::move(disk_cache)),
+      references_(references),
+      operations_(runtime, gate_) {
+  open_session();
+}
+
+std::optional<DiscardedEpochs> SessionLifeCycle::acknowledge_discarded_epochs() {
+  gate_.discarded_changes.reset();
+  return std::exchange(discarded_, std::nullopt);
+}
+
+ClientStatus SessionLifeCycle::get_status() const {
+  ClientStatus status;
+  status.blocked_operation_count = operations_.get_waiting_count();
+  status.operation_count = operations_.get_operation_count();
+  status.cache_miss_count = operations_.get_miss_count();
+  status.lease_request_count = counters_.lease_request_count;
+  status.recall_count = counters_.recall_count;
+  status.block_request_count = counters_.block_request_count;
+  status.wan_sent_bytes = counters_.ended_sent_bytes;
+  status.wan_received_bytes = counters_.ended_received_bytes;
+  status.discarded = discarded_;
+  if (previous_session_) {
+    status.previous_session = previous_session_->get_outcome();
+  }
+  if (session_) {
+    session_->add_status(status);
+  } else if (opener_) {
+    status.connection_error = opener_->get_connection_error();
+  }
+  return status;
+}
+
+void SessionLifeCycle::shut_down(std::function<void(Result<void>)> on_done) {
+  CHECK(!gate_.is_shutting_down);
+  gate_.is_shutting_down = true;
+  on_shut_down_ = std::move(on_done);
+  operations_.run_operation([this](Operation& operation) {
+    const Result<void> result = operation.flush_mutations();
+    if (result || result.error().code != kWouldBlock) {
+      runtime_.post_task(lifetime_.guard_callback([this] {
+        if (session_) {
+          close_session("the client shut down");
+        } else {
+          finish_shutdown();
+        }
+      }));
+    }
+  });
+}
+
+void SessionLifeCycle::open_session() {
+  opener_ = std::make_unique<SessionOpener>(
+      runtime_, options_, [this](OpenedSession opened) { start_session(std::move(opened)); },
+      [this](const Error& error) { handle_refusal(error); });
+}
+
+void SessionLifeCycle::handle_refusal(const Error& error) {
+  // A revocation is final, so no call waits for a session.
+  if (error.code == static_cast<std::errc>(EKEYREVOKED)) {
+    gate_.call_error = {std::errc::permission_denied, error.message};
+    operations_.retry_operations();
+  }
+  if (callbacks_.on_session_refused) {
+    callbacks_.on_session_refused(error);
+  }
+}
+
+void SessionLifeCycle::start_session(OpenedSession opened) {
+  opener_.reset();
+  const SessionId session_id = opened.session_id;
+  spdlog::info("opened session_id={} on shard_id={}", session_id, get_shard_id(session_id));
+  if (const SessionId previous_id = std::exchange(options_.previous_session_id, 0);
+      previous_id != 0 &&
+      std::cmp_less(get_shard_id(previous_id), opened.cluster_map.shards_size())) {
+    previous_session_ = std::make_unique<SessionWatcher>(runtime_, opened.cluster_map, previous_id);
+  }
+  cluster_map_ = opened.cluster_map;
+  end_reason_.reset();
+  session_ = std::make_unique<Session>(make_environment(), std::move(opened));
+  gate_.session = session_.get();
+  if (callbacks_.on_session_opened) {
+    callbacks_.on_session_opened(session_id);
+  }
+  operations_.retry_operations();
+}
+
+SessionEnvironment SessionLifeCycle::make_environment() {
+  return {
+      .runtime = runtime_,
+      .options = options_,
+      .counters = counters_,
+      .references = references_,
+      .disk_cache = disk_cache_.get(),
+      .upper_cache = callbacks_.upper_cache,
+      .retry_operations = [this] { operations_.retry_operations(); },
+      .should_defer_recall =
+          [this](ShardId shard_id, const proto::Recall& recall) {
+            return operations_.should_defer_recall(shard_id, recall);
+          },
+      .on_inactive = [this](const proto::SessionState& state) { handle_inactive_session(state); },
+      .on_epoch_rejected =
+          [this](const std::string& reason) { close_session("an epoch was rejected: " + reason); },
+  };
+}
+
+// The upper cache goes first, because closing frees the leases that it relies on.
+void SessionLifeCycle::close_session(std::string reason) {
+  if (end_reason_) {
+    return;
+  }
+  end_reason_ = std::move(reason);
+  session_->lease.invalidate_lease();
+  invalidate_upper_cache(session_lifetime_.guard_callback([this] {
+    proto::Message request;
+    request.mutable_close_session()->set_session_id(session_->context.session_id);
+    session_->link->send_request(std::move(request), Channel::kControl,
+                                 [](const proto::Message&) {});
+  }));
+}
+
+void SessionLifeCycle::handle_inactive_session(const proto::SessionState& state) {
+  session_->lease.invalidate_lease();
+  session_->pipeline.seal_epoch();
+  if (state.is_evicted()) {
+    end_reason_ = "the session was evicted; `epochfs admin export` retrieves what it had saved";
+  }
+  if (state.phase() != proto::SESSION_PHASE_RECOVERING) {
+    runtime_.post_task(session_lifetime_.guard_callback(
+        [this, sequence = state.committed_sequence()] { end_session(sequence); }));
+  }
+}
+
+void SessionLifeCycle::end_session(Sequence committed_sequence) {
+  session_->pipeline.seal_epoch();
+  committed_sequence = std::max(committed_sequence, session_->pipeline.get_committed_sequence());
+  if (session_->pipeline.get_last_user_sequence() > committed_sequence) {
+    record_discarded_epochs(committed_sequence);
+  } else if (!gate_.is_shutting_down) {
+    PROBE("client.session_ended_without_loss");
+    spdlog::warn("session_id={} expired with nothing lost", session_->context.session_id);
+  }
+  record_lost_locks();
+  counters_.ended_sent_bytes += session_->link->get_sent_bytes();
+  counters_.ended_received_bytes += session_->link->get_received_bytes();
+  session_lifetime_.cancel_callbacks();
+  gate_.session = nullptr;
+  session_.reset();
+  operations_.reset_states();
+  if (gate_.is_shutting_down) {
+    finish_shutdown();
+    return;
+  }
+  operations_.retry_operations();
+  invalidate_upper_cache(lifetime_.guard_callback([this] {
+    if (!gate_.is_shutting_down) {
+      open_session();
+    }
+  }));
+}
+
+void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
+  PROBE("client.epochs_discarded");
+  const Backlog& backlog = session_->pipeline.get_backlog();
+  const auto first_epoch = backlog.find_epoch_after(committed_sequence);
+  const proto::ChangeSet lost = fold_epochs(first_epoch, backlog.get_epochs().end());
+  DiscardedEpochs report = describe_discarded_epochs(lost, session_->cache);
+  report.epoch_count = static_cast<uint64_t>(backlog.get_epochs().end() - first_epoch);
+  report.session_id = session_->context.session_id;
+  report.reason = end_reason_.value_or("the session's lease expired");
+  const std::string message = fmt::format(
+      "discarded {} epochs (sequences {} to {} of session_id={}): {}", report.epoch_count,
+      report.first_sequence, report.last_sequence, report.session_id, report.reason);
+  spdlog::error("{}; first paths: {}", message,
+                std::span(report.paths).first(std::min(report.paths.size(), kMaxLoggedPathCount)));
+  gate_.discarded_changes.emplace(lost, message);
+  discarded_ = std::move(report);
+  ++discard_count_;
+}
+
+void SessionLifeCycle::record_lost_locks() {
+  const std::vector<uint64_t> file_handles = session_->locks.list_file_handles();
+  if (!file_handles.empty() && !gate_.is_shutting_down) {
+    PROBE("client.locks_lost");
+    spdlog::error("lost {} file locks at the end of session_id={}", file_handles.size(),
+                  session_->context.session_id);
+  }
+  lost_lock_handles_.insert(file_handles.begin(), file_handles.end());
+}
+
+void SessionLifeCycle::invalidate_upper_cache(Task on_done) {
+  if (callbacks_.upper_cache == nullptr) {
+    runtime_.post_task(std::move(on_done));
+  } else {
+    callbacks_.upper_cache->invalidate_ranges({kAllKeys}, std::move(on_done));
+  }
+}
+
+// `on_shut_down_` may destroy the client.
+void SessionLifeCycle::finish_shutdown() {
+  if (!on_shut_down_) {
+    return;
+  }
+  opener_.reset();
+  gate_.call_error = {std::errc::not_connected, "the client has shut down"};
+  operations_.retry_operations();
+  std::exchange(on_shut_down_, nullptr)(gate_.check_nothing_discarded());
+}
+
+}  // namespace epochfs

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/lifetime.h"
+#include "client/client.h"
+#include "client/link/session_watcher.h"
+#include "client/operation/operation_queue.h"
+#include "client/session.h"
+
+namespace epochfs {
+
+// Opens a session at once, and a new one whenever a session ends. Owns what outlives the sessions:
+// the waiting operations, and the record of what was lost. The methods that Client also has are
+// specified there.
+class SessionLifeCycle {
+ public:
+  // `disk_cache` may be null. `references` must outlive this object.
+  SessionLifeCycle(Runtime& runtime, ClientOptions options, ClientCallbacks callbacks,
+                   std::unique_ptr<DiskCache> disk_cache, const ReferenceTable& references);
+
+  // Null between sessions.
+  [[nodiscard]] Session* get_session() const { return session_.get(); }
+  [[nodiscard]] OperationQueue& get_operations() { return operations_; }
+  // Of the latest session. Empty before the first one.
+  [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
+  [[nodiscard]] ClientStatus get_status() const;
+
+  [[nodiscard]] uint64_t get_discard_count() const { return discard_count_; }
+  std::optional<DiscardedEpochs> acknowledge_discarded_epochs();
+  [[nodiscard]] bool has_lost_lock(uint64_t file_handle) const {
+    return lost_lock_handles_.contains(file_handle);
+  }
+  void forget_lost_lock(uint64_t file_handle) { lost_lock_handles_.erase(file_handle); }
+
+  void shut_down(std::function<void(Result<void>)> on_done);
+
+ private:
+  void open_session();
+  void handle_refusal(const Error& error);
+  void start_session(OpenedSession opened);
+  [[nodiscard]] SessionEnvironment make_environment();
+  void close_session(std::string reason);
+  void handle_inactive_session(const proto::SessionState& state);
+  void end_session(Sequence committed_sequence);
+  void record_discarded_epochs(Sequence committed_sequence);
+  void record_lost_locks();
+  void invalidate_upper_cache(Task on_done);
+  void finish_shutdown();
+
+  Runtime& runtime_;
+  ClientOptions options_;
+  ClientCallbacks callbacks_;
+  std::unique_ptr<DiskCache> disk_cache_;
+  const ReferenceTable& references_;
+  ClientCounters counters_;
+  ClientGate gate_;
+  OperationQueue operations_;
+  std::unique_ptr<SessionOpener> opener_;
+  std::unique_ptr<Session> session_;
+  std::unique_ptr<SessionWatcher> previous_session_;
+  proto::ClusterMap cluster_map_;
+  std::optional<std::string> end_reason_;  // Set once this client closes the session.
+  std::optional<DiscardedEpochs> discarded_;
+  uint64_t discard_count_ = 0;
+  absl::btree_set<uint64_t> lost_lock_handles_;
+  std::function<void(Result<void>)> on_shut_down_;
+  Lifetime session_lifetime_;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs
