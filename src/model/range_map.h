@@ -20,6 +20,14 @@ class RangeMap {
     return get_value_before(boundaries_.upper_bound(key));
   }
 
+  // Returns the longest range around `key` that has one value, and that value.
+  [[nodiscard]] std::pair<KeyRange, Value> get_run(Key key) const {
+    const auto next = boundaries_.upper_bound(key);
+    return {{next == boundaries_.begin() ? Key{} : std::prev(next)->first,
+             next == boundaries_.end() ? Key{UINT64_MAX, UINT64_MAX} : next->first},
+            get_value_before(next)};
+  }
+
   // Calls `visitor(KeyRange, const Value&)` for the runs that tile `range`, ascending. The visitor
   // must not update the map.
   template <typename Visitor>

@@ -189,6 +189,9 @@ void BlockCache::evict_block(BlockList::iterator block) {
 }
 
 const BlockCache::Block* BlockCache::find_block(const Inode& inode, uint64_t block_index) const {
+  if (inode.cached_block_count == 0) {
+    return nullptr;
+  }
   const auto element = index_.find(Key{inode.inode_id, block_index});
   return element == index_.end() ? nullptr : &*element->second;
 }
@@ -200,6 +203,7 @@ BlockCache::Block& BlockCache::add_block(Inode& inode, uint64_t block_index, std
                                                      .data = std::move(data),
                                                      .stored_length = stored_length});
   index_.emplace(Key{inode.inode_id, block_index}, std::prev(resident_blocks_.end()));
+  ++inode.cached_block_count;
   memory_bytes_ += get_cost_bytes(block);
   return block;
 }
@@ -207,11 +211,15 @@ BlockCache::Block& BlockCache::add_block(Inode& inode, uint64_t block_index, std
 BlockCache::BlockIndex::iterator BlockCache::erase_block(BlockIndex::iterator element) {
   const auto block = element->second;
   memory_bytes_ -= get_cost_bytes(*block);
+  --block->inode->cached_block_count;
   (block->is_resident ? resident_blocks_ : spilled_blocks_).erase(block);
   return index_.erase(element);
 }
 
 void BlockCache::erase_blocks(const Inode& inode, const BlockRun& run) {
+  if (inode.cached_block_count == 0) {
+    return;
+  }
   auto element = index_.lower_bound(Key{inode.inode_id, run.begin});
   while (element != index_.end() && element->first < Key{inode.inode_id, run.end}) {
     element = erase_block(element);

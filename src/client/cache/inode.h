@@ -1,15 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <compare>
 #include <cstdint>
 #include <optional>
-#include <string>
-#include <string_view>
-#include <tuple>
 
 #include "base/units.h"
+#include "client/cache/entry_table.h"
 #include "model/identifiers.h"
 #include "model/key.h"
 #include "proto/model.pb.h"
@@ -18,41 +13,12 @@ namespace epochfs {
 
 struct PendingChange;
 
-// A name with its position, which is computed once.
-struct EntryName {
-  uint64_t position = 0;
-  std::string_view name;
-};
-
-[[nodiscard]] inline EntryName make_entry_name(std::string_view name) {
-  return {get_entry_position(name), name};
-}
-
-struct EntryKey {
-  uint64_t position = 0;
-  std::string name;
-};
-
-struct EntryOrder {
-  using is_transparent = void;  // NOLINT(readability-identifier-naming)
-
-  bool operator()(const auto& left, const auto& right) const {
-    return left.position != right.position ? left.position < right.position
-                                           : std::string_view(left.name) < right.name;
-  }
-};
-
-struct EntryTarget {
-  InodeId child_id = 0;  // 0 for an absent name.
-  proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
-};
-
 // The cached records of one object. ObjectCache keeps each record only while its key is leased.
 struct Inode {
   InodeId inode_id = 0;
   proto::Access access;
   proto::Status status;
-  absl::btree_map<EntryKey, EntryTarget, EntryOrder> entries;
+  EntryTable entries;
   bool has_access = false;
   bool has_status = false;
   // This session dropped the last link and reference. Kept until that is committed.
@@ -73,6 +39,7 @@ struct Inode {
   // Until then an exclusive lease is used without asking for an edge-backed one.
   std::optional<TimePoint> backing_retry_time;
 
+  uint64_t cached_block_count = 0;
   // A block that is not cached and starts at or after this offset is a hole.
   uint64_t fetchable_bytes = 0;
   // Blocks that are not cached must be fetched after this mutation is committed.
@@ -89,8 +56,7 @@ struct Inode {
     return has_access && !is_orphan() && inode_id != kRootInodeId ? access.parent_ids(0) : 0;
   }
   [[nodiscard]] EntryTarget get_entry(const EntryName& name) const {
-    const auto entry = entries.find(name);
-    return entry == entries.end() ? EntryTarget{} : entry->second;
+    return entries.get_target(name);
   }
 };
 

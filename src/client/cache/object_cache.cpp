@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -11,30 +12,50 @@ namespace epochfs {
 namespace {
 
 // Estimates that include the index elements and small heap allocations.
-constexpr uint64_t kInodeBytes = sizeof(Inode) + 160;
+constexpr uint64_t kInodeBytes = sizeof(Inode) + 176;
 constexpr uint64_t kLeaseBoundaryBytes = 48;
-
-uint64_t get_entry_bytes(std::string_view name) { return 96 + name.size(); }
 
 }  // namespace
 
 LeaseMode ObjectCache::get_weakest_mode(const KeyRange& range) const {
+  if (const LeaseRun& run = find_run(range.begin); range.end <= run.range.end) {
+    return run.mode;
+  }
   LeaseMode weakest_mode = proto::LEASE_MODE_EDGE_BACKED;
   leases_.visit_runs(
       range, [&](const KeyRange&, LeaseMode mode) { weakest_mode = std::min(weakest_mode, mode); });
   return weakest_mode;
 }
 
+const ObjectCache::LeaseRun& ObjectCache::find_run(Key key) const {
+  for (const LeaseRun& run : recent_runs_) {
+    if (run.range.contains(key)) {
+      return run;
+    }
+  }
+  LeaseRun& run = recent_runs_[next_run_index_++ % recent_runs_.size()];
+  std::tie(run.range, run.mode) = leases_.get_run(key);
+  return run;
+}
+
 Inode* ObjectCache::find_inode(InodeId inode_id) const {
-  Inode*& recent = get_recent_inode(inode_id);
-  if (recent == nullptr || recent->inode_id != inode_id) {
+  Inode*& slot = get_inode_slot(inode_id);
+  if (slot == nullptr || slot->inode_id != inode_id) {
     const auto element = inodes_.find(inode_id);
     if (element == inodes_.end()) {
       return nullptr;
     }
-    recent = element->second.get();
+    slot = element->second.get();
   }
-  return recent->is_destroyed ? nullptr : recent;
+  return slot->is_destroyed ? nullptr : slot;
+}
+
+Inode*& ObjectCache::get_inode_slot(InodeId inode_id) const {
+  // Consecutive ids get consecutive slots, and each run of ids starts at an unrelated one.
+  constexpr unsigned kRunBits = 12;
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  const uint64_t run_offset = ((inode_id >> kRunBits) * kGoldenRatio) >> 40U;
+  return inode_slots_[(inode_id + run_offset) & (inode_slots_.size() - 1)];
 }
 
 void ObjectCache::visit_inodes(const KeyRange& range,
@@ -56,6 +77,7 @@ void ObjectCache::install_grant(const RangeMap<LeaseMode>& granted,
           range, [&](const KeyRange&, LeaseMode& mode) { mode = std::max(mode, granted_mode); });
     }
   });
+  recent_runs_ = {};
 }
 
 void ObjectCache::install_object(proto::Object& object, const RangeMap<LeaseMode>& granted) {
@@ -90,6 +112,7 @@ void ObjectCache::limit_leases(const KeyRange& range, LeaseMode limit) {
   ++pin_generation_;
   leases_.update_runs(range,
                       [&](const KeyRange&, LeaseMode& mode) { mode = std::min(mode, limit); });
+  recent_runs_ = {};
   if (is_readable(limit)) {
     return;
   }
@@ -103,7 +126,7 @@ void ObjectCache::limit_leases(const KeyRange& range, LeaseMode limit) {
 }
 
 bool ObjectCache::is_in_use(const Inode& inode) const {
-  bool is_used = inode.has_access || inode.has_status || !inode.entries.empty();
+  bool is_used = inode.has_access || inode.has_status || inode.entries.get_entry_count() > 0;
   // A removed name leaves no record, but its release must still wait for last_change_sequence.
   if (!is_used && inode.last_change_sequence != 0 && inode.is_directory()) {
     leases_.visit_runs(
@@ -121,11 +144,12 @@ void ObjectCache::drop_records(Inode& inode, const KeyRange& range) {
     inode.has_status = false;
     blocks_.reset_file(inode);
   }
-  const uint64_t first_position = range.begin.inode_id == inode.inode_id ? range.begin.position : 0;
-  auto entry = inode.entries.lower_bound(EntryName{first_position, {}});
-  while (entry != inode.entries.end() && Key{inode.inode_id, entry->first.position} < range.end) {
-    record_bytes_ -= get_entry_bytes(entry->first.name);
-    entry = inode.entries.erase(entry);
+  if (range.end > Key{inode.inode_id, kFirstEntryPosition}) {
+    record_bytes_ -= inode.entries.get_memory_bytes();
+    inode.entries.erase_entries(
+        range.begin.inode_id == inode.inode_id ? range.begin.position : 0,
+        range.end.inode_id == inode.inode_id ? range.end.position - 1 : UINT64_MAX);
+    record_bytes_ += inode.entries.get_memory_bytes();
   }
 }
 
@@ -138,13 +162,20 @@ Inode& ObjectCache::create_inode(InodeId inode_id) {
 }
 
 Inode& ObjectCache::get_or_add_inode(InodeId inode_id) {
-  std::unique_ptr<Inode>& inode = inodes_[inode_id];
+  if (Inode* slot = get_inode_slot(inode_id); slot != nullptr && slot->inode_id == inode_id) {
+    return *slot;
+  }
+  // A session creates objects under ascending ids, so the hint usually saves the search.
+  std::unique_ptr<Inode>& inode = inodes_.try_emplace(inodes_.end(), inode_id)->second;
   if (!inode) {
     inode = std::make_unique<Inode>();
     inode->inode_id = inode_id;
     record_bytes_ += kInodeBytes;
-    get_recent_inode(inode_id) = inode.get();
+    if (inodes_.size() > inode_slots_.size()) {
+      inode_slots_.assign(2 * inode_slots_.size(), nullptr);
+    }
   }
+  get_inode_slot(inode_id) = inode.get();
   return *inode;
 }
 
@@ -152,23 +183,16 @@ ObjectCache::Inodes::iterator ObjectCache::erase_inode(Inodes::iterator element)
   Inode& inode = *element->second;
   drop_records(inode, make_object_range(inode.inode_id));
   record_bytes_ -= kInodeBytes + inode.access_bytes;
-  get_recent_inode(inode.inode_id) = nullptr;
+  if (Inode*& slot = get_inode_slot(inode.inode_id); slot == &inode) {
+    slot = nullptr;
+  }
   return inodes_.erase(element);
 }
 
 void ObjectCache::set_entry(Inode& directory, const EntryName& name, EntryTarget target) {
-  const auto entry = directory.entries.find(name);
-  if (entry == directory.entries.end()) {
-    if (target.child_id != 0) {
-      directory.entries.emplace(EntryKey{name.position, std::string(name.name)}, target);
-      record_bytes_ += get_entry_bytes(name.name);
-    }
-  } else if (target.child_id != 0) {
-    entry->second = target;
-  } else {
-    record_bytes_ -= get_entry_bytes(name.name);
-    directory.entries.erase(entry);
-  }
+  record_bytes_ -= directory.entries.get_memory_bytes();
+  directory.entries.exchange_target(name, target);
+  record_bytes_ += directory.entries.get_memory_bytes();
 }
 
 void ObjectCache::update_access_bytes(Inode& inode) {

@@ -22,7 +22,7 @@ class ObjectCache {
   explicit ObjectCache(BlockCache& blocks) : blocks_(blocks) {}
 
   [[nodiscard]] const RangeMap<LeaseMode>& get_leases() const { return leases_; }
-  [[nodiscard]] LeaseMode get_mode(Key key) const { return leases_.get_value(key); }
+  [[nodiscard]] LeaseMode get_mode(Key key) const { return find_run(key).mode; }
   [[nodiscard]] LeaseMode get_weakest_mode(const KeyRange& range) const;
   // Changes whenever a lease is weakened or a directory moves. Never 0.
   [[nodiscard]] uint64_t get_pin_generation() const { return pin_generation_; }
@@ -60,9 +60,13 @@ class ObjectCache {
  private:
   using Inodes = absl::btree_map<InodeId, std::unique_ptr<Inode>>;
 
-  [[nodiscard]] Inode*& get_recent_inode(InodeId inode_id) const {
-    return recent_inodes_[inode_id % recent_inodes_.size()];
-  }
+  struct LeaseRun {
+    KeyRange range;
+    LeaseMode mode = proto::LEASE_MODE_NONE;
+  };
+
+  [[nodiscard]] const LeaseRun& find_run(Key key) const;
+  [[nodiscard]] Inode*& get_inode_slot(InodeId inode_id) const;
   Inode& get_or_add_inode(InodeId inode_id);
   void install_object(proto::Object& object, const RangeMap<LeaseMode>& granted);
   [[nodiscard]] bool is_in_use(const Inode& inode) const;
@@ -74,8 +78,11 @@ class ObjectCache {
   BlockCache& blocks_;
   RangeMap<LeaseMode> leases_;
   Inodes inodes_;
-  // One call looks up the same few objects many times.
-  mutable std::array<Inode*, 1024> recent_inodes_{};
+  // A direct-mapped cache of `inodes_`. Its size is a power of two, and at least theirs.
+  mutable std::vector<Inode*> inode_slots_ = std::vector<Inode*>(1024);
+  // A cache of `leases_`, cleared by each update. One call checks the same few runs many times.
+  mutable std::array<LeaseRun, 4> recent_runs_{};
+  mutable size_t next_run_index_ = 0;
   uint64_t record_bytes_ = 0;
   uint64_t pin_generation_ = 1;
   InodeId next_eviction_id_ = 0;

@@ -22,28 +22,30 @@ void walk_outward(const ObjectCache& cache, InodeId directory_id, InodeId scope_
       const Inode& directory = *stack.back();
       stack.pop_back();
       const auto stack_size = static_cast<std::ptrdiff_t>(stack.size());
-      const auto& entries = directory.entries;
-      auto entry = entries.begin();
-      if (&directory == top && finished_id != 0) {
-        entry = std::find_if(entry, entries.end(), [&](const auto& element) {
-          return element.second.child_id == finished_id;
-        });
-      }
-      for (size_t count = 0; count < entries.size(); ++count, ++entry) {
-        if (entry == entries.end()) {
-          entry = entries.begin();
-        }
-        const EntryTarget& target = entry->second;
+      const EntryTable::Entry* finished = &directory == top && finished_id != 0
+                                              ? directory.entries.find_child(finished_id)
+                                              : nullptr;
+      const uint64_t first_position = finished == nullptr ? 0 : finished->position;
+      bool is_stopped = false;
+      const auto visit_entry = [&](const EntryTable::Entry& entry) {
+        const EntryTarget& target = entry.target;
         const WalkAction action =
             target.child_id == finished_id ? WalkAction::kSkip : visitor(target);
-        if (action == WalkAction::kStop || ++visit_count > kMaxVisitCount) {
-          return;
-        }
         if (action == WalkAction::kDescend && target.child_type == proto::FILE_TYPE_DIRECTORY) {
           if (const Inode* child = cache.find_inode(target.child_id)) {
             stack.push_back(child);
           }
         }
+        is_stopped = action == WalkAction::kStop || ++visit_count > kMaxVisitCount;
+        return !is_stopped;
+      };
+      if (directory.entries.visit_entries(first_position, visit_entry)) {
+        directory.entries.visit_entries(0, [&](const EntryTable::Entry& entry) {
+          return entry.position < first_position && visit_entry(entry);
+        });
+      }
+      if (is_stopped) {
+        return;
       }
       std::reverse(stack.begin() + stack_size, stack.end());
     }

@@ -23,9 +23,10 @@ class PathResolver {
  public:
   explicit PathResolver(const ObjectCache& cache) {
     cache.visit_inodes(kAllKeys, [&](const Inode& directory) {
-      for (const auto& [key, target] : directory.entries) {
-        links_.try_emplace(target.child_id, directory.inode_id, key.name);
-      }
+      directory.entries.visit_entries(0, [&](const EntryTable::Entry& entry) {
+        links_.try_emplace(entry.target.child_id, directory.inode_id, entry.name);
+        return true;
+      });
     });
   }
 

@@ -91,12 +91,17 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
     }
   });
   const Inode* cached = session_->cache.find_inode(directory_id);
-  const auto is_listable = [&](const auto& entry) {
-    return entry != cached->entries.end() &&
-           Key{directory_id, entry->first.position} < readable_end;
+  const auto is_listable = [&](const EntryTable::Entry& entry) {
+    return Key{directory_id, entry.position} < readable_end;
   };
-  const EntryName first_name{remainder.begin.position, {}};
-  if (cached == nullptr || !is_listable(cached->entries.lower_bound(first_name))) {
+  bool has_listable_entry = false;
+  if (cached != nullptr) {
+    cached->entries.visit_entries(remainder.begin.position, [&](const EntryTable::Entry& entry) {
+      has_listable_entry = is_listable(entry);
+      return false;
+    });
+  }
+  if (!has_listable_entry) {
     check.require_entries(directory_id, remainder);
   }
   check.require_access(directory_id);
@@ -108,12 +113,10 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
                ? Result<void>()
                : tl::unexpected(directory.error());
   }
-  for (auto entry = cached->entries.lower_bound(first_name); is_listable(entry); ++entry) {
-    const auto& [key, target] = *entry;
-    if (!visitor({key.name, target.child_id, target.child_type, key.position})) {
-      break;
-    }
-  }
+  cached->entries.visit_entries(remainder.begin.position, [&](const EntryTable::Entry& entry) {
+    return is_listable(entry) &&
+           visitor({entry.name, entry.target.child_id, entry.target.child_type, entry.position});
+  });
   return {};
 }
 
