@@ -27,6 +27,8 @@ struct InodeView {
   InodeId inode_id = 0;
   const proto::Access* access = nullptr;
   const proto::Status* status = nullptr;
+  // Set for a hot directory, whose times and counts lag. No recall ends their validity.
+  std::optional<TimePoint> expiry_time;
 
   [[nodiscard]] uint64_t get_link_count() const;
   // For a symlink, the length of its target.

@@ -110,7 +110,8 @@ fuse_entry_param FuseAdapter::make_entry(const FuseRequest& request, InodeId par
     if (cache_.add_lookup(entry.ino, S_ISDIR(entry.attr.st_mode))) {
       client_->add_reference(entry.ino);
     }
-    entry.attr_timeout = get_seconds(choose_attribute_timeout(request, entry.attr, lease_timeout));
+    entry.attr_timeout = get_seconds(
+        choose_attribute_timeout(request, entry.attr, limit_timeout(*child, lease_timeout)));
   }
   const bool is_cached = lease_timeout > Duration::zero() && !fences_.is_contended(parent_id) &&
                          !has_uncertain_access(parent_id);
@@ -127,9 +128,15 @@ fuse_entry_param FuseAdapter::make_entry(const FuseRequest& request, InodeId par
 void FuseAdapter::reply_with_attributes(const FuseRequest& request, const InodeView& inode) {
   const struct stat attributes = make_stat(inode);
   record_data_reply(request, inode.inode_id);
-  fuse_reply_attr(
-      request.handle, &attributes,
-      get_seconds(choose_attribute_timeout(request, attributes, begin_lease_timeout())));
+  fuse_reply_attr(request.handle, &attributes,
+                  get_seconds(choose_attribute_timeout(
+                      request, attributes, limit_timeout(inode, begin_lease_timeout()))));
+}
+
+Duration FuseAdapter::limit_timeout(const InodeView& inode, Duration timeout) const {
+  return inode.expiry_time ? std::clamp(*inode.expiry_time - kTimeoutMargin - runtime_.get_time(),
+                                        Duration::zero(), timeout)
+                           : timeout;
 }
 
 bool FuseAdapter::may_be_overtaken(const FuseRequest& request, InodeId inode_id) {

@@ -96,6 +96,8 @@ class FuseAdapter {
  private:
   // Returns how long the kernel may rely on the lease for a reply that is made now.
   [[nodiscard]] Duration begin_lease_timeout();
+  // Shortens `timeout` so that the kernel does not keep a hot directory's snapshot too long.
+  [[nodiscard]] Duration limit_timeout(const InodeView& inode, Duration timeout) const;
   void check_lease();
   [[nodiscard]] Duration choose_attribute_timeout(const FuseRequest& request,
                                                   const struct stat& attributes,

@@ -24,6 +24,7 @@ enum class RecordPrefix : char {
   kSpaceGrant = 'g',   // Grants, by session.
   kSpacePool = 'a',    // Allowances of all shards. Only on the root shard.
 
+  kHotDirectory = 'h',    // Directories whose entry changes the shard merges.
   kLockDelegation = 'w',  // Byte ranges for advisory locks, by file and session.
   kLockCreator = 'y',     // The sessions that received fresh inode ids.
 };
@@ -50,6 +51,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kSpace:
     case RecordPrefix::kSpaceGrant:
     case RecordPrefix::kSpacePool:
+    case RecordPrefix::kHotDirectory:
     case RecordPrefix::kLockDelegation:
     case RecordPrefix::kLockCreator:
       return true;

@@ -10,6 +10,7 @@ Result<void> store_attributes(const Result<InodeView>& result, CallOutcome& outc
   ASSIGN_OR_RETURN(const InodeView view, result);
   outcome.inode_id = view.inode_id;
   outcome.attributes = {view.inode_id, *view.access, *view.status};
+  outcome.is_status_lagging = view.expiry_time.has_value();
   return {};
 }
 

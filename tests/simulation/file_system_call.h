@@ -60,6 +60,7 @@ struct CallOutcome {
   std::string error_message;
   InodeId inode_id = 0;  // The object that was found, created or changed.
   std::optional<ObjectAttributes> attributes;
+  bool is_status_lagging = false;  // The attributes are those of a hot directory.
   std::vector<ListedEntry> entries;
   std::string data;
   uint64_t write_offset = 0;

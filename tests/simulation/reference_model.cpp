@@ -83,6 +83,9 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
     return make_violation("expected access={{{}}}, got {{{}}}", object.access.ShortDebugString(),
                           access.ShortDebugString());
   }
+  if (outcome.is_status_lagging && object.is_directory()) {
+    return {};  // tests/client/hot_directory_test.cpp checks when it may lag, and how long.
+  }
   const auto subdirectory_count = std::ranges::count_if(
       object.entries, [&](const auto& entry) { return objects_.at(entry.second).is_directory(); });
   RETURN_IF_ERROR(check_value("size_bytes", object.content.size(), status.size_bytes()));

@@ -29,7 +29,9 @@ void UpperCacheStub::observe_call(SessionId session_id, const CallEvent& event, 
   if (outcome.attributes) {
     store_answer({session_id,
                   {{.inode_id = outcome.inode_id},
-                   {.inode_id = outcome.inode_id, .attributes = outcome.attributes}},
+                   {.inode_id = outcome.inode_id,
+                    .attributes = outcome.attributes,
+                    .is_status_lagging = outcome.is_status_lagging}},
                   {{outcome.inode_id, kAccessPosition}, {outcome.inode_id, kStatusPosition + 1}},
                   expiry_time});
   }

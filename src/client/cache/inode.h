@@ -21,6 +21,8 @@ struct Inode {
   EntryTable entries;
   bool has_access = false;
   bool has_status = false;
+  // The lease on the status only permits entry changes. HotDirectoryCache has the real status.
+  bool is_hot = false;
   // This session dropped the last link and reference. Kept until that is committed.
   bool is_destroyed = false;
   bool is_recently_used = true;

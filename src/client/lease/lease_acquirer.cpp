@@ -55,7 +55,8 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
       continue;
     }
     PrefetchPlanner::Plan plan;
-    if (!needs.was_denied && get_shard_id(needs.first_miss.inode_id) == shard_id) {
+    if (!needs.was_denied && get_shard_id(needs.first_miss.inode_id) == shard_id &&
+        !hot_directories_.contains(needs.first_miss.inode_id)) {
       plan = planner_.plan_request(needs.first_miss,
                                    std::ranges::none_of(requests_, &Request::has_prefetch));
     }
@@ -105,11 +106,22 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
                                                    Extent extent) const {
   // The held leases are required too, so that the grant gives the operation all of them at once.
   absl::btree_map<InodeId, RangeMap<LeaseMode>> required_by_object;
+  absl::btree_map<InodeId, bool> is_entry_change_by_object;
   proto::AcquireRequest request;
   for (const LeaseNeed& need : needs.needs) {
     const InodeId inode_id = need.range.begin.inode_id;
-    if (get_shard_id(inode_id) == shard_id) {
-      raise_mode(required_by_object[inode_id], need.range, need.mode);
+    if (get_shard_id(inode_id) != shard_id) {
+      continue;
+    }
+    raise_mode(required_by_object[inode_id], need.range, need.mode);
+    if (is_exclusive(need.mode) && need.range.contains(Key{inode_id, kStatusPosition})) {
+      is_entry_change_by_object.try_emplace(inode_id, true).first->second &=
+          need.is_for_entry_change;
+    }
+  }
+  for (const auto& [inode_id, is_entry_change] : is_entry_change_by_object) {
+    if (is_entry_change) {
+      request.add_entry_change_directory_ids(inode_id);
     }
   }
   for (const auto& [inode_id, required] : required_by_object) {
@@ -159,6 +171,7 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
   });
   const auto request = requests_.insert(requests_.end(), {.shard_id = shard_id,
                                                           .priority = message.priority(),
+                                                          .send_time = context_.runtime.get_time(),
                                                           .after_sequence = committed_sequence,
                                                           .has_prefetch = message.has_prefetch(),
                                                           .barriers = uncommitted_barriers_});
@@ -205,6 +218,7 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
     }
   }
   cache_.install_grant(granted, *reply.mutable_objects());
+  install_snapshots(request, reply);
 
   const TimePoint retry_time = context_.runtime.get_time() + kBackingRetryDelay;
   request.required.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
@@ -214,7 +228,38 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
   });
 }
 
+SharedOutcome LeaseAcquirer::request_snapshot(InodeId directory_id) {
+  proto::AcquireRequest request;
+  *request.add_required() =
+      make_lease(make_key_range(directory_id, kAccessPosition), proto::LEASE_MODE_SHARED);
+  request.set_priority(UINT64_MAX);
+  return send_request(get_shard_id(directory_id), std::move(request));
+}
+
+void LeaseAcquirer::install_snapshots(const Request& request, const proto::AcquireReply& reply) {
+  for (const proto::StatusSnapshot& snapshot : reply.snapshots()) {
+    const InodeId directory_id = snapshot.inode_id();
+    if (std::ranges::none_of(request.barriers, [&](const LeaseBarrier& barrier) {
+          return barrier.generation > reply.generation() && !is_readable(barrier.limit) &&
+                 barrier.range.overlaps(make_object_range(directory_id));
+        })) {
+      hot_directories_.install_snapshot(snapshot, reply.generation(), request.send_time);
+    }
+    const KeyRange entries = make_object_range(directory_id, kFirstEntryPosition);
+    if (find_first_gap(request.required, entries, proto::LEASE_MODE_SHARED) != entries &&
+        hot_directories_.count_leased_name(directory_id)) {
+      proto::ShardRequest release;
+      *release.mutable_relinquish()->add_limits() = make_lease(entries, proto::LEASE_MODE_NONE);
+      requester_.send_request(std::move(release), {.shard_id = request.shard_id},
+                              [](const Result<proto::ShardReply>&) {});
+    }
+  }
+}
+
 void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
+  if (!is_readable(barrier.limit)) {
+    hot_directories_.drop_snapshots(barrier.range);
+  }
   for (Request& request : requests_) {
     if (request.shard_id != get_shard_id(barrier.range.begin.inode_id)) {
       continue;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/cache/object_cache.h"
+#include "client/lease/hot_directory_cache.h"
 #include "client/lease/lease_needs.h"
 #include "client/lease/prefetch_planner.h"
 #include "client/link/shard_requester.h"
@@ -33,7 +34,9 @@ class LeaseAcquirer {
         requester_(requester),
         pipeline_(pipeline),
         cache_(cache),
-        planner_(context, cache) {}
+        planner_(context, cache),
+        hot_directories_(context.runtime,
+                         [this](InodeId inode_id) { return request_snapshot(inode_id); }) {}
 
   // Requests what is missing, unless it is already requested. Returns the requests to wait for.
   std::vector<SharedOutcome> acquire_leases(const LeaseNeeds& needs, uint64_t priority);
@@ -45,11 +48,13 @@ class LeaseAcquirer {
   // The last mutation in `range` that was released but may not be committed, or 0.
   [[nodiscard]] Sequence get_released_sequence(const KeyRange& range) const;
   void record_recall(InodeId inode_id) { planner_.record_recall(inode_id); }
+  [[nodiscard]] HotDirectoryCache& get_hot_directories() { return hot_directories_; }
 
  private:
   struct Request {
     ShardId shard_id = 0;
     uint64_t priority = 0;
+    TimePoint send_time;
     Sequence after_sequence = 0;
     RangeMap<LeaseMode> required;
     bool has_prefetch = false;
@@ -67,12 +72,15 @@ class LeaseAcquirer {
   SharedOutcome send_request(ShardId shard_id, proto::AcquireRequest message,
                              GrantHandler on_grant = {});
   void install_grant(const Request& request, proto::AcquireReply& reply);
+  SharedOutcome request_snapshot(InodeId directory_id);
+  void install_snapshots(const Request& request, const proto::AcquireReply& reply);
 
   SessionContext& context_;
   ShardRequester& requester_;
   const EpochPipeline& pipeline_;
   ObjectCache& cache_;
   PrefetchPlanner planner_;
+  HotDirectoryCache hot_directories_;
   std::list<Request> requests_;
   std::vector<LeaseBarrier> uncommitted_barriers_;
 };

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
+#include "base/units.h"
 #include "model/key.h"
 #include "model/lease_mode.h"
 
@@ -14,6 +16,7 @@ struct LeaseNeed {
   KeyRange range;  // Within one object.
   LeaseMode mode = proto::LEASE_MODE_NONE;
   bool is_held = false;
+  bool is_for_entry_change = false;  // A status, which a hot directory grants in shared mode.
 };
 
 using LeaseNeedList = absl::InlinedVector<LeaseNeed, 12>;
@@ -41,6 +44,7 @@ struct LeaseNeeds {
   // A shard has denied a request of an earlier attempt. The denial may have concerned another
   // operation, an outdated need or a pin, so from now on each request names exactly `needs`.
   bool was_denied = false;
+  std::optional<TimePoint> start_time;  // Of the operation, once it has lacked a lease.
 
   [[nodiscard]] bool is_missing_on_shard(ShardId shard_id) const {
     return std::ranges::any_of(needs, [&](const LeaseNeed& need) {

@@ -14,9 +14,19 @@ void LeaseCheck::require_access(InodeId inode_id, InodeId directory_id) {
   require_shared(make_key_range(inode_id, kAccessPosition), {inode_id, directory_id});
 }
 
-void LeaseCheck::require_attributes(InodeId inode_id, InodeId directory_id) {
-  require_shared({{inode_id, kAccessPosition}, {inode_id, kStatusPosition + 1}},
-                 {inode_id, directory_id});
+const HotDirectoryCache::Snapshot* LeaseCheck::require_attributes(InodeId inode_id,
+                                                                  InodeId directory_id) {
+  const KeyRange range{{inode_id, kAccessPosition}, {inode_id, kStatusPosition + 1}};
+  const bool is_held = is_readable(session_.cache.get_weakest_mode(range)) && !is_hot(inode_id);
+  const HotDirectoryCache::Snapshot* snapshot =
+      is_held ? nullptr
+              : session_.acquirer.get_hot_directories().find_snapshot(inode_id, needs_.start_time);
+  if (snapshot != nullptr) {
+    require_access(inode_id, directory_id);
+  } else {
+    require_mode({range, proto::LEASE_MODE_SHARED, is_held}, {inode_id, directory_id});
+  }
+  return snapshot;
 }
 
 void LeaseCheck::require_entries(InodeId directory_id, const KeyRange& range) {
@@ -51,23 +61,31 @@ void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& nam
                        .item = name.position,
                        .is_adding_entry = options.is_adding};
   // In the session's own directories, every change must survive an office cut.
+  const bool has_merged_status = is_hot(directory_id);
   const bool prefers_edge_backing =
-      options.prefers_edge_backing || session_.allocator.is_own_id(directory_id);
+      !has_merged_status &&
+      (options.prefers_edge_backing || session_.allocator.is_own_id(directory_id));
   require_exclusive({directory_id, name.position}, prefers_edge_backing, miss);
-  require_exclusive({directory_id, kStatusPosition}, prefers_edge_backing, miss);
+  LeaseNeed status = make_exclusive_need({directory_id, kStatusPosition}, prefers_edge_backing);
+  status.is_held = status.is_held || has_merged_status;
+  status.is_for_entry_change = true;
+  require_mode(status, miss);
   require_pins(directory_id);
 }
 
-void LeaseCheck::require_mode(const KeyRange& range, LeaseMode mode, bool is_held, LeaseMiss miss) {
-  if (needs_.needs.size() < (is_held ? kMaxHeldNeedCount : kMaxNeedCount)) {
-    needs_.needs.push_back({range, mode, is_held});
+void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
+  if (needs_.needs.size() < (need.is_held ? kMaxHeldNeedCount : kMaxNeedCount)) {
+    needs_.needs.push_back(need);
   }
-  if (is_held) {
+  if (need.is_held) {
     return;
   }
   is_satisfied_ = false;
+  if (!needs_.start_time) {
+    needs_.start_time = session_.context.runtime.get_time();
+  }
   if (needs_.first_miss.inode_id == 0) {
-    miss.mode = mode;
+    miss.mode = need.mode;
     if (miss.item == 0) {
       miss.item = miss.inode_id;
     }
@@ -80,21 +98,25 @@ void LeaseCheck::require_mode(const KeyRange& range, LeaseMode mode, bool is_hel
 }
 
 void LeaseCheck::require_shared(const KeyRange& range, const LeaseMiss& miss) {
-  require_mode(range, proto::LEASE_MODE_SHARED, is_readable(session_.cache.get_weakest_mode(range)),
-               miss);
+  require_mode(
+      {range, proto::LEASE_MODE_SHARED, is_readable(session_.cache.get_weakest_mode(range))}, miss);
 }
 
 void LeaseCheck::require_exclusive(Key key, bool prefers_edge_backing, const LeaseMiss& miss) {
+  require_mode(make_exclusive_need(key, prefers_edge_backing), miss);
+}
+
+LeaseNeed LeaseCheck::make_exclusive_need(Key key, bool prefers_edge_backing) {
   const LeaseMode held_mode = session_.cache.get_mode(key);
   prefers_edge_backing = prefers_edge_backing && session_.pipeline.has_edges();
   // Waiting once for an edge-backed lease costs the round trip that every save would cost without.
   const bool is_held =
       held_mode == proto::LEASE_MODE_EDGE_BACKED ||
       (is_exclusive(held_mode) && !(prefers_edge_backing && should_request_backing(key.inode_id)));
-  require_mode(make_key_range(key.inode_id, key.position),
-               prefers_edge_backing ? proto::LEASE_MODE_EDGE_BACKED : proto::LEASE_MODE_EXCLUSIVE,
-               is_held, miss);
   is_edge_backed_ = is_edge_backed_ && survives_expiry(held_mode);
+  return {make_key_range(key.inode_id, key.position),
+          prefers_edge_backing ? proto::LEASE_MODE_EDGE_BACKED : proto::LEASE_MODE_EXCLUSIVE,
+          is_held};
 }
 
 void LeaseCheck::require_pins(InodeId directory_id) {
@@ -109,8 +131,9 @@ void LeaseCheck::require_pins(InodeId directory_id) {
     if (mode == proto::LEASE_MODE_EXCLUSIVE) {
       require_exclusive({inode_id, kAccessPosition}, true, {});
     } else {
-      require_mode(make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED,
-                   survives_expiry(mode), {});
+      require_mode({make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED,
+                    survives_expiry(mode)},
+                   {});
     }
     is_chain_backed = is_chain_backed && survives_expiry(mode);
     inode_id = inode == nullptr ? 0 : inode->get_parent_id();
@@ -120,6 +143,11 @@ void LeaseCheck::require_pins(InodeId directory_id) {
   } else if (Inode* directory = cache.find_inode(directory_id)) {
     directory->pin_generation = cache.get_pin_generation();
   }
+}
+
+bool LeaseCheck::is_hot(InodeId inode_id) const {
+  const Inode* inode = session_.cache.find_inode(inode_id);
+  return inode != nullptr && inode->is_hot;
 }
 
 bool LeaseCheck::should_request_backing(InodeId inode_id) const {

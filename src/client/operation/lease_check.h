@@ -14,7 +14,8 @@ class LeaseCheck {
 
   // `directory_id` is the directory through which the object was reached, if that is known.
   void require_access(InodeId inode_id, InodeId directory_id = 0);
-  void require_attributes(InodeId inode_id, InodeId directory_id = 0);
+  // Returns the snapshot that replaces the cached status of a hot directory, or null.
+  const HotDirectoryCache::Snapshot* require_attributes(InodeId inode_id, InodeId directory_id = 0);
   // The keys of `directory_id` in `range`, which are entries.
   void require_entries(InodeId directory_id, const KeyRange& range);
 
@@ -35,10 +36,12 @@ class LeaseCheck {
   [[nodiscard]] bool is_edge_backed() const { return is_edge_backed_; }
 
  private:
-  void require_mode(const KeyRange& range, LeaseMode mode, bool is_held, LeaseMiss miss);
+  void require_mode(const LeaseNeed& need, LeaseMiss miss);
   void require_shared(const KeyRange& range, const LeaseMiss& miss);
   void require_exclusive(Key key, bool prefers_edge_backing, const LeaseMiss& miss);
+  LeaseNeed make_exclusive_need(Key key, bool prefers_edge_backing);
   void require_pins(InodeId directory_id);
+  [[nodiscard]] bool is_hot(InodeId inode_id) const;
   [[nodiscard]] bool should_request_backing(InodeId inode_id) const;
 
   Session& session_;

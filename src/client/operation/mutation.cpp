@@ -55,10 +55,13 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
   epoch_.record_entry_change(parent, name);
   session_.cache.set_entry(
       parent, name, is_added ? EntryTarget{child.inode_id, child.access.type()} : EntryTarget{});
-  const auto adjust_count = [&](uint64_t count) { return is_added ? count + 1 : count - 1; };
-  parent.status.set_entry_count(adjust_count(parent.status.entry_count()));
-  if (child.is_directory()) {
-    parent.status.set_subdirectory_count(adjust_count(parent.status.subdirectory_count()));
+  DirectoryDelta delta{.time_ns = time_ns_};
+  delta.count_entry(child.access.type(), is_added ? 1 : -1);
+  if (parent.is_hot) {
+    session_.acquirer.get_hot_directories().record_change(parent.inode_id,
+                                                          epoch_.get_accepted_sequence(), delta);
+  } else {
+    delta.add_counts_to(parent.status);
   }
   change_content(parent);
   change_access(child);

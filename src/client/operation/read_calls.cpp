@@ -29,10 +29,12 @@ uint64_t InodeView::get_size_bytes() const {
 
 Result<InodeView> OperationAttempt::read_attributes(LeaseCheck& check, InodeId inode_id,
                                                     InodeId directory_id) {
-  check.require_attributes(inode_id, directory_id);
+  const HotDirectoryCache::Snapshot* snapshot = check.require_attributes(inode_id, directory_id);
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(const Inode* inode, get_inode(inode_id));
-  return make_view(*inode);
+  return snapshot == nullptr
+             ? make_view(*inode)
+             : InodeView{inode_id, &inode->access, &snapshot->status, snapshot->expiry_time};
 }
 
 Result<InodeView> OperationAttempt::get_attributes(InodeId inode_id) {
@@ -53,7 +55,7 @@ std::optional<InodeView> OperationAttempt::peek_attributes(InodeId inode_id) {
   const bool is_serving =
       session_ != nullptr && session_->lease.is_valid() && !gate_.discarded_changes;
   const Inode* inode = is_serving ? session_->cache.find_inode(inode_id) : nullptr;
-  if (inode == nullptr || !inode->has_access || !inode->has_status) {
+  if (inode == nullptr || !inode->has_access || !inode->has_status || inode->is_hot) {
     return std::nullopt;
   }
   return make_view(*inode);

@@ -15,6 +15,7 @@ constexpr Duration kPrefetchRecallTimeout = std::chrono::seconds(1);
 // The grants of one pass share kMaxGrantRecordCount, so that many waiters with a large prefetch do
 // not stall the shard. Each may still have this many records.
 constexpr uint64_t kMinGrantRecordLimit = 512;
+constexpr size_t kManyHolderCount = 16;
 
 void claim_required_ranges(SessionId session_id, const proto::AcquireRequest& request,
                            WaiterClaims& claims) {
@@ -45,6 +46,8 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   waiter.origin = origin;
   waiter.request = request.request().acquire();
   waiter.credential = request.credential();
+  hot_directories_.record_request(origin.waiter_session_id, waiter.request);
+  hot_directories_.narrow_request(waiter.request);
   if (CredentialRights(waiter.credential).is_restricted()) {
     waiter.paths = start_path_check(make_path_query(request));
   }
@@ -73,7 +76,7 @@ void AcquireScheduler::admit_waiter(Waiters::iterator element) {
   waiter.start_time = context_.get_runtime().get_time();
   uint64_t record_budget = kMaxGrantRecordCount;
   if (!conflicts_with_claims(waiter.get_session_id(), waiter.request, claims_) &&
-      is_grantable(waiter) && serve_waiter(waiter, record_budget)) {
+      prepare_grant(waiter) && serve_waiter(waiter, record_budget)) {
     waiters_.erase(element);
     return;
   }
@@ -137,9 +140,10 @@ void AcquireScheduler::run_pass() {
       ++element;
       continue;
     }
+    hot_directories_.narrow_request(waiter.request);
     // A waiter behind a conflicting one recalls nothing yet, because it could not use the result.
     if (!conflicts_with_claims(waiter.get_session_id(), waiter.request, earlier_claims)) {
-      if (!is_grantable(waiter)) {
+      if (!prepare_grant(waiter)) {
         recall_required_ranges(waiter);
       } else if (!is_waiting_for_prefetch(waiter) && serve_waiter(waiter, record_budget)) {
         element = waiters_.erase(element);
@@ -152,7 +156,8 @@ void AcquireScheduler::run_pass() {
   claims_ = std::move(earlier_claims);
 }
 
-bool AcquireScheduler::is_grantable(const Waiter& waiter) const {
+bool AcquireScheduler::prepare_grant(Waiter& waiter) {
+  hot_directories_.switch_directories(waiter.origin, waiter.request);
   const SessionId session_id = waiter.get_session_id();
   return std::ranges::none_of(waiter.request.required(), [&](const proto::Lease& lease) {
     const KeyRange range = get_range(lease);
@@ -221,11 +226,17 @@ void AcquireScheduler::add_desired_downgrades(const Waiter& waiter,
   }
 }
 
-void AcquireScheduler::recall_required_ranges(const Waiter& waiter) {
+void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
+  // Visiting 1,000 holders again after each of their releases would take quadratic time.
+  if (waiter.last_recall &&
+      recalls_.is_release_expected(waiter.last_recall->first, waiter.last_recall->second)) {
+    return;
+  }
   const TimePoint now = context_.get_runtime().get_time();
   LimitsByHolder conflicts = find_required_conflicts(waiter);
   add_desired_downgrades(waiter, conflicts);
-  for (const auto& [holder_id, limits] : conflicts) {
+  for (auto& [holder_id, limits] : conflicts) {
+    hot_directories_.adapt_recall(holder_id, limits);
     if (recalls_.share_or_start_recall(holder_id, limits, waiter.origin)) {
       limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
         // The ranges of neighboring objects may have coalesced.
@@ -234,6 +245,9 @@ void AcquireScheduler::recall_required_ranges(const Waiter& waiter) {
         }
       });
     }
+  }
+  if (conflicts.size() >= kManyHolderCount) {
+    waiter.last_recall = {conflicts.rbegin()->first, recalls_.get_last_generation()};
   }
 }
 
@@ -332,6 +346,7 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
         });
   });
   draft.move_objects(grant);
+  hot_directories_.add_snapshots(session_id, waiter.request, grant);
   return reply;
 }
 

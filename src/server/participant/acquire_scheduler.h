@@ -6,12 +6,14 @@
 #include <memory>
 #include <optional>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/lifetime.h"
 #include "runtime/timer.h"
 #include "server/participant/contention_tracker.h"
 #include "server/participant/grant_draft.h"
+#include "server/participant/hot_directory_policy.h"
 #include "server/participant/path_check.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
@@ -30,7 +32,10 @@ class AcquireScheduler {
   using ReplyBuilder = std::function<proto::PeerReply(PathCheck&)>;
 
   AcquireScheduler(ShardContext& context, ShardTables& tables, RecallDispatcher& recalls)
-      : context_(context), tables_(tables), recalls_(recalls) {}
+      : context_(context),
+        tables_(tables),
+        recalls_(recalls),
+        hot_directories_(context, tables, recalls, contention_) {}
 
   // `request` is a well-formed acquire request.
   void handle_request(const proto::RelayedRequest& request, PeerResponder responder);
@@ -65,6 +70,8 @@ class AcquireScheduler {
     PeerResponder responder;
     TimePoint start_time;
     std::optional<PrefetchWait> prefetch_wait;
+    // The last of many holders that were recalled, and the last generation at that time.
+    std::optional<std::pair<SessionId, uint64_t>> last_recall;
     std::unique_ptr<PathCheck> paths;  // Null for a credential that may act as root.
     // The last required ranges are contested ancestors, which are recalled but not granted.
     int ancestor_range_count = 0;
@@ -77,15 +84,16 @@ class AcquireScheduler {
   std::unique_ptr<PathCheck> start_path_check(PathQuery query);
   void admit_waiter(Waiters::iterator element);
   void run_pass();
-  // Whether no lease and no recall blocks the required ranges.
-  [[nodiscard]] bool is_grantable(const Waiter& waiter) const;
+  // Returns whether no lease and no recall blocks the required ranges, after it has switched the
+  // hot directories among them.
+  bool prepare_grant(Waiter& waiter);
   [[nodiscard]] bool is_waiting_for_recovery(const Waiter& waiter) const;
   [[nodiscard]] bool is_waiting_for_prefetch(const Waiter& waiter) const;
   void collect_conflicts(SessionId session_id, const KeyRange& range, LeaseMode mode,
                          LimitsByHolder& conflicts) const;
   [[nodiscard]] LimitsByHolder find_required_conflicts(const Waiter& waiter) const;
   void add_desired_downgrades(const Waiter& waiter, LimitsByHolder& conflicts) const;
-  void recall_required_ranges(const Waiter& waiter);
+  void recall_required_ranges(Waiter& waiter);
   // Returns whether `draft` conflicts with leases, in which case the waiter awaits their recall.
   bool recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft);
 
@@ -100,6 +108,7 @@ class AcquireScheduler {
   ShardTables& tables_;
   RecallDispatcher& recalls_;
   ContentionTracker contention_;
+  HotDirectoryPolicy hot_directories_;
   ChangeLog changes_;
   Waiters waiters_;
   uint64_t path_check_count_ = 0;

@@ -10,31 +10,68 @@ namespace {
 constexpr Duration kHistoryTimeout = std::chrono::seconds(30);
 // Reading a tree that one session wrote, and then writing it again, takes two conflicts.
 constexpr int kContendedConflictCount = 3;
+// Three writers within this time make a directory hot, for this time. It is short because a
+// remaining single writer pays a round trip per name.
+constexpr Duration kHotTimeout = std::chrono::seconds(10);
+constexpr size_t kManyHolderCount = 8;
 
 }  // namespace
 
 void ContentionTracker::record_conflict(InodeId inode_id, SessionId waiter_id, TimePoint now) {
-  if (histories_.size() > pruning_size_) {
-    absl::erase_if(histories_, [&](const auto& element) {
-      return now - element.second.last_time > kHistoryTimeout;
-    });
-    pruning_size_ = 2 * histories_.size();
-  }
-  History& history = histories_[inode_id];
-  if (now - history.last_time > kHistoryTimeout) {
-    history = {};
+  History& history = record_event(inode_id, now);
+  if (now - history.last_conflict_time > kHistoryTimeout) {
+    history.last_waiter_id = 0;
+    history.conflict_count = 0;
   }
   if (history.last_waiter_id != waiter_id) {
     history.conflict_count = std::min(history.conflict_count + 1, kContendedConflictCount);
   }
-  history.last_time = now;
+  history.last_conflict_time = now;
   history.last_waiter_id = waiter_id;
 }
 
 bool ContentionTracker::is_contended(InodeId inode_id, TimePoint now) const {
   const auto history = histories_.find(inode_id);
   return history != histories_.end() && history->second.conflict_count == kContendedConflictCount &&
-         now - history->second.last_time <= kHistoryTimeout;
+         now - history->second.last_conflict_time <= kHistoryTimeout;
+}
+
+void ContentionTracker::record_writer(InodeId directory_id, SessionId writer_id,
+                                      size_t holder_count, TimePoint now) {
+  auto& writers = record_event(directory_id, now).last_writers;
+  const bool is_third_writer = std::ranges::all_of(writers, [&](const Writer& writer) {
+    return writer.session_id != 0 && writer.session_id != writer_id &&
+           now - writer.time <= kHotTimeout;
+  });
+  if (writers[0].session_id != writer_id) {
+    writers[1] = writers[0];
+  }
+  writers[0] = {writer_id, now};
+  if (is_third_writer || (holder_count >= kManyHolderCount && is_contended(directory_id, now))) {
+    mark_hot(directory_id, now);
+  }
+}
+
+void ContentionTracker::mark_hot(InodeId directory_id, TimePoint now) {
+  record_event(directory_id, now).last_hot_time = now;
+}
+
+bool ContentionTracker::is_hot(InodeId directory_id, TimePoint now) const {
+  const auto history = histories_.find(directory_id);
+  return history != histories_.end() && history->second.last_hot_time &&
+         now - *history->second.last_hot_time <= kHotTimeout;
+}
+
+ContentionTracker::History& ContentionTracker::record_event(InodeId inode_id, TimePoint now) {
+  if (histories_.size() > pruning_size_) {
+    std::erase_if(histories_, [&](const auto& element) {
+      return now - element.second.last_event_time > kHistoryTimeout;
+    });
+    pruning_size_ = 2 * histories_.size();
+  }
+  History& history = histories_[inode_id];
+  history.last_event_time = now;
+  return history;
 }
 
 }  // namespace epochfs

@@ -218,7 +218,9 @@ void GrantPlanner::add_gaps() {
 
 bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool ignores_holders) const {
   const SessionId session_id = inputs_.session_id;
-  return !inputs_.recalls.overlaps_recall(session_id, range) &&
+  const bool is_in_hot_directory = range.end > Key{range.begin.inode_id, kStatusPosition} &&
+                                   inputs_.tables.hot_directories.contains(range.begin.inode_id);
+  return !is_in_hot_directory && !inputs_.recalls.overlaps_recall(session_id, range) &&
          !inputs_.claims.has_conflict(session_id, range, mode) &&
          (ignores_holders ||
           !inputs_.tables.leases.get_table().has_conflict(session_id, range, mode));

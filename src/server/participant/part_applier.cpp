@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "model/credential_rights.h"
 #include "server/participant/change_cost.h"
+#include "server/participant/hot_directory_change.h"
 
 namespace epochfs {
 namespace {
@@ -54,6 +55,10 @@ void PartApplier::apply_part(SessionId session_id, proto::ChangeSet part) {
   proto::Object record;
   for (proto::ObjectChange& change : *part.mutable_objects()) {
     const InodeId inode_id = change.inode_id();
+    if (is_hot_directory_change(tables_, change)) {
+      PROBE("participant.hot_directory_change");
+      change = rebase_hot_directory_change(tables_, change);
+    }
     if (!change.has_expected_version()) {
       record.Clear();
     } else if (!tables_.objects.read_inode(inode_id, record)) {

@@ -8,6 +8,7 @@
 #include "server/participant/change_authorizer.h"
 #include "server/participant/change_cost.h"
 #include "server/participant/change_form.h"
+#include "server/participant/hot_directory_change.h"
 
 namespace epochfs {
 namespace {
@@ -75,6 +76,12 @@ Result<proto::ValidateReply> PartValidator::validate_part(const proto::ChangeSet
 Result<void> PartValidator::check_object_change(const proto::ObjectChange& change) {
   // The leases come first, so that a rejection reveals nothing about an unleased object.
   RETURN_IF_ERROR(check_leases(change));
+  return is_hot_directory_change(tables_, change)
+             ? check_leased_change(rebase_hot_directory_change(tables_, change))
+             : check_leased_change(change);
+}
+
+Result<void> PartValidator::check_leased_change(const proto::ObjectChange& change) {
   RETURN_IF_ERROR(load_expected_record(change));
   if (rights_.is_restricted()) {
     RETURN_IF_ERROR(authorize_change(rights_, record_, change, reply_));
@@ -96,7 +103,10 @@ Result<void> PartValidator::check_leases(const proto::ObjectChange& change) cons
     }
     return {};
   };
-  RETURN_IF_ERROR(check_position(kStatusPosition));
+  if (!is_hot_directory_change(tables_, change) ||
+      !is_readable(leases.get_value({change.inode_id(), kStatusPosition}))) {
+    RETURN_IF_ERROR(check_position(kStatusPosition));
+  }
   if (rights_.is_restricted() && !change.has_expected_version() &&
       leases.get_value({change.inode_id(), kAccessPosition}) != proto::LEASE_MODE_EDGE_BACKED) {
     return make_error(std::errc::no_lock_available, "the id is not a fresh id of the session");

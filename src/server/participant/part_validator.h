@@ -39,6 +39,7 @@ class PartValidator {
   };
 
   Result<void> check_object_change(const proto::ObjectChange& change);
+  Result<void> check_leased_change(const proto::ObjectChange& change);
   [[nodiscard]] Result<void> check_leases(const proto::ObjectChange& change) const;
   Result<void> load_expected_record(const proto::ObjectChange& change);
   Result<void> check_access_change(const proto::ObjectChange& change);

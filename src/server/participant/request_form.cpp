@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::errc kInvalid = std::errc::invalid_argument;
 constexpr int kMaxRequiredRangeCount = 8192;
+constexpr int kMaxEntryChangeDirectoryCount = 256;
 constexpr int kMaxRangeCount = kMaxGrantRecordCount;
 
 Result<void> check_range_count(std::string_view field_name, int range_count, int limit) {
@@ -38,6 +39,9 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
                            const InodeIdAllocator& inode_ids) {
   RETURN_IF_ERROR(check_range_count("required", request.required_size(), kMaxRequiredRangeCount));
   RETURN_IF_ERROR(check_range_count("desired", request.desired_size(), kMaxRangeCount));
+  RETURN_IF_ERROR(check_range_count("entry_change_directory_ids",
+                                    request.entry_change_directory_ids_size(),
+                                    kMaxEntryChangeDirectoryCount));
   for (const proto::Lease& lease : request.required()) {
     RETURN_IF_ERROR(check_requested_lease(lease));
     if (!inode_ids.is_allocated(lease.begin_inode_id())) {

@@ -2,6 +2,7 @@
 
 #include "server/participant/durable_lease_table.h"
 #include "server/participant/inode_id_allocator.h"
+#include "server/participant/marker_set.h"
 #include "server/participant/shard_block_store.h"
 #include "server/participant/shard_object_store.h"
 
@@ -10,12 +11,17 @@ namespace epochfs {
 // The replicated state that the components of a participant share.
 struct ShardTables {
   ShardTables(RecordStore& records, ShardId shard_id)
-      : inode_ids(records, shard_id), objects(records), blocks(records), leases(records) {}
+      : inode_ids(records, shard_id),
+        objects(records),
+        blocks(records),
+        leases(records),
+        hot_directories(records, RecordPrefix::kHotDirectory) {}
 
   InodeIdAllocator inode_ids;  // First, because it checks the format version.
   ShardObjectStore objects;
   ShardBlockStore blocks;
   DurableLeaseTable leases;
+  MarkerSet hot_directories;
 };
 
 }  // namespace epochfs

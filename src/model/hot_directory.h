@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+
+#include "proto/model.pb.h"
+
+// A hot directory is one whose entries several sessions change at once. Each leases single names,
+// and the shard merges their changes into the status, on which nobody has an exact lease.
+namespace epochfs {
+
+// What some entry changes do to the status of their directory.
+struct DirectoryDelta {
+  int64_t time_ns = 0;
+  int64_t entry_count = 0;
+  int64_t subdirectory_count = 0;
+
+  // `count` is 1 for an added entry and -1 for a removed one.
+  void count_entry(proto::FileType child_type, int64_t count) {
+    entry_count += count;
+    subdirectory_count += child_type == proto::FILE_TYPE_DIRECTORY ? count : 0;
+  }
+  void add_counts_to(proto::Status& status) const {
+    status.set_entry_count(status.entry_count() + static_cast<uint64_t>(entry_count));
+    status.set_subdirectory_count(status.subdirectory_count() +
+                                  static_cast<uint64_t>(subdirectory_count));
+  }
+};
+
+// The modification and change times always advance, whichever clock `delta.time_ns` came from.
+void merge_directory_delta(const DirectoryDelta& delta, proto::Status& status);
+
+}  // namespace epochfs

@@ -1,0 +1,225 @@
+#include "server/participant/hot_directory_policy.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "model/hot_directory.h"
+#include "server/participant/session_progress.h"
+
+namespace epochfs {
+namespace {
+
+constexpr KeyRange get_status_range(InodeId inode_id) {
+  return make_key_range(inode_id, kStatusPosition);
+}
+
+bool is_entry_change(const proto::AcquireRequest& request, InodeId directory_id) {
+  return std::ranges::count(request.entry_change_directory_ids(), directory_id) != 0;
+}
+
+bool is_single_key(const KeyRange& range) {
+  return range == make_key_range(range.begin.inode_id, range.begin.position);
+}
+
+// Appends what remains of a required lease on a hot directory. `status_mode` is the strongest mode
+// that it may keep on the status.
+void append_narrowed_lease(const proto::Lease& lease, LeaseMode status_mode,
+                           google::protobuf::RepeatedPtrField<proto::Lease>& leases) {
+  const KeyRange range = get_range(lease);
+  const InodeId inode_id = range.begin.inode_id;
+  if (const KeyRange access = make_key_range(inode_id, kAccessPosition); range.overlaps(access)) {
+    leases.Add(make_lease(access, lease.mode()));
+  }
+  if (range.overlaps(get_status_range(inode_id)) && is_readable(status_mode)) {
+    leases.Add(make_lease(get_status_range(inode_id), std::min(lease.mode(), status_mode)));
+  }
+  // No call needs several names exclusively in one range. A client asks for them only to save
+  // later requests.
+  const KeyRange entries{std::max(range.begin, Key{inode_id, kFirstEntryPosition}), range.end};
+  if (!entries.is_empty() && (!is_exclusive(lease.mode()) || is_single_key(entries))) {
+    leases.Add(make_lease(entries, std::min(lease.mode(), proto::LEASE_MODE_EXCLUSIVE)));
+  }
+}
+
+}  // namespace
+
+HotDirectoryPolicy::HotDirectoryPolicy(ShardContext& context, ShardTables& tables,
+                                       RecallDispatcher& recalls, ContentionTracker& contention)
+    : context_(context), tables_(tables), recalls_(recalls), contention_(contention) {
+  for (const InodeId directory_id : tables_.hot_directories.get_inode_ids()) {
+    contention_.mark_hot(directory_id, context_.get_runtime().get_time());
+    advance_snapshot_time(directory_id);
+  }
+}
+
+void HotDirectoryPolicy::record_request(SessionId session_id,
+                                        const proto::AcquireRequest& request) {
+  for (const InodeId directory_id : request.entry_change_directory_ids()) {
+    size_t holder_count = 0;
+    tables_.leases.get_table().visit_conflicts(session_id, get_status_range(directory_id),
+                                               proto::LEASE_MODE_EXCLUSIVE,
+                                               [&](SessionId, const KeyRange&) { ++holder_count; });
+    if (holder_count != 0 || tables_.hot_directories.contains(directory_id)) {
+      contention_.record_writer(directory_id, session_id, holder_count,
+                                context_.get_runtime().get_time());
+    }
+  }
+}
+
+void HotDirectoryPolicy::narrow_request(proto::AcquireRequest& request) {
+  const auto is_hot = [&](const proto::Lease& lease) {
+    return tables_.hot_directories.contains(lease.begin_inode_id());
+  };
+  if (std::ranges::none_of(request.required(), is_hot)) {
+    return;
+  }
+  google::protobuf::RepeatedPtrField<proto::Lease> narrowed;
+  for (proto::Lease& lease : *request.mutable_required()) {
+    const InodeId directory_id = lease.begin_inode_id();
+    if (is_hot(lease) && !should_be_hot(directory_id)) {
+      cool_directory(directory_id);
+    }
+    if (!is_hot(lease)) {
+      narrowed.Add(std::move(lease));
+    } else if (is_entry_change(request, directory_id) && should_be_hot(directory_id)) {
+      append_narrowed_lease(lease, proto::LEASE_MODE_SHARED, narrowed);
+    } else {
+      append_narrowed_lease(
+          lease, is_exclusive(lease.mode()) ? lease.mode() : proto::LEASE_MODE_NONE, narrowed);
+    }
+  }
+  *request.mutable_required() = std::move(narrowed);
+}
+
+void HotDirectoryPolicy::switch_directories(const RecallOrigin& origin,
+                                            proto::AcquireRequest& request) {
+  for (const proto::Lease& lease : request.required()) {
+    const InodeId directory_id = lease.begin_inode_id();
+    const KeyRange status_range = get_status_range(directory_id);
+    if (!is_exclusive(lease.mode()) || !get_range(lease).overlaps(status_range)) {
+      continue;
+    }
+    const bool is_hot = is_entry_change(request, directory_id) && should_be_hot(directory_id);
+    if (is_hot == tables_.hot_directories.contains(directory_id)) {
+      continue;
+    }
+    if (!is_status_held(directory_id)) {
+      set_hot(directory_id, is_hot);
+    } else if (is_readable(tables_.leases.get_table()
+                               .get_leases(origin.waiter_session_id)
+                               .get_value(status_range.begin))) {
+      PROBE("participant.requester_status_recalled");
+      LeaseLimits limits;
+      limits.add_limit(status_range, proto::LEASE_MODE_NONE);
+      recalls_.share_or_start_recall(origin.waiter_session_id, limits, origin);
+    }
+  }
+  narrow_request(request);
+}
+
+void HotDirectoryPolicy::adapt_recall(SessionId holder_id, LeaseLimits& limits) {
+  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(holder_id);
+  std::vector<std::pair<InodeId, LeaseMode>> listings;
+  limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
+    const InodeId directory_id = range.begin.inode_id;
+    if (range.begin.position >= kFirstEntryPosition && is_single_key(range) &&
+        tables_.hot_directories.contains(directory_id) && leases.get_value(range.end) > limit &&
+        is_readable(leases.get_value(range.end))) {
+      listings.emplace_back(directory_id, limit);
+    }
+  });
+  for (const auto& [directory_id, limit] : listings) {
+    PROBE("participant.hot_listing_recalled");
+    limits.add_limit(make_object_range(directory_id, kFirstEntryPosition), limit);
+    if (!is_readable(limit)) {
+      advance_snapshot_time(directory_id);
+    }
+  }
+}
+
+void HotDirectoryPolicy::add_snapshots(SessionId session_id, const proto::AcquireRequest& request,
+                                       proto::AcquireReply& grant) {
+  absl::btree_set<InodeId> directory_ids;
+  for (const proto::Lease& lease : request.required()) {
+    if (tables_.hot_directories.contains(lease.begin_inode_id())) {
+      directory_ids.insert(lease.begin_inode_id());
+    }
+  }
+  if (directory_ids.empty()) {
+    return;
+  }
+  for (proto::Object& object : *grant.mutable_objects()) {
+    object.set_is_hot(object.has_status() && directory_ids.contains(object.inode_id()));
+  }
+  for (const InodeId directory_id : directory_ids) {
+    proto::StatusSnapshot& snapshot = *grant.add_snapshots();
+    snapshot.set_inode_id(directory_id);
+    *snapshot.mutable_status() = read_snapshot(directory_id);
+    snapshot.set_applied_sequence(
+        read_session_progress(context_.get_records(), session_id).applied_sequence);
+  }
+}
+
+bool HotDirectoryPolicy::should_be_hot(InodeId directory_id) const {
+  if (!contention_.is_hot(directory_id, context_.get_runtime().get_time())) {
+    return false;
+  }
+  proto::Object record;
+  return tables_.hot_directories.contains(directory_id) ||
+         (tables_.objects.read_inode(directory_id, record) &&
+          record.access().type() == proto::FILE_TYPE_DIRECTORY &&
+          !record.access().parent_ids().empty());
+}
+
+bool HotDirectoryPolicy::is_status_held(InodeId directory_id) const {
+  return tables_.leases.get_table().has_conflict(/*session_id=*/0, get_status_range(directory_id),
+                                                 proto::LEASE_MODE_EXCLUSIVE);
+}
+
+void HotDirectoryPolicy::set_hot(InodeId directory_id, bool is_hot) {
+  tables_.hot_directories.set_marker(directory_id, is_hot);
+  if (is_hot) {
+    PROBE("participant.directory_became_hot");
+    advance_snapshot_time(directory_id);
+  } else {
+    PROBE("participant.directory_cooled");
+    snapshot_times_ns_.erase(directory_id);
+  }
+}
+
+// Nobody waits for these recalls, so an unreachable writer delays no reader.
+void HotDirectoryPolicy::cool_directory(InodeId directory_id) {
+  if (!is_status_held(directory_id)) {
+    set_hot(directory_id, false);
+    return;
+  }
+  LeaseLimits limits;
+  limits.add_limit(get_status_range(directory_id), proto::LEASE_MODE_NONE);
+  tables_.leases.get_table().visit_conflicts(
+      /*session_id=*/0, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE,
+      [&](SessionId holder_id, const KeyRange&) {
+        recalls_.share_or_start_recall(holder_id, limits, {.priority = UINT64_MAX});
+      });
+}
+
+proto::Status HotDirectoryPolicy::read_snapshot(InodeId directory_id) const {
+  proto::Object record;
+  CHECK(tables_.objects.read_inode(directory_id, record), "hot inode_id={}", directory_id);
+  const auto time_ns = snapshot_times_ns_.find(directory_id);
+  if (time_ns != snapshot_times_ns_.end() && time_ns->second > record.status().change_time_ns()) {
+    record.mutable_status()->set_modification_time_ns(time_ns->second);
+    record.mutable_status()->set_change_time_ns(time_ns->second);
+  }
+  return std::move(*record.mutable_status());
+}
+
+void HotDirectoryPolicy::advance_snapshot_time(InodeId directory_id) {
+  proto::Status status = read_snapshot(directory_id);
+  merge_directory_delta({.time_ns = context_.get_runtime().get_wall_time_ns()}, status);
+  snapshot_times_ns_[directory_id] = status.change_time_ns();
+}
+
+}  // namespace epochfs

@@ -1,0 +1,203 @@
+#include <algorithm>
+#include <vector>
+
+#include "client/client_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using testing::Contains;
+using testing::SizeIs;
+
+class HotDirectory : public testing::Test {
+ protected:
+  static constexpr Duration kRoundTrip = 40ms;
+
+  HotDirectory() : owner_(add_writer(cluster_, "/hot")) {
+    directory_id_ = owner_.get_attributes("/hot")->inode_id;
+  }
+
+  // Adds clients that each create one subdirectory.
+  std::vector<TestClient*> add_writers(int count, uint32_t site_index = 0) {
+    std::vector<TestClient*> writers;
+    for (int index = 0; index < count; ++index) {
+      writers.push_back(&cluster_.add_client({.site_index = site_index}));
+      EXPECT_THAT(writers.back()->create_directory(make_path()), Succeeds());
+      EXPECT_THAT(writers.back()->flush_mutations(), Succeeds());
+    }
+    return writers;
+  }
+
+  std::string make_path() { return fmt::format("/hot/{}", ++name_count_); }
+  Duration get_time() { return cluster_.get_world().get_elapsed_time(); }
+
+  bool is_lagging(TestClient& client) {
+    return client
+        .run_attempt([&](Operation& operation) {
+          return operation.get_attributes(directory_id_).map([](const InodeView& view) {
+            return view.expiry_time.has_value();
+          });
+        })
+        .value();
+  }
+
+  static proto::Status read_status(TestClient& client) {
+    return client.get_attributes("/hot").value().status;
+  }
+
+  SimulatedCluster cluster_{{.site_count = 2}};
+  TestClient& owner_;
+  InodeId directory_id_ = 0;
+  uint64_t name_count_ = 0;
+};
+
+TEST_F(HotDirectory, TwoWritersKeepTheStatusExact) {
+  const std::vector<TestClient*> writers = add_writers(2);
+  for (size_t round = 0; round < 20; ++round) {
+    ASSERT_OK(writers[round % 2]->create_directory(make_path()));
+    EXPECT_FALSE(is_lagging(owner_));
+    EXPECT_EQ(read_status(owner_).subdirectory_count(), name_count_);
+  }
+}
+
+TEST_F(HotDirectory, ManyWritersProceedInParallel) {
+  std::vector<TestClient*> writers;
+  for (int index = 0; index < 40; ++index) {
+    writers.push_back(&add_writer(cluster_, fmt::format("/{}", index)));
+    ASSERT_OK(writers.back()->get_attributes("/hot"));
+  }
+  for (int round = 0; round < 10; ++round) {
+    std::vector<std::shared_ptr<std::optional<Result<void>>>> outcomes;
+    for (TestClient* writer : writers) {
+      outcomes.push_back(
+          writer->start_attempt([this, name = std::to_string(++name_count_)](Operation& operation) {
+            return operation.create_object(directory_id_, name, {}).map([](const InodeView&) {});
+          }));
+    }
+    cluster_.run_for(round == 0 ? 5 * kRoundTrip : 3 * kRoundTrip / 2);
+    for (const auto& outcome : outcomes) {
+      ASSERT_TRUE(outcome->has_value()) << "round=" << round;
+      ASSERT_OK(**outcome);
+    }
+  }
+  EXPECT_THAT(owner_.list_directory("/hot").value(), SizeIs(name_count_));
+  EXPECT_THAT(owner_.check_file_system()->defects, testing::IsEmpty());
+}
+
+TEST_F(HotDirectory, OnlyOneWriterCreatesAName) {
+  std::vector<std::shared_ptr<std::optional<Result<void>>>> outcomes;
+  for (TestClient* writer : add_writers(6)) {
+    outcomes.push_back(writer->start_attempt([this](Operation& operation) {
+      return operation.create_object(directory_id_, "lock", {}).map([](const InodeView&) {});
+    }));
+  }
+  cluster_.run_for(2s);
+  EXPECT_EQ(std::ranges::count_if(outcomes,
+                                  [](const auto& outcome) { return outcome->value().has_value(); }),
+            1);
+}
+
+TEST_F(HotDirectory, CreatesDoNotStallPathWalks) {
+  const std::vector<TestClient*> writers = add_writers(4);
+  ASSERT_THAT(owner_.list_directory("/hot").value(), SizeIs(4));
+  ASSERT_OK(writers[0]->create_directory(make_path()));  // Recalls the listing.
+  ASSERT_OK(owner_.get_attributes("/hot/1"));
+  ASSERT_TRUE(is_lagging(owner_));
+  for (size_t round = 0; round < 100; ++round) {
+    ASSERT_OK(writers[round % 4]->create_directory(make_path()));
+    cluster_.run_for(200ms);
+    const Duration start_time = get_time();
+    ASSERT_OK(owner_.get_attributes("/hot"));
+    ASSERT_OK(owner_.get_attributes("/hot/1"));
+    ASSERT_LT(get_time() - start_time, kRoundTrip / 2) << "round=" << round;
+  }
+}
+
+TEST_F(HotDirectory, TheStatusLagsByAtMostOneSecond) {
+  const std::vector<TestClient*> writers = add_writers(4);
+  for (size_t round = 0; round < 12; ++round) {
+    const int64_t previous_time_ns = read_status(owner_).modification_time_ns();
+    ASSERT_OK(writers[round % 4]->create_directory(make_path()));
+    ASSERT_OK(writers[round % 4]->flush_mutations());
+    cluster_.run_for(1s);
+    ASSERT_TRUE(is_lagging(owner_));
+    EXPECT_EQ(read_status(owner_).subdirectory_count(), name_count_);
+    EXPECT_GT(read_status(owner_).modification_time_ns(), previous_time_ns);
+  }
+}
+
+TEST_F(HotDirectory, ACutClientDoesNotUseAnOldSnapshot) {
+  add_writers(4, /*site_index=*/1);
+  ASSERT_TRUE(is_lagging(owner_));
+  cluster_.cut_site(0);
+  cluster_.run_for(1s);
+  owner_.set_timeout(1s);
+  EXPECT_THAT(owner_.get_attributes("/hot"), FailsWith(std::errc::timed_out));
+}
+
+TEST_F(HotDirectory, AWriterSeesItsOwnChangesAtOnce) {
+  TestClient& writer = *add_writers(4).back();
+  cluster_.run_for(1s);
+  for (int round = 0; round < 50; ++round) {
+    const int64_t previous_time_ns = read_status(writer).modification_time_ns();
+    ASSERT_OK(writer.create_directory(make_path()));
+    ASSERT_TRUE(is_lagging(writer));
+    EXPECT_GT(read_status(writer).modification_time_ns(), previous_time_ns);
+    cluster_.run_for(round * 1ms);
+    EXPECT_EQ(read_status(writer).subdirectory_count(), name_count_);
+  }
+}
+
+TEST_F(HotDirectory, TheModificationTimeChangesAtOnceAfterAListing) {
+  const std::vector<TestClient*> writers = add_writers(4);
+  for (size_t round = 0; round < 12; ++round) {
+    ASSERT_OK(owner_.list_directory("/hot"));
+    const int64_t listed_time_ns = read_status(owner_).modification_time_ns();
+    ASSERT_OK(writers[round % 4]->create_file(make_path()));
+    EXPECT_GT(read_status(owner_).modification_time_ns(), listed_time_ns);
+    EXPECT_THAT(owner_.list_directory("/hot").value(), Contains(std::to_string(name_count_)));
+  }
+}
+
+TEST_F(HotDirectory, RemovalAndChmodSeeEveryAcceptedChange) {
+  const std::vector<TestClient*> writers = add_writers(4);
+  for (size_t index = 0; index < writers.size(); ++index) {
+    ASSERT_OK(writers[index]->remove_directory(fmt::format("/hot/{}", index + 1)));
+  }
+  ASSERT_TRUE(is_lagging(owner_));
+  ASSERT_OK(writers[0]->create_file("/hot/last"));
+  EXPECT_THAT(owner_.remove_directory("/hot"), FailsWith(std::errc::directory_not_empty));
+  ASSERT_OK(writers[1]->unlink_file("/hot/last"));
+  ASSERT_OK(writers[1]->set_attributes("/hot", {.mode = 0700, .modification_time_ns = 5}));
+  EXPECT_EQ(owner_.get_attributes("/hot")->access.mode(), 0700);
+  EXPECT_EQ(read_status(owner_).modification_time_ns(), 5);
+  ASSERT_OK(writers[2]->remove_directory("/hot"));
+  EXPECT_THAT(writers[0]->create_file("/hot/late"),
+              FailsWith(std::errc::no_such_file_or_directory));
+}
+
+TEST_F(HotDirectory, ItStaysHotThroughARestartAndCoolsWhenIdle) {
+  const std::vector<TestClient*> writers = add_writers(4);
+  ASSERT_OK(writers[3]->create_directory(make_path()));
+  cluster_.crash_all_servers();
+  cluster_.restart_all_servers();
+  ASSERT_OK(writers[3]->flush_mutations());
+  EXPECT_TRUE(is_lagging(owner_));
+  for (int second = 0; second < 15; ++second) {
+    cluster_.run_for(1s);
+    EXPECT_EQ(read_status(owner_).subdirectory_count(), name_count_);
+  }
+  EXPECT_FALSE(is_lagging(owner_));
+}
+
+TEST_F(HotDirectory, ACutOfficeBlocksNoOtherWriter) {
+  TestClient& cut_writer = *add_writers(4, /*site_index=*/1).back();
+  ASSERT_OK(cut_writer.create_file(make_path()));
+  cluster_.cut_site(1);
+  owner_.set_timeout(1s);
+  ASSERT_OK(owner_.create_file(make_path()));
+  ASSERT_OK(owner_.save_mutations());
+}
+
+}  // namespace
+}  // namespace epochfs
