@@ -1,13 +1,13 @@
 #include "cli/daemon.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <systemd/sd-daemon.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "base/check.h"
+#include "base/descriptor_limit.h"
 
 namespace epochfs {
 namespace {
@@ -25,11 +25,7 @@ void configure_process() {
   CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
   CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
   // Client connections and table files together exceed the usual soft limit of 1024 descriptors.
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
+  raise_descriptor_limit();
 }
 
 void add_disk_metrics(const Daemon& daemon, MetricList& list) {

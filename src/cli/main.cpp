@@ -33,6 +33,7 @@ void add_commands(CLI::App& app) {
   add_init_command(app);
   add_server_command(app);
   add_edge_command(app);
+  add_import_command(app);
   add_fsck_command(app);
   add_bench_command(app);
   add_admin_command(app);

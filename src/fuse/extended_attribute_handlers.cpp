@@ -7,31 +7,12 @@
 #include <string>
 
 #include "fuse/handlers.h"
+#include "model/attribute_namespace.h"
 #include "model/credential_rights.h"
 #include "model/posix_acl.h"
 
 namespace epochfs {
 namespace {
-
-constexpr std::string_view kUserPrefix = "user.";
-constexpr std::string_view kTrustedPrefix = "trusted.";
-constexpr std::string_view kSecurityPrefix = "security.";
-
-bool is_acl_name(std::string_view name) {
-  return name == kAccessAclName || name == kDefaultAclName;
-}
-
-Result<void> validate_namespace(std::string_view name) {
-  if (name == kUserPrefix || name == kTrustedPrefix || name == kSecurityPrefix) {
-    return make_error(std::errc::invalid_argument, "extended attribute {:?} has no suffix", name);
-  }
-  if (name.starts_with(kUserPrefix) || name.starts_with(kTrustedPrefix) ||
-      name.starts_with(kSecurityPrefix) || is_acl_name(name)) {
-    return {};
-  }
-  return make_error(std::errc::not_supported, "extended attribute {:?} has an unknown namespace",
-                    name);
-}
 
 // A request with `capacity_bytes` of 0 asks only for the size.
 Result<void> reply_with_value(const FuseRequest& request, std::string_view value,
@@ -49,7 +30,7 @@ Result<void> reply_with_value(const FuseRequest& request, std::string_view value
 Result<const proto::Access*> get_checked_access(const FuseRequest& request, Operation& operation,
                                                 InodeId inode_id, std::string_view name,
                                                 uint32_t mask) {
-  RETURN_IF_ERROR(validate_namespace(name));
+  RETURN_IF_ERROR(validate_attribute_namespace(name));
   if (name.starts_with(kUserPrefix)) {
     RETURN_IF_ERROR(recheck_access(request, operation, inode_id, mask));
   }

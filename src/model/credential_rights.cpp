@@ -7,6 +7,7 @@
 #include <functional>
 #include <string_view>
 
+#include "model/attribute_namespace.h"
 #include "model/posix_acl.h"
 
 namespace epochfs {
@@ -15,9 +16,9 @@ namespace {
 constexpr std::errc kDenied = std::errc::operation_not_permitted;
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
 
-bool is_trusted_name(std::string_view name) { return name.starts_with("trusted."); }
+bool is_trusted_name(std::string_view name) { return name.starts_with(kTrustedPrefix); }
 
-bool is_user_name(std::string_view name) { return name.starts_with("user."); }
+bool is_user_name(std::string_view name) { return name.starts_with(kUserPrefix); }
 
 // A value that was withheld from the client can only stay withheld.
 bool has_same_value(const proto::ExtendedAttribute& before, const proto::ExtendedAttribute& after) {

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "import/work_queue.h"
+
+namespace epochfs {
+
+struct ImportProgress {
+  uint64_t copied_count = 0;  // Of directory entries of any type.
+  uint64_t copied_bytes = 0;
+  uint64_t unchanged_count = 0;  // Of those that an earlier import had copied.
+  uint64_t failure_count = 0;
+};
+
+// What the workers of one import share. Thread-safe.
+class ImportState {
+ public:
+  // A file with several names, as its device and inode number in the source.
+  using LinkKey = std::pair<dev_t, ino_t>;
+  // Called by one thread at a time.
+  using FailureHandler = std::function<void(const std::string& source_path, const Error&)>;
+
+  ImportState(size_t worker_count, size_t max_taken_entry_count, FailureHandler on_failure)
+      : queue_(worker_count, max_taken_entry_count), on_failure_(std::move(on_failure)) {}
+
+  [[nodiscard]] WorkQueue& get_queue() { return queue_; }
+
+  // Returns true to the first caller, who copies the file and then calls record_copy.
+  [[nodiscard]] bool claim_file(LinkKey key);
+  void record_copy(LinkKey key, InodeId inode_id);
+  // Returns 0 if the file has no copy.
+  [[nodiscard]] InodeId find_copy(LinkKey key);
+
+  void count_entry(bool is_copied) { ++(is_copied ? copied_count_ : unchanged_count_); }
+  void count_bytes(uint64_t size_bytes) { copied_bytes_ += size_bytes; }
+  void report_failure(const std::string& source_path, const Error& error);
+  // Warns once per name.
+  void report_unsupported_attribute(const std::string& source_path, const std::string& name);
+  [[nodiscard]] ImportProgress get_progress() const {
+    return {copied_count_, copied_bytes_, unchanged_count_, failure_count_};
+  }
+
+ private:
+  WorkQueue queue_;
+  const FailureHandler on_failure_;
+  std::atomic<uint64_t> copied_count_ = 0;
+  std::atomic<uint64_t> copied_bytes_ = 0;
+  std::atomic<uint64_t> unchanged_count_ = 0;
+  std::atomic<uint64_t> failure_count_ = 0;
+  std::mutex mutex_;
+  absl::flat_hash_map<LinkKey, InodeId> copy_ids_;
+  std::set<std::string> unsupported_attribute_names_;
+};
+
+}  // namespace epochfs

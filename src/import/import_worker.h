@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "import/entry_importer.h"
+
+namespace epochfs {
+
+// Walks parts of the source depth first, for one session. Errors are as in EntryImporter.
+class ImportWorker {
+ public:
+  // `destination_id` is the root of the copy, which is not copied into itself.
+  ImportWorker(EntryImporter& importer, ImportState& state, InodeId destination_id)
+      : importer_(importer), state_(state), destination_id_(destination_id) {}
+
+  // Imports everything below `directory`, except what it passes to idle workers.
+  Result<void> import_subtree(EntryGroup directory);
+  // Imports entries from the queue until all workers are idle.
+  Result<void> import_queued_entries();
+
+ private:
+  // Imports the small files, and postpones the subdirectories and large files.
+  Result<void> import_listing(EntryGroup directory);
+  // Returns the entry as a group if it is a directory.
+  Result<std::optional<EntryGroup>> import_postponed_entry(const EntryGroup& group,
+                                                           const SourceEntry& entry);
+  // Reports a failure, and then returns nothing.
+  std::optional<SourceObject> open_entry(const EntryGroup& group, const SourceEntry& entry);
+  void share_postponed_entries();
+
+  EntryImporter& importer_;
+  ImportState& state_;
+  const InodeId destination_id_;
+  std::deque<EntryGroup> postponed_groups_;  // From the shallowest. None is empty.
+};
+
+}  // namespace epochfs

@@ -1,0 +1,172 @@
+#include "import/target_writer.h"
+
+#include "client/operation/privileges.h"
+#include "fuse/attribute_conversion.h"
+#include "model/posix_acl.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
+
+bool are_equal(const proto::Access& left, const proto::Access& right) {
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
+TargetObject copy_view(const InodeView& view) {
+  TargetObject object{view.inode_id, *view.access, view.get_link_count(), view.get_size_bytes(),
+                      view.status->modification_time_ns()};
+  object.access.clear_parent_ids();
+  return object;
+}
+
+proto::Access get_unprivileged_access(proto::Access access) {
+  remove_privileges(access, kSetIdBits);
+  return access;
+}
+
+bool is_privileged_file(const proto::Access& access) {
+  return access.type() == proto::FILE_TYPE_REGULAR &&
+         ((access.mode() & kSetIdBits) != 0 ||
+          find_extended_attribute(access, kCapabilityName) != nullptr);
+}
+
+// Returns the change that gives attribute `name` the value that it has in `access`, or removes it.
+ExtendedAttributeChange make_attribute_change(const proto::Access& access, std::string_view name) {
+  const proto::ExtendedAttribute* attribute = find_extended_attribute(access, name);
+  return {name, attribute == nullptr ? std::nullopt
+                                     : std::optional<std::string_view>(attribute->value())};
+}
+
+// Returns no change unless `access` has attribute `name`.
+std::optional<ExtendedAttributeChange> copy_attribute(const proto::Access& access,
+                                                      std::string_view name) {
+  const ExtendedAttributeChange change = make_attribute_change(access, name);
+  return change.value ? std::optional(change) : std::nullopt;
+}
+
+}  // namespace
+
+bool is_finished_copy(const TargetObject& target, const SourceObject& source) {
+  const struct stat& attributes = source.attributes;
+  return target.modification_time_ns == get_time_ns(attributes.st_mtim) &&
+         (!S_ISREG(attributes.st_mode) || std::cmp_equal(target.size_bytes, attributes.st_size)) &&
+         target.link_count <= attributes.st_nlink && are_equal(target.access, source.access);
+}
+
+Result<std::optional<TargetObject>> TargetWriter::find_entry(InodeId parent_id,
+                                                             std::string_view name) {
+  Result<TargetObject> object = client_.run_attempt([&](Operation& operation) {
+    return operation.look_up_entry(parent_id, name).map(copy_view);
+  });
+  if (!object && object.error().code == std::errc::no_such_file_or_directory) {
+    return std::nullopt;
+  }
+  return object;
+}
+
+Result<TargetObject> TargetWriter::get_object(InodeId inode_id) {
+  return client_.run_attempt(
+      [&](Operation& operation) { return operation.get_attributes(inode_id).map(copy_view); });
+}
+
+Result<void> TargetWriter::remove_entry(InodeId parent_id, std::string_view name,
+                                        const TargetObject& object) {
+  return client_.run_attempt([&](Operation& operation) {
+    return object.access.type() == proto::FILE_TYPE_DIRECTORY
+               ? operation.remove_directory(parent_id, name)
+               : operation.unlink_file(parent_id, name);
+  });
+}
+
+Result<void> TargetWriter::link_object(InodeId inode_id, InodeId parent_id, std::string_view name) {
+  return client_.run_attempt([&](Operation& operation) {
+    return operation.link_object(inode_id, parent_id, name).map([](const InodeView&) {});
+  });
+}
+
+Result<InodeId> TargetWriter::create_object(InodeId parent_id, std::string_view name,
+                                            const proto::Access& access,
+                                            bool is_parent_set_group_id) {
+  if (is_privileged_file(access)) {
+    return create_object(parent_id, name, get_unprivileged_access(access), is_parent_set_group_id);
+  }
+  CreateOptions options{.type = access.type(),
+                        .mode = 0,
+                        .user_id = access.user_id(),
+                        .group_id = access.group_id(),
+                        .symlink_target = access.symlink_target(),
+                        .device_number = access.device_number()};
+  // Such a parent imposes its group, which must get no permission meanwhile.
+  if (!is_parent_set_group_id) {
+    options.mode = access.mode();
+    options.extended_attributes = {access.extended_attributes().begin(),
+                                   access.extended_attributes().end()};
+  }
+  ASSIGN_OR_RETURN(const InodeId inode_id, client_.run_attempt([&](Operation& operation) {
+    return operation.create_object(parent_id, name, options).map([](const InodeView& view) {
+      return view.inode_id;
+    });
+  }));
+  if (is_parent_set_group_id) {
+    RETURN_IF_ERROR(replace_access(inode_id, {}, access));
+  }
+  return inode_id;
+}
+
+Result<void> TargetWriter::write_data(InodeId inode_id, uint64_t offset, std::string_view data) {
+  return client_.run_attempt([&](Operation& operation) {
+    return operation.write_data(inode_id, offset, data, {}).map([](uint64_t /*offset*/) {});
+  });
+}
+
+Result<void> TargetWriter::finish_object(InodeId inode_id, const SourceObject& source) {
+  const struct stat& attributes = source.attributes;
+  AttributeChanges changes{.access_time_ns = get_time_ns(attributes.st_atim),
+                           .modification_time_ns = get_time_ns(attributes.st_mtim)};
+  if (S_ISREG(attributes.st_mode)) {
+    changes.size_bytes = attributes.st_size;  // The file may end with a hole.
+  }
+  if (is_privileged_file(source.access)) {
+    changes.mode = source.access.mode();
+    changes.extended_attribute = copy_attribute(source.access, kCapabilityName);
+  }
+  return set_attributes(inode_id, changes);
+}
+
+// The object is closed to everyone while its owner and attributes are a mixture of both states.
+Result<void> TargetWriter::replace_access(InodeId inode_id, const proto::Access& current,
+                                          const proto::Access& access) {
+  if (are_equal(current, access)) {
+    return {};
+  }
+  AttributeChanges closing{.mode = 0, .user_id = access.user_id(), .group_id = access.group_id()};
+  if (find_extended_attribute(current, kAccessAclName) != nullptr) {
+    closing.extended_attribute = {kAccessAclName, std::nullopt};
+  }
+  RETURN_IF_ERROR(set_attributes(inode_id, closing));
+  for (const proto::Access* state : {&current, &access}) {
+    for (const proto::ExtendedAttribute& attribute : state->extended_attributes()) {
+      if (attribute.name() != kAccessAclName) {
+        RETURN_IF_ERROR(set_attributes(
+            inode_id, {.extended_attribute = make_attribute_change(access, attribute.name())}));
+      }
+    }
+  }
+  return set_attributes(inode_id, {.mode = access.mode(),
+                                   .extended_attribute = copy_attribute(access, kAccessAclName)});
+}
+
+Result<void> TargetWriter::set_times(InodeId inode_id, const timespec& access_time,
+                                     const timespec& modification_time) {
+  return set_attributes(inode_id, {.access_time_ns = get_time_ns(access_time),
+                                   .modification_time_ns = get_time_ns(modification_time)});
+}
+
+Result<void> TargetWriter::set_attributes(InodeId inode_id, const AttributeChanges& changes) {
+  return client_.run_attempt([&](Operation& operation) {
+    return operation.set_attributes(inode_id, changes).map([](const InodeView&) {});
+  });
+}
+
+}  // namespace epochfs

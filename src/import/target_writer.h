@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "admin/blocking_client.h"
+#include "import/source_object.h"
+
+namespace epochfs {
+
+// A copy of what an InodeView shows.
+struct TargetObject {
+  InodeId inode_id = 0;
+  proto::Access access;  // Without parents.
+  uint64_t link_count = 0;
+  uint64_t size_bytes = 0;
+  int64_t modification_time_ns = 0;
+};
+
+// Whether `target` is a finished copy of `source`, which is not a directory. The modification time
+// is the last thing that a copy gets, and the mutations of a session commit in order.
+[[nodiscard]] bool is_finished_copy(const TargetObject& target, const SourceObject& source);
+
+// The changes that an import makes. After each single mutation, an object grants no access that its
+// source does not grant.
+class TargetWriter {
+ public:
+  explicit TargetWriter(BlockingClient& client) : client_(client) {}
+
+  Result<std::optional<TargetObject>> find_entry(InodeId parent_id, std::string_view name);
+  Result<TargetObject> get_object(InodeId inode_id);
+  // Fails with ENOTEMPTY for a directory that has entries.
+  Result<void> remove_entry(InodeId parent_id, std::string_view name, const TargetObject& object);
+  Result<void> link_object(InodeId inode_id, InodeId parent_id, std::string_view name);
+
+  // A regular file gets its set-id bits and capabilities only in finish_object, once it is whole.
+  Result<InodeId> create_object(InodeId parent_id, std::string_view name,
+                                const proto::Access& access, bool is_parent_set_group_id);
+  Result<void> write_data(InodeId inode_id, uint64_t offset, std::string_view data);
+  // For an object from create_object that is not a directory.
+  Result<void> finish_object(InodeId inode_id, const SourceObject& source);
+
+  // Changes the owner, mode and extended attributes from `current` to `access`.
+  Result<void> replace_access(InodeId inode_id, const proto::Access& current,
+                              const proto::Access& access);
+  Result<void> set_times(InodeId inode_id, const timespec& access_time,
+                         const timespec& modification_time);
+
+ private:
+  Result<void> set_attributes(InodeId inode_id, const AttributeChanges& changes);
+
+  BlockingClient& client_;
+};
+
+}  // namespace epochfs

@@ -1,0 +1,228 @@
+"""`epochfs import`, compared with its source through a mount."""
+
+import hashlib
+import os
+import signal
+import socket
+import stat
+import struct
+import subprocess
+from uuid import uuid4
+
+import pytest
+from harness import EPOCHFS, run_epochfs, wait_until
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes owners")
+
+MIB = 1 << 20
+# VFS_CAP_REVISION_2 with the effective flag, and CAP_NET_BIND_SERVICE permitted.
+CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 10, 0, 0, 0)
+
+
+def get_import_arguments(cluster, source, destination, credential=None):
+    credential = credential or cluster.directory / "credentials/admin.pem"
+    config = cluster.directory / "cluster.toml"
+    return ["import", source, destination, "--config", config, "--credential", credential]
+
+
+def import_tree(cluster, source, destination, check=True):
+    return run_epochfs(*get_import_arguments(cluster, source, destination), check=check)
+
+
+def describe_object(path):
+    status = path.lstat()
+    names = os.listxattr(path, follow_symlinks=False)
+    description = {
+        "owner": (status.st_uid, status.st_gid),
+        "mode": status.st_mode,
+        "mtime_ns": status.st_mtime_ns,
+        "rdev": status.st_rdev,
+        "attributes": {name: os.getxattr(path, name, follow_symlinks=False) for name in names},
+    }
+    if stat.S_ISREG(status.st_mode):
+        description["content"] = hashlib.sha256(path.read_bytes()).hexdigest()
+    elif stat.S_ISLNK(status.st_mode):
+        description["content"] = os.readlink(path)
+    return description
+
+
+def describe_tree(root):
+    """Maps each relative path to its attributes, its content and the first name of its inode."""
+    first_names = {}
+    return {
+        name: describe_object(root / name)
+        | {"first_name": first_names.setdefault((root / name).lstat().st_ino, name)}
+        for name in sorted(path.relative_to(root) for path in [root, *root.rglob("*")])
+    }
+
+
+def create_files(root, directory_count, file_count):
+    """Also links the first file of each directory into the previous directory."""
+    for index in range(directory_count):
+        (root / f"d{index}").mkdir(parents=True)
+        for file_index in range(file_count):
+            (root / f"d{index}/f{file_index}").write_text(f"{index} {file_index}\n" * file_index)
+        if index > 0:
+            os.link(root / f"d{index}/f0", root / f"d{index - 1}/link")
+
+
+@pytest.fixture
+def source(tmp_path):
+    (tmp_path / "source").mkdir()
+    return tmp_path / "source"
+
+
+@pytest.fixture
+def destination(shared_cluster):
+    """A new path on mount 0. Its name is also its path in the file system."""
+    return shared_cluster.mounts[0] / uuid4().hex
+
+
+@needs_root
+def test_import_keeps_every_type_and_attribute(shared_cluster, source, destination, monkeypatch):
+    create_files(source / "tree", directory_count=3, file_count=3)
+    (source / os.fsdecode(b"line\nbreak \xff")).write_bytes(os.urandom(3 * MIB + 5))
+    (source / "symlink").symlink_to("absent target")
+    os.setxattr(source / "symlink", "trusted.note", b"on a link", follow_symlinks=False)
+    os.link(source / "symlink", source / "tree/symlink", follow_symlinks=False)
+    os.mkfifo(source / "fifo", 0o640)
+    os.mknod(source / "device", stat.S_IFCHR | 0o600, os.makedev(240, 70000))
+    monkeypatch.chdir(source)
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind("socket")
+    shared = source / "shared"
+    (shared / "plain").mkdir(parents=True)
+    (shared / "program").write_text("content")
+    for path, mode, owner in [(shared, 0o2750, 1001), (shared / "program", 0o6750, 1002)]:
+        os.chown(path, owner, owner + 1000)
+        path.chmod(mode)
+        os.setxattr(path, "user.binary", b"\0\xff")
+    os.setxattr(shared / "program", "security.capability", CAPABILITY)
+    subprocess.run(["setfacl", "-m", "u:1003:r", shared / "program", source / "fifo"], check=True)
+    subprocess.run(["setfacl", "-m", "g:1004:rx,d:u:1005:rwx", shared], check=True)
+    os.utime(source / "fifo", ns=(1_000_000_001, -1_234_567_891))
+    source.chmod(0o1711)
+
+    import_tree(shared_cluster, source, destination.name)
+
+    assert (destination / "fifo").stat().st_atime_ns == 1_000_000_001
+    assert describe_tree(destination) == describe_tree(source)
+    shared_cluster.check_file_system(0)
+
+
+def test_import_keeps_holes(shared_cluster, source, destination):
+    with open(source / "sparse", "wb") as file:
+        os.pwrite(file.fileno(), b"middle", 20 * MIB + 3)
+        file.truncate(40 * MIB)
+
+    import_tree(shared_cluster, source, destination.name)
+
+    assert (destination / "sparse").stat().st_blocks * 512 <= 64 * 1024
+    assert describe_tree(destination) == describe_tree(source)
+
+
+def test_import_spreads_directories_over_the_shards(shared_cluster, source, destination):
+    create_files(source, directory_count=100, file_count=20)
+
+    import_tree(shared_cluster, source, destination.name)
+
+    assert len({path.stat().st_ino >> 48 for path in destination.iterdir()}) > 1
+    assert describe_tree(destination) == describe_tree(source)
+
+
+def test_repeated_import_replaces_only_what_differs(shared_cluster, source, destination):
+    create_files(source, directory_count=3, file_count=4)
+    import_tree(shared_cluster, source, destination.name)
+    unchanged_inode = (destination / "d0/f1").stat().st_ino
+    (source / "d0/f2").write_text("changed")
+    (source / "d0/f3").chmod(0o600)
+    (source / "d1/f0").unlink()  # Its other name stays.
+    (source / "d1/f0").mkdir()
+    (source / "d2").chmod(0o700)
+    (destination / "d2/extra").write_text("only in the destination")
+
+    result = import_tree(shared_cluster, source, destination.name)
+
+    assert "0 failed" in result.stdout
+    assert (destination / "d0/f1").stat().st_ino == unchanged_inode
+    actual = describe_tree(destination)
+    assert actual.pop(destination.joinpath("d2/extra").relative_to(destination))
+    assert actual == describe_tree(source)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT])
+def test_interrupted_import_resumes(start_cluster, source, signal_number):
+    cluster = start_cluster(servers=1, edges=0, mounts=1, rtt="0ms", lease="3s")
+    create_files(source, directory_count=20, file_count=20)
+    (source / "d7/large").write_bytes(os.urandom(MIB) * 40)
+    (source / "d7/large").chmod(0o600)
+    copy = cluster.mounts[0] / "copy"
+    arguments = get_import_arguments(cluster, source, "copy")
+
+    with subprocess.Popen([EPOCHFS, *arguments], stderr=subprocess.PIPE) as process:
+        wait_until(lambda: process.poll() is not None or (copy / "d7").exists())
+        process.send_signal(signal_number)
+    import_tree(cluster, source, "copy")
+
+    assert describe_tree(copy) == describe_tree(source)
+    cluster.check_file_system(0)
+
+
+def test_unreadable_paths_are_named_and_the_rest_is_imported(shared_cluster, source, destination):
+    (source / "closed").mkdir(0o000)
+    (source / "secret\n").touch(0o000)
+    (source / "readable").write_text("content")
+    # Without these capabilities, root is subject to the mode bits of its own files.
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+    arguments = get_import_arguments(shared_cluster, source, destination.name)
+
+    result = subprocess.run([*prefix, EPOCHFS, *arguments], capture_output=True, text=True)
+
+    assert result.returncode == 1
+    assert sorted(result.stderr.splitlines()) == [
+        "epochfs: 2 paths were skipped; correct them and repeat the command",
+        f'epochfs: skipping "{source}/closed": cannot open it: Permission denied',
+        f'epochfs: skipping "{source}/secret\\n": cannot open it: Permission denied',
+    ]
+    assert [path.name for path in destination.iterdir()] == ["readable"]
+
+
+def test_file_never_replaces_a_directory_with_entries(shared_cluster, source, destination):
+    (destination / "name").mkdir(parents=True)
+    (destination / "name/kept").write_text("content")
+    (source / "name").touch()
+
+    result = import_tree(shared_cluster, source, destination.name, check=False)
+
+    assert "its destination is a directory with entries" in result.stderr
+    assert (destination / "name/kept").read_text() == "content"
+
+
+def test_destination_is_not_imported_into_itself(shared_cluster, destination):
+    destination.mkdir()
+    (destination / "file").touch()
+
+    result = import_tree(shared_cluster, destination, f"{destination.name}/copy", check=False)
+
+    assert "it is a mount of the destination" in result.stderr
+    assert [path.name for path in (destination / "copy").iterdir()] == ["file"]
+
+
+def test_destination_with_a_mount_point_is_explained(shared_cluster, source, destination):
+    result = import_tree(shared_cluster, source, destination, check=False)
+
+    assert result.returncode == 1
+    assert f'the file system has no directory "/{destination.parts[1]}"' in result.stderr
+
+
+def test_full_file_system_ends_the_import_and_leaves_no_privilege(start_cluster, source):
+    cluster = start_cluster(servers=1, edges=0, mounts=1, rtt="0ms", capacity="8MiB")
+    (source / "large").write_bytes(os.urandom(12 * MIB))
+    (source / "large").chmod(0o4710)
+
+    result = import_tree(cluster, source, "copy", check=False)
+
+    assert result.returncode == 1
+    assert f'cannot write the copy of "{source}/large"' in result.stderr
+    assert stat.S_IMODE((cluster.mounts[0] / "copy/large").stat().st_mode) == 0o710
+    cluster.check_file_system(0)
