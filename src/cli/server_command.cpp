@@ -54,6 +54,21 @@ void collect_garbage(const std::vector<HostedReplica>& replicas, const DiskMonit
   }
 }
 
+void hand_over_leaderships(const std::vector<HostedReplica>& replicas) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+  for (const HostedReplica& replica : replicas) {
+    replica.runtime->run_serialized([&] { replica.node->begin_shutdown(); });
+  }
+  for (const HostedReplica& replica : replicas) {
+    bool is_transferring = true;
+    while (is_transferring && std::chrono::steady_clock::now() < deadline) {
+      replica.runtime->run_serialized(
+          [&] { is_transferring = replica.node->is_transferring_leadership(); });
+      std::this_thread::sleep_for(std::chrono::milliseconds(is_transferring ? 5 : 0));
+    }
+  }
+}
+
 NodeIdentity make_identity(const ClusterConfig& config, ServerId server_id) {
   const proto::ClusterMap& map = config.cluster_map;
   return {.cluster_name = config.name,
@@ -120,6 +135,7 @@ Result<void> run_server(const ServerOptions& options) {
     }
   });
   wait_for_termination_signal(daemon);
+  hand_over_leaderships(replicas);
   return {};
 }
 

@@ -1,1 +1,1 @@
-epochfs_add_library(config epochfs_base epochfs_proto PkgConfig::xxhash tomlplusplus::tomlplusplus)
+epochfs_add_library(config epochfs_base epochfs_model PkgConfig::xxhash tomlplusplus::tomlplusplus)

@@ -1,7 +1,6 @@
 #include "config/cluster_config.h"
 
 #include <algorithm>
-#include <charconv>
 #include <limits>
 #include <set>
 #include <string_view>
@@ -17,40 +16,13 @@ constexpr uint64_t kFormatVersion = 1;
 constexpr uint64_t kDefaultReplicaCount = 5;
 constexpr uint64_t kMinDefaultShardCount = 4;
 constexpr uint64_t kMaxUserOrGroupId = std::numeric_limits<uint32_t>::max() - 1;
-constexpr size_t kMaxNameLength = 63;
-
-bool is_name_character(char character) {
-  return std::isalnum(static_cast<unsigned char>(character)) != 0 || character == '-' ||
-         character == '_' || character == '.';
-}
-
-bool is_valid_host(std::string_view host) {
-  if (host.starts_with('[') && host.ends_with(']')) {
-    return host.size() > 2 &&
-           host.find_first_not_of("0123456789abcdefABCDEF:.", 1) == host.size() - 1;
-  }
-  return !host.empty() && std::ranges::all_of(host, is_name_character);
-}
-
-bool is_valid_address(std::string_view address) {
-  const size_t separator_index = address.rfind(':');
-  if (separator_index == std::string_view::npos) {
-    return false;
-  }
-  uint16_t port = 0;
-  const auto [end, error] =
-      std::from_chars(address.begin() + separator_index + 1, address.end(), port);
-  return error == std::errc() && end == address.end() && port != 0 &&
-         is_valid_host(address.substr(0, separator_index));
-}
 
 Result<std::string> read_name(const ConfigTable& table) {
   ASSIGN_OR_RETURN(std::string name, table.get_string("name"));
-  if (name.empty() || name.size() > kMaxNameLength ||
-      !std::ranges::all_of(name, is_name_character)) {
+  if (!is_valid_cluster_name(name)) {
     return table.make_value_error(
-        "name",
-        fmt::format("expected 1 to {} ASCII letters, digits, '-', '_' or '.'", kMaxNameLength));
+        "name", fmt::format("expected 1 to {} ASCII letters, digits, '-', '_' or '.'",
+                            kMaxClusterNameLength));
   }
   return name;
 }
@@ -125,6 +97,13 @@ Result<void> read_file_system_settings(const ConfigTable& table, proto::ClusterM
   }
   map.set_lease_duration_ms(std::chrono::round<std::chrono::milliseconds>(lease).count());
 
+  ASSIGN_OR_RETURN(const Duration rebuild_delay,
+                   table.get_quantity("rebuild_delay", parse_duration, "10min"));
+  if (rebuild_delay < std::chrono::seconds(1)) {
+    return table.make_value_error("rebuild_delay", "expected at least 1s");
+  }
+  map.set_rebuild_delay_ms(rebuild_delay / std::chrono::milliseconds(1));
+
   ASSIGN_OR_RETURN(const uint64_t capacity_bytes,
                    table.get_quantity("capacity", parse_size_bytes, "0"));
   if (capacity_bytes != 0 && capacity_bytes < kMiB) {
@@ -146,7 +125,7 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   RETURN_IF_ERROR(table.check_format_version(kFormatVersion));
   RETURN_IF_ERROR(
       table.check_keys({"format_version", "name", "servers", "shard_count", "replica_count",
-                        "lease", "capacity", "root_uid", "root_gid", "site"}));
+                        "lease", "rebuild_delay", "capacity", "root_uid", "root_gid", "site"}));
   ClusterConfig config;
   ASSIGN_OR_RETURN(config.name, read_name(table));
   RETURN_IF_ERROR(read_nodes(table, config.cluster_map));

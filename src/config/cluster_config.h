@@ -1,19 +1,15 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <string>
 
 #include "base/result.h"
-#include "proto/cluster.pb.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 
-inline constexpr uint32_t kMaxServerCount = 256;
-inline constexpr uint32_t kMaxShardCount = 1024;
-inline constexpr uint32_t kMaxEdgesPerSite = 9;
-
-// The content of the cluster file, which every server and edge reads. docs/cluster.example.toml
+// The content of the cluster file, which every server and edge reads. Its map founds the cluster.
+// docs/cluster.example.toml
 // describes its keys.
 struct ClusterConfig {
   std::string name;

@@ -11,8 +11,8 @@ Campaign::Campaign(RaftContext& context, proto::RaftVotePhase first_phase)
 }
 
 void Campaign::send_requests() {
-  for (const ServerId peer_id : context_.get_peer_ids()) {
-    if (grants_.contains(peer_id)) {
+  for (const ServerId peer_id : context_.get_membership().voter_ids()) {
+    if (peer_id == context_.get_server_id() || grants_.contains(peer_id)) {
       continue;
     }
     // The candidate's own vote is durable before any other can arrive.
@@ -60,6 +60,10 @@ void Campaign::advance_phases() {
   }
 }
 
-bool Campaign::has_majority() const { return grants_.size() + 1 >= context_.get_majority_count(); }
+bool Campaign::has_majority() const {
+  return has_voter_majority(context_.get_membership(), [this](ServerId voter_id) {
+    return voter_id == context_.get_server_id() || grants_.contains(voter_id);
+  });
+}
 
 }  // namespace epochfs

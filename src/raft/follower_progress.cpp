@@ -17,10 +17,14 @@ FollowerProgress::FollowerProgress(RaftContext& context, ServerId follower_id)
 void FollowerProgress::advance_tick() {
   ++silent_tick_count_;
   is_heartbeat_due_ = true;
+  if (has_data_in_flight()) {
+    context_.add_message(follower_id_).mutable_keepalive();
+  }
 }
 
 void FollowerProgress::record_process_id(uint64_t process_id) {
   if (process_id_ && *process_id_ != process_id) {
+    matched_index_ = 0;
     durable_index_ = 0;
     applied_index_ = 0;
     is_verified_ = false;
@@ -40,6 +44,8 @@ void FollowerProgress::receive_reply(const proto::RaftAppendReply& reply) {
     receive_rejection(reply.rejection());
     return;
   }
+  is_stopping_ = reply.is_stopping();
+  matched_index_ = std::max(matched_index_, reply.matched_index());
   durable_index_ = std::max(durable_index_, reply.durable_index());
   applied_index_ = std::max(applied_index_, reply.applied_index());
   is_verified_ = is_verified_ || reply.is_verified();
@@ -126,6 +132,11 @@ bool FollowerProgress::may_send_entry() const {
          log.get_range_bytes(durable_index_, sent_index_) < context_.get_options().window_bytes;
 }
 
+bool FollowerProgress::has_data_in_flight() const {
+  return state_ == State::kAwaitingSnapshot ||
+         (state_ == State::kStreaming && sent_index_ > matched_index_);
+}
+
 proto::RaftAppendRequest& FollowerProgress::add_request(uint64_t round) {
   proto::RaftAppendRequest& request = *context_.add_message(follower_id_).mutable_append_request();
   *request.mutable_previous_position() =
@@ -133,6 +144,7 @@ proto::RaftAppendRequest& FollowerProgress::add_request(uint64_t round) {
   request.set_commit_index(context_.get_commit_index());
   request.set_round(round);
   request.set_attempt_id(attempt_id_);
+  request.set_follows_entries(has_data_in_flight());
   sent_round_ = round;
   is_heartbeat_due_ = false;
   return request;

@@ -9,7 +9,8 @@ namespace epochfs {
 
 // A leader's side of log replication, for one follower. It probes with empty requests for the last
 // matching entry, and then streams entries within ReplicaOptions::window_bytes. A heartbeat names
-// the last entry sent, so a lost request causes a rejection and needs no timer.
+// the last entry sent, so a lost request causes a rejection and needs no timer. It therefore queues
+// behind the entries in flight, and a keepalive that overtakes them prevents an election.
 class FollowerProgress {
  public:
   FollowerProgress(RaftContext& context, ServerId follower_id);
@@ -29,6 +30,7 @@ class FollowerProgress {
   [[nodiscard]] uint64_t get_acknowledged_round() const { return acknowledged_round_; }
   [[nodiscard]] uint64_t get_silent_tick_count() const { return silent_tick_count_; }
   [[nodiscard]] bool is_responsive() const;
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
   // Whether the follower answers, is verified, and has applied the entry at `index`.
   [[nodiscard]] bool has_caught_up_to(uint64_t index) const;
 
@@ -38,6 +40,7 @@ class FollowerProgress {
   void start_probing(uint64_t previous_index);
   void receive_rejection(const proto::RaftAppendRejection& rejection);
   [[nodiscard]] bool may_send_entry() const;
+  [[nodiscard]] bool has_data_in_flight() const;
   proto::RaftAppendRequest& add_request(uint64_t round);
 
   RaftContext& context_;
@@ -46,6 +49,7 @@ class FollowerProgress {
   State state_ = State::kProbing;
   uint64_t attempt_id_ = 0;
   uint64_t sent_index_ = 0;  // The previous index of the next request.
+  uint64_t matched_index_ = 0;
   uint64_t durable_index_ = 0;
   uint64_t applied_index_ = 0;
   uint64_t minimum_snapshot_index_ = 0;
@@ -53,6 +57,7 @@ class FollowerProgress {
   uint64_t acknowledged_round_ = 0;
   uint64_t silent_tick_count_ = 0;
   bool is_verified_ = false;
+  bool is_stopping_ = false;
   bool is_heartbeat_due_ = false;
 };
 

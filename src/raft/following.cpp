@@ -10,10 +10,10 @@
 namespace epochfs {
 namespace {
 
-bool has_ordered_terms(const proto::RaftAppendRequest& request, uint64_t leader_term) {
+bool has_valid_entries(const proto::RaftAppendRequest& request, uint64_t leader_term) {
   uint64_t term = request.previous_position().term();
   for (const proto::RaftEntry& entry : request.entries()) {
-    if (entry.term() < term) {
+    if (entry.term() < term || (entry.has_membership() && !is_well_formed(entry.membership()))) {
       return false;
     }
     term = entry.term();
@@ -24,7 +24,7 @@ bool has_ordered_terms(const proto::RaftAppendRequest& request, uint64_t leader_
 }  // namespace
 
 void Following::receive_request(proto::RaftAppendRequest request) {
-  if (!has_ordered_terms(request, context_.get_term())) {
+  if (!has_valid_entries(request, context_.get_term())) {
     return;
   }
   RaftLog& log = context_.get_log();
@@ -71,6 +71,7 @@ void Following::send_reply(bool is_verified) {
   reply.set_durable_index(durable_index);
   reply.set_applied_index(context_.get_applied_position().index);
   reply.set_is_verified(is_verified);
+  reply.set_is_stopping(context_.is_stopping());
 }
 
 void Following::reject_request(const proto::RaftAppendRequest& request) {

@@ -15,6 +15,7 @@ class Following {
   [[nodiscard]] ServerId get_leader_id() const { return leader_id_; }
 
   void receive_request(proto::RaftAppendRequest request);
+  void receive_keepalive() { is_reply_due_ = true; }
   // Queues one reply for all requests and syncs since the previous call, if they need one.
   void send_reply(bool is_verified);
 

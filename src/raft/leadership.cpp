@@ -1,6 +1,8 @@
 #include "raft/leadership.h"
 
 #include <absl/container/inlined_vector.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <functional>
@@ -13,20 +15,15 @@ namespace {
 
 // A healthy follower has applied what the leader had applied this long ago.
 constexpr size_t kHealthyLagTicks = 10;
-// How long the preferred leader must have been healthy. It doubles with each failed transfer.
-constexpr uint64_t kInitialTransferDelayTicks = 30;
-constexpr uint64_t kMaxTransferDelayTicks = 3000;
-constexpr uint64_t kTransferTimeoutTicks = 10;
+constexpr uint64_t kMaxSuccessorSilentTicks = 5;
 
 }  // namespace
 
 Leadership::Leadership(RaftContext& context)
     : context_(context),
       recent_applied_indexes_{context.get_applied_position().index},
-      transfer_delay_ticks_(kInitialTransferDelayTicks) {
-  for (const ServerId peer_id : context.get_peer_ids()) {
-    followers_.try_emplace(peer_id, context, peer_id);
-  }
+      transfer_(context) {
+  update_followers();
   append_batch({});
 }
 
@@ -39,9 +36,11 @@ void Leadership::advance_tick() {
     recent_applied_indexes_.pop_front();
   }
   advance_transfer();
+  change_membership();
 }
 
 void Leadership::send_requests() {
+  update_followers();
   const RaftLog& log = context_.get_log();
   const uint64_t index =
       get_majority_value(log.get_durable_index(), &FollowerProgress::get_durable_index);
@@ -55,7 +54,17 @@ void Leadership::send_requests() {
   for (auto& [peer_id, follower] : followers_) {
     follower.send_requests(round_);
   }
-  send_transfer_request();
+  if (const std::optional<ServerId> successor_id = transfer_.get_active_successor_id()) {
+    if (const FollowerProgress* successor = find_follower(*successor_id)) {
+      transfer_.send_request(*successor);
+    }
+  }
+}
+
+void Leadership::send_keepalives() {
+  for (const auto& [peer_id, follower] : followers_) {
+    context_.add_message(peer_id).mutable_keepalive();
+  }
 }
 
 uint64_t Leadership::append_batch(std::string serialized_batch) {
@@ -89,18 +98,21 @@ uint64_t Leadership::get_confirmed_round() const {
   return get_majority_value(round_, &FollowerProgress::get_acknowledged_round);
 }
 
+bool Leadership::has_committed_in_term() const {
+  return context_.get_log().contains_position(
+      {.term = context_.get_term(), .index = context_.get_commit_index()});
+}
+
 bool Leadership::has_responsive_majority() const {
-  const auto responsive_count = std::ranges::count_if(
-      followers_, [](const auto& follower) { return follower.second.is_responsive(); });
-  return static_cast<size_t>(responsive_count) + 1 >= context_.get_majority_count();
+  return has_voter_majority(context_.get_membership(), [this](ServerId voter_id) {
+    const auto follower = followers_.find(voter_id);
+    return follower == followers_.end() ? voter_id == context_.get_server_id()
+                                        : follower->second.is_responsive();
+  });
 }
 
 std::vector<ServerId> Leadership::get_healthy_member_ids() const {
-  std::vector<ServerId> member_ids = context_.get_options().member_ids;
-  std::erase_if(member_ids, [this](ServerId member_id) {
-    return member_id != context_.get_server_id() && !is_healthy(followers_.at(member_id));
-  });
-  return member_ids;
+  return list_caught_up_member_ids(recent_applied_indexes_.front());
 }
 
 uint64_t Leadership::get_replicated_index() const {
@@ -113,47 +125,92 @@ uint64_t Leadership::get_replicated_index() const {
   return index;
 }
 
+FollowerProgress* Leadership::find_follower(ServerId server_id) {
+  const auto follower = followers_.find(server_id);
+  return follower == followers_.end() ? nullptr : &follower->second;
+}
+
 uint64_t Leadership::get_majority_value(uint64_t own_value,
                                         uint64_t (FollowerProgress::*get_value)() const) const {
-  absl::InlinedVector<uint64_t, 8> values = {own_value};
-  for (const auto& [peer_id, follower] : followers_) {
-    values.push_back((follower.*get_value)());
+  const proto::ShardMembership& membership = context_.get_membership();
+  absl::InlinedVector<uint64_t, 8> values;
+  for (const ServerId voter_id : membership.voter_ids()) {
+    if (const auto follower = followers_.find(voter_id); follower != followers_.end()) {
+      values.push_back((follower->second.*get_value)());
+    } else {
+      values.push_back(voter_id == context_.get_server_id() ? own_value : 0);
+    }
   }
   std::ranges::sort(values, std::greater());
-  return values[context_.get_majority_count() - 1];
+  return values[get_majority_count(membership) - 1];
 }
 
-bool Leadership::is_healthy(const FollowerProgress& follower) const {
-  return follower.has_caught_up_to(recent_applied_indexes_.front());
+std::vector<ServerId> Leadership::list_caught_up_member_ids(uint64_t index) const {
+  std::vector<ServerId> member_ids = list_member_ids(context_.get_membership());
+  std::erase_if(member_ids, [&](ServerId member_id) {
+    const auto follower = followers_.find(member_id);
+    return follower == followers_.end() ? member_id != context_.get_server_id()
+                                        : !follower->second.has_caught_up_to(index);
+  });
+  return member_ids;
 }
 
-void Leadership::advance_transfer() {
-  const auto successor = followers_.find(context_.get_preferred_leader_id());
-  if (successor == followers_.end()) {
+std::optional<ServerId> Leadership::find_successor() const {
+  const proto::ShardMembership& membership = context_.get_membership();
+  const bool is_surplus = !contains_server(membership.target_ids(), context_.get_server_id()) &&
+                          membership.voter_ids_size() > membership.target_ids_size();
+  for (const ServerId member_id : get_healthy_member_ids()) {
+    const auto follower = followers_.find(member_id);
+    const bool is_suitable = member_id == membership.target_ids(0) || context_.is_stopping() ||
+                             (is_surplus && contains_server(membership.target_ids(), member_id));
+    if (is_suitable && follower != followers_.end() && context_.is_voter(member_id) &&
+        !follower->second.is_stopping() &&
+        follower->second.get_silent_tick_count() < kMaxSuccessorSilentTicks) {
+      return member_id;
+    }
+  }
+  return std::nullopt;
+}
+
+// Until an entry of this term is committed, a pending membership of an earlier term could still
+// elect a leader, with a majority that is disjoint from one of the next membership.
+void Leadership::change_membership() {
+  if (is_transferring() || !has_committed_in_term() || context_.has_pending_membership() ||
+      has_reached_placement(context_.get_membership(), context_.get_placement())) {
     return;
   }
-  const bool is_stable = is_healthy(successor->second) &&
-                         successor->second.get_silent_tick_count() < kTransferTimeoutTicks / 2;
-  successor_healthy_tick_count_ = is_stable ? successor_healthy_tick_count_ + 1 : 0;
-  if (transfer_tick_count_ >= kTransferTimeoutTicks) {
-    PROBE("raft.transfer_timed_out");
-    transfer_tick_count_ = 0;
-    successor_healthy_tick_count_ = 0;
-    transfer_delay_ticks_ = std::min(2 * transfer_delay_ticks_, kMaxTransferDelayTicks);
-  } else if (is_transferring() || successor_healthy_tick_count_ >= transfer_delay_ticks_) {
-    ++transfer_tick_count_;
+  // A learner that has applied the latest membership knows that an older map must not delete it.
+  RaftLog& log = context_.get_log();
+  const auto& memberships = log.get_memberships();
+  const uint64_t index =
+      std::max(recent_applied_indexes_.front(),
+               memberships.empty() ? log.get_base_position().index : memberships.rbegin()->first);
+  std::optional<proto::ShardMembership> next =
+      plan_next_membership(context_.get_membership(), context_.get_placement(),
+                           context_.get_server_id(), list_caught_up_member_ids(index));
+  if (!next) {
+    return;
   }
-  is_transfer_request_due_ = is_transferring();
+  PROBE("raft.membership_changed");
+  spdlog::info("shard_id={} server_id={}: proposing voter_ids={} target_ids={}",
+               context_.get_options().shard_id, context_.get_server_id(), next->voter_ids(),
+               next->target_ids());
+  proto::RaftEntry entry;
+  entry.set_term(context_.get_term());
+  *entry.mutable_membership() = *std::move(next);
+  log.write_entry(log.get_last_index() + 1, std::move(entry));
 }
 
-void Leadership::send_transfer_request() {
-  const ServerId successor_id = context_.get_preferred_leader_id();
-  const uint64_t last_index = context_.get_log().get_last_index();
-  // Waiting for the commit gives the proposals that are in the log a known outcome.
-  if (is_transfer_request_due_ && context_.get_commit_index() == last_index &&
-      followers_.at(successor_id).get_durable_index() == last_index) {
-    is_transfer_request_due_ = false;
-    context_.add_message(successor_id).mutable_transfer_request();
+void Leadership::update_followers() {
+  const uint64_t version = context_.get_membership().version();
+  if (std::exchange(followers_version_, version) == version) {
+    return;
+  }
+  const std::vector<ServerId> peer_ids = context_.list_peer_ids();
+  std::erase_if(followers_,
+                [&](const auto& follower) { return !contains_server(peer_ids, follower.first); });
+  for (const ServerId peer_id : peer_ids) {
+    followers_.try_emplace(peer_id, context_, peer_id);
   }
 }
 

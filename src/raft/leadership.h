@@ -3,16 +3,18 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "raft/follower_progress.h"
+#include "raft/leadership_transfer.h"
 #include "raft/raft_context.h"
 
 namespace epochfs {
 
-// The leader of one term: commits entries, confirms read barriers, and transfers the leadership to
-// the preferred leader.
+// The leader of one term: commits entries, confirms read barriers, moves the membership towards the
+// placement, and transfers the leadership to the preferred leader.
 class Leadership {
  public:
   // Appends the term's first entry, which commits those of earlier terms.
@@ -21,6 +23,7 @@ class Leadership {
   void advance_tick();
   // Advances the commit index and queues the messages that are due.
   void send_requests();
+  void send_keepalives();
 
   // Returns the index of the batch's last fragment.
   uint64_t append_batch(std::string serialized_batch);
@@ -29,33 +32,41 @@ class Leadership {
   uint64_t request_round();
   [[nodiscard]] uint64_t get_confirmed_round() const;
 
-  // While this holds, the owner appends nothing, so that the successor's log becomes complete.
-  [[nodiscard]] bool is_transferring() const { return transfer_tick_count_ > 0; }
+  // Runs on each tick. A stopping leader calls it without waiting for the next one.
+  void advance_transfer() { transfer_.advance_tick(find_successor()); }
+  // While this holds, the owner appends nothing.
+  [[nodiscard]] bool is_transferring() const {
+    return transfer_.get_active_successor_id().has_value();
+  }
+  [[nodiscard]] bool has_committed_in_term() const;
   [[nodiscard]] bool has_responsive_majority() const;
   [[nodiscard]] std::vector<ServerId> get_healthy_member_ids() const;
   // The highest index that every responsive follower has synced.
   [[nodiscard]] uint64_t get_replicated_index() const;
-  // `peer_id` is one of RaftContext::get_peer_ids.
-  [[nodiscard]] FollowerProgress& get_follower(ServerId peer_id) { return followers_.at(peer_id); }
+  // The other voters and the learners. The set changes in send_requests.
+  [[nodiscard]] const std::map<ServerId, FollowerProgress>& get_followers() const {
+    return followers_;
+  }
+  // Returns null if `server_id` is not among them.
+  [[nodiscard]] FollowerProgress* find_follower(ServerId server_id);
 
  private:
-  // The highest value that a majority has reached.
+  // The highest value that a majority of the voters has reached.
   [[nodiscard]] uint64_t get_majority_value(uint64_t own_value,
                                             uint64_t (FollowerProgress::*get_value)() const) const;
-  [[nodiscard]] bool is_healthy(const FollowerProgress& follower) const;
-  void advance_transfer();
-  void send_transfer_request();
+  // The members that answer, are verified, and have applied the entry at `index`.
+  [[nodiscard]] std::vector<ServerId> list_caught_up_member_ids(uint64_t index) const;
+  [[nodiscard]] std::optional<ServerId> find_successor() const;
+  void change_membership();
+  void update_followers();
 
   RaftContext& context_;
   std::map<ServerId, FollowerProgress> followers_;
+  std::optional<uint64_t> followers_version_;  // Of the membership that `followers_` reflects.
   uint64_t round_ = 0;
   bool is_round_requested_ = false;
   std::deque<uint64_t> recent_applied_indexes_;  // One for each of the last ticks.
-
-  uint64_t successor_healthy_tick_count_ = 0;
-  uint64_t transfer_delay_ticks_;
-  uint64_t transfer_tick_count_ = 0;
-  bool is_transfer_request_due_ = false;
+  LeadershipTransfer transfer_;
 };
 
 }  // namespace epochfs

@@ -12,13 +12,49 @@ namespace epochfs {
 
 RaftContext::RaftContext(ReplicaOptions options, RaftLog& log, uint64_t random_seed)
     : options_(std::move(options)),
-      peer_ids_(options_.member_ids),
+      known_membership_(get_known_membership(options_.placement)),
       log_(log),
       random_(random_seed),
       process_id_(random_()) {
-  CHECK(std::erase(peer_ids_, options_.server_id) == 1,
-        "server_id={} must occur once in the member_ids of shard_id={}", options_.server_id,
-        options_.shard_id);
+  CHECK(is_well_formed(known_membership_), "shard_id={} has the membership {}", options_.shard_id,
+        known_membership_.ShortDebugString());
+}
+
+const proto::ShardMembership& RaftContext::get_membership() const {
+  const auto& memberships = log_.get_memberships();
+  return memberships.empty() ||
+                 memberships.rbegin()->second.version() <= known_membership_.version()
+             ? known_membership_
+             : memberships.rbegin()->second;
+}
+
+const proto::ShardMembership& RaftContext::get_committed_membership() const {
+  const auto& memberships = log_.get_memberships();
+  auto element = memberships.rbegin();
+  // A leader appends a membership only after the previous one is committed.
+  if (element != memberships.rend() && element->first > commit_index_) {
+    ++element;
+  }
+  return element == memberships.rend() || element->second.version() <= known_membership_.version()
+             ? known_membership_
+             : element->second;
+}
+
+void RaftContext::adopt_committed_membership(const proto::ShardMembership& membership) {
+  if (membership.version() > known_membership_.version() && is_well_formed(membership)) {
+    known_membership_ = membership;
+  }
+}
+
+std::vector<ServerId> RaftContext::list_peer_ids() const {
+  std::vector<ServerId> peer_ids = list_member_ids(get_membership());
+  std::erase(peer_ids, options_.server_id);
+  return peer_ids;
+}
+
+void RaftContext::set_placement(proto::ShardPlacement placement) {
+  adopt_committed_membership(placement.membership());
+  options_.placement = std::move(placement);
 }
 
 void RaftContext::raise_commit_index(uint64_t index) {
@@ -28,6 +64,8 @@ void RaftContext::raise_commit_index(uint64_t index) {
 void RaftContext::set_applied_position(std::optional<LogPosition> position) {
   applied_position_ = position;
   raise_commit_index(get_applied_position().index);
+  // The log may now discard the applied entries.
+  adopt_committed_membership(get_committed_membership());
 }
 
 void RaftContext::halt_member(std::string_view reason) {

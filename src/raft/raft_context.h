@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "proto/raft.pb.h"
+#include "raft/membership.h"
 #include "raft/raft_log.h"
 #include "raft/replica_options.h"
 
@@ -31,9 +32,31 @@ class RaftContext {
 
   [[nodiscard]] const ReplicaOptions& get_options() const { return options_; }
   [[nodiscard]] ServerId get_server_id() const { return options_.server_id; }
-  [[nodiscard]] const std::vector<ServerId>& get_peer_ids() const { return peer_ids_; }
-  [[nodiscard]] size_t get_majority_count() const { return (options_.member_ids.size() / 2) + 1; }
-  [[nodiscard]] ServerId get_preferred_leader_id() const { return options_.member_ids.front(); }
+
+  // The latest membership, committed or not. It decides all quorums.
+  [[nodiscard]] const proto::ShardMembership& get_membership() const;
+  [[nodiscard]] const proto::ShardMembership& get_committed_membership() const;
+  [[nodiscard]] bool has_pending_membership() const {
+    return get_membership().version() > get_committed_membership().version();
+  }
+  // Has no effect unless `membership` is newer. The log need not hold it yet.
+  void adopt_committed_membership(const proto::ShardMembership& membership);
+  [[nodiscard]] bool is_voter(ServerId server_id) const {
+    return contains_server(get_membership().voter_ids(), server_id);
+  }
+  // The placement counts too, because this member's log may be behind.
+  [[nodiscard]] bool may_be_member(ServerId server_id) const {
+    return is_voter(server_id) || contains_server(get_membership().target_ids(), server_id) ||
+           is_hosted_on(options_.placement, server_id);
+  }
+  // The other voters and learners.
+  [[nodiscard]] std::vector<ServerId> list_peer_ids() const;
+  [[nodiscard]] const proto::ShardPlacement& get_placement() const { return options_.placement; }
+  void set_placement(proto::ShardPlacement placement);
+
+  // A stopping member gives up its leadership and does not campaign.
+  void begin_shutdown() { is_stopping_ = true; }
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
 
   [[nodiscard]] RaftLog& get_log() const { return log_; }
   [[nodiscard]] uint64_t get_term() const { return log_.get_hard_state().term(); }
@@ -65,14 +88,15 @@ class RaftContext {
   proto::RaftMessage& add_to_queue(std::vector<OutgoingRaftMessage>& queue,
                                    ServerId destination) const;
 
-  const ReplicaOptions options_;
-  std::vector<ServerId> peer_ids_;
+  ReplicaOptions options_;
+  proto::ShardMembership known_membership_;  // Committed. The log may hold later ones.
   RaftLog& log_;
   std::mt19937_64 random_;
   const uint64_t process_id_;
   uint64_t commit_index_ = 0;
   std::optional<LogPosition> applied_position_;
   bool is_halted_ = false;
+  bool is_stopping_ = false;
   RaftEffects effects_;
 };
 

@@ -15,6 +15,8 @@ constexpr uint64_t kMaxElectionTimeoutFactor = 5;
 constexpr uint64_t kLeaderStickinessTicks = 8;
 // After a start without a leader, the preferred leader campaigns this much earlier than the others.
 constexpr uint64_t kFirstCampaignDelayTicks = 5;
+// Followers that suspect their leader campaign in the order of the members, this far apart.
+constexpr uint64_t kSuspicionStepTicks = 2;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ void RaftCore::advance_tick() {
   }
   if (leadership_) {
     leadership_->advance_tick();
-    if (!leadership_->has_responsive_majority()) {
+    if (!leadership_->has_responsive_majority() || !context_.is_voter(context_.get_server_id())) {
       PROBE("raft.quorum_lost");
       clear_role();
     }
@@ -39,7 +41,7 @@ void RaftCore::advance_tick() {
   recovery_.advance_tick();
   if (!was_participating) {
     schedule_first_campaign();
-  } else if (++elapsed_ticks_ >= timeout_ticks_) {
+  } else if (++elapsed_ticks_ >= timeout_ticks_ || (suspicion_ticks_ && --*suspicion_ticks_ == 0)) {
     start_campaign(proto::RAFT_VOTE_PHASE_PRE_VOTE);
   } else if (campaign_) {
     campaign_->send_requests();
@@ -48,15 +50,20 @@ void RaftCore::advance_tick() {
 
 std::optional<proto::RaftMessage> RaftCore::receive_message(proto::RaftMessage message) {
   const ServerId sender_id = message.sender_id();
-  if (context_.is_halted() || std::ranges::count(context_.get_peer_ids(), sender_id) == 0) {
+  if (context_.is_halted() || sender_id == context_.get_server_id()) {
     return std::nullopt;
   }
-  recovery_.record_incarnation(sender_id, message.incarnation());
-  if (leadership_) {
-    leadership_->get_follower(sender_id).record_process_id(message.process_id());
+  // A recovery may involve members that one of the two ends does not know yet.
+  if (context_.may_be_member(sender_id)) {
+    recovery_.record_incarnation(sender_id, message.incarnation());
+  } else if (!message.has_status_request() && !message.has_status_reply()) {
+    return std::nullopt;
+  }
+  if (FollowerProgress* follower = find_follower(sender_id)) {
+    follower->record_process_id(message.process_id());
   }
   if (message.has_status_request()) {
-    recovery_.answer_request(sender_id, message.status_request(), leadership_.has_value());
+    recovery_.answer_request(sender_id, message.status_request(), get_leadership());
   } else if (message.has_status_reply()) {
     receive_status_reply(message);
   } else if (recovery_.may_participate() && synchronize_term(message) &&
@@ -78,11 +85,27 @@ void RaftCore::send_messages() {
   }
 }
 
+void RaftCore::suspect_peer(ServerId peer_id) {
+  if (!following_ || following_->get_leader_id() != peer_id || suspicion_ticks_) {
+    return;
+  }
+  PROBE("raft.leader_suspected");
+  std::vector<ServerId> member_ids = list_member_ids(context_.get_membership());
+  std::erase(member_ids, peer_id);
+  const auto rank = std::ranges::find(member_ids, context_.get_server_id()) - member_ids.begin();
+  suspicion_ticks_ = 1 + (kSuspicionStepTicks * static_cast<uint64_t>(rank));
+}
+
+FollowerProgress* RaftCore::find_follower(ServerId peer_id) {
+  return leadership_ ? leadership_->find_follower(peer_id) : nullptr;
+}
+
 std::optional<ServerId> RaftCore::get_leader_id() const {
   if (leadership_) {
     return context_.get_server_id();
   }
-  return following_ ? std::optional(following_->get_leader_id()) : std::nullopt;
+  return following_ && !suspicion_ticks_ ? std::optional(following_->get_leader_id())
+                                         : std::nullopt;
 }
 
 bool RaftCore::synchronize_term(const proto::RaftMessage& message) {
@@ -113,9 +136,13 @@ bool RaftCore::dispatch_message(proto::RaftMessage& message) {
     if (Following* following = follow_leader(sender_id)) {
       following->receive_request(std::move(*message.mutable_append_request()));
     }
-  } else if (message.has_append_reply() && leadership_) {
-    leadership_->get_follower(sender_id).receive_reply(message.append_reply());
-  } else if (message.has_transfer_request() && following_) {
+  } else if (message.has_keepalive()) {
+    if (Following* following = follow_leader(sender_id)) {
+      following->receive_keepalive();
+    }
+  } else if (message.has_append_reply() && find_follower(sender_id) != nullptr) {
+    find_follower(sender_id)->receive_reply(message.append_reply());
+  } else if (message.has_transfer_request() && following_ && !context_.is_stopping()) {
     PROBE("raft.leadership_transfer");
     start_campaign(proto::RAFT_VOTE_PHASE_VOTE);
   } else if (message.has_snapshot_chunk()) {
@@ -148,7 +175,8 @@ bool RaftCore::decide_vote(ServerId candidate_id, const proto::RaftVoteRequest& 
     return false;
   }
   if (request.phase() == proto::RAFT_VOTE_PHASE_PRE_VOTE) {
-    return !leadership_ && !(following_ && elapsed_ticks_ < kLeaderStickinessTicks);
+    return !leadership_ &&
+           (!following_ || suspicion_ticks_ || elapsed_ticks_ >= kLeaderStickinessTicks);
   }
   RaftLog& log = context_.get_log();
   if (request.phase() == proto::RAFT_VOTE_PHASE_VOTE && !log.get_hard_state().has_voted_for()) {
@@ -170,6 +198,7 @@ Following* RaftCore::follow_leader(ServerId leader_id) {
     restart_election_timer();
   }
   elapsed_ticks_ = 0;
+  suspicion_ticks_.reset();
   return &*following_;
 }
 
@@ -184,6 +213,7 @@ void RaftCore::restart_election_timer() {
   const uint64_t factor =
       std::clamp<uint64_t>(leaderless_term_count_, 1, kMaxElectionTimeoutFactor);
   elapsed_ticks_ = 0;
+  suspicion_ticks_.reset();
   timeout_ticks_ = (factor * kMinElectionTimeoutTicks) +
                    (context_.generate_random_number() % (factor * kElectionJitterTicks));
 }
@@ -192,7 +222,7 @@ void RaftCore::schedule_first_campaign() {
   if (!recovery_.may_participate()) {
     return;
   }
-  if (context_.get_server_id() == context_.get_preferred_leader_id()) {
+  if (context_.get_server_id() == context_.get_membership().target_ids(0)) {
     start_campaign(proto::RAFT_VOTE_PHASE_PRE_VOTE);
   } else {
     restart_election_timer();
@@ -202,7 +232,8 @@ void RaftCore::schedule_first_campaign() {
 
 void RaftCore::start_campaign(proto::RaftVotePhase first_phase) {
   clear_role();
-  if (recovery_.is_verified() && context_.has_usable_store()) {
+  if (recovery_.is_verified() && context_.has_usable_store() && !context_.is_stopping() &&
+      context_.is_voter(context_.get_server_id())) {
     campaign_.emplace(context_, first_phase);
     check_campaign();
   }

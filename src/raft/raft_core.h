@@ -23,6 +23,8 @@ class RaftCore {
   [[nodiscard]] std::optional<proto::RaftMessage> receive_message(proto::RaftMessage message);
   // Queues the messages that the inputs, appends and syncs since the previous call require.
   void send_messages();
+  // If `peer_id` is the leader, this member campaigns early unless it hears from it again.
+  void suspect_peer(ServerId peer_id);
 
   // Null unless this member leads. Valid until the next message or tick.
   [[nodiscard]] Leadership* get_leadership() { return leadership_ ? &*leadership_ : nullptr; }
@@ -32,6 +34,8 @@ class RaftCore {
   [[nodiscard]] std::optional<ServerId> get_leader_id() const;
 
  private:
+  // Returns null unless this member leads `peer_id`.
+  [[nodiscard]] FollowerProgress* find_follower(ServerId peer_id);
   // Returns whether `message` is of the current term, after adopting a higher one.
   bool synchronize_term(const proto::RaftMessage& message);
   // Returns whether `message` belongs to a snapshot transfer.
@@ -57,7 +61,8 @@ class RaftCore {
 
   uint64_t elapsed_ticks_ = 0;  // Since the last message of a leader, vote or campaign.
   uint64_t timeout_ticks_ = 0;
-  uint64_t leaderless_term_count_ = 0;  // Lengthens the timeout, in case that disks are slow.
+  std::optional<uint64_t> suspicion_ticks_;  // Remaining until the early campaign.
+  uint64_t leaderless_term_count_ = 0;       // Lengthens the timeout, in case that disks are slow.
 };
 
 }  // namespace epochfs

@@ -168,6 +168,9 @@ void RaftLog::add_slot(AppendLog::Position record_position, proto::RaftEntry ent
                     .record_position = record_position,
                     .end_offset = get_end_offset(get_last_index()) + size_bytes,
                     .is_continued = entry.is_continued()});
+  if (entry.has_membership()) {
+    memberships_[get_last_index()] = entry.membership();
+  }
   cached_entries_.push_back(std::move(entry));
   const uint64_t last_index = get_last_index();
   while (get_range_bytes(last_index - cached_entries_.size(), last_index) > cache_limit_bytes_) {
@@ -185,6 +188,7 @@ void RaftLog::discard_entries_after(uint64_t index) {
       cached_entries_.pop_back();
     }
   }
+  memberships_.erase(memberships_.upper_bound(index), memberships_.end());
   durable_.index = std::min(durable_.index, index);
   for (SyncPoint& point : pending_syncs_) {
     point.index = std::min(point.index, index);
@@ -196,6 +200,7 @@ void RaftLog::move_base(LogPosition position, bool discards_all_entries) {
     discard_entries_after(base_.index);
   } else {
     release_cached_entries(position.index);
+    memberships_.erase(memberships_.begin(), memberships_.upper_bound(position.index));
     base_offset_ = get_end_offset(position.index);
     slots_.erase(slots_.begin(),
                  slots_.begin() + static_cast<std::ptrdiff_t>(position.index - base_.index));

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "proto/raft.pb.h"
@@ -36,6 +37,13 @@ class RaftLog {
   [[nodiscard]] LogPosition find_position_within(LogPosition limit) const;
   // The size of the retained entries in (after_index, last_index], with an overhead for each.
   [[nodiscard]] uint64_t get_range_bytes(uint64_t after_index, uint64_t last_index) const;
+
+  // The size of all entries that this object has held, apart from replaced ones.
+  [[nodiscard]] uint64_t get_total_bytes() const { return get_end_offset(get_last_index()); }
+  // Those of the retained entries, by index.
+  [[nodiscard]] const std::map<uint64_t, proto::ShardMembership>& get_memberships() const {
+    return memberships_;
+  }
 
   // For these two, `index` is after the base index and at most the last index.
   [[nodiscard]] bool is_continued(uint64_t index) const { return get_slot(index).is_continued; }
@@ -84,6 +92,7 @@ class RaftLog {
   LogPosition base_;
   uint64_t base_offset_ = 0;
   std::deque<Slot> slots_;
+  std::map<uint64_t, proto::ShardMembership> memberships_;
   std::deque<proto::RaftEntry> cached_entries_;  // Those of the last slots.
 
   bool needs_sync_ = true;  // Replayed records may be in the page cache only.

@@ -13,6 +13,7 @@ namespace {
 constexpr int64_t kRoundTicks = 10;
 // Skipped under rule 3, so that no term that only the absent members remember is used again.
 constexpr uint64_t kSkippedTermCount = 100;
+constexpr unsigned kIncarnationCounterBits = 32;
 
 }  // namespace
 
@@ -31,6 +32,8 @@ void Recovery::advance_tick() {
   }
   if (!is_verified_) {
     send_requests();
+    // A newer membership may have ended the wait for a peer.
+    evaluate_replies();
   }
 }
 
@@ -55,15 +58,18 @@ void Recovery::check_log() {
   is_verified_ = true;
   proto::RaftHardState hard_state = log.get_hard_state();
   hard_state.set_is_complete(true);
-  hard_state.set_incarnation(highest_own_incarnation_ + 1);
+  // Members that did not reply may remember an earlier replica of this server, which the group had
+  // removed. Its incarnations were below this floor.
+  const uint64_t floor = context_.get_committed_membership().version() << kIncarnationCounterBits;
+  hard_state.set_incarnation(std::max(highest_own_incarnation_, floor) + 1);
   log.set_hard_state(std::move(hard_state));
-  for (const ServerId peer_id : context_.get_peer_ids()) {
+  for (const ServerId peer_id : context_.list_peer_ids()) {
     context_.add_message_after_sync(peer_id);
   }
 }
 
 void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& request,
-                              bool is_leader) {
+                              const Leadership* leadership) {
   const RaftLog& log = context_.get_log();
   proto::RaftStatusReply& reply = *context_.add_message(peer_id).mutable_status_reply();
   reply.set_round_id(request.round_id());
@@ -72,21 +78,28 @@ void Recovery::answer_request(ServerId peer_id, const proto::RaftStatusRequest& 
   if (context_.has_usable_store()) {
     *reply.mutable_last_position() = encode_log_position(log.get_last_position());
   }
-  reply.set_is_leader(is_leader);
+  *reply.mutable_committed_membership() = context_.get_committed_membership();
+  if (context_.has_pending_membership()) {
+    *reply.mutable_pending_membership() = context_.get_membership();
+  }
+  reply.set_is_leader(leadership != nullptr);
+  reply.set_has_committed_in_term(leadership != nullptr && leadership->has_committed_in_term());
   reply.set_is_verified(is_verified_);
   reply.set_is_complete(log.get_hard_state().is_complete());
   reply.set_sender_incarnation(log.get_hard_state().incarnation());
   reply.set_requester_incarnation(get_peer_incarnation(peer_id));
   // The peer has just started, so this member's last request probably did not reach it.
-  if (!may_participate() && !replies_.contains(peer_id)) {
+  if (!may_participate() && !replies_.contains(peer_id) && list_peer_ids().contains(peer_id)) {
     send_request(peer_id);
   }
 }
 
 void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftStatusReply& reply) {
-  if (is_verified_ || reply.round_id() != round_id_) {
+  if (is_verified_ || reply.round_id() != round_id_ ||
+      (reply.has_pending_membership() && !is_well_formed(reply.pending_membership()))) {
     return;
   }
+  context_.adopt_committed_membership(reply.committed_membership());
   if (reply.requester_incarnation() > highest_own_incarnation_) {
     highest_own_incarnation_ = reply.requester_incarnation();
     mark_disk_old(peer_id);
@@ -95,7 +108,9 @@ void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftS
       !reply.is_verified() && reply.sender_incarnation() < get_peer_incarnation(peer_id);
   replies_[peer_id] = {.term = term,
                        .last_position = decode_log_position(reply.last_position()),
+                       .pending_membership = reply.pending_membership(),
                        .is_leader = reply.is_leader(),
+                       .has_committed_in_term = reply.has_committed_in_term(),
                        .is_verified = reply.is_verified(),
                        .is_complete = reply.is_complete() && !is_peer_old};
   evaluate_replies();
@@ -117,7 +132,7 @@ void Recovery::start_round() {
 }
 
 void Recovery::send_requests() {
-  for (const ServerId peer_id : context_.get_peer_ids()) {
+  for (const ServerId peer_id : list_peer_ids()) {
     // Until the evidence suffices, a peer that has replied may still become verified or leader.
     if (!may_participate() || !replies_.contains(peer_id)) {
       send_request(peer_id);
@@ -134,8 +149,8 @@ void Recovery::finish_round() {
     silent_round_counts_.clear();
     return;
   }
-  bool has_timed_out = replies_.size() < context_.get_peer_ids().size();
-  for (const ServerId peer_id : context_.get_peer_ids()) {
+  bool has_timed_out = count_missing_replies() > 0;
+  for (const ServerId peer_id : list_peer_ids()) {
     int64_t& round_count = silent_round_counts_[peer_id];
     round_count = replies_.contains(peer_id) ? 0 : round_count + 1;
     const Duration silence = round_count * kRoundTicks * kRaftTickInterval;
@@ -150,12 +165,10 @@ void Recovery::finish_round() {
 }
 
 void Recovery::evaluate_replies() {
-  const size_t peer_count = context_.get_peer_ids().size();
-  const bool have_all_replied = replies_.size() == peer_count;
-  // Every majority that included this member has get_majority_count() - 1 of its peers.
-  const bool has_verified_quorum =
-      count_replies(&PeerStatus::is_verified) + context_.get_majority_count() - 1 > peer_count;
-  if (!have_all_replied && !(has_verified_quorum && has_current_leader_replied())) {
+  const bool have_all_replied = count_missing_replies() == 0;
+  // A leader that has committed in its term has defeated the memberships that no reply reports.
+  if (!have_all_replied &&
+      !(has_verified_quorum() && has_current_leader_replied(&PeerStatus::has_committed_in_term))) {
     return;
   }
   is_vote_indispensable_ = have_all_replied && !has_complete_majority();
@@ -178,8 +191,7 @@ void Recovery::proceed_without_absent_members() {
   }
   PROBE("raft.absent_members_timed_out");
   spdlog::warn("shard_id={} server_id={}: proceeding without {} unreachable members",
-               context_.get_options().shard_id, context_.get_server_id(),
-               context_.get_peer_ids().size() - replies_.size());
+               context_.get_options().shard_id, context_.get_server_id(), count_missing_replies());
   const uint64_t skipped_count = has_current_leader_replied() ? 0 : kSkippedTermCount;
   adopt_evidence(std::max(get_highest_term(), position.term + skipped_count), position);
 }
@@ -221,20 +233,68 @@ uint64_t Recovery::get_highest_term() const {
   return term;
 }
 
-size_t Recovery::count_replies(bool PeerStatus::* flag) const {
-  return static_cast<size_t>(
-      std::ranges::count_if(replies_, [flag](const auto& reply) { return reply.second.*flag; }));
+std::vector<const proto::ShardMembership*> Recovery::list_possible_memberships() const {
+  const proto::ShardMembership& committed = context_.get_committed_membership();
+  std::vector<const proto::ShardMembership*> memberships = {&committed, &context_.get_membership()};
+  for (const auto& [peer_id, status] : replies_) {
+    if (status.pending_membership.version() > committed.version()) {
+      memberships.push_back(&status.pending_membership);
+    }
+  }
+  return memberships;
 }
 
-bool Recovery::has_current_leader_replied() const {
-  return std::ranges::any_of(replies_, [term = get_highest_term()](const auto& reply) {
-    return reply.second.is_leader && reply.second.term == term;
+std::set<ServerId> Recovery::list_peer_ids() const {
+  std::set<ServerId> peer_ids;
+  for (const proto::ShardMembership* membership : list_possible_memberships()) {
+    peer_ids.insert(membership->voter_ids().begin(), membership->voter_ids().end());
+  }
+  peer_ids.erase(context_.get_server_id());
+  return peer_ids;
+}
+
+size_t Recovery::count_missing_replies() const {
+  return static_cast<size_t>(std::ranges::count_if(
+      list_peer_ids(), [this](ServerId peer_id) { return !replies_.contains(peer_id); }));
+}
+
+bool Recovery::has_replied_with(ServerId peer_id, bool PeerStatus::* flag) const {
+  const auto reply = replies_.find(peer_id);
+  return reply != replies_.end() && reply->second.*flag;
+}
+
+bool Recovery::has_verified_quorum() const {
+  return std::ranges::none_of(list_possible_memberships(), [this](const auto* membership) {
+    return has_voter_majority(*membership, [this](ServerId voter_id) {
+      return !has_replied_with(voter_id, &PeerStatus::is_verified);
+    });
+  });
+}
+
+bool Recovery::has_current_leader_replied(bool PeerStatus::* flag) const {
+  return std::ranges::any_of(replies_, [flag, term = get_highest_term()](const auto& reply) {
+    return reply.second.*flag && reply.second.term == term;
   });
 }
 
 bool Recovery::has_complete_majority() const {
-  const size_t own_count = context_.get_log().get_hard_state().is_complete() ? 1 : 0;
-  return count_replies(&PeerStatus::is_complete) + own_count >= context_.get_majority_count();
+  const RaftLog& log = context_.get_log();
+  const bool is_complete = log.get_hard_state().is_complete();
+  const proto::ShardMembership& committed = context_.get_committed_membership();
+  const proto::ShardMembership* membership = &context_.get_membership();
+  LogPosition best_position = is_complete ? log.get_last_position() : LogPosition{};
+  for (const auto& [peer_id, status] : replies_) {
+    if (status.is_complete && status.last_position > best_position) {
+      best_position = status.last_position;
+      const bool is_pending = status.pending_membership.version() > committed.version();
+      membership = is_pending ? &status.pending_membership : &committed;
+    }
+  }
+  return has_voter_majority(*membership, [&](ServerId voter_id) {
+    return voter_id == context_.get_server_id()
+               ? is_complete
+               : has_replied_with(voter_id, &PeerStatus::is_complete);
+  });
 }
 
 }  // namespace epochfs

@@ -3,7 +3,10 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
+#include <vector>
 
+#include "raft/leadership.h"
 #include "raft/raft_context.h"
 
 namespace epochfs {
@@ -15,13 +18,19 @@ namespace epochfs {
 // votes and acknowledgements. That is the case when
 //  1. every peer has replied, which is also how empty members found a group; or
 //  2. the verified peers that replied intersect every majority even without this member, and the
-//     leader of the highest reported term has replied; or
+//     leader of the highest reported term has replied after committing an entry in it; or
 //  3. a majority of complete members, this one included, has kept replying while all the others
 //     were silent for absent_member_timeout.
 // It then adopts the highest reported term, and the highest reported log position as its required
 // position. It votes for no log below that position. Once its own log reaches it, the member is
 // verified and may campaign. A member that is known to have lost data does not vote before then,
 // unless the complete members are no majority and every member has replied.
+//
+// The disk's membership may be as old as its log. Replies therefore carry their senders'
+// memberships, and the peers are the voters of the newest committed one and of every later one that
+// a log holds. Rules 1 and 2 must hold for each of these; the majority of rule 3 is that of the
+// best complete log. A new learner starts like any empty member, because it may have been a voter
+// before.
 //
 // No committed entry is lost while the members with an empty or old disk, together with those that
 // rule 3 gave up on, are a minority.
@@ -34,7 +43,9 @@ class Recovery {
   void record_incarnation(ServerId peer_id, uint64_t incarnation);
   void check_log();
 
-  void answer_request(ServerId peer_id, const proto::RaftStatusRequest& request, bool is_leader);
+  // `leadership` is null unless this member leads.
+  void answer_request(ServerId peer_id, const proto::RaftStatusRequest& request,
+                      const Leadership* leadership);
   void receive_reply(ServerId peer_id, uint64_t term, const proto::RaftStatusReply& reply);
 
   [[nodiscard]] bool may_participate() const { return required_position_.has_value(); }
@@ -45,7 +56,9 @@ class Recovery {
   struct PeerStatus {
     uint64_t term = 0;
     LogPosition last_position;
+    proto::ShardMembership pending_membership;  // Of version 0 if there is none.
     bool is_leader = false;
+    bool has_committed_in_term = false;
     bool is_verified = false;
     bool is_complete = false;
   };
@@ -61,8 +74,14 @@ class Recovery {
 
   [[nodiscard]] uint64_t get_peer_incarnation(ServerId peer_id) const;
   [[nodiscard]] uint64_t get_highest_term() const;
-  [[nodiscard]] size_t count_replies(bool PeerStatus::* flag) const;
-  [[nodiscard]] bool has_current_leader_replied() const;
+  // The memberships under which a quorum may have formed last.
+  [[nodiscard]] std::vector<const proto::ShardMembership*> list_possible_memberships() const;
+  [[nodiscard]] std::set<ServerId> list_peer_ids() const;
+  [[nodiscard]] size_t count_missing_replies() const;
+  [[nodiscard]] bool has_replied_with(ServerId peer_id, bool PeerStatus::* flag) const;
+  [[nodiscard]] bool has_verified_quorum() const;
+  [[nodiscard]] bool has_current_leader_replied(
+      bool PeerStatus::* flag = &PeerStatus::is_leader) const;
   [[nodiscard]] bool has_complete_majority() const;
 
   RaftContext& context_;

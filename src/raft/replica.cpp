@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 #include "base/lifetime.h"
+#include "base/probe.h"
+#include "model/cluster_map.h"
 #include "raft/log_compactor.h"
 #include "raft/proposal_queue.h"
 #include "raft/raft_core.h"
@@ -19,6 +21,7 @@ namespace {
 
 // One task applies about this many fragments' worth of batches, so that heartbeats can interleave.
 constexpr uint64_t kFragmentsPerApplyTask = 2;
+constexpr Duration kOverdueHeartbeatDelay = 2 * kRaftTickInterval;
 
 // Connects the protocol to the runtime. Inputs only change state and schedule process_changes, so
 // all that arrive together share their messages and their sync.
@@ -57,6 +60,54 @@ class RaftReplica final : public Replica {
     CHECK(is_serving_, "propose_batch requires the leadership");
     proposals_.add_proposal(std::move(batch), std::move(on_applied));
     schedule_processing();
+    send_overdue_keepalives();
+  }
+
+  void set_placement(proto::ShardPlacement placement) override {
+    context_.set_placement(std::move(placement));
+  }
+
+  // A map that is older than the membership may predate this server's return to the group.
+  [[nodiscard]] bool is_removed() const override {
+    const proto::ShardPlacement& placement = context_.get_placement();
+    return !is_hosted_on(placement, context_.get_server_id()) &&
+           context_.get_membership().placement_version() <= placement.version();
+  }
+
+  void suspect_peer(ServerId peer_id) override { core_.suspect_peer(peer_id); }
+
+  void send_overdue_keepalives() override {
+    Leadership* leadership = core_.get_leadership();
+    if (leadership != nullptr && runtime_.get_time() - heartbeat_time_ > kOverdueHeartbeatDelay) {
+      PROBE("raft.overdue_keepalive");
+      heartbeat_time_ = runtime_.get_time();
+      leadership->send_keepalives();
+      perform_effects();
+    }
+  }
+
+  void begin_shutdown() override {
+    context_.begin_shutdown();
+    if (Leadership* leadership = core_.get_leadership()) {
+      leadership->advance_transfer();
+    }
+    schedule_processing();
+  }
+
+  [[nodiscard]] bool is_transferring_leadership() const override {
+    return core_.get_leadership() != nullptr && core_.get_leadership()->is_transferring();
+  }
+
+  [[nodiscard]] proto::ShardReport make_report() const override {
+    proto::ShardReport report;
+    report.set_leader_server_id(context_.get_server_id());
+    *report.mutable_membership() = context_.get_committed_membership();
+    for (const ServerId member_id : get_healthy_member_ids()) {
+      report.add_healthy_server_ids(member_id);
+    }
+    report.set_copied_bytes(snapshot_sender_.get_copied_bytes());
+    report.set_log_bytes(log_.get_total_bytes());
+    return report;
   }
 
   [[nodiscard]] std::optional<ServerId> get_leader_id() const override {
@@ -74,6 +125,7 @@ class RaftReplica final : public Replica {
     const auto percent = static_cast<int64_t>(90 + (context_.generate_random_number() % 21));
     tick_timer_.start_once(kRaftTickInterval * percent / 100, [this] {
       schedule_tick();
+      heartbeat_time_ = runtime_.get_time();
       core_.advance_tick();
       snapshot_sender_.advance_tick();
       report_lost_leadership();
@@ -181,11 +233,17 @@ class RaftReplica final : public Replica {
   ProposalQueue proposals_;
   bool is_serving_ = false;  // Between on_leadership_acquired and on_leadership_lost.
   bool is_processing_scheduled_ = false;
+  TimePoint heartbeat_time_ = runtime_.get_time();
   Timer tick_timer_;
   Lifetime lifetime_;
 };
 
 }  // namespace
+
+bool is_bulk_message(const proto::RaftMessage& message) {
+  const proto::RaftAppendRequest& request = message.append_request();
+  return message.has_snapshot_chunk() || !request.entries().empty() || request.follows_entries();
+}
 
 std::unique_ptr<Replica> make_replica(Runtime& runtime, AppendLog& log, KeyValueStore& store,
                                       ReplicaOptions options, Replica::Callbacks callbacks) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/identifiers.h"
+#include "proto/placement.pb.h"
 #include "proto/raft.pb.h"
 #include "proto/storage.pb.h"
 #include "raft/replica_options.h"
@@ -19,6 +20,9 @@ namespace epochfs {
 // Keeps one KeyValueStore identical on all members of a shard, by applying the write batches of a
 // Raft log. It stores its own state under keys that start with byte 0. Empty storage is valid: the
 // replica founds the group with the other members, or catches up from them.
+//
+// The leader moves the membership towards the placement: a new member catches up as a learner, and
+// the voters then change one at a time.
 class Replica {
  public:
   // No callback runs inside make_replica or propose_batch, and none may destroy the replica.
@@ -41,10 +45,30 @@ class Replica {
   // had been elected at the time of the proposal, so an empty batch serves as a read barrier.
   virtual void propose_batch(proto::WriteBatch batch, Task on_applied) = 0;
 
+  // `placement` is of a later cluster map than the previous one.
+  virtual void set_placement(proto::ShardPlacement placement) = 0;
+  // Whether the group no longer counts on this replica, so that its storage may be erased.
+  [[nodiscard]] virtual bool is_removed() const = 0;
+
+  // Reports that a connection from `peer_id` has closed. If that is the leader, the election does
+  // not wait for the timeout.
+  virtual void suspect_peer(ServerId peer_id) = 0;
+  // Keeps the followers from campaigning while a long queue of events delays the leader's timers.
+  // Cheap enough to call for each event.
+  virtual void send_overdue_keepalives() = 0;
+  // Hands the leadership to a healthy voter, if there is one, and never campaigns again.
+  virtual void begin_shutdown() = 0;
+  [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
+
+  // Sets the fields that describe the replication.
+  [[nodiscard]] virtual proto::ShardReport make_report() const = 0;
   [[nodiscard]] virtual std::optional<ServerId> get_leader_id() const = 0;
   // On a leader: the members, itself included, that answer and have caught up.
   [[nodiscard]] virtual std::vector<ServerId> get_healthy_member_ids() const = 0;
 };
+
+// Whether `message` is large, or must stay behind large ones. Other messages should overtake those.
+[[nodiscard]] bool is_bulk_message(const proto::RaftMessage& message);
 
 // `runtime`, `log` and `store` must outlive the result.
 [[nodiscard]] std::unique_ptr<Replica> make_replica(Runtime& runtime, AppendLog& log,

@@ -2,10 +2,10 @@
 
 #include <chrono>
 #include <cstdint>
-#include <vector>
 
 #include "base/units.h"
 #include "model/identifiers.h"
+#include "proto/cluster.pb.h"
 
 namespace epochfs {
 
@@ -16,7 +16,7 @@ inline constexpr Duration kRaftTickInterval = std::chrono::milliseconds(100);
 struct ReplicaOptions {
   ShardId shard_id = 0;
   ServerId server_id = 0;
-  std::vector<ServerId> member_ids;  // The first is the preferred leader.
+  proto::ShardPlacement placement;  // Until the first Replica::set_placement.
 
   // How long a restarted member waits for unreachable members that might prove its disk to be old.
   // It applies only when the group has no majority without the restarted members. See Recovery.
@@ -31,6 +31,8 @@ struct ReplicaOptions {
   uint64_t flush_interval_bytes = 64 * kMiB;
   // A leader postpones compaction for a follower that is catching up, until the log has this size.
   uint64_t max_log_bytes = 512 * kMiB;
+  // Limit on a snapshot transfer to a learner, while the log is below half of `max_log_bytes`.
+  uint64_t learner_bytes_per_second = 64 * kMiB;
 };
 
 }  // namespace epochfs

@@ -18,7 +18,7 @@ constexpr std::string_view kStoreRecordKey("\0raft", 5);
 ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context, KeyValueStore& store)
     : runtime_(runtime), context_(context), store_(store) {
   RaftLog& log = context.get_log();
-  const std::optional<LogPosition> position = load_applied_position();
+  const std::optional<LogPosition> position = load_store_record();
   if (!log.is_base_known()) {
     PROBE("raft.log_prefix_lost");
     store_.flush_batches();
@@ -107,7 +107,7 @@ void ReplicatedStore::flush_in_background(Task on_flushed) {
       lifetime_.guard_callback(std::move(on_flushed)));
 }
 
-std::optional<LogPosition> ReplicatedStore::load_applied_position() const {
+std::optional<LogPosition> ReplicatedStore::load_store_record() {
   const std::optional<std::string> bytes = store_.get_value(kStoreRecordKey);
   if (!bytes) {
     return LogPosition{};
@@ -117,6 +117,7 @@ std::optional<LogPosition> ReplicatedStore::load_applied_position() const {
   CHECK(record.format_version() == kRaftFormatVersion,
         "the store's Raft record has format_version={}, but this program supports only {}",
         record.format_version(), kRaftFormatVersion);
+  context_.adopt_committed_membership(record.membership());
   if (!record.has_applied_position()) {
     return std::nullopt;
   }
@@ -128,6 +129,9 @@ void ReplicatedStore::write_batch(proto::WriteBatch batch, std::optional<LogPosi
   record.set_format_version(kRaftFormatVersion);
   if (position) {
     *record.mutable_applied_position() = encode_log_position(*position);
+  }
+  if (const auto& membership = context_.get_committed_membership(); membership.version() != 0) {
+    *record.mutable_membership() = membership;
   }
   proto::KeyValueWrite& write = *batch.add_writes();
   write.set_key(std::string(kStoreRecordKey));

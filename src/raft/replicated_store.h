@@ -51,7 +51,8 @@ class ReplicatedStore {
     bool is_closed = false;
   };
 
-  [[nodiscard]] std::optional<LogPosition> load_applied_position() const;
+  // Passes the stored membership to the context, and returns the applied position.
+  [[nodiscard]] std::optional<LogPosition> load_store_record();
   void write_batch(proto::WriteBatch batch, std::optional<LogPosition> position);
 
   Runtime& runtime_;

@@ -7,7 +7,7 @@
 namespace epochfs {
 namespace {
 
-bool is_well_formed(const proto::RaftSnapshotChunk& chunk, uint64_t term) {
+bool is_valid_chunk(const proto::RaftSnapshotChunk& chunk, uint64_t term) {
   return chunk.position().term() <= term &&
          std::ranges::all_of(chunk.batch().writes(), [](const proto::KeyValueWrite& write) {
            return write.key() >= kFirstReplicatedKey;
@@ -19,7 +19,7 @@ bool is_well_formed(const proto::RaftSnapshotChunk& chunk, uint64_t term) {
 void SnapshotReceiver::receive_chunk(ServerId leader_id, const proto::RaftSnapshotChunk& chunk) {
   const TransferKey key(context_.get_term(), chunk.transfer_id());
   if (state_ == State::kFlushing || key < transfer_key_ ||
-      !is_well_formed(chunk, context_.get_term())) {
+      !is_valid_chunk(chunk, context_.get_term())) {
     return;
   }
   if (key > transfer_key_) {
@@ -52,6 +52,7 @@ void SnapshotReceiver::begin_transfer(const proto::RaftSnapshotChunk& chunk) {
     return;
   }
   state_ = State::kReceiving;
+  context_.adopt_committed_membership(chunk.membership());
   store_.begin_snapshot();
 }
 

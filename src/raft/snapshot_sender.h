@@ -11,7 +11,8 @@
 
 namespace epochfs {
 
-// Streams a leader's store to the followers that wait for a snapshot, one chunk at a time.
+// Streams a leader's store to the followers that wait for a snapshot, one chunk at a time. A
+// transfer to a learner is throttled, because the group is complete without it.
 class SnapshotSender {
  public:
   SnapshotSender(RaftContext& context, ReplicatedStore& store) : context_(context), store_(store) {}
@@ -20,6 +21,8 @@ class SnapshotSender {
   // Starts, repeats and cancels transfers as the followers need. `leadership` is null on a
   // follower.
   void update_transfers(Leadership* leadership);
+  // The size of the chunks that the running transfers have sent.
+  [[nodiscard]] uint64_t get_copied_bytes() const;
   void receive_reply(Leadership& leadership, ServerId follower_id,
                      const proto::RaftSnapshotReply& reply);
 
@@ -28,7 +31,10 @@ class SnapshotSender {
     uint64_t transfer_id = 0;
     LogPosition position;
     std::shared_ptr<const KeyValueReader> snapshot;
-    // Of the unacknowledged chunk.
+    uint64_t sent_bytes = 0;
+    uint64_t tick_bytes = 0;  // Sent since the last tick.
+    // Of the current chunk.
+    bool is_sent = false;
     uint64_t sequence = 0;
     std::string begin_key;
     std::string end_key;
@@ -36,6 +42,7 @@ class SnapshotSender {
   };
 
   void update_transfer(ServerId follower_id, const FollowerProgress& follower);
+  [[nodiscard]] bool is_throttled(ServerId follower_id, const Transfer& transfer) const;
   void send_chunk(ServerId follower_id, Transfer& transfer);
 
   RaftContext& context_;

@@ -27,7 +27,7 @@ struct ShardNodeOptions {
   // grants stay within the lowest result of its connected replicas. Null sets no limit.
   std::function<uint64_t()> get_disk_headroom_bytes;
   uint64_t cache_bytes = 128 * kMiB;
-  ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `member_ids`.
+  ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
 };
 
 // One server's replica of one shard. It serves the connections of its runtime, whose service id is
@@ -37,6 +37,9 @@ class ShardNode {
   virtual ~ShardNode() = default;
 
   [[nodiscard]] virtual bool is_leader() const = 0;
+  // See Replica.
+  virtual void begin_shutdown() = 0;
+  [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
   // Includes the waiters and sessions. Absent unless this replica leads.
   [[nodiscard]] virtual std::optional<proto::ShardStatus> get_leader_status() const = 0;
 };

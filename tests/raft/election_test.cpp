@@ -117,6 +117,71 @@ TEST(RaftElection, PreferredLeaderTakesOverUnderLoad) {
   EXPECT_EQ(group.get_leader_term_count(), 3);
 }
 
+TEST(RaftElection, ClosedConnectionsReplaceLeaderBeforeElectionTimeout) {
+  ReplicaGroup group({.member_count = 5});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(0);
+  group.get_world().run_for(1ms);
+  for (ServerId member_id = 1; member_id < 5; ++member_id) {
+    group.get_replica(member_id).suspect_peer(0);
+  }
+  group.get_world().run_for(2 * kRaftTickInterval);
+  EXPECT_EQ(group.find_leader(), 1);
+}
+
+TEST(RaftElection, OneFollowerThatSuspectsLeaderDoesNotDeposeIt) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  for (int count = 0; count < 100; ++count) {
+    group.get_replica(1).suspect_peer(0);
+    group.get_world().run_for(73ms);
+  }
+  EXPECT_EQ(group.get_leader_term_count(), 1);
+}
+
+TEST(RaftElection, StoppingLeaderHandsOverToMemberThatIsNotStopping) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_replica(1).begin_shutdown();
+  group.get_replica(0).begin_shutdown();
+  group.get_world().run_for(3 * kRaftTickInterval);
+  EXPECT_EQ(group.find_leader(), 2);
+  group.get_world().run_for(30s);
+  EXPECT_EQ(group.get_leader_term_count(), 2);
+}
+
+TEST(RaftElection, StoppingLeaderWithoutSuccessorStartsNoTransfer) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  for (ServerId member_id = 0; member_id < 3; ++member_id) {
+    group.get_replica(member_id).begin_shutdown();
+  }
+  group.get_world().run_for(3 * kRaftTickInterval);
+  EXPECT_FALSE(group.get_replica(0).is_transferring_leadership());
+}
+
+TEST(RaftElection, StalledBulkMessagesCauseNoElection) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.set_message_filter([](ServerId, auto& message) { return !is_bulk_message(message); });
+  group.propose_batch(0, 10);
+  group.get_world().run_for(10s);
+  group.set_message_filter(nullptr);
+  ASSERT_TRUE(group.commit_batches(1));
+  EXPECT_EQ(group.get_leader_term_count(), 1);
+}
+
+TEST(RaftElection, LeaderWhoseTimersAreDelayedSendsKeepalives) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_process(0).pause_process();
+  for (int count = 0; count < 100; ++count) {
+    group.get_world().run_for(50ms);
+    group.get_replica(0).send_overdue_keepalives();
+  }
+  EXPECT_EQ(group.get_leader_term_count(), 1);
+}
+
 TEST(RaftElection, LeaderResumesProposalsAfterFailedTransfer) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());

@@ -42,7 +42,8 @@ ReplicaGroupOptions draw_group_options(uint64_t seed) {
 class FaultSchedule {
  public:
   explicit FaultSchedule(const ReplicaGroupOptions& options)
-      : member_count_(options.member_count),
+      : voter_count_(options.member_count),
+        member_count_(options.member_count + options.spare_count),
         restores_old_disks_(restores_old_disks(options.seed)),
         group_(options),
         random_(group_.get_world().get_random()) {
@@ -54,23 +55,44 @@ class FaultSchedule {
     group_.get_world().run_for(1s);
     for (int fault_index = 0; fault_index < kFaultCount; ++fault_index) {
       inject_fault();
+      if (moves_replicas() && random_.draw_chance(30)) {
+        move_replicas();
+      }
       run_workload(random_.draw_duration({}, random_.draw_chance(40) ? 50ms : 3s));
       ASSERT_FALSE(::testing::Test::HasFailure());
     }
     end_faults();
+    ASSERT_TRUE(!has_moved_replicas_ || group_.wait_for_placement());
     check_progress();
     if (!restores_old_disks_) {
       group_.get_world().run_for(1s);
       group_.crash_all_members();
-      const ServerId first_id = draw_member_id();
-      for (ServerId offset = 0; offset <= member_count_ / 2; ++offset) {
-        group_.start_member((first_id + offset) % member_count_);
+      const uint64_t first_index = random_.draw_below(voter_count_);
+      for (uint32_t offset = 0; offset <= voter_count_ / 2; ++offset) {
+        group_.start_member(group_.get_placement().server_ids(
+            static_cast<int>((first_index + offset) % voter_count_)));
       }
       check_progress();
     }
   }
 
  private:
+  [[nodiscard]] bool moves_replicas() const { return member_count_ > voter_count_; }
+
+  // Exchanges up to three servers with each other or with spare ones, during any earlier move.
+  void move_replicas() {
+    const auto& server_ids = group_.get_placement().server_ids();
+    std::vector<ServerId> target_ids(server_ids.begin(), server_ids.end());
+    for (uint64_t count = random_.draw_between(1, 3); count > 0; --count) {
+      ServerId& replaced_id = target_ids[random_.draw_below(voter_count_)];
+      const ServerId new_id = draw_member_id();
+      std::ranges::replace(target_ids, new_id, ServerId{replaced_id});
+      replaced_id = new_id;
+    }
+    group_.move_replicas(target_ids);
+    has_moved_replicas_ = true;
+  }
+
   void check_progress() {
     ASSERT_TRUE(group_.commit_batches(1));
     ASSERT_TRUE(group_.wait_for_convergence());
@@ -161,7 +183,7 @@ class FaultSchedule {
     for (ServerId other_id = 0; other_id < member_count_; ++other_id) {
       damaged_count += other_id != member_id && is_damaged(other_id) ? 1 : 0;
     }
-    if (2 * damaged_count >= member_count_) {
+    if (2 * damaged_count >= voter_count_) {
       return;
     }
     group_.crash_member(member_id);
@@ -215,34 +237,45 @@ class FaultSchedule {
   }
 
   bool is_damaged(ServerId member_id) {
+    if (group_.is_spare(member_id)) {
+      repair_times_.erase(member_id);
+    }
     const auto found = repair_times_.find(member_id);
     return found != repair_times_.end() && found->second > group_.get_world().get_elapsed_time();
   }
 
   ServerId draw_member_id() { return static_cast<ServerId>(random_.draw_below(member_count_)); }
 
-  const uint32_t member_count_;
+  const uint32_t voter_count_;
+  const uint32_t member_count_;  // With the spare servers.
   const bool restores_old_disks_;
   ReplicaGroup group_;
   SeededRandom& random_;
   std::set<std::pair<ServerId, ServerId>> cut_links_;
   std::map<ServerId, std::vector<ReplicaDisk>> backups_;
   std::map<ServerId, Duration> repair_times_;
+  bool has_moved_replicas_ = false;
 };
 
-TEST(RaftRandomFaults, MembersAgreeAndKeepEveryAppliedBatch) {
+void run_schedules(uint32_t spare_count) {
   const uint64_t first_seed = get_environment_number("EPOCHFS_RAFT_FIRST_SEED", 0);
   const uint64_t seed_count = get_environment_number("EPOCHFS_RAFT_SEED_COUNT", 100);
   const uint64_t halt_count = get_probe_counter("raft.member_halted");
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    FaultSchedule(draw_group_options(seed)).run_schedule();
+    ReplicaGroupOptions options = draw_group_options(seed);
+    options.spare_count = spare_count;
+    FaultSchedule(options).run_schedule();
     EXPECT_EQ(get_probe_counter("raft.member_halted"), halt_count);
-    ASSERT_FALSE(HasFailure()) << "seed=" << seed;
+    ASSERT_FALSE(::testing::Test::HasFailure()) << "seed=" << seed;
   }
   for (const auto& [name, count] : get_probe_counts()) {
     fmt::print("{}={}\n", name, count);
   }
 }
+
+TEST(RaftRandomFaults, MembersAgreeAndKeepEveryAppliedBatch) { run_schedules(0); }
+
+TEST(RaftRandomFaults, MembershipChangesKeepEveryAppliedBatch) { run_schedules(3); }
 
 }  // namespace
 }  // namespace epochfs

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "raft/membership.h"
+
 namespace epochfs {
 namespace {
 
@@ -26,25 +28,34 @@ ReplicaGroup::ReplicaGroup(ReplicaGroupOptions options)
     : options_(std::move(options)), world_(options_.seed) {
   spdlog::set_level(spdlog::level::err);
   for (ServerId member_id = 0; member_id < options_.member_count; ++member_id) {
-    options_.replica.member_ids.push_back(member_id);
+    options_.replica.placement.add_server_ids(member_id);
+  }
+  placement_ = options_.replica.placement;
+  for (ServerId member_id = 0; member_id < options_.member_count + options_.spare_count;
+       ++member_id) {
     members_.push_back(
         {.process = world_.add_process({.address = fmt::format("member{}:1", member_id),
                                         .max_background_delay = options_.max_background_delay})});
   }
-  for (const ServerId member_id : options_.replica.member_ids) {
+  for (const ServerId member_id : options_.replica.placement.server_ids()) {
     start_member(member_id);
   }
 }
 
 void ReplicaGroup::start_member(ServerId member_id) {
   Member& member = members_[member_id];
+  ReplicaOptions options = options_.replica;
+  options.server_id = member_id;
+  options.placement = member.disk.placement.value_or(options.placement);
+  if (!member.disk.has_replica && !is_hosted_on(options.placement, member_id)) {
+    return;
+  }
+  member.disk.has_replica = true;
   if (!member.process.is_running()) {
     member.process.restart_process();
   }
   member.running =
       std::make_unique<RunningMember>(member.process, member.disk, options_.log, history_);
-  ReplicaOptions options = options_.replica;
-  options.server_id = member_id;
   member.running->replica =
       make_replica(member.process, member.running->log, member.running->checked_store,
                    std::move(options), make_callbacks(member_id));
@@ -60,7 +71,7 @@ void ReplicaGroup::crash_member(ServerId member_id) {
 }
 
 void ReplicaGroup::crash_all_members() {
-  for (const ServerId member_id : options_.replica.member_ids) {
+  for (ServerId member_id = 0; member_id < members_.size(); ++member_id) {
     crash_member(member_id);
   }
 }
@@ -73,6 +84,58 @@ ReplicaDisk ReplicaGroup::copy_disk(ServerId member_id) {
 
 void ReplicaGroup::replace_disk(ServerId member_id, ReplicaDisk disk) {
   members_[member_id].disk = std::move(disk);
+}
+
+void ReplicaGroup::move_replicas(const std::vector<ServerId>& target_ids) {
+  set_target_servers(placement_, target_ids, ++map_version_);
+  if (map_version_ == 1) {
+    advance_placement();
+  }
+}
+
+bool ReplicaGroup::wait_for_placement() {
+  return world_.run_until([this] {
+    for (ServerId member_id = 0; member_id < members_.size(); ++member_id) {
+      if (!contains_server(placement_.server_ids(), member_id) && !is_spare(member_id)) {
+        return false;
+      }
+    }
+    return has_reached_placement(placement_.membership(), placement_);
+  });
+}
+
+bool ReplicaGroup::is_spare(ServerId member_id) const {
+  const ReplicaDisk& disk = members_[member_id].disk;
+  return !disk.has_replica && disk.placement && disk.placement->version() == placement_.version();
+}
+
+void ReplicaGroup::advance_placement() {
+  if (const std::optional<ServerId> leader_id = find_leader()) {
+    record_membership(placement_, get_replica(*leader_id).make_report().membership());
+  }
+  for (ServerId member_id = 0; member_id < members_.size(); ++member_id) {
+    if (world_.get_random().draw_chance(20)) {
+      deliver_placement(member_id, placement_);
+    }
+  }
+  world_.schedule_task(kRaftTickInterval, [this] { advance_placement(); });
+}
+
+void ReplicaGroup::deliver_placement(ServerId member_id, const proto::ShardPlacement& placement) {
+  Member& member = members_[member_id];
+  if (member.running ? member.process.is_paused() : member.disk.has_replica) {
+    return;
+  }
+  member.disk.placement = placement;
+  if (!member.running) {
+    start_member(member_id);
+    return;
+  }
+  member.running->replica->set_placement(placement);
+  if (member.running->replica->is_removed()) {
+    crash_member(member_id);
+    member.disk = {.placement = placement};
+  }
 }
 
 void ReplicaGroup::isolate_members(std::set<ServerId> member_ids) {
@@ -138,7 +201,7 @@ bool ReplicaGroup::has_converged() const {
   }
   const std::vector<ServerId> healthy_ids =
       members_[*leader_id].running->replica->get_healthy_member_ids();
-  return std::ranges::all_of(options_.replica.member_ids, [&](ServerId member_id) {
+  return std::ranges::all_of(placement_.server_ids(), [&](ServerId member_id) {
     return !is_running(member_id) ||
            (std::ranges::count(healthy_ids, member_id) == 1 &&
             get_batch_number(member_id) == history_.get_batch_count() &&
@@ -149,7 +212,7 @@ bool ReplicaGroup::has_converged() const {
 std::optional<ServerId> ReplicaGroup::find_leader() const {
   std::optional<ServerId> leader_id;
   uint64_t term = 0;
-  for (const ServerId member_id : options_.replica.member_ids) {
+  for (ServerId member_id = 0; member_id < members_.size(); ++member_id) {
     if (is_serving(member_id) && members_[member_id].running->serving_term > term) {
       term = members_[member_id].running->serving_term;
       leader_id = member_id;

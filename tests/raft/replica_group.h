@@ -18,12 +18,15 @@ namespace epochfs {
 struct ReplicaDisk {
   MemoryLogDisk log;
   MemoryStoreDisk store;
+  std::optional<proto::ShardPlacement> placement;  // Absent for the founding one.
+  bool has_replica = false;
 };
 
 struct ReplicaGroupOptions {
   uint64_t seed = 1;
   uint32_t member_count = 3;
-  ReplicaOptions replica;  // The group fills in the ids.
+  uint32_t spare_count = 0;  // Further servers, which start without a replica.
+  ReplicaOptions replica;    // The group fills in the ids.
   MemoryLogOptions log;
   Duration max_background_delay = std::chrono::milliseconds(2);
 };
@@ -48,6 +51,7 @@ class ReplicaGroup {
   // Starts all members with empty disks.
   explicit ReplicaGroup(ReplicaGroupOptions options);
 
+  // Does nothing for a server that has no replica, and none by its placement.
   void start_member(ServerId member_id);
   // Loses a random part of the unsynced writes.
   void crash_member(ServerId member_id);
@@ -55,6 +59,15 @@ class ReplicaGroup {
   [[nodiscard]] ReplicaDisk copy_disk(ServerId member_id);
   // The member has crashed.
   void replace_disk(ServerId member_id, ReplicaDisk disk);
+
+  // Acts as the placement controller from now on: the servers learn each placement after a random
+  // delay, and create and erase their replicas accordingly.
+  void move_replicas(const std::vector<ServerId>& target_ids);
+  [[nodiscard]] const proto::ShardPlacement& get_placement() const { return placement_; }
+  // Runs the world until the targets are the voters, and the other servers have no replica.
+  [[nodiscard]] bool wait_for_placement();
+  // Whether the server's disk holds the latest placement and no replica.
+  [[nodiscard]] bool is_spare(ServerId member_id) const;
 
   void set_message_filter(MessageFilter filter) { filter_ = std::move(filter); }
   // Replaces the filter with one that separates `member_ids` from the other members.
@@ -104,6 +117,8 @@ class ReplicaGroup {
   };
 
   Replica::Callbacks make_callbacks(ServerId member_id);
+  void advance_placement();
+  void deliver_placement(ServerId member_id, const proto::ShardPlacement& placement);
   void record_leader(uint64_t term, ServerId leader_id);
   void send_message(ServerId destination, proto::RaftMessage message);
   void deliver_message(ServerId destination, proto::RaftMessage message);
@@ -115,6 +130,8 @@ class ReplicaGroup {
   SimulatedWorld world_;
   BatchHistory history_;
   std::deque<Member> members_;
+  proto::ShardPlacement placement_;
+  uint64_t map_version_ = 0;
   MessageFilter filter_;
   NetworkFaults faults_;
   std::map<uint64_t, ServerId> leader_ids_by_term_;

@@ -2,20 +2,23 @@
 
 #include <utility>
 
+#include "raft/replica.h"
+
 namespace epochfs {
 
 void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_message) {
   if (std::cmp_greater_equal(destination, options_.cluster_map.server_addresses_size())) {
     return;
   }
+  Connection& connection = get_connection({destination, is_bulk_message(raft_message)});
   proto::Message message;
   *message.mutable_raft() = std::move(raft_message);
-  get_connection(destination).send_message(std::move(message));
+  connection.send_message(std::move(message));
 }
 
 void RaftTransport::announce_disk_headroom(uint64_t headroom_bytes) {
   disk_headroom_bytes_ = headroom_bytes;
-  for (const auto& [server_id, connection] : connections_) {
+  for (const auto& [key, connection] : connections_) {
     if (connection != nullptr) {
       send_hello(*connection);
     }
@@ -33,16 +36,17 @@ void RaftTransport::send_hello(Connection& connection) const {
   connection.send_message(std::move(message));
 }
 
-Connection& RaftTransport::get_connection(ServerId destination) {
-  std::unique_ptr<Connection>& connection = connections_[destination];
+Connection& RaftTransport::get_connection(ConnectionKey key) {
+  const auto [destination, is_bulk] = key;
+  std::unique_ptr<Connection>& connection = connections_[key];
   if (connection == nullptr) {
     connection = runtime_.connect(
         {.address = options_.cluster_map.server_addresses(static_cast<int>(destination)),
          .service_id = options_.shard_id,
-         .is_bulk = true});
+         .is_bulk = is_bulk});
     connection->set_handlers(
         {.on_message = [](const proto::Message&) {},
-         .on_closed = [this, destination](const Error&) { connections_[destination].reset(); }});
+         .on_closed = [this, key](const Error&) { connections_[key].reset(); }});
     send_hello(*connection);
   }
   return *connection;

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "proto/raft.pb.h"
 #include "runtime/runtime.h"
@@ -10,7 +11,8 @@
 
 namespace epochfs {
 
-// Sends Raft messages to the other replicas of a shard, over one connection each. The next message
+// Sends Raft messages to the other replicas of a shard, over two connections each: entries and
+// snapshots on one, so that they delay no vote, keepalive or reply on the other. The next message
 // reopens a connection that has failed.
 class RaftTransport {
  public:
@@ -23,13 +25,15 @@ class RaftTransport {
   void announce_disk_headroom(uint64_t headroom_bytes);
 
  private:
+  using ConnectionKey = std::pair<ServerId, bool>;  // The destination, and whether it is bulk.
+
   void send_hello(Connection& connection) const;
-  Connection& get_connection(ServerId destination);
+  Connection& get_connection(ConnectionKey key);
 
   Runtime& runtime_;
   const ShardNodeOptions& options_;
   std::optional<uint64_t> disk_headroom_bytes_;
-  std::map<ServerId, std::unique_ptr<Connection>> connections_;
+  std::map<ConnectionKey, std::unique_ptr<Connection>> connections_;
 };
 
 }  // namespace epochfs

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 #include "raft/replica.h"
 #include "runtime/timer.h"
 #include "server/check/checked_store.h"
@@ -30,9 +31,7 @@ ReplicaOptions make_replica_options(const ShardNodeOptions& options) {
   ReplicaOptions replica = options.replica;
   replica.shard_id = options.shard_id;
   replica.server_id = options.server_id;
-  const auto& member_ids =
-      options.cluster_map.shards(static_cast<int>(options.shard_id)).server_ids();
-  replica.member_ids.assign(member_ids.begin(), member_ids.end());
+  replica.placement = get_placement(options.cluster_map, options.shard_id);
   return replica;
 }
 
@@ -61,6 +60,10 @@ class RoutingShardNode final : public ShardNode {
   }
 
   [[nodiscard]] bool is_leader() const override { return term_ != nullptr; }
+  void begin_shutdown() override { replica_->begin_shutdown(); }
+  [[nodiscard]] bool is_transferring_leadership() const override {
+    return replica_->is_transferring_leadership();
+  }
 
   [[nodiscard]] std::optional<proto::ShardStatus> get_leader_status() const override {
     proto::ClusterStatusRequest request;
@@ -120,12 +123,14 @@ class RoutingShardNode final : public ShardNode {
 
   void close_connection(uint64_t connection_id) {
     const auto element = connections_.extract(connection_id);
-    if (element && element.mapped()->disk_headroom_bytes) {
+    if (element && element.mapped()->replica_server_id) {
+      replica_->suspect_peer(*element.mapped()->replica_server_id);
       report_server_limits();
     }
   }
 
   void handle_message(uint64_t connection_id, proto::Message message) {
+    replica_->send_overdue_keepalives();
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
     const proto::Credential& credential = inbound->connection->get_peer_credential();
     const Requester requester(inbound, message.request_id());

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "model/identifiers.h"
+#include "proto/cluster.pb.h"
+
+namespace epochfs {
+
+inline constexpr uint32_t kMaxServerCount = 256;
+inline constexpr uint32_t kMaxShardCount = 1024;
+inline constexpr uint32_t kMaxEdgesPerSite = 9;
+inline constexpr size_t kMaxClusterNameLength = 63;
+
+// The names of clusters and sites consist of ASCII letters, digits, '-', '_' and '.'.
+[[nodiscard]] bool is_valid_cluster_name(std::string_view name);
+// HOST:PORT with a port from 1 to 65535.
+[[nodiscard]] bool is_valid_address(std::string_view address);
+// Whether it has shards and a lease duration, and each placement lists distinct, known servers.
+[[nodiscard]] bool is_valid_cluster_map(const proto::ClusterMap& map);
+
+[[nodiscard]] bool contains_server(const auto& server_ids, ServerId server_id) {
+  return std::ranges::find(server_ids, server_id) != server_ids.end();
+}
+
+// Includes the forming shards.
+[[nodiscard]] uint32_t count_placements(const proto::ClusterMap& map);
+// `shard_id` is below count_placements(map).
+[[nodiscard]] const proto::ShardPlacement& get_placement(const proto::ClusterMap& map,
+                                                         ShardId shard_id);
+// The shards below this id serve clients.
+[[nodiscard]] uint32_t count_open_shards(const proto::ClusterMap& map);
+
+// The servers that keep a replica: the targets, and then the leaving ones.
+[[nodiscard]] std::vector<ServerId> list_host_ids(const proto::ShardPlacement& placement);
+[[nodiscard]] bool is_hosted_on(const proto::ShardPlacement& placement, ServerId server_id);
+// Whether the server is neither draining nor removed.
+[[nodiscard]] bool is_server_active(const proto::ClusterMap& map, ServerId server_id);
+
+// Returns null if there is no such site.
+[[nodiscard]] const proto::Site* find_site(const proto::ClusterMap& map, std::string_view name);
+
+// Returns `map` with everything that the cluster file still decides taken from `file_map`: the
+// settings, the addresses of the founding servers, and the sites that were never administered.
+[[nodiscard]] proto::ClusterMap apply_cluster_file(proto::ClusterMap map,
+                                                   const proto::ClusterMap& file_map);
+
+}  // namespace epochfs

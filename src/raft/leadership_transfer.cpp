@@ -1,0 +1,39 @@
+#include "raft/leadership_transfer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kMaxDelayTicks = 3000;
+constexpr uint64_t kTimeoutTicks = 10;
+
+}  // namespace
+
+void LeadershipTransfer::advance_tick(std::optional<ServerId> successor_id) {
+  const bool is_changed = std::exchange(successor_id_, successor_id) != successor_id;
+  if (elapsed_ticks_ >= kTimeoutTicks || (is_changed && elapsed_ticks_ > 0)) {
+    PROBE("raft.transfer_failed");
+    elapsed_ticks_ = 0;
+    stable_tick_count_ = 0;
+    delay_ticks_ = std::min(2 * delay_ticks_, kMaxDelayTicks);
+  }
+  stable_tick_count_ = is_changed ? 0 : stable_tick_count_ + 1;
+  is_request_due_ = successor_id && (context_.is_stopping() || stable_tick_count_ >= delay_ticks_);
+  elapsed_ticks_ += is_request_due_ ? 1 : 0;
+}
+
+void LeadershipTransfer::send_request(const FollowerProgress& successor) {
+  const uint64_t last_index = context_.get_log().get_last_index();
+  // Waiting for the commit gives the proposals that are in the log a known outcome.
+  if (is_request_due_ && context_.get_commit_index() == last_index &&
+      successor.get_durable_index() == last_index) {
+    is_request_due_ = false;
+    context_.add_message(*successor_id_).mutable_transfer_request();
+  }
+}
+
+}  // namespace epochfs

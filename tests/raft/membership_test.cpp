@@ -1,0 +1,123 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "raft/replica_group.h"
+
+namespace epochfs {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::UnorderedElementsAre;
+
+proto::ShardMembership get_membership(ReplicaGroup& group) {
+  return group.get_replica(group.wait_for_leader().value()).make_report().membership();
+}
+
+TEST(RaftMembership, GroupMovesToDisjointServersWithItsBatches) {
+  ReplicaGroup group({.spare_count = 3, .replica = make_small_replica_options()});
+  ASSERT_TRUE(group.commit_batches(300));
+  group.move_replicas({5, 4, 3});
+  ASSERT_TRUE(group.commit_batches(300));
+  ASSERT_TRUE(group.wait_for_placement());
+  ASSERT_TRUE(group.get_world().run_until([&] { return group.is_serving(5); }));
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_THAT(get_membership(group).voter_ids(), UnorderedElementsAre(3, 4, 5));
+  EXPECT_EQ(group.get_batch_number(3), 600);
+}
+
+TEST(RaftMembership, LearnerThatCannotCatchUpReplacesNoVoter) {
+  ReplicaGroup group({.spare_count = 1});
+  ASSERT_TRUE(group.commit_batches(3));
+  group.set_message_filter([](ServerId destination, auto& message) {
+    return destination != 3 || !is_bulk_message(message);
+  });
+  group.move_replicas({0, 1, 3});
+  group.get_world().run_for(60s);
+  EXPECT_THAT(get_membership(group).voter_ids(), ElementsAre(0, 1, 2));
+  EXPECT_TRUE(group.is_running(2));
+}
+
+TEST(RaftMembership, LearnerDoesNotCountTowardsCommit) {
+  ReplicaGroup group({.spare_count = 2});
+  ASSERT_TRUE(group.commit_batches(3));
+  group.set_message_filter([](ServerId, proto::RaftMessage& message) {
+    if (message.sender_id() > 2 && message.has_append_reply()) {
+      message.mutable_append_reply()->set_is_verified(false);
+    }
+    return true;
+  });
+  group.move_replicas({0, 3, 4});
+  group.get_world().run_for(10s);
+  ASSERT_EQ(group.get_batch_number(4), 3);
+  group.crash_member(1);
+  group.crash_member(2);
+  group.propose_batch(0, 10, [] { ADD_FAILURE() << "the batch committed without a majority"; });
+  group.get_world().run_for(10s);
+}
+
+TEST(RaftMembership, DeadVoterIsReplaced) {
+  ReplicaGroup group({.spare_count = 1});
+  ASSERT_TRUE(group.commit_batches(3));
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(0);
+  group.move_replicas({3, 1, 2});
+  group.get_world().run_for(20s);
+  EXPECT_THAT(get_membership(group).voter_ids(), ElementsAre(1, 2, 3));
+  group.crash_member(1);
+  EXPECT_TRUE(group.commit_batches(1));
+}
+
+// The old disk's own peers are a complete majority of its membership, and have none of the batches.
+TEST(RaftMembership, OldDiskRecoversFromCurrentMembers) {
+  ReplicaGroup group({.spare_count = 2});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  const ReplicaDisk copy = group.copy_disk(1);
+  group.move_replicas({1, 3, 4});
+  ASSERT_TRUE(group.wait_for_placement());
+  group.crash_member(4);
+  ASSERT_TRUE(group.commit_batches(3));
+  group.crash_all_members();
+  group.replace_disk(1, copy);
+  group.start_member(1);
+  group.start_member(4);
+  group.get_world().run_for(10s);
+  EXPECT_EQ(group.find_leader(), std::nullopt);
+  group.start_member(3);
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(1), 3);
+}
+
+TEST(RaftMembership, OlderPlacementDoesNotRemoveReturnedVoter) {
+  ReplicaGroup group({.spare_count = 1});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.move_replicas({0, 1, 3});
+  ASSERT_TRUE(group.wait_for_placement());
+  const proto::ShardPlacement older_placement = group.get_placement();
+  group.move_replicas({0, 1, 2});
+  ASSERT_TRUE(group.wait_for_placement());
+  group.get_replica(2).set_placement(older_placement);
+  EXPECT_FALSE(group.get_replica(2).is_removed());
+}
+
+TEST(RaftMembership, SnapshotToLearnerIsThrottled) {
+  ReplicaOptions options = make_small_replica_options();
+  options.learner_bytes_per_second = 10 * options.fragment_bytes;
+  ReplicaGroup group({.spare_count = 1, .replica = options});
+  ASSERT_TRUE(group.commit_batches(100, 300));
+  std::vector<Duration> chunk_times;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    if (message.has_snapshot_chunk()) {
+      chunk_times.push_back(group.get_world().get_elapsed_time());
+    }
+    return true;
+  });
+  group.move_replicas({0, 1, 3});
+  ASSERT_TRUE(group.wait_for_placement());
+  ASSERT_GE(chunk_times.size(), 5);
+  EXPECT_GE(chunk_times.back() - chunk_times.front(), (chunk_times.size() - 3) * 90ms);
+}
+
+}  // namespace
+}  // namespace epochfs
