@@ -31,8 +31,9 @@ is reclaiming, because that grant would escape the recall.
 | Wait | Limit |
 |---|---|
 | For the pool, when the shard can serve the required amount alone | 0.5 s |
-| For a session to charge its recalled grant | 5 s |
-| For a shard that does not answer, over both rounds | 15 s |
+| For a session to charge its recalled grant, or for the erasure of deleted objects | 5 s per round |
+| For a shard that does not answer | 10 s per round |
+| For further rounds | See [early refusals](#early-refusals) |
 | For the pool, when the shard cannot serve the required amount | none: a refusal could be wrong |
 
 ## Server capacities
@@ -56,10 +57,25 @@ With grant recalls disabled, the six-writer test and
 `OneWriterFillsItDespiteIdleGrantsOnOtherShards` fail. With a pool that ignores its limit, the test
 process first wrote until it was killed. The write loops now stop at the capacity, and fail.
 
+## Early refusals
+
+One of 323 fills under faults got `ENOSPC` with a reported usage below 70%. That run cannot be
+replayed. Reading the code gave four ways to get there, and the first three are fixed:
+
+1. A round gave up on a holder after 5 s, but a crashed holder keeps its grant for a lease period
+   and its recovery. One speculative grant is up to a quarter of the free space.
+2. A round gave up on a shard without a leader after 10 s, and its idle allowance stayed unused.
+3. A round did not wait for the blocks of a deleted file, which are erased in later steps.
+4. The measurement itself: `statfs` counted a shard that did not answer within 2 s as empty.
+
+Each shard now reports the recalled grants that it still expects, and a silent shard counts with its
+whole allowance. The round is repeated while that sum covers the request and is at least an eighth
+of the used space. Without the second condition, a cut office that holds a few megabytes would turn
+every `ENOSPC` of a really full file system into a wait without end. An active session that charges
+nothing for two lease periods is no longer expected, so a faulty client cannot block writers.
+
 ## Open
 
-- A holder that needs more than 5 s to flush, or is unreachable, keeps its grant, and the request is
-  refused although part of that grant may be idle.
 - A shard returns its allowance only when another one asks. Until then, speculative grants elsewhere
   are smaller than they could be.
 

@@ -24,6 +24,8 @@ class SpaceLedger {
   virtual void consume_grant(SessionId session_id, const Space& charge) = 0;
   // Records that objects, entries and blocks that cost `added` replaced ones that cost `removed`.
   virtual void update_usage(const Space& added, const Space& removed) = 0;
+  // Reports whether deleted objects are still being erased. A space request waits for them.
+  virtual void set_erasure_pending(bool is_pending) = 0;
   virtual void end_session(SessionId session_id) = 0;
 
   [[nodiscard]] virtual Space get_used_space() const = 0;

@@ -149,6 +149,36 @@ TEST_F(SpaceTest, GrantOfAnUnresponsiveHolderIsKeptAndTheRequestRefused) {
   EXPECT_EQ(holder.commit_batch(holder.make_charge(2, make_bytes(200))).rejection(), "");
 }
 
+TEST_F(SpaceTest, RequestWaitsForTheExpiryOfAHolder) {
+  WireSession holder(cluster_, 0);
+  holder.request_space(2, make_bytes(200), make_bytes(200));
+  holder.stop_renewals();
+  EXPECT_EQ(add_session(1).request_space(1, make_bytes(100), make_bytes(100)), make_bytes(100));
+}
+
+TEST_F(SpaceTest, RequestWaitsForTheRecoveryOfAHolder) {
+  WireSession holder(cluster_, 0);
+  holder.set_edge_attachment(true, 1);
+  holder.request_space(2, make_bytes(200), make_bytes(200));
+  holder.stop_renewals();
+  cluster_.cut_site(0);
+  cluster_.get_world().schedule_task(seconds(55), [this] { cluster_.heal_all_cuts(); });
+  EXPECT_EQ(add_session(1).request_space(1, make_bytes(100), make_bytes(100)), make_bytes(100));
+}
+
+TEST(SpaceCapacity, RefusalDoesNotWaitForTheSmallGrantOfAnExpiringHolder) {
+  SimulatedCluster cluster({.server_count = 1, .capacity_bytes = 32 * kMiB});
+  WireSession writer(cluster, 0);
+  writer.acquire_write_leases();
+  writer.request_space(0, {29 * kMiB, 1}, {});
+  ASSERT_EQ(writer.commit_batch(writer.make_creation("file", 28 * 16)).rejection(), "");
+  WireSession holder(cluster, 1);
+  ASSERT_EQ(holder.request_space(1, make_bytes(2), {}), make_bytes(2));
+  holder.stop_renewals();
+  EXPECT_FALSE(writer.request_space(0, make_bytes(2), {}).covers(make_bytes(2)));
+  EXPECT_EQ(cluster.query_session(holder.get_session_id())->phase(), proto::SESSION_PHASE_ACTIVE);
+}
+
 TEST_F(SpaceTest, InodesAreLimitedToOnePerKiB) {
   WireSession& session = add_session(1);
   EXPECT_EQ(session.request_space(1, {0, 256 * kKiB + 1}, {}), Space{});
@@ -212,6 +242,18 @@ TEST(SpaceAvailability, ShardGrantsItsAllowanceWhileThePoolIsDown) {
   session.request_space(1, {}, make_bytes(8));
   cluster.get_server(0).crash_host();
   EXPECT_TRUE(session.request_space(1, make_bytes(12), make_bytes(64)).covers(make_bytes(12)));
+}
+
+TEST(SpaceAvailability, RequestWaitsForTheAllowanceOfAShardThatIsDown) {
+  SimulatedCluster cluster(
+      {.server_count = 2, .replica_count = 1, .capacity_bytes = kCapacityBytes});
+  WireSession holder(cluster, 0);
+  holder.request_space(1, make_bytes(200), make_bytes(200));
+  holder.close_session();
+  WireSession session(cluster, 0);
+  cluster.get_server(1).crash_host();
+  cluster.get_world().schedule_task(seconds(30), [&] { cluster.get_server(1).restart_host(); });
+  EXPECT_EQ(session.request_space(0, make_bytes(100), make_bytes(100)), make_bytes(100));
 }
 
 TEST(SpaceAvailability, RefusalDoesNotWaitForAShardThatIsDown) {

@@ -73,11 +73,13 @@ void OrphanCollector::schedule_step() {
     return;
   }
   is_step_scheduled_ = true;
+  ledger_.set_erasure_pending(true);
   context_.run_after_commit(lifetime_.guard_callback([this] {
     Space cost = destroy_unleased_orphans();
     cost += erase_garbage_blocks();
     ledger_.update_usage({}, cost);
     is_step_scheduled_ = false;
+    ledger_.set_erasure_pending(false);
     schedule_step();
   }));
 }

@@ -20,9 +20,15 @@ void PoolClient::start_exchange(const Demand& demand) {
         call_.reset();
         completed_number_ = started_number_;
         accounts_.raise_borrowed_total(decode_space(reply.allowance().lent_total()));
-        available_ = decode_space(reply.allowance().available());
+        last_reply_ = reply.allowance();
         on_exchange_completed_();
       });
+}
+
+Space PoolClient::get_allowance(ShardId shard_id) const {
+  return std::cmp_less(shard_id, last_reply_.allowances_size())
+             ? decode_space(last_reply_.allowances(static_cast<int>(shard_id)))
+             : Space{};
 }
 
 void PoolClient::set_server_capacities(const std::vector<uint64_t>& capacity_bytes) {

@@ -38,14 +38,16 @@ class PoolClient {
 
   void set_server_capacities(const std::vector<uint64_t>& capacity_bytes);
   // What the pool could lend at the last exchange.
-  [[nodiscard]] Space get_available_space() const { return available_; }
+  [[nodiscard]] Space get_available_space() const { return decode_space(last_reply_.available()); }
+  // What the pool had lent to `shard_id` at the last exchange.
+  [[nodiscard]] Space get_allowance(ShardId shard_id) const;
 
  private:
   ShardContext& context_;
   SpaceAccounts& accounts_;
   Task on_exchange_completed_;
   std::vector<uint64_t> server_capacity_bytes_;
-  Space available_;
+  proto::AllowanceReply last_reply_;
   uint64_t requested_number_ = 0;
   uint64_t started_number_ = 0;
   uint64_t completed_number_ = 0;

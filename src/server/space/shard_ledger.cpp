@@ -87,9 +87,15 @@ void ShardLedger::update_usage(const Space& added, const Space& removed) {
   schedule_update();
 }
 
+void ShardLedger::set_erasure_pending(bool is_pending) {
+  reclaimer_.set_erasure_pending(is_pending);
+  schedule_update();
+}
+
 void ShardLedger::end_session(SessionId session_id) {
   std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.session_id == session_id; });
   accounts_.erase_grant(session_id);
+  reclaimer_.forget_holder(session_id);
   schedule_update();
 }
 
@@ -248,14 +254,22 @@ void ShardLedger::start_round(Reclaimed target) {
   request.set_may_recall_grants(target == Reclaimed::kGrants);
   *request.mutable_shortfall() = encode_space(required - get_obtainable_space());
   round_target_ = target;
-  round_ = std::make_unique<ReclaimRound>(context_, request, [this] { handle_round_progress(); });
+  round_ =
+      std::make_unique<ReclaimRound>(context_, pool_, request, [this] { handle_round_progress(); });
 }
 
 void ShardLedger::handle_round_progress() {
-  const bool is_exhaustive = round_->is_finished() && !round_->has_pending_recalls();
+  const bool is_exhaustive = round_->is_finished() && !round_->may_return_more();
   for (Waiter& waiter : waiters_) {
     waiter.exchange_number = pool_.request_exchange();
-    if (is_exhaustive && waiter.is_in_round) {
+    if (!is_exhaustive || !waiter.is_in_round) {
+      continue;
+    }
+    if (round_target_ == Reclaimed::kGrants &&
+        round_->is_space_expected(get_required_space(waiter) - get_obtainable_space())) {
+      PROBE("space.round_repeated");
+      waiter.reclaimed = Reclaimed::kAllowances;
+    } else {
       waiter.reclaimed = std::max(waiter.reclaimed, round_target_);
     }
   }

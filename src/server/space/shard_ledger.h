@@ -17,7 +17,8 @@
 namespace epochfs {
 
 // Serves a space request from the shard's free space, else from the pool, else from the idle
-// allowances of all shards, else from the idle grants of all sessions. Only then is it refused.
+// allowances of all shards, else from the idle grants of all sessions. Only then is it refused,
+// unless shards or sessions that are temporarily unavailable hold much of the capacity.
 class ShardLedger final : public SpaceLedger {
  public:
   explicit ShardLedger(ShardContext& context);
@@ -32,6 +33,7 @@ class ShardLedger final : public SpaceLedger {
   [[nodiscard]] Space get_unused_grant(SessionId session_id) const override;
   void consume_grant(SessionId session_id, const Space& charge) override;
   void update_usage(const Space& added, const Space& removed) override;
+  void set_erasure_pending(bool is_pending) override;
   void end_session(SessionId session_id) override;
   [[nodiscard]] Space get_used_space() const override { return accounts_.get_used_space(); }
   [[nodiscard]] Space get_granted_space() const override { return accounts_.get_granted_space(); }

@@ -58,6 +58,9 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
   records_.put_record(encode_record_key(RecordPrefix::kSpacePool), record_.SerializeAsString());
   *reply.mutable_allowance()->mutable_lent_total() = encode_space(lent_total);
   *reply.mutable_allowance()->mutable_available() = encode_space(get_available_space(shard_id));
+  for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
+    *reply.mutable_allowance()->add_allowances() = encode_space(get_allowance(other_id));
+  }
   return reply;
 }
 

@@ -1,5 +1,6 @@
 #include "server/space/space_reclaimer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -8,6 +9,8 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kRecallInterval = std::chrono::seconds(1);
+// An active session that charges nothing for this many lease periods is not expected to do so.
+constexpr int kMaxIgnoredLeasePeriodCount = 2;
 
 }  // namespace
 
@@ -35,7 +38,8 @@ void SpaceReclaimer::serve_requests() {
     }
     if (request->exchange_number && pool_.is_completed(*request->exchange_number)) {
       proto::PeerReply reply;
-      reply.mutable_reclaim()->set_has_pending_recalls(!request->recalled_totals.empty());
+      *reply.mutable_reclaim() = std::move(request->reply);
+      *reply.mutable_reclaim()->mutable_used() = encode_space(accounts_.get_used_space());
       request->responder(std::move(reply));
       request = requests_.erase(request);
     } else {
@@ -53,14 +57,44 @@ void SpaceReclaimer::update_request(Request& request) {
     const SpaceAccounts::Grant grant = accounts_.get_grant(element.first);
     return grant.get_unused_space() == Space{} || grant.charged_total.covers(element.second);
   });
-  if (!request.recalled_totals.empty() && context_.get_runtime().get_time() >= request.deadline) {
+  const bool is_late = context_.get_runtime().get_time() >= request.deadline;
+  if (is_late && !request.recalled_totals.empty()) {
     PROBE("space.recall_timeout");
+    *request.reply.mutable_expected() = encode_space(get_expected_space(request));
     request.recalled_totals.clear();
   }
-  if (request.recalled_totals.empty() ||
+  const bool may_return_more = !request.recalled_totals.empty() || is_erasure_pending_;
+  if (!may_return_more || is_late ||
       accounts_.get_returned_total().covers(request.target_returned_total)) {
+    request.reply.set_may_return_more(may_return_more);
     request.exchange_number = pool_.request_exchange();
   }
+}
+
+void SpaceReclaimer::record_delivery(SessionId session_id, bool is_active) {
+  const TimePoint now = context_.get_runtime().get_time();
+  const Space charged_total = accounts_.get_grant(session_id).charged_total;
+  const auto [element, is_new] = holders_.try_emplace(session_id);
+  Holder& holder = element->second;
+  if (is_new || !is_active || holder.charged_total != charged_total) {
+    holder = {.charged_total = charged_total, .report_time = now};
+  }
+  holder.ignored_duration +=
+      std::min(now - std::exchange(holder.report_time, now), kRecallInterval);
+}
+
+Space SpaceReclaimer::get_expected_space(const Request& request) const {
+  const Duration ignore_limit =
+      kMaxIgnoredLeasePeriodCount *
+      std::chrono::milliseconds(context_.get_cluster_map().lease_duration_ms());
+  Space expected;
+  for (const auto& [session_id, granted_total] : request.recalled_totals) {
+    const auto holder = holders_.find(session_id);
+    if (holder == holders_.end() || holder->second.ignored_duration < ignore_limit) {
+      expected += accounts_.get_grant(session_id).get_unused_space();
+    }
+  }
+  return expected;
 }
 
 void SpaceReclaimer::send_recalls() {
@@ -96,7 +130,10 @@ void SpaceReclaimer::send_recall(SessionId session_id, const Space& granted_tota
                           [this, session_id](const proto::PeerReply& reply) {
                             if (reply.notify().is_session_ended()) {
                               accounts_.erase_grant(session_id);
+                              forget_holder(session_id);
                               on_changed_();
+                            } else if (accounts_.get_grants().contains(session_id)) {
+                              record_delivery(session_id, !reply.notify().is_session_expired());
                             }
                           });
 }

@@ -34,6 +34,8 @@ class SpaceReclaimer {
                    const std::set<SessionId>& waiting_session_ids);
   // Must be called after each change to the accounts and each exchange with the pool.
   void serve_requests();
+  void set_erasure_pending(bool is_pending) { is_erasure_pending_ = is_pending; }
+  void forget_holder(SessionId session_id) { holders_.erase(session_id); }
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
 
  private:
@@ -44,9 +46,19 @@ class SpaceReclaimer {
     std::map<SessionId, Space> recalled_totals;  // The granted totals that are not yet charged.
     // Set once the request waits only for this exchange with the pool.
     std::optional<uint64_t> exchange_number;
+    proto::ReclaimReply reply;
+  };
+
+  // How a session has reacted to recalls since its last charge.
+  struct Holder {
+    Space charged_total;
+    Duration ignored_duration{};  // Counts only while its coordinator reports it as active.
+    TimePoint report_time;
   };
 
   void update_request(Request& request);
+  void record_delivery(SessionId session_id, bool is_active);
+  [[nodiscard]] Space get_expected_space(const Request& request) const;
   void send_recalls();
   void send_recall(SessionId session_id, const Space& granted_total);
 
@@ -56,6 +68,8 @@ class SpaceReclaimer {
   Task on_changed_;
   std::list<Request> requests_;
   std::map<SessionId, std::unique_ptr<PeerCall>> recall_calls_;
+  std::map<SessionId, Holder> holders_;
+  bool is_erasure_pending_ = false;
   Timer repeat_timer_;
 };
 
