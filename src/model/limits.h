@@ -24,6 +24,8 @@ inline constexpr uint64_t kMaxExtendedAttributeBytes = 128 * kKiB;
 inline constexpr uint32_t kModeMask = 07777;
 
 inline constexpr uint64_t kMaxChangeSetBytes = 48 * kMiB;
+// A session may always have uncommitted batches of this total size in flight without a credit.
+inline constexpr uint64_t kMinStandingCreditBytes = 64 * kKiB;
 // Limit on the stored data that one ReadBlocksRequest may cover; a larger request fails.
 inline constexpr uint64_t kMaxReadBytes = 16 * kMiB;
 // Limit on the objects and entries in one grant.

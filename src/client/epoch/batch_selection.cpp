@@ -4,6 +4,12 @@
 #include <iterator>
 
 namespace epochfs {
+namespace {
+
+// A shard applies a batch in one task, and takes a few milliseconds for this many mutations.
+constexpr uint64_t kPreferredMutationCount = 8192;
+
+}  // namespace
 
 size_t select_batch_length(const Backlog::Epochs& epochs,
                            const Backlog::Epochs::const_iterator& first,
@@ -15,8 +21,11 @@ size_t select_batch_length(const Backlog::Epochs& epochs,
                                  &SealedEpoch::end_offset_bytes);
     return std::max<std::ptrdiff_t>(end - first, 1);
   };
-  const std::ptrdiff_t preferred_length =
-      std::min(last_due - first + 1, count_epochs_within(max_batch_bytes / 4));
+  const auto mutation_end = std::ranges::lower_bound(
+      first + 1, epochs.end(), first->first_sequence + kPreferredMutationCount, {},
+      &SealedEpoch::last_sequence);
+  const std::ptrdiff_t preferred_length = std::min(
+      {last_due - first + 1, count_epochs_within(max_batch_bytes / 4), mutation_end - first});
   const std::ptrdiff_t max_length = count_epochs_within(max_batch_bytes);
 
   // From the newest epoch backwards: the nearest clean cut at or below the preferred length wins,

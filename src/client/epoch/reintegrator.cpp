@@ -40,6 +40,7 @@ Reintegrator::Reintegrator(SessionContext& context, const Backlog& backlog, Hand
     : context_(context),
       backlog_(backlog),
       handlers_(std::move(handlers)),
+      sender_(context),
       fold_timer_(context.runtime) {}
 
 void Reintegrator::request_flush(Sequence sequence) {
@@ -124,11 +125,8 @@ void Reintegrator::send_batch(Sequence first_sequence, std::string change_set) {
   if (batch == batches_.end()) {
     return;
   }
-  proto::Message request;
-  request.mutable_commit_request()->set_session_id(context_.session_id);
-  request.mutable_commit_request()->set_change_set(std::move(change_set));
-  batch->request_id = context_.link.send_request(
-      std::move(request), Channel::kBulk,
+  sender_.send_batch(
+      first_sequence, std::move(change_set),
       [this, batch = *batch](const proto::Message& reply) { receive_reply(batch, reply); });
 }
 
@@ -136,7 +134,7 @@ void Reintegrator::receive_reply(const Batch& batch, const proto::Message& reply
   const Sequence committed_sequence =
       std::min(reply.commit_reply().committed_sequence(), backlog_.get_sealed_sequence());
   while (!batches_.empty() && batches_.front().last_sequence <= committed_sequence) {
-    context_.link.abandon_request(batches_.front().request_id);
+    sender_.abandon_batch(batches_.front().first_sequence);
     batches_.pop_front();
   }
   sent_sequence_ = std::max(sent_sequence_, committed_sequence);
@@ -154,7 +152,7 @@ void Reintegrator::handle_rejection(const Batch& batch, const std::string& reaso
   spdlog::error("the batch of sequences {} to {} was rejected: {}", batch.first_sequence,
                 batch.last_sequence, reason);
   for (const Batch& abandoned : std::exchange(batches_, {})) {
-    context_.link.abandon_request(abandoned.request_id);
+    sender_.abandon_batch(abandoned.first_sequence);
   }
   folds_.cancel_callbacks();
   last_unfolded_sequence_ = std::max(last_unfolded_sequence_, sent_sequence_);

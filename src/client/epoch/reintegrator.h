@@ -8,6 +8,7 @@
 
 #include "base/lifetime.h"
 #include "client/epoch/backlog.h"
+#include "client/epoch/batch_sender.h"
 #include "client/session_context.h"
 #include "runtime/timer.h"
 
@@ -36,7 +37,6 @@ class Reintegrator {
     Sequence first_sequence = 0;
     Sequence last_sequence = 0;
     size_t epoch_count = 0;
-    uint64_t request_id = 0;  // 0 while it is being folded.
   };
   using EpochIterator = Backlog::Epochs::const_iterator;
 
@@ -50,6 +50,7 @@ class Reintegrator {
   SessionContext& context_;
   const Backlog& backlog_;
   Handlers handlers_;
+  BatchSender sender_;
   std::deque<Batch> batches_;  // In flight, oldest first.
   Sequence sent_sequence_ = 0;
   Sequence flush_sequence_ = 0;

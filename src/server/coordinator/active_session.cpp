@@ -13,6 +13,13 @@ constexpr size_t kMaxRefusedRenewalCount = 1024;
 // A notification beyond this limit is delivered when its shard repeats it.
 constexpr size_t kMaxUndeliveredNotificationCount = 1024;
 
+// Whether another session waits for the flush that `notification` causes.
+bool has_other_waiter(const proto::ShardNotification& notification) {
+  const SessionId waiter_id = notification.recall().waiter_session_id();
+  return notification.has_space_recall() ||
+         (waiter_id != 0 && waiter_id != notification.session_id());
+}
+
 }  // namespace
 
 ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTracker& recalls,
@@ -51,8 +58,11 @@ void ActiveSession::renew_lease(const Requester& requester) {
 void ActiveSession::forward_notification(const proto::ShardNotification& notification) {
   const RecallTracker::RecallId recall_id{notification.shard_id(),
                                           notification.recall().generation()};
-  if (committer_.is_validating()) {
-    // The client is not responsible for the time that other shards take.
+  if (has_other_waiter(notification)) {
+    commit_queue_.promote_backlog();
+  }
+  if (commit_queue_.has_ready_batch()) {
+    // The client is not responsible for the time that the servers take.
     recalls_.record_progress(get_time());
   }
   if (notification.has_recall() &&

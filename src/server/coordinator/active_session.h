@@ -21,8 +21,8 @@ class ActiveSession {
   ActiveSession(SessionContext& session, Outbox& outbox, RecallTracker& recalls, Task on_expired);
 
   void renew_lease(const Requester& requester);
-  void handle_commit_request(const proto::CommitRequest& request, const Requester& requester) {
-    commit_queue_.handle_request(request, requester);
+  void handle_commit_request(proto::CommitRequest request, const Requester& requester) {
+    commit_queue_.handle_request(std::move(request), requester);
   }
   void handle_shard_request(proto::ShardRequest request, const Requester& requester) {
     relay_.handle_request(std::move(request), requester);

@@ -12,6 +12,13 @@ namespace epochfs {
 // The non-empty parts of a batch. Each carries the sequence numbers of the batch.
 using BatchParts = std::map<ShardId, proto::ChangeSet>;
 
+struct SequenceRange {
+  Sequence first = 0;
+  Sequence last = 0;
+};
+
+// Returns the sequence numbers that parse_batch would, without parsing the objects.
+[[nodiscard]] Result<SequenceRange> read_batch_sequences(const std::string& data);
 // Fails if `data` is too large, is not a ChangeSet, or has no valid range of sequence numbers.
 [[nodiscard]] Result<proto::ChangeSet> parse_batch(const std::string& data);
 

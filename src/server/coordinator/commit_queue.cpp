@@ -3,23 +3,41 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "server/coordinator/flow_control.h"
 
 namespace epochfs {
 namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint64_t kBatchOverheadBytes = kKiB;
+// A session commits batches of this total size in one task without waiting for a turn.
+constexpr uint64_t kMaxImmediateBytes = 32 * kKiB;
 
 }  // namespace
 
-void CommitQueue::handle_request(const proto::CommitRequest& request, const Requester& requester) {
-  Result<proto::ChangeSet> change_set = parse_batch(request.change_set());
-  if (!change_set) {
+CommitQueue::CommitQueue(SessionContext& session, BatchCommitter& committer,
+                         std::function<void(bool is_committed)> on_batch_finished)
+    : session_(session),
+      flow_control_(session.flow_control),
+      committer_(committer),
+      on_batch_finished_(std::move(on_batch_finished)) {
+  flow_control_.credits.add_session(session.get_session_id(), session.record.site_name());
+}
+
+CommitQueue::~CommitQueue() {
+  flow_control_.scheduler.cancel_turn(session_.get_session_id());
+  flow_control_.credits.remove_session(session_.get_session_id());
+}
+
+void CommitQueue::handle_request(proto::CommitRequest request, const Requester& requester) {
+  const Result<SequenceRange> sequences = read_batch_sequences(request.change_set());
+  if (!sequences) {
     send_reply_after_commit(session_.leader, requester,
-                            make_reply(tl::unexpected(change_set.error())));
+                            make_reply(tl::unexpected(sequences.error())));
     return;
   }
-  const BatchKey key{change_set->first_sequence(), requester.get_request_id()};
+  flow_control_.credits.record_arrival(session_.get_session_id(), sequences->first);
+  const BatchKey key{sequences->first, requester.get_request_id()};
   if (!batches_.contains(key)) {
     const uint64_t size_bytes = request.change_set().size() + kBatchOverheadBytes;
     const bool unblocks_queue = is_ready(key.first) && !has_ready_batch();
@@ -28,46 +46,77 @@ void CommitQueue::handle_request(const proto::CommitRequest& request, const Requ
       requester.close_connection();
       return;
     }
-    batches_[key] = {.change_set = std::move(*change_set), .size_bytes = size_bytes};
+    batches_[key] = {.change_set = std::move(*request.mutable_change_set()),
+                     .last_sequence = sequences->last,
+                     .size_bytes = size_bytes};
     queued_bytes_ += size_bytes;
   }
   batches_[key].requesters.add_requester(requester);
   commit_ready_batches();
 }
 
-void CommitQueue::answer_all_requests(const proto::Message& reply) {
-  for (auto& [key, batch] : batches_) {
-    send_reply_after_commit(session_.leader, std::move(batch.requesters), reply);
-  }
-}
-
-bool CommitQueue::is_ready(Sequence first_sequence) const {
-  return first_sequence <= session_.get_committed_sequence() + 1;
+void CommitQueue::promote_backlog() {
+  flow_control_.credits.record_recall(session_.get_session_id());
+  flow_control_.scheduler.make_turn_urgent(session_.get_session_id());
 }
 
 bool CommitQueue::has_ready_batch() const {
   return !batches_.empty() && is_ready(batches_.begin()->first.first);
 }
 
+void CommitQueue::answer_all_requests(const proto::Message& reply) {
+  for (auto& [key, batch] : batches_) {
+    send_reply_after_commit(session_.leader, std::move(batch.requesters), reply);
+  }
+  flow_control_.credits.answer_all_requests(session_.get_session_id(), reply);
+}
+
+bool CommitQueue::is_ready(Sequence first_sequence) const {
+  return first_sequence <= session_.get_committed_sequence() + 1;
+}
+
 void CommitQueue::commit_ready_batches() {
-  while (!committer_.is_validating() && !batches_.empty()) {
+  const SessionId session_id = session_.get_session_id();
+  uint64_t immediate_bytes = 0;
+  while (!is_awaiting_turn_ && !committer_.is_validating() && !batches_.empty()) {
     const BatchKey key = batches_.begin()->first;
-    proto::ChangeSet& change_set = batches_.begin()->second.change_set;
-    if (change_set.last_sequence() <= session_.get_committed_sequence()) {
+    const Batch& batch = batches_.begin()->second;
+    if (batch.last_sequence <= session_.get_committed_sequence()) {
       PROBE("coordinator.duplicate_batch");
       answer_batch(key, {});
-    } else if (is_ready(key.first)) {
-      const auto on_done = [this, key](const Result<void>& result) {
-        finish_commit(key, result);
-        commit_ready_batches();
-      };
-      if (const auto result = committer_.commit_batch(std::move(change_set), on_done)) {
-        finish_commit(key, *result);
-      }
-    } else {
+    } else if (!is_ready(key.first)) {
       PROBE("coordinator.batch_out_of_order");
-      return;
+      break;
+    } else if (immediate_bytes + batch.size_bytes <= kMaxImmediateBytes) {
+      immediate_bytes += batch.size_bytes;
+      start_commit(key);
+    } else {
+      PROBE("coordinator.batch_awaits_turn");
+      is_awaiting_turn_ = true;
+      flow_control_.scheduler.request_turn(
+          session_id, batch.size_bytes, flow_control_.credits.is_recalled(session_id), [this, key] {
+            is_awaiting_turn_ = false;
+            start_commit(key);
+            commit_ready_batches();
+          });
     }
+  }
+  flow_control_.credits.update_queue(session_id, queued_bytes_,
+                                     has_ready_batch() ? 0 : session_.get_committed_sequence() + 1);
+}
+
+void CommitQueue::start_commit(const BatchKey& key) {
+  Result<proto::ChangeSet> change_set = parse_batch(std::exchange(batches_.at(key).change_set, {}));
+  if (!change_set) {
+    finish_commit(key, tl::unexpected(change_set.error()));
+    return;
+  }
+  const auto on_done = [this, key](const Result<void>& result) {
+    finish_commit(key, result);
+    commit_ready_batches();
+  };
+  if (const auto result = committer_.commit_batch(*std::move(change_set), on_done)) {
+    finish_commit(key, *result);
   }
 }
 
@@ -91,6 +140,8 @@ void CommitQueue::answer_batch(BatchKey key, const Result<void>& result) {
 proto::Message CommitQueue::make_reply(const Result<void>& result) const {
   proto::Message reply;
   reply.mutable_commit_reply()->set_committed_sequence(session_.get_committed_sequence());
+  reply.mutable_commit_reply()->set_standing_credit_bytes(
+      flow_control_.credits.get_standing_credit_bytes());
   if (!result) {
     reply.mutable_commit_reply()->set_rejection(result.error().message);
   }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <string>
 #include <utility>
 
 #include "server/coordinator/batch_committer.h"
@@ -11,41 +12,49 @@
 
 namespace epochfs {
 
-// Puts the CommitRequests of an active session in order, commits them and answers them. The
-// successors of a rejected batch wait until the client replaces it or the session ends.
+// Puts the CommitRequests of an active session in order, commits them and answers them. A small
+// batch commits at once, and a large one in a turn of the shard's CommitScheduler. The successors
+// of a rejected batch wait until the client replaces it or the session ends.
 class CommitQueue {
  public:
   // `on_batch_finished` runs between batches, with whether the watermark advanced.
   CommitQueue(SessionContext& session, BatchCommitter& committer,
-              std::function<void(bool is_committed)> on_batch_finished)
-      : session_(session),
-        committer_(committer),
-        on_batch_finished_(std::move(on_batch_finished)) {}
+              std::function<void(bool is_committed)> on_batch_finished);
+  CommitQueue(const CommitQueue&) = delete;
+  CommitQueue& operator=(const CommitQueue&) = delete;
+  ~CommitQueue();
 
-  void handle_request(const proto::CommitRequest& request, const Requester& requester);
-  // Sends `reply` for every batch in the queue, which must not be used afterwards.
+  void handle_request(proto::CommitRequest request, const Requester& requester);
+  // Moves the session's backlog ahead of those that nobody waits for.
+  void promote_backlog();
+  // Whether the next batch has arrived, so that the session waits only for servers.
+  [[nodiscard]] bool has_ready_batch() const;
+  // Sends `reply` for every batch and credit request. The queue must not be used afterwards.
   void answer_all_requests(const proto::Message& reply);
 
  private:
   struct Batch {
-    proto::ChangeSet change_set;  // Moved out when its commit starts.
+    std::string change_set;  // Serialized. Moved out when its commit starts.
+    Sequence last_sequence = 0;
     uint64_t size_bytes = 0;
     RequesterGroup requesters;
   };
   using BatchKey = std::pair<Sequence, uint64_t>;  // first_sequence and request_id.
 
   [[nodiscard]] bool is_ready(Sequence first_sequence) const;
-  [[nodiscard]] bool has_ready_batch() const;
   void commit_ready_batches();
+  void start_commit(const BatchKey& key);
   void finish_commit(const BatchKey& key, const Result<void>& result);
   void answer_batch(BatchKey key, const Result<void>& result);
   [[nodiscard]] proto::Message make_reply(const Result<void>& result) const;
 
   SessionContext& session_;
+  FlowControl& flow_control_;
   BatchCommitter& committer_;
   std::function<void(bool)> on_batch_finished_;
   std::map<BatchKey, Batch> batches_;
   uint64_t queued_bytes_ = 0;
+  bool is_awaiting_turn_ = false;
 };
 
 }  // namespace epochfs

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "server/coordinator/flow_control.h"
 #include "server/coordinator/session_edges.h"
 
 namespace epochfs {
@@ -29,7 +30,10 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
         active_->renew_lease(requester);
         return;
       case proto::Message::kCommitRequest:
-        active_->handle_commit_request(message.commit_request(), requester);
+        active_->handle_commit_request(std::move(*message.mutable_commit_request()), requester);
+        return;
+      case proto::Message::kCreditRequest:
+        session_.flow_control.credits.handle_request(message.credit_request(), requester);
         return;
       case proto::Message::kShardRequest:
         active_->handle_shard_request(std::move(*message.mutable_shard_request()), requester);

@@ -29,6 +29,8 @@ std::optional<SessionId> get_session_id(const proto::Message& message) {
       return message.set_edge_attachment().session_id();
     case proto::Message::kCommitRequest:
       return message.commit_request().session_id();
+    case proto::Message::kCreditRequest:
+      return message.credit_request().session_id();
     case proto::Message::kShardRequest:
       return message.shard_request().session_id();
     default:
@@ -56,7 +58,8 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant)
                   context.get_records(), encode_record_key(RecordPrefix::kCoordinator))
                   .value_or(proto::CoordinatorRecord())),
       edge_discarder_(context),
-      revocations_(context, [this] { expire_revoked_sessions(); }) {
+      revocations_(context, [this] { expire_revoked_sessions(); }),
+      flow_control_(context) {
   std::vector<proto::SessionRecord> records;
   scan_message_records<proto::SessionRecord>(context.get_records(), RecordPrefix::kSession,
                                              [&](proto::SessionRecord record) {
@@ -155,7 +158,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   record_.set_last_session_number(record_.last_session_number() + 1);
   context_.get_records().put_record(encode_record_key(RecordPrefix::kCoordinator),
                                     record_.SerializeAsString());
-  SessionContext session{context_, participant_};
+  SessionContext session{context_, participant_, flow_control_};
   proto::SessionState& state = *session.record.mutable_state();
   state.set_session_id(make_id(context_.get_shard_id(), record_.last_session_number()));
   state.set_phase(proto::SESSION_PHASE_ACTIVE);
@@ -253,7 +256,8 @@ void Coordinator::expire_revoked_sessions() {
 
 void Coordinator::add_session(proto::SessionRecord record) {
   const SessionId session_id = record.state().session_id();
-  sessions_.try_emplace(session_id, SessionContext{context_, participant_, std::move(record)},
+  sessions_.try_emplace(session_id,
+                        SessionContext{context_, participant_, flow_control_, std::move(record)},
                         [this, session_id] { replace_session_with_outcome(session_id); });
 }
 

@@ -8,6 +8,7 @@
 #include "server/coordinator/coordinated_session.h"
 #include "server/coordinator/edge_discarder.h"
 #include "server/coordinator/evicted_epoch_query.h"
+#include "server/coordinator/flow_control.h"
 #include "server/coordinator/revocation_list.h"
 #include "server/coordinator/status_query.h"
 #include "server/leader_context.h"
@@ -54,6 +55,7 @@ class Coordinator {
   proto::CoordinatorRecord record_;
   EdgeDiscarder edge_discarder_;
   RevocationList revocations_;
+  FlowControl flow_control_;
   std::map<SessionId, CoordinatedSession> sessions_;
   std::map<uint64_t, StatusQuery> status_queries_;
   std::map<uint64_t, EvictedEpochQuery> epoch_queries_;

@@ -8,10 +8,13 @@
 
 namespace epochfs {
 
+struct FlowControl;
+
 // What the components of one session share.
 struct SessionContext {
   LeaderContext& leader;
   Participant& home_participant;
+  FlowControl& flow_control;
   proto::SessionRecord record;
 
   [[nodiscard]] SessionId get_session_id() const { return record.state().session_id(); }

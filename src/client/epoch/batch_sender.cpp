@@ -1,0 +1,67 @@
+#include "client/epoch/batch_sender.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+
+void BatchSender::send_batch(Sequence first_sequence, std::string change_set,
+                             ShardLink::ReplyHandler on_reply) {
+  Batch& batch = batches_[first_sequence];
+  batch = {.change_set = std::move(change_set), .on_reply = std::move(on_reply)};
+  if (used_standing_bytes_ + batch.change_set.size() > standing_credit_bytes_) {
+    request_credit(first_sequence, batch);
+    return;
+  }
+  batch.standing_bytes = batch.change_set.size();
+  used_standing_bytes_ += batch.standing_bytes;
+  request_commit(first_sequence, batch);
+}
+
+void BatchSender::abandon_batch(Sequence first_sequence) {
+  if (const auto batch = batches_.extract(first_sequence)) {
+    context_.link.abandon_request(batch.mapped().request_id);
+    used_standing_bytes_ -= batch.mapped().standing_bytes;
+  }
+}
+
+void BatchSender::request_credit(Sequence first_sequence, Batch& batch) {
+  PROBE("client.credit_requested");
+  proto::Message message;
+  proto::CreditRequest& request = *message.mutable_credit_request();
+  request.set_session_id(context_.session_id);
+  request.set_first_sequence(first_sequence);
+  request.set_size_bytes(batch.change_set.size());
+  request.set_round_trip_us(min_round_trip_ / std::chrono::microseconds(1));
+  batch.request_time = context_.runtime.get_time();
+  batch.request_id = context_.link.send_request(
+      std::move(message), Channel::kControl, [this, first_sequence, &batch](const proto::Message&) {
+        record_reply(batch);
+        request_commit(first_sequence, batch);
+      });
+}
+
+void BatchSender::request_commit(Sequence first_sequence, Batch& batch) {
+  proto::Message message;
+  message.mutable_commit_request()->set_session_id(context_.session_id);
+  message.mutable_commit_request()->set_change_set(std::move(batch.change_set));
+  batch.request_time = context_.runtime.get_time();
+  batch.request_id = context_.link.send_request(
+      std::move(message), Channel::kBulk, [this, first_sequence, &batch](proto::Message reply) {
+        record_reply(batch);
+        standing_credit_bytes_ =
+            std::max(reply.commit_reply().standing_credit_bytes(), kMinStandingCreditBytes);
+        const ShardLink::ReplyHandler on_reply = std::move(batch.on_reply);
+        abandon_batch(first_sequence);
+        on_reply(std::move(reply));
+      });
+}
+
+void BatchSender::record_reply(const Batch& batch) {
+  const Duration duration = context_.runtime.get_time() - batch.request_time;
+  min_round_trip_ = min_round_trip_ == Duration{} ? duration : std::min(min_round_trip_, duration);
+}
+
+}  // namespace epochfs

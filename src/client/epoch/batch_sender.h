@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "client/session_context.h"
+#include "model/limits.h"
+
+namespace epochfs {
+
+// Sends batches to the coordinator: at once within the session's standing credit, and otherwise
+// after the coordinator has issued a credit for the batch.
+class BatchSender {
+ public:
+  explicit BatchSender(SessionContext& context) : context_(context) {}
+
+  // `on_reply` receives the answer to the CommitRequest. It may destroy this object.
+  void send_batch(Sequence first_sequence, std::string change_set,
+                  ShardLink::ReplyHandler on_reply);
+  // Drops the handler of the batch, if it has one. The coordinator may still commit it.
+  void abandon_batch(Sequence first_sequence);
+
+ private:
+  struct Batch {
+    std::string change_set;  // Moved out when it is sent.
+    ShardLink::ReplyHandler on_reply;
+    uint64_t request_id = 0;  // Of the request for its credit, then of that for its commit.
+    uint64_t standing_bytes = 0;
+    TimePoint request_time;
+  };
+
+  void request_credit(Sequence first_sequence, Batch& batch);
+  void request_commit(Sequence first_sequence, Batch& batch);
+  void record_reply(const Batch& batch);
+
+  SessionContext& context_;
+  std::map<Sequence, Batch> batches_;  // By first sequence.
+  uint64_t standing_credit_bytes_ = kMinStandingCreditBytes;
+  uint64_t used_standing_bytes_ = 0;
+  Duration min_round_trip_{};  // 0 before the first reply.
+};
+
+}  // namespace epochfs

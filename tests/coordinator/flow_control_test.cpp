@@ -1,0 +1,178 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "coordinator/cluster_helpers.h"
+#include "coordinator/wire_session.h"
+#include "server/coordinator/link_window.h"
+
+namespace epochfs {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr uint64_t kBlocksPerMiB = 16;
+
+uint64_t send_credit_request(WireSession& session, Sequence first_sequence) {
+  proto::Message message;
+  proto::CreditRequest& request = *message.mutable_credit_request();
+  request.set_session_id(session.get_session_id());
+  request.set_first_sequence(first_sequence);
+  request.set_size_bytes(kMiB);
+  return session.get_link().send_request(message);
+}
+
+// Both sessions are in one site, and `first_` holds a credit that fills the window of its link.
+class Credits : public testing::Test {
+ protected:
+  Credits() {
+    first_.prepare_creations();
+    EXPECT_TRUE(
+        first_.get_link().wait_for_reply(send_credit_request(first_, 1)).has_credit_reply());
+  }
+
+  bool is_answered_within(WireSession& session, uint64_t request_id, Duration duration) {
+    cluster_.run_for(duration);
+    return session.get_link().has_reply(request_id);
+  }
+
+  SimulatedCluster cluster_{{.server_count = 1, .shard_count = 1}};
+  WireSession first_{cluster_, 0};
+  WireSession second_{cluster_, 0};
+};
+
+TEST_F(Credits, NextOneWaitsForTheArrivalOfTheCreditedBatch) {
+  const uint64_t request_id = send_credit_request(second_, 1);
+  EXPECT_FALSE(is_answered_within(second_, request_id, seconds(1)));
+  first_.send_batch(first_.make_creation("a"));
+  EXPECT_TRUE(is_answered_within(second_, request_id, milliseconds(100)));
+}
+
+TEST_F(Credits, SessionsTakeTurns) {
+  const uint64_t repeated_id = send_credit_request(first_, 2);
+  cluster_.run_for(milliseconds(200));
+  const uint64_t request_id = send_credit_request(second_, 1);
+  cluster_.run_for(milliseconds(200));
+  first_.commit_batch(first_.make_creation("a"));
+  EXPECT_TRUE(is_answered_within(second_, request_id, milliseconds(100)));
+  EXPECT_FALSE(first_.get_link().has_reply(repeated_id));
+}
+
+TEST_F(Credits, SilentSessionLosesItsCreditAndGetsNoFurtherOne) {
+  const uint64_t silent_id = send_credit_request(first_, 2);
+  const uint64_t request_id = send_credit_request(second_, 1);
+  EXPECT_TRUE(is_answered_within(second_, request_id, seconds(3)));
+  EXPECT_FALSE(is_answered_within(first_, silent_id, seconds(5)));
+  first_.send_batch(first_.make_creation("a"));
+  EXPECT_TRUE(is_answered_within(first_, silent_id, milliseconds(100)));
+}
+
+TEST_F(Credits, RecalledSessionDoesNotWaitForTheLink) {
+  const uint64_t request_id = send_credit_request(first_, 2);
+  EXPECT_FALSE(is_answered_within(first_, request_id, milliseconds(500)));
+  second_.send_root_acquisition(proto::LEASE_MODE_SHARED);
+  EXPECT_TRUE(is_answered_within(first_, request_id, milliseconds(100)));
+}
+
+TEST_F(Credits, EndOfTheSessionAnswersItsRequest) {
+  const uint64_t request_id = send_credit_request(second_, 1);
+  second_.close_session();
+  EXPECT_EQ(second_.get_link().wait_for_reply(request_id).session_state().phase(),
+            proto::SESSION_PHASE_ENDED);
+}
+
+TEST_F(Credits, FullMemoryAdmitsOnlyTheBatchThatTheOthersWaitFor) {
+  first_.commit_batch(first_.make_creation("committed"));
+  const proto::ChangeSet missing = first_.make_creation("missing");
+  for (const char* name : {"a", "b"}) {
+    first_.send_batch(first_.make_creation(name, 33 * kBlocksPerMiB));
+  }
+  cluster_.run_for(seconds(2));
+  const uint64_t successor_id = send_credit_request(first_, 5);
+  EXPECT_FALSE(is_answered_within(first_, successor_id, seconds(1)));
+  EXPECT_TRUE(is_answered_within(first_, send_credit_request(first_, 2), milliseconds(100)));
+  first_.send_batch(missing);
+  EXPECT_TRUE(is_answered_within(first_, successor_id, seconds(1)));
+}
+
+TEST_F(Credits, StandingCreditShrinksWithTheNumberOfSessions) {
+  const uint64_t two_session_bytes =
+      first_.commit_batch(first_.make_creation("a")).standing_credit_bytes();
+  second_.close_session();
+  EXPECT_EQ(first_.commit_batch(first_.make_creation("b")).standing_credit_bytes(),
+            2 * two_session_bytes);
+}
+
+// Returns how many batches of 1 MiB the window admits after `round_count` rounds with `delay`.
+int run_rounds(LinkWindow& window, int round_count, Duration delay) {
+  int batch_count = 0;
+  for (int round = 0; round < round_count; ++round) {
+    for (batch_count = 0; window.has_capacity(kMiB); ++batch_count) {
+      window.add_batch(kMiB, {});
+    }
+    for (int index = 0; index < batch_count; ++index) {
+      window.remove_batch(kMiB, delay, {});
+    }
+  }
+  return batch_count;
+}
+
+TEST(LinkWindowTest, GrowsOnAnIdleLinkAndShrinksToOneBatchOnACongestedOne) {
+  LinkWindow window;
+  EXPECT_GT(run_rounds(window, 16, milliseconds(10)), 8);
+  EXPECT_EQ(run_rounds(window, 16, milliseconds(200)), 1);
+}
+
+TEST(CommitTurns, SmallBatchOvertakesTheBacklogOfAnotherSession) {
+  SimulatedCluster cluster({.server_count = 1, .shard_count = 1});
+  WireSession replayer(cluster, 0);
+  WireSession live(cluster, 0);
+  replayer.prepare_creations();
+  live.request_space(0, {kKiB, 0}, {});
+  const proto::ChangeSet first = replayer.make_creation("first");
+  uint64_t last_request_id = 0;
+  for (int index = 0; index < 48; ++index) {
+    last_request_id =
+        replayer.send_batch(replayer.make_creation(std::to_string(index), kBlocksPerMiB));
+  }
+  cluster.run_for(seconds(2));
+  replayer.commit_batch(first);
+  EXPECT_EQ(live.commit_batch(live.make_charge(0, {kKiB, 0})).committed_sequence(), 1);
+  EXPECT_FALSE(replayer.get_link().has_reply(last_request_id));
+  EXPECT_EQ(replayer.get_link().wait_for_reply(last_request_id).commit_reply().committed_sequence(),
+            49);
+}
+
+TEST(Replay, BacklogsBeyondTheStandingCreditCommitAcrossARestart) {
+  constexpr int kClientCount = 4;
+  constexpr int kFileCount = 40;
+  const std::string content(256 * kKiB, 'x');
+  SimulatedCluster cluster({.server_count = 1, .shard_count = 16, .edge_count = 0});
+  std::vector<TestClient*> clients;
+  for (int index = 0; index < kClientCount; ++index) {
+    TestClient& client = cluster.add_client(
+        {.client = {.home_shard_id = 1, .fold_duration = std::chrono::hours(1)}});
+    ASSERT_TRUE(client.create_directory(fmt::format("/{}", index)));
+    ASSERT_TRUE(client.flush_mutations());
+    clients.push_back(&client);
+  }
+  for (int index = 0; index < kClientCount * kFileCount; ++index) {
+    const int client_index = index % kClientCount;
+    ASSERT_TRUE(
+        clients[client_index]->create_file(fmt::format("/{}/{}", client_index, index), content));
+  }
+  for (TestClient* client : clients) {
+    client->start_attempt([](Operation& operation) { return operation.flush_mutations(); });
+  }
+  cluster.run_for(milliseconds(100));
+  cluster.crash_all_servers();
+  cluster.restart_all_servers();
+  TestClient& reader = cluster.add_client();
+  for (int index = 0; index < kClientCount; ++index) {
+    ASSERT_TRUE(clients[index]->flush_mutations());
+    EXPECT_EQ(reader.list_directory(fmt::format("/{}", index))->size(), kFileCount);
+  }
+}
+
+}  // namespace
+}  // namespace epochfs
