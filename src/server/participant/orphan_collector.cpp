@@ -11,40 +11,29 @@ constexpr uint64_t kBlocksPerStep = 2048;
 // The number of blocks that are erased together with their object.
 constexpr uint64_t kImmediateBlockCount = 8;
 
-absl::btree_set<InodeId> read_inode_ids(const RecordStore& records, RecordPrefix prefix) {
-  absl::btree_set<InodeId> inode_ids;
-  records.scan_range(encode_record_key(prefix), encode_record_prefix_end(prefix),
-                     [&](std::string_view key, std::string_view) {
-                       inode_ids.insert(require_well_formed(decode_record_key_field(key, 0)));
-                       return true;
-                     });
-  return inode_ids;
-}
-
 }  // namespace
 
 OrphanCollector::OrphanCollector(ShardContext& context, SpaceLedger& ledger, ShardTables& tables)
     : context_(context),
       ledger_(ledger),
       tables_(tables),
-      orphan_ids_(read_inode_ids(context.get_records(), RecordPrefix::kOrphan)),
-      candidate_ids_(orphan_ids_),
-      garbage_ids_(read_inode_ids(context.get_records(), RecordPrefix::kGarbage)) {
+      orphan_ids_(context.get_records(), RecordPrefix::kOrphan),
+      candidate_ids_(orphan_ids_.get_inode_ids()),
+      garbage_ids_(context.get_records(), RecordPrefix::kGarbage) {
   schedule_step();
 }
 
 void OrphanCollector::set_orphan_state(InodeId inode_id, bool is_orphan) {
-  if (is_orphan && orphan_ids_.insert(inode_id).second) {
-    context_.get_records().put_record(encode_record_key(RecordPrefix::kOrphan, {inode_id}), {});
-  } else if (!is_orphan && orphan_ids_.erase(inode_id) != 0) {
+  orphan_ids_.set_marker(inode_id, is_orphan);
+  if (!is_orphan) {
     candidate_ids_.erase(inode_id);
-    context_.get_records().erase_record(encode_record_key(RecordPrefix::kOrphan, {inode_id}));
   }
 }
 
 void OrphanCollector::recheck_orphans(const KeyRange& range) {
-  for (auto orphan = orphan_ids_.lower_bound(range.begin.inode_id);
-       orphan != orphan_ids_.end() && Key{*orphan, kAccessPosition} < range.end; ++orphan) {
+  const absl::btree_set<InodeId>& orphan_ids = orphan_ids_.get_inode_ids();
+  for (auto orphan = orphan_ids.lower_bound(range.begin.inode_id);
+       orphan != orphan_ids.end() && Key{*orphan, kAccessPosition} < range.end; ++orphan) {
     candidate_ids_.insert(*orphan);
   }
   schedule_step();
@@ -61,15 +50,14 @@ Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& rec
   cost.bytes += erased.cost_bytes;
   if (erased.block_count == kImmediateBlockCount) {
     PROBE("participant.deferred_block_deletion");
-    garbage_ids_.insert(inode_id);
-    context_.get_records().put_record(encode_record_key(RecordPrefix::kGarbage, {inode_id}), {});
+    garbage_ids_.set_marker(inode_id, true);
     schedule_step();
   }
   return cost;
 }
 
 void OrphanCollector::schedule_step() {
-  if (is_step_scheduled_ || (candidate_ids_.empty() && garbage_ids_.empty())) {
+  if (is_step_scheduled_ || (candidate_ids_.empty() && garbage_ids_.get_inode_ids().empty())) {
     return;
   }
   is_step_scheduled_ = true;
@@ -102,15 +90,14 @@ Space OrphanCollector::destroy_unleased_orphans() {
 Space OrphanCollector::erase_garbage_blocks() {
   Space cost;
   uint64_t remaining_count = kBlocksPerStep;
-  while (remaining_count > 0 && !garbage_ids_.empty()) {
-    const InodeId inode_id = *garbage_ids_.begin();
+  while (remaining_count > 0 && !garbage_ids_.get_inode_ids().empty()) {
+    const InodeId inode_id = *garbage_ids_.get_inode_ids().begin();
     const auto erased = tables_.blocks.erase_blocks(inode_id, {0, UINT64_MAX}, remaining_count);
     cost.bytes += erased.cost_bytes;
     remaining_count -= erased.block_count;
     if (remaining_count > 0) {
       --remaining_count;
-      garbage_ids_.erase(inode_id);
-      context_.get_records().erase_record(encode_record_key(RecordPrefix::kGarbage, {inode_id}));
+      garbage_ids_.set_marker(inode_id, false);
     }
   }
   return cost;

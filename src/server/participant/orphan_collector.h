@@ -37,9 +37,9 @@ class OrphanCollector {
   ShardContext& context_;
   SpaceLedger& ledger_;
   ShardTables& tables_;
-  absl::btree_set<InodeId> orphan_ids_;
+  MarkerSet orphan_ids_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may have lost their last lease.
-  absl::btree_set<InodeId> garbage_ids_;
+  MarkerSet garbage_ids_;
   bool is_step_scheduled_ = false;
   Lifetime lifetime_;
 };
