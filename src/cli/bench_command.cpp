@@ -13,43 +13,82 @@
 namespace epochfs {
 namespace {
 
-struct BenchArguments {
-  Scenario scenario = nullptr;
-  ScenarioOptions options;
-  LocalClusterOptions cluster{.site_count = 3, .mount_count = 0};
-  std::filesystem::path cluster_directory;
-  bool is_json = false;
+constexpr uint32_t kFullSizeMountCount = 10;
+
+struct NamedScenario {
+  Scenario run;
+  bool uses_mounts = false;
 };
 
-Result<void> run_on_cluster(const BenchArguments& arguments, const ClusterLayout& layout) {
-  ASSIGN_OR_RETURN(const LocalCluster cluster, load_local_cluster(layout));
+const std::map<std::string, NamedScenario>& get_scenarios() {
+  static const std::map<std::string, NamedScenario> scenarios = {
+      {"fleet", {run_fleet, true}},
+      {"hot-file", {run_hot_file}},
+      {"hot-recall", {run_hot_recall, true}},
+      {"load-tree", {run_load_tree}},
+      {"mass-deletion", {run_mass_deletion, true}},
+      {"memory-pressure", {run_memory_pressure}},
+      {"replay-storm", {run_replay_storm, true}},
+      {"shared-directory", {run_shared_directory}},
+      {"shared-parent", {run_shared_parent, true}}};
+  return scenarios;
+}
+
+struct BenchArguments {
+  std::string scenario_name;
+  ScenarioOptions options;
+  bool is_json = false;
+  LocalClusterOptions local_options{
+      .site_count = 3, .mount_count = 0, .round_trip_time = "30ms,45ms,60ms"};
+  std::filesystem::path local_directory;
+  TargetCluster existing_cluster;
+  std::string site_name;
+  MachineGroupOptions machines;
+};
+
+// Covers the options that select the steps of a scenario, on which all load machines must agree.
+uint64_t compute_fingerprint(const BenchArguments& arguments) {
+  const ScenarioOptions& options = arguments.options;
+  return std::hash<std::string>()(fmt::format(
+      "{} {} {} {} {} {} {} {} {}", arguments.scenario_name, options.client_count.value_or(0),
+      options.operation_count.value_or(0), options.file_bytes, options.duration.count(),
+      options.outputs_per_save, options.mutations_per_second, options.has_waiting_writers,
+      options.baseline_duration.count()));
+}
+
+Result<void> run_on_cluster(const BenchArguments& arguments, const TargetCluster& cluster,
+                            MachineGroup& machines) {
   ScenarioReport report;
-  Result<void> result = run_scenario(arguments.scenario, arguments.options, cluster, report);
+  Result<void> result = run_scenario(get_scenarios().at(arguments.scenario_name).run,
+                                     arguments.options, cluster, machines, report);
   if (arguments.is_json) {
     fmt::print("{}\n", report.dump());
   } else {
+    report.erase("live_series");
     for (const auto& [name, value] : report.items()) {
-      fmt::print("{:<26}{}\n", name, value.dump());
+      fmt::print("{:<36}{}\n", name, value.dump());
     }
   }
   return result;
 }
 
-Result<void> run_bench(const BenchArguments& arguments) {
-  const bool is_temporary = arguments.cluster_directory.empty();
+Result<void> run_on_local_cluster(const BenchArguments& arguments, MachineGroup& machines) {
+  const bool is_temporary = arguments.local_directory.empty();
   std::string directory = is_temporary
                               ? std::filesystem::temp_directory_path() / "epochfs-bench.XXXXXX"
-                              : arguments.cluster_directory;
+                              : arguments.local_directory;
   if (is_temporary && mkdtemp(directory.data()) == nullptr) {
     return make_system_error(fmt::format("cannot create {:?}", directory));
   }
   const ClusterLayout layout = make_cluster_layout(directory);
-  RETURN_IF_ERROR(start_cluster_from_child_process(layout, arguments.cluster));
-  Result<void> result = run_on_cluster(arguments, layout);
+  RETURN_IF_ERROR(start_cluster_from_child_process(machines, layout, arguments.local_options));
+  ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(layout));
+  Result<void> result =
+      run_on_cluster(arguments, make_target_cluster(std::move(cluster)), machines);
   if (!is_temporary) {
     return result;
   }
-  RETURN_IF_ERROR(stop_local_cluster(layout, Duration::zero()));
+  RETURN_IF_ERROR(stop_local_cluster(layout, std::chrono::seconds(10)));
   if (!result) {
     return make_error(result.error().code, "{}; the logs are in {:?}", result.error().message,
                       directory);
@@ -58,52 +97,112 @@ Result<void> run_bench(const BenchArguments& arguments) {
   return {};
 }
 
-}  // namespace
+Result<void> run_bench(const CLI::App& command, BenchArguments arguments) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<MachineGroup> machines,
+                   MachineGroup::join_machines(arguments.machines, compute_fingerprint(arguments)));
+  TargetCluster& cluster = arguments.existing_cluster;
+  if (!cluster.server_addresses.empty()) {
+    ASSIGN_OR_RETURN(const double round_trip_seconds,
+                     measure_round_trip_seconds(cluster.server_addresses.front()));
+    cluster.sites = {{arguments.site_name, round_trip_seconds}};
+    return run_on_cluster(arguments, cluster, *machines);
+  }
+  if (command.count("--mounts") == 0 && !arguments.options.client_count &&
+      get_scenarios().at(arguments.scenario_name).uses_mounts) {
+    arguments.local_options.mount_count = kFullSizeMountCount;
+  }
+  if (command.count("--bandwidth") == 0 && arguments.scenario_name == "memory-pressure") {
+    arguments.local_options.bandwidth = "100Mbit";
+  }
+  return run_on_local_cluster(arguments, *machines);
+}
 
-void add_bench_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand(
-      "bench", "Run a scale scenario with client processes on a local cluster, and verify it");
-  const auto arguments = std::make_shared<BenchArguments>();
-  ScenarioOptions& options = arguments->options;
-  static const std::map<std::string, Scenario> scenarios = {
-      {"fleet", run_fleet},
-      {"hot-recall", run_hot_recall},
-      {"memory-pressure", run_memory_pressure},
-      {"replay-storm", run_replay_storm}};
-  command
-      .add_option_function<std::string>(
-          "SCENARIO",
-          [arguments](const std::string& name) { arguments->scenario = scenarios.at(name); })
-      ->check(CLI::IsMember(scenarios))
-      ->required();
-  command.add_flag("--json", arguments->is_json, "Print the figures as one JSON object");
-  command
-      .add_option(
-          "--cluster", arguments->cluster_directory,
-          "Use or create this local cluster, and leave it running (default: a temporary one)")
-      ->type_name("DIR");
+void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   command.add_option("--clients", options.client_count, "Client processes (default: full size)")
       ->check(CLI::Range(1, 10000));
   command
       .add_option("--operations", options.operation_count,
-                  "Mutations per client; for hot-recall, in the epoch (default: full size)")
+                  "Mutations per client; for hot-recall, in the epoch; for shared-directory, files "
+                  "per client; for hot-file, edits (default: full size)")
       ->check(CLI::PositiveNumber);
   add_size_option(command, "--file-size", options.file_bytes, "Size of each file")
       ->default_str("256B");
-  add_duration_option(command, "--duration", options.duration, "fleet: time limit")
+  add_duration_option(command, "--baseline", options.baseline_duration,
+                      "How long the live traffic first runs alone")
+      ->default_str("5s");
+  add_duration_option(command, "--duration", options.duration,
+                      "fleet, shared-directory: time limit")
       ->default_str("20min");
   command
-      .add_option("--outputs-per-save", options.outputs_per_save, "fleet: files between two saves")
+      .add_option("--outputs-per-save", options.outputs_per_save,
+                  "fleet, shared-parent: files between two saves")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command.add_option("--rate", options.mutations_per_second,
+                     "fleet: mutations per second of all clients together (default: unlimited)");
+  add_duration_option(command, "--kill-after", options.kill_delay,
+                      "fleet: kill a server of the local cluster after this time");
   command.add_flag("--restart-all", options.restarts_all_servers,
-                   "replay-storm: restart every server");
+                   "replay-storm: restart every server of the local cluster");
   command.add_flag("--writers", options.has_waiting_writers, "hot-recall: the waiters write");
   add_size_option(command, "--memory-limit", options.memory_limit_bytes,
                   "memory-pressure: the limit")
       ->default_str("256MiB");
-  add_local_cluster_options(command, arguments->cluster);
-  set_command_action(command, [arguments] { return run_bench(*arguments); });
+}
+
+void add_existing_cluster_options(CLI::App& command, BenchArguments& arguments) {
+  TargetCluster& cluster = arguments.existing_cluster;
+  CLI::Option* server =
+      command
+          .add_option("--server", cluster.server_addresses,
+                      "Use the existing cluster with this server; repeat the option for more")
+          ->type_name("HOST:PORT")
+          ->allow_extra_args(false)
+          ->excludes("--cluster", "--kill-after", "--restart-all");
+  server->needs(command
+                    .add_option("--credential", cluster.credential_path,
+                                "A client credential issued with --root")
+                    ->type_name("FILE")
+                    ->needs(server));
+  command.add_option("--site", arguments.site_name, "The office of this machine")->needs(server);
+  command
+      .add_option("--mount", cluster.mount_points,
+                  "A mount of that cluster in which to run builds; repeat the option for more")
+      ->type_name("DIR")
+      ->allow_extra_args(false)
+      ->needs(server);
+  CLI::Option* rendezvous =
+      command
+          .add_option("--rendezvous", arguments.machines.address,
+                      "The address on which load machine 0 listens for the others")
+          ->type_name("HOST:PORT")
+          ->needs(server);
+  command.add_option("--machines", arguments.machines.machine_count, "Number of load machines")
+      ->check(CLI::Range(1, 1000))
+      ->needs(rendezvous);
+  command.add_option("--machine", arguments.machines.machine_index, "This one's index, from 0")
+      ->needs(rendezvous);
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& parent) {
+  CLI::App& command =
+      *parent.add_subcommand("bench", "Run a scale scenario with client processes, and verify it");
+  const auto arguments = std::make_shared<BenchArguments>();
+  command.add_option("SCENARIO", arguments->scenario_name)
+      ->check(CLI::IsMember(get_scenarios()))
+      ->required();
+  command.add_flag("--json", arguments->is_json, "Print the figures as one JSON object");
+  add_scenario_options(command, arguments->options);
+  command
+      .add_option(
+          "--cluster", arguments->local_directory,
+          "Use or create this local cluster, and leave it running (default: a temporary one)")
+      ->type_name("DIR");
+  add_existing_cluster_options(command, *arguments);
+  add_local_cluster_options(command, arguments->local_options);
+  set_command_action(command, [&command, arguments] { return run_bench(command, *arguments); });
 }
 
 }  // namespace epochfs

@@ -40,9 +40,10 @@ void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) 
   command.add_option("--mounts", options.mount_count, "Number of mounts")
       ->check(CLI::Range(0U, kMaxLocalMountCount));
   command
-      .add_option("--rtt", options.round_trip_time, "Round-trip time from a site to the servers")
-      ->type_name("DURATION")
-      ->check(make_validator(parse_duration));
+      .add_option("--rtt", options.round_trip_time,
+                  "Round-trip time from a site to the servers, or a list with one for each site")
+      ->type_name("DURATION[,...]")
+      ->check(make_validator(parse_duration_list));
   command.add_option("--bandwidth", options.bandwidth, "Rate of each site's link; 0 is unlimited")
       ->type_name("RATE")
       ->check(make_validator(parse_bits_per_second));

@@ -96,6 +96,17 @@ Result<Duration> parse_duration(std::string_view text) {
   return Duration(nanoseconds);
 }
 
+Result<std::vector<Duration>> parse_duration_list(std::string_view text) {
+  std::vector<Duration> durations;
+  for (size_t offset = 0; offset <= text.size();) {
+    const size_t end_offset = std::min(text.find(',', offset), text.size());
+    ASSIGN_OR_RETURN(durations.emplace_back(),
+                     parse_duration(text.substr(offset, end_offset - offset)));
+    offset = end_offset + 1;
+  }
+  return durations;
+}
+
 Result<uint64_t> parse_bits_per_second(std::string_view text) {
   return parse_quantity(text, "rate", kRateUnits);
 }

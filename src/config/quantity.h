@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -16,6 +17,8 @@ namespace epochfs {
 [[nodiscard]] Result<uint64_t> parse_size_bytes(std::string_view text);
 // Units: ns, us, ms, s, min, h.
 [[nodiscard]] Result<Duration> parse_duration(std::string_view text);
+// One or more durations, separated by commas.
+[[nodiscard]] Result<std::vector<Duration>> parse_duration_list(std::string_view text);
 // Units: bit, kbit, Mbit, Gbit, each per second.
 [[nodiscard]] Result<uint64_t> parse_bits_per_second(std::string_view text);
 

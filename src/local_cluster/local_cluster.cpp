@@ -19,7 +19,7 @@ constexpr uint64_t kFormatVersion = 1;
 struct Settings {
   uint64_t mount_count = 0;
   std::vector<std::string> mount_options;
-  Duration round_trip_time{};
+  std::vector<Duration> round_trip_times;  // The sites take them in turn.
   uint64_t bandwidth_bits_per_second = 0;
   uint64_t disk_limit_bytes = 0;
 };
@@ -32,7 +32,7 @@ Result<Settings> load_settings(const fs::path& path) {
   Settings settings;
   ASSIGN_OR_RETURN(settings.mount_count, table.get_integer("mounts", 0, kMaxLocalMountCount));
   ASSIGN_OR_RETURN(settings.mount_options, table.get_strings("mount_options"));
-  ASSIGN_OR_RETURN(settings.round_trip_time, table.get_quantity("rtt", parse_duration));
+  ASSIGN_OR_RETURN(settings.round_trip_times, table.get_quantity("rtt", parse_duration_list));
   ASSIGN_OR_RETURN(settings.bandwidth_bits_per_second,
                    table.get_quantity("bandwidth", parse_bits_per_second));
   ASSIGN_OR_RETURN(settings.disk_limit_bytes, table.get_quantity("disk_limit", parse_size_bytes));
@@ -83,8 +83,9 @@ void add_servers_and_edges(LocalCluster& cluster, const Settings& settings) {
   }
   size_t edge_count = 0;
   for (const proto::Site& site : map.sites()) {
+    const size_t time_index = cluster.topology.sites.size() % settings.round_trip_times.size();
     cluster.topology.sites.push_back(
-        {site.name(), settings.round_trip_time, settings.bandwidth_bits_per_second});
+        {site.name(), settings.round_trip_times[time_index], settings.bandwidth_bits_per_second});
     for (int id = 0; id < site.edge_addresses_size(); ++id) {
       LocalNode& node = add_node(cluster, proto::ROLE_EDGE, "edge", edge_count++,
                                  site.edge_addresses(id), site.name());

@@ -19,27 +19,6 @@ using boost::system::error_code;
 
 constexpr auto kAcceptRetryInterval = std::chrono::milliseconds(200);
 
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-Result<HostAndPort> parse_address(const std::string& address) {
-  const size_t colon_index = address.rfind(':');
-  uint32_t port = 0;
-  if (colon_index == std::string::npos || colon_index == 0 ||
-      !absl::SimpleAtoi(address.substr(colon_index + 1), &port) ||
-      port > std::numeric_limits<uint16_t>::max()) {
-    return make_error(std::errc::invalid_argument, "address={:?} is not of the form HOST:PORT",
-                      address);
-  }
-  std::string host = address.substr(0, colon_index);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
-  return HostAndPort{std::move(host), static_cast<uint16_t>(port)};
-}
-
 // Runs on one strand.
 class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
  public:
@@ -103,6 +82,22 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
 };
 
 }  // namespace
+
+Result<HostAndPort> parse_address(const std::string& address) {
+  const size_t colon_index = address.rfind(':');
+  uint32_t port = 0;
+  if (colon_index == std::string::npos || colon_index == 0 ||
+      !absl::SimpleAtoi(address.substr(colon_index + 1), &port) ||
+      port > std::numeric_limits<uint16_t>::max()) {
+    return make_error(std::errc::invalid_argument, "address={:?} is not of the form HOST:PORT",
+                      address);
+  }
+  std::string host = address.substr(0, colon_index);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
+  return HostAndPort{std::move(host), static_cast<uint16_t>(port)};
+}
 
 void connect_tcp_stream(const asio::any_io_executor& strand, const std::string& address,
                         IoDeadline deadline, StreamHandler handler) {

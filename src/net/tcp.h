@@ -12,6 +12,13 @@
 // Addresses have the form HOST:PORT, with an IPv6 HOST in brackets.
 namespace epochfs {
 
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+[[nodiscard]] Result<HostAndPort> parse_address(const std::string& address);
+
 // A StreamConnector.
 void connect_tcp_stream(const asio::any_io_executor& strand, const std::string& address,
                         IoDeadline deadline, StreamHandler handler);

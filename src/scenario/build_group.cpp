@@ -1,5 +1,6 @@
 #include "scenario/build_group.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -7,7 +8,8 @@
 namespace epochfs {
 namespace {
 
-constexpr uint32_t kMaxVerifierCount = 16;
+constexpr uint32_t kVerifiersPerMachine = 16;
+constexpr uint64_t kTotalClientMemoryBytes = 32 * kGiB;
 
 uint64_t get_peak_resident_bytes() {
   rusage usage{};
@@ -17,27 +19,30 @@ uint64_t get_peak_resident_bytes() {
 
 }  // namespace
 
-Result<void> BuildGroup::start_builders(const Body& body, const ClientOptions& options) {
-  const auto count = static_cast<uint32_t>(builders_.get_elements().size());
-  ASSIGN_OR_RETURN(const std::vector<InodeId> parent_ids, context_.create_directories(count));
-  RETURN_IF_ERROR(workers_.start_workers(count, [&](uint32_t index) {
-    return run_with_client(
-        context_.cluster, index,
-        [&](LoadClient& client) { return run_builder(client, index, parent_ids[index], body); },
-        options);
-  }));
+Result<void> BuildGroup::start_builders(std::string_view name, const Body& body,
+                                        const ClientOptions& options) {
+  spdlog::info("starting {} builders", client_count_);
+  std::vector<InodeId> parent_ids;
+  if (!name.empty()) {
+    ASSIGN_OR_RETURN(parent_ids, context_.create_directories(name, client_count_));
+  }
+  const auto run_client = [&](LoadClient& client, uint32_t index) -> Result<void> {
+    BuildMix mix(client, get_mix_options(index));
+    RETURN_IF_ERROR(name.empty() ? client.wait_for_session()
+                                 : mix.create_root_directory(parent_ids[index], "output"));
+    return run_builder(client, mix, index, body);
+  };
+  RETURN_IF_ERROR(context_.start_clients(workers_, client_count_, run_client, options));
   return workers_.wait_for_phase_end();
 }
 
-Result<void> BuildGroup::run_builder(LoadClient& client, uint32_t index, InodeId parent_id,
+Result<void> BuildGroup::run_builder(LoadClient& client, BuildMix& mix, uint32_t index,
                                      const Body& body) {
-  ASSIGN_OR_RETURN(const InodeId directory_id, client.create_directory(parent_id, "output"));
   RETURN_IF_ERROR(client.flush_mutations());
-  BuildMix mix(client, directory_id, get_mix_options(index));
   workers_.finish_phase();
 
   const ClientStatus initial_status = client.get_status();
-  RETURN_IF_ERROR(body(client, mix));
+  RETURN_IF_ERROR(body(client, mix, index));
   RETURN_IF_ERROR(client.flush_mutations());
   const ClientStatus status = client.get_status();
   if (status.session_id != initial_status.session_id) {
@@ -49,32 +54,52 @@ Result<void> BuildGroup::run_builder(LoadClient& client, uint32_t index, InodeId
   return {};
 }
 
-Result<void> BuildGroup::verify_builds() {
+Result<BuildGroup::Totals> BuildGroup::run_builders(
+    const std::function<Result<void>()>& on_started) {
+  spdlog::info("running the builders");
+  const std::optional<LocalCluster>& local = context_.cluster.local;
+  const ServerUsage initial_usage = local ? get_server_usage(*local) : ServerUsage();
+  const auto start_time = std::chrono::system_clock::now().time_since_epoch();
+  const Stopwatch run;
   workers_.start_next_phase();
-  RETURN_IF_ERROR(workers_.wait_for_exit());
-  const auto count = static_cast<uint32_t>(builders_.get_elements().size());
-  const uint32_t verifier_count = std::min(count, kMaxVerifierCount);
-  WorkerGroup verifiers;
-  RETURN_IF_ERROR(verifiers.start_workers(verifier_count, [&](uint32_t first_index) {
-    return run_with_client(context_.cluster, first_index, [&](LoadClient& client) -> Result<void> {
-      for (uint32_t index = first_index; index < count; index += verifier_count) {
-        RETURN_IF_ERROR(verify_build(client, get_mix_options(index), builders_[index].result));
-      }
-      return {};
-    });
-  }));
-  return verifiers.wait_for_exit();
-}
+  RETURN_IF_ERROR(on_started ? on_started() : Result<void>());
+  RETURN_IF_ERROR(workers_.wait_for_phase_end());
+  Totals totals{.seconds = run.get_seconds()};
 
-BuildGroup::Totals BuildGroup::get_totals() const {
-  Totals totals;
+  RETURN_IF_ERROR(context_.machines.merge_arrays(builders_));
   for (const Builder& builder : builders_.get_elements()) {
+    totals.file_count += builder.result.end_index - builder.result.first_index;
     totals.mutation_count += builder.result.mutation_count;
     totals.temporary_mutation_count += builder.result.temporary_mutation_count;
     totals.wan_bytes += builder.wan_bytes;
     totals.max_resident_bytes = std::max(totals.max_resident_bytes, builder.peak_resident_bytes);
   }
+  spdlog::info("committed {} mutations in {:.1f} s", totals.mutation_count, totals.seconds);
+  usage_report_["start_unix_s"] = std::chrono::duration<double>(start_time).count();
+  // A killed server takes its CPU time with it.
+  if (local && !on_started) {
+    const ServerUsage usage = get_server_usage(*local);
+    usage_report_["server_cpu_us_per_operation"] = (usage.cpu_seconds - initial_usage.cpu_seconds) *
+                                                   1e6 / static_cast<double>(totals.mutation_count);
+    usage_report_["server_peak_rss_bytes"] = usage.peak_resident_bytes;
+  }
   return totals;
+}
+
+void BuildGroup::report_server_usage(ScenarioReport& report) const { report.update(usage_report_); }
+
+Result<void> BuildGroup::verify_builds() {
+  RETURN_IF_ERROR(workers_.run_until_exit());
+  spdlog::info("reading the results back");
+  const uint32_t verifier_count =
+      std::min(client_count_, kVerifiersPerMachine * context_.machines.get_machine_count());
+  const auto verify_directories = [&](LoadClient& client, uint32_t first_index) -> Result<void> {
+    for (uint32_t index = first_index; index < client_count_; index += verifier_count) {
+      RETURN_IF_ERROR(verify_build(client, get_mix_options(index), builders_[index].result));
+    }
+    return {};
+  };
+  return context_.run_clients(verifier_count, verify_directories);
 }
 
 BuildMixOptions BuildGroup::get_mix_options(uint32_t index) const {
@@ -82,6 +107,11 @@ BuildMixOptions BuildGroup::get_mix_options(uint32_t index) const {
   options.seed = index;
   options.file_bytes = context_.options.file_bytes;
   return options;
+}
+
+ClientOptions divide_memory_limit(uint32_t client_count) {
+  return {.memory_limit_bytes = std::clamp(kTotalClientMemoryBytes / client_count, 32 * kMiB,
+                                           ClientOptions().memory_limit_bytes)};
 }
 
 }  // namespace epochfs

@@ -5,7 +5,6 @@
 
 #include "scenario/build_mix.h"
 #include "scenario/scenario.h"
-#include "scenario/worker_group.h"
 
 namespace epochfs {
 
@@ -14,26 +13,40 @@ namespace epochfs {
 class BuildGroup {
  public:
   // Runs between the two phases of a builder's process: ready, and flushed.
-  using Body = std::function<Result<void>(LoadClient&, BuildMix&)>;
+  using Body = std::function<Result<void>(LoadClient&, BuildMix&, uint32_t index)>;
 
-  BuildGroup(const ScenarioContext& context, uint32_t client_count, BuildMixOptions mix_options)
-      : context_(context), mix_options_(mix_options), builders_(client_count) {}
+  BuildGroup(const ScenarioContext& context, uint32_t client_count,
+             BuildMixOptions mix_options = {})
+      : context_(context),
+        client_count_(client_count),
+        mix_options_(mix_options),
+        builders_(client_count),
+        workers_(context.machines) {}
 
-  // Returns once all builders have a session and their leases. start_next_phase starts their
-  // bodies.
-  Result<void> start_builders(const Body& body, const ClientOptions& options = {});
+  // Returns once all builders have a session. Their root directories are below a new directory
+  // `name`. If that is empty, `body` creates them.
+  Result<void> start_builders(std::string_view name, const Body& body,
+                              const ClientOptions& options = {});
   [[nodiscard]] WorkerGroup& get_workers() { return workers_; }
-  // After the last phase: ends the builders and verifies their directories.
-  Result<void> verify_builds();
 
   struct Totals {
+    double seconds = 0;
+    uint64_t file_count = 0;  // Those that remain.
     uint64_t mutation_count = 0;
     uint64_t temporary_mutation_count = 0;
     uint64_t wan_bytes = 0;
     uint64_t max_resident_bytes = 0;
   };
-  // Valid after the last phase.
-  [[nodiscard]] Totals get_totals() const;
+  // Runs the last phase of the bodies, until everything is committed. Calls `on_started` meanwhile.
+  Result<Totals> run_builders(const std::function<Result<void>()>& on_started = {});
+  // Adds the start time of run_builders and, for a local cluster, what it cost the servers.
+  void report_server_usage(ScenarioReport& report) const;
+
+  // Ends the builders and verifies their directories.
+  Result<void> verify_builds();
+  [[nodiscard]] InodeId get_directory_id(uint32_t index) const {
+    return builders_[index].result.directory_id;
+  }
 
  private:
   struct Builder {
@@ -42,13 +55,19 @@ class BuildGroup {
     uint64_t peak_resident_bytes = 0;
   };
 
-  Result<void> run_builder(LoadClient& client, uint32_t index, InodeId parent_id, const Body& body);
+  Result<void> run_builder(LoadClient& client, BuildMix& mix, uint32_t index, const Body& body);
   [[nodiscard]] BuildMixOptions get_mix_options(uint32_t index) const;
 
   const ScenarioContext& context_;
+  uint32_t client_count_;
   BuildMixOptions mix_options_;
   SharedArray<Builder> builders_;
   WorkerGroup workers_;
+  ScenarioReport usage_report_;
 };
+
+// The options for each of `client_count` clients that write faster than the servers commit, so that
+// their backlogs fit in the memory of a few load machines.
+[[nodiscard]] ClientOptions divide_memory_limit(uint32_t client_count);
 
 }  // namespace epochfs

@@ -28,15 +28,19 @@ std::string get_directory_name(uint64_t index) {
   return fmt::to_string(index / kFilesPerDirectory);
 }
 
-Result<void> verify_entry_count(const InodeView& directory, uint64_t expected_count) {
-  if (directory.status->entry_count() != expected_count) {
-    return make_error(std::errc::bad_message, "inode_id={} has {} entries; expected {}",
-                      directory.inode_id, directory.status->entry_count(), expected_count);
-  }
+}  // namespace
+
+Result<void> BuildMix::create_root_directory(InodeId parent_id, std::string_view name) {
+  ASSIGN_OR_RETURN(result_.directory_id, client_.create_directory(parent_id, name));
   return {};
 }
 
-}  // namespace
+Result<void> BuildMix::add_outputs_until(uint64_t mutation_count) {
+  while (result_.mutation_count < mutation_count) {
+    RETURN_IF_ERROR(add_output());
+  }
+  return {};
+}
 
 Result<void> BuildMix::add_output() {
   const uint64_t index = result_.end_index++;
@@ -71,8 +75,7 @@ Result<void> BuildMix::add_output() {
 
 Result<void> BuildMix::unlink_file(InodeId directory_id, const std::string& name) {
   ++result_.mutation_count;
-  return client_.run_attempt(
-      [&](Operation& operation) { return operation.unlink_file(directory_id, name); });
+  return client_.unlink_file(directory_id, name);
 }
 
 Result<void> BuildMix::remove_oldest_output() {
@@ -83,9 +86,7 @@ Result<void> BuildMix::remove_oldest_output() {
   }
   subdirectory_ids_.pop_front();
   ++result_.mutation_count;
-  return client_.run_attempt([&](Operation& operation) {
-    return operation.remove_directory(result_.directory_id, get_directory_name(index));
-  });
+  return client_.remove_directory(result_.directory_id, get_directory_name(index));
 }
 
 Result<void> verify_build(LoadClient& client, const BuildMixOptions& options,
@@ -96,13 +97,8 @@ Result<void> verify_build(LoadClient& client, const BuildMixOptions& options,
     const uint64_t end_index =
         std::min(result.end_index, ((index / kFilesPerDirectory) + 1) * kFilesPerDirectory);
     ASSIGN_OR_RETURN(const InodeId directory_id,
-                     client.run_attempt([&](Operation& operation) -> Result<InodeId> {
-                       ASSIGN_OR_RETURN(
-                           const InodeView directory,
-                           operation.look_up_entry(result.directory_id, get_directory_name(index)));
-                       RETURN_IF_ERROR(verify_entry_count(directory, end_index - index));
-                       return directory.inode_id;
-                     }));
+                     client.look_up_entry(result.directory_id, get_directory_name(index)));
+    RETURN_IF_ERROR(client.verify_entry_count(directory_id, end_index - index));
     for (; index < end_index; ++index) {
       generate_content(options, index, expected_content);
       RETURN_IF_ERROR(client.run_attempt([&](Operation& operation) -> Result<void> {
@@ -118,11 +114,7 @@ Result<void> verify_build(LoadClient& client, const BuildMixOptions& options,
       }));
     }
   }
-  return client.run_attempt([&](Operation& operation) {
-    return operation.get_attributes(result.directory_id).and_then([&](const InodeView& directory) {
-      return verify_entry_count(directory, directory_count);
-    });
-  });
+  return client.verify_entry_count(result.directory_id, directory_count);
 }
 
 }  // namespace epochfs

@@ -29,10 +29,13 @@ struct BuildResult {
 // read-only and renamed, in directories of 64.
 class BuildMix {
  public:
-  BuildMix(LoadClient& client, InodeId directory_id, const BuildMixOptions& options)
-      : client_(client), options_(options), result_{.directory_id = directory_id} {}
+  BuildMix(LoadClient& client, const BuildMixOptions& options)
+      : client_(client), options_(options) {}
 
+  // Must precede the first output.
+  Result<void> create_root_directory(InodeId parent_id, std::string_view name);
   Result<void> add_output();
+  Result<void> add_outputs_until(uint64_t mutation_count);
   [[nodiscard]] const BuildResult& get_result() const { return result_; }
 
  private:

@@ -28,9 +28,9 @@ class Stopwatch {
 // Counts latencies from 1 us to hours in buckets 2% apart. Safe in shared memory.
 class LatencyHistogram {
  public:
-  void add_sample(Duration latency) {
-    const double microseconds = std::chrono::duration<double, std::micro>(latency).count();
-    const double index = std::ceil(std::log(std::max(microseconds, 1.0)) / std::log(kRatio));
+  void add_sample(double latency_seconds) {
+    const double index =
+        std::ceil(std::log(std::max(latency_seconds * 1e6, 1.0)) / std::log(kRatio));
     ++counts_[std::min(static_cast<size_t>(index), counts_.size() - 1)];
   }
 
@@ -55,6 +55,22 @@ class LatencyHistogram {
   static constexpr double kRatio = 1.02;
 
   std::array<std::atomic<uint64_t>, 1200> counts_{};
+};
+
+// Counts latencies as multiples of each client's round-trip time. Safe in shared memory.
+class RoundTripHistogram {
+ public:
+  void add_sample(double latency_seconds, double round_trip_seconds) {
+    constexpr double kMillisecond = 1e-3;
+    ratios_.add_sample(kMillisecond * latency_seconds / std::max(round_trip_seconds, kMillisecond));
+  }
+
+  [[nodiscard]] double get_quantile(double quantile) const {
+    return ratios_.get_quantile_ms(quantile);
+  }
+
+ private:
+  LatencyHistogram ratios_;  // One round trip counts as 1 ms.
 };
 
 }  // namespace epochfs

@@ -1,5 +1,7 @@
 #include "scenario/load_client.h"
 
+#include <unistd.h>
+
 namespace epochfs {
 namespace {
 
@@ -9,21 +11,23 @@ Result<InodeId> get_inode_id(const Result<InodeView>& inode) {
 
 }  // namespace
 
-Result<std::unique_ptr<LoadClient>> LoadClient::connect_to_cluster(const LocalCluster& cluster,
+Result<std::unique_ptr<LoadClient>> LoadClient::connect_to_cluster(const TargetCluster& cluster,
                                                                    uint32_t index,
                                                                    ClientOptions options) {
-  const auto& addresses = cluster.cluster_map.server_addresses();
-  options.server_addresses = {addresses.begin(), addresses.end()};
+  const TargetCluster::Site& site = cluster.sites[index % cluster.sites.size()];
+  options.server_addresses = cluster.server_addresses;
   options.client_name = fmt::format("load-{}", index);
-  options.site_name = cluster.topology.sites[index % cluster.topology.sites.size()].name;
+  options.site_name = site.name;
 
   std::unique_ptr<LoadClient> client(new LoadClient());
   ASSIGN_OR_RETURN(
       client->network_,
-      NetworkNode::create({.credential_path = cluster.layout.get_credential_path(kAdminName),
-                           .bulk_thread_count = 1,
-                           .link_conditions_path = cluster.layout.get_links_path(),
-                           .node_name = options.site_name}));
+      NetworkNode::create(
+          {.credential_path = cluster.credential_path,
+           .bulk_thread_count = 1,
+           .link_conditions_path = cluster.local ? cluster.local->layout.get_links_path() : "",
+           .node_name = options.site_name}));
+  client->round_trip_seconds_ = site.round_trip_seconds;
   client->runtime_ = &client->network_->create_runtime(0);
   Result<std::unique_ptr<Client>> library;
   client->runtime_->run_serialized([&] { library = make_client(*client->runtime_, options, {}); });
@@ -37,6 +41,12 @@ LoadClient::~LoadClient() {
   }
 }
 
+Result<void> LoadClient::wait_for_session() {
+  return run_attempt([](Operation& operation) {
+    return operation.get_access(kRootInodeId).map([](const proto::Access*) {});
+  });
+}
+
 Result<InodeId> LoadClient::look_up_entry(InodeId parent_id, std::string_view name) {
   return run_attempt(
       [&](Operation& operation) { return get_inode_id(operation.look_up_entry(parent_id, name)); });
@@ -45,7 +55,7 @@ Result<InodeId> LoadClient::look_up_entry(InodeId parent_id, std::string_view na
 Result<InodeId> LoadClient::create_directory(InodeId parent_id, std::string_view name) {
   return run_attempt([&](Operation& operation) {
     return get_inode_id(operation.create_object(
-        parent_id, name, {.type = proto::FILE_TYPE_DIRECTORY, .mode = 0755}));
+        parent_id, name, {.type = proto::FILE_TYPE_DIRECTORY, .mode = 0755, .user_id = geteuid()}));
   });
 }
 
@@ -64,6 +74,37 @@ Result<void> LoadClient::write_data(InodeId inode_id, std::string_view content) 
   return run_attempt([&](Operation& operation) {
     return operation.write_data(inode_id, 0, content, {}).map([](uint64_t) {});
   });
+}
+
+Result<void> LoadClient::unlink_file(InodeId parent_id, std::string_view name) {
+  return run_attempt([&](Operation& operation) { return operation.unlink_file(parent_id, name); });
+}
+
+Result<void> LoadClient::remove_directory(InodeId parent_id, std::string_view name) {
+  return run_attempt(
+      [&](Operation& operation) { return operation.remove_directory(parent_id, name); });
+}
+
+Result<void> LoadClient::verify_entry_count(InodeId directory_id, uint64_t expected_count) {
+  return run_attempt([&](Operation& operation) -> Result<void> {
+    ASSIGN_OR_RETURN(const InodeView directory, operation.get_attributes(directory_id));
+    if (directory.status->entry_count() != expected_count) {
+      return make_error(std::errc::bad_message, "inode_id={} has {} entries; expected {}",
+                        directory_id, directory.status->entry_count(), expected_count);
+    }
+    return {};
+  });
+}
+
+Result<void> LoadClient::verify_content(InodeId inode_id, std::string_view expected_content) {
+  ASSIGN_OR_RETURN(const std::string content, run_attempt([&](Operation& operation) {
+                     return operation.read_data(inode_id, 0, kMaxTransferBytes);
+                   }));
+  if (content != expected_content) {
+    return make_error(std::errc::bad_message, "inode_id={} starts with {:?}; expected {:?}",
+                      inode_id, content.substr(0, 32), expected_content.substr(0, 32));
+  }
+  return {};
 }
 
 Result<void> LoadClient::set_attributes(InodeId inode_id, const AttributeChanges& changes) {
@@ -86,6 +127,12 @@ ClientStatus LoadClient::get_status() {
   return status;
 }
 
+Duration LoadClient::get_remaining_lease_duration() {
+  Duration duration{};
+  runtime_->run_serialized([&] { duration = client_->get_remaining_lease_duration(); });
+  return duration;
+}
+
 template <typename Value, typename Start>
 Result<Value> LoadClient::wait_for_callback(const Start& start) {
   Result<Value> result;
@@ -99,9 +146,14 @@ Result<Value> LoadClient::wait_for_callback(const Start& start) {
   return result;
 }
 
+Result<proto::ClusterStatusReply> LoadClient::get_cluster_status() {
+  RETURN_IF_ERROR(wait_for_session());
+  return wait_for_callback<proto::ClusterStatusReply>(
+      [&](auto on_done) { client_->get_cluster_status(on_done); });
+}
+
 Result<CheckReport> LoadClient::check_file_system() {
-  RETURN_IF_ERROR(
-      run_attempt([](Operation& operation) { return operation.get_access(kRootInodeId); }));
+  RETURN_IF_ERROR(wait_for_session());
   return wait_for_callback<CheckReport>([&](auto on_done) { client_->check_file_system(on_done); });
 }
 

@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "client/client.h"
-#include "local_cluster/local_cluster.h"
 #include "net/network_node.h"
+#include "scenario/target_cluster.h"
 
 namespace epochfs {
 
@@ -17,7 +17,7 @@ class LoadClient {
  public:
   // Fills in the addresses and names of `options`. Client `index` is in site `index mod sites`.
   [[nodiscard]] static Result<std::unique_ptr<LoadClient>> connect_to_cluster(
-      const LocalCluster& cluster, uint32_t index, ClientOptions options = {});
+      const TargetCluster& cluster, uint32_t index, ClientOptions options = {});
   ~LoadClient();
 
   // Returns the first result of `attempt` that is not kWouldBlock.
@@ -42,16 +42,25 @@ class LoadClient {
     return std::move(call.result);
   }
 
+  Result<void> wait_for_session();
   Result<InodeId> look_up_entry(InodeId parent_id, std::string_view name);
   Result<InodeId> create_directory(InodeId parent_id, std::string_view name);
   // Makes two mutations, or one for empty `content`.
   Result<InodeId> create_file(InodeId parent_id, std::string_view name, std::string_view content);
   Result<void> write_data(InodeId inode_id, std::string_view content);
+  Result<void> unlink_file(InodeId parent_id, std::string_view name);
+  Result<void> remove_directory(InodeId parent_id, std::string_view name);
+  // Fails unless the directory has `expected_count` entries.
+  Result<void> verify_entry_count(InodeId directory_id, uint64_t expected_count);
+  Result<void> verify_content(InodeId inode_id, std::string_view expected_content);
   Result<void> set_attributes(InodeId inode_id, const AttributeChanges& changes);
   Result<void> save_mutations();
   Result<void> flush_mutations();
 
   [[nodiscard]] ClientStatus get_status();
+  [[nodiscard]] Duration get_remaining_lease_duration();
+  [[nodiscard]] double get_round_trip_seconds() const { return round_trip_seconds_; }
+  Result<proto::ClusterStatusReply> get_cluster_status();
   Result<CheckReport> check_file_system();
   Result<void> shut_down();
 
@@ -66,6 +75,7 @@ class LoadClient {
   ThreadedRuntime* runtime_ = nullptr;
   std::unique_ptr<Client> client_;
   std::binary_semaphore completion_{0};
+  double round_trip_seconds_ = 0;
 };
 
 }  // namespace epochfs

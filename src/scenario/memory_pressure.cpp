@@ -2,7 +2,6 @@
 #include <thread>
 
 #include "scenario/build_group.h"
-#include "scenario/latency_histogram.h"
 
 namespace epochfs {
 namespace {
@@ -44,75 +43,80 @@ Result<void> observe_markers(Operation& operation, const Markers& markers) {
   return {};
 }
 
+Result<void> run_observer(LoadClient& client, WorkerGroup& observer, InodeId directory_id,
+                          Markers& markers, uint64_t& observation_count) {
+  ASSIGN_OR_RETURN(markers.secret_id, client.create_file(directory_id, "secret", {}));
+  ASSIGN_OR_RETURN(markers.first_id, client.create_file(directory_id, "first", {}));
+  ASSIGN_OR_RETURN(markers.second_id, client.create_file(directory_id, "second", {}));
+  observer.finish_phase();
+  do {
+    std::this_thread::sleep_for(kObservationInterval);
+    RETURN_IF_ERROR(client.run_attempt(
+        [&](Operation& operation) { return observe_markers(operation, markers); }));
+    ++observation_count;
+  } while (!observer.is_phase_over());
+  return {};
+}
+
 struct BuildFigures {
-  double seconds = 0;
-  uint64_t peak_resident_bytes = 0;
+  BuildGroup::Totals totals;
   uint64_t observation_count = 0;
 };
 
-Result<BuildFigures> run_observed_build(const ScenarioContext& context, uint64_t limit_bytes) {
-  ASSIGN_OR_RETURN(const std::vector<InodeId> directory_ids, context.create_directories(1));
+Result<BuildFigures> run_observed_build(const ScenarioContext& context, const std::string& name,
+                                        uint64_t limit_bytes) {
+  ASSIGN_OR_RETURN(const std::vector<InodeId> parent_ids,
+                   context.create_directories(name + "-markers", 0));
   const SharedArray<Markers> markers;
-  const SharedArray<BuildFigures> figures;
-  WorkerGroup observer;
-  RETURN_IF_ERROR(observer.start_workers(1, [&](uint32_t) {
-    return run_with_client(context.cluster, 1, [&](LoadClient& client) -> Result<void> {
-      ASSIGN_OR_RETURN(markers->secret_id, client.create_file(directory_ids[0], "secret", {}));
-      ASSIGN_OR_RETURN(markers->first_id, client.create_file(directory_ids[0], "first", {}));
-      ASSIGN_OR_RETURN(markers->second_id, client.create_file(directory_ids[0], "second", {}));
-      observer.finish_phase();
-      do {
-        std::this_thread::sleep_for(kObservationInterval);
-        RETURN_IF_ERROR(client.run_attempt(
-            [&](Operation& operation) { return observe_markers(operation, markers[0]); }));
-        ++figures->observation_count;
-      } while (!observer.is_phase_over());
-      return {};
-    });
-  }));
+  const SharedArray<uint64_t> observation_count;
+  WorkerGroup observer(context.machines);
+  const auto observe = [&](LoadClient& client, uint32_t) {
+    return run_observer(client, observer, parent_ids[0], markers[0], observation_count[0]);
+  };
+  RETURN_IF_ERROR(context.start_clients(observer, 1, observe, {}, /*first_index=*/1));
   RETURN_IF_ERROR(observer.wait_for_phase_end());
+  RETURN_IF_ERROR(context.machines.merge_arrays(markers));
 
-  BuildGroup group(context, 1, {});
-  RETURN_IF_ERROR(group.start_builders(
-      [&](LoadClient& client, BuildMix& mix) -> Result<void> {
-        const BuildResult& result = mix.get_result();
-        while (result.mutation_count <
-               context.options.operation_count.value_or(kDefaultOperationCount)) {
-          if (result.end_index % kOutputsPerMarkerStep == 0) {
-            RETURN_IF_ERROR(
-                advance_markers(client, markers[0], result.end_index / kOutputsPerMarkerStep));
-          }
-          RETURN_IF_ERROR(mix.add_output());
-        }
-        return {};
-      },
-      {.memory_limit_bytes = limit_bytes}));
-  const Stopwatch build;
+  BuildGroup group(context, 1);
+  const auto build = [&](LoadClient& client, BuildMix& mix, uint32_t) -> Result<void> {
+    const BuildResult& result = mix.get_result();
+    while (result.mutation_count <
+           context.options.operation_count.value_or(kDefaultOperationCount)) {
+      if (result.end_index % kOutputsPerMarkerStep == 0) {
+        RETURN_IF_ERROR(
+            advance_markers(client, markers[0], result.end_index / kOutputsPerMarkerStep));
+      }
+      RETURN_IF_ERROR(mix.add_output());
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(group.start_builders(name, build, {.memory_limit_bytes = limit_bytes}));
   observer.start_next_phase();
-  group.get_workers().start_next_phase();
-  RETURN_IF_ERROR(group.get_workers().wait_for_phase_end());
-  figures->seconds = build.get_seconds();
-  figures->peak_resident_bytes = group.get_totals().max_resident_bytes;
-  observer.start_next_phase();
-  RETURN_IF_ERROR(observer.wait_for_exit());
+  ASSIGN_OR_RETURN(const BuildGroup::Totals totals, group.run_builders());
+  RETURN_IF_ERROR(observer.run_until_exit());
+  RETURN_IF_ERROR(context.machines.merge_arrays(observation_count));
   RETURN_IF_ERROR(group.verify_builds());
-  return figures[0];
+  return BuildFigures{totals, observation_count[0]};
 }
 
 }  // namespace
 
-// One build with the memory limit, and the same build without.
+// One build with the memory limit, and the same build without. Both end with a flush, so the
+// second takes as long as the slower of the link and an unlimited client.
 Result<void> run_memory_pressure(const ScenarioContext& context, ScenarioReport& report) {
   const uint64_t limit_bytes = context.options.memory_limit_bytes;
   // As in a mount, the client leaves a quarter of the limit to the rest of the process.
-  ASSIGN_OR_RETURN(const BuildFigures limited, run_observed_build(context, limit_bytes / 4 * 3));
-  ASSIGN_OR_RETURN(const BuildFigures unlimited, run_observed_build(context, kUnlimitedBytes));
+  ASSIGN_OR_RETURN(const BuildFigures limited,
+                   run_observed_build(context, "limited", limit_bytes / 4 * 3));
+  ASSIGN_OR_RETURN(const BuildFigures unlimited,
+                   run_observed_build(context, "unlimited", kUnlimitedBytes));
   report["memory_limit_bytes"] = limit_bytes;
-  report["peak_rss_bytes"] = limited.peak_resident_bytes;
-  report["unlimited_peak_rss_bytes"] = unlimited.peak_resident_bytes;
-  report["limited_s"] = limited.seconds;
-  report["unlimited_s"] = unlimited.seconds;
-  report["slowdown_ratio"] = limited.seconds / unlimited.seconds;
+  report["peak_rss_bytes"] = limited.totals.max_resident_bytes;
+  report["unlimited_peak_rss_bytes"] = unlimited.totals.max_resident_bytes;
+  report["limited_s"] = limited.totals.seconds;
+  report["unlimited_s"] = unlimited.totals.seconds;
+  report["slowdown_ratio"] = limited.totals.seconds / unlimited.totals.seconds;
+  report["wan_bytes"] = limited.totals.wan_bytes;
   report["observations"] = limited.observation_count;
   return {};
 }

@@ -1,75 +1,132 @@
 #include "scenario/scenario.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <random>
+#include <set>
 
 #include "local_cluster/lifecycle.h"
-#include "scenario/worker_group.h"
 
 namespace epochfs {
 namespace {
 
-// A client has threads, so the process that forks the workers must not have had one.
-Result<void> run_in_child_process(const LocalCluster& cluster,
-                                  const std::function<Result<void>(LoadClient&)>& body) {
-  WorkerGroup child;
-  RETURN_IF_ERROR(
-      child.start_workers(1, [&](uint32_t) { return run_with_client(cluster, 0, body); }));
-  return child.wait_for_exit();
-}
-
-Result<std::vector<InodeId>> create_directories(const LocalCluster& cluster, uint32_t count) {
-  const SharedArray<InodeId> inode_ids(count);
-  RETURN_IF_ERROR(run_in_child_process(cluster, [&](LoadClient& client) -> Result<void> {
-    ASSIGN_OR_RETURN(
-        const InodeId parent_id,
-        client.create_directory(kRootInodeId, fmt::format("bench-{:08x}", std::random_device()())));
-    for (uint32_t index = 0; index < count; ++index) {
-      ASSIGN_OR_RETURN(inode_ids[index], client.create_directory(parent_id, fmt::to_string(index)));
+Result<void> inspect_cluster(ScenarioContext& context, ScenarioReport& report) {
+  struct Facts {
+    uint32_t run_id, server_count, shard_count, replica_count;
+  };
+  const SharedArray<Facts> facts;
+  RETURN_IF_ERROR(context.run_clients(1, [&](LoadClient& client, uint32_t) -> Result<void> {
+    ASSIGN_OR_RETURN(const proto::ClusterStatusReply status, client.get_cluster_status());
+    std::set<uint32_t> server_ids;
+    for (const proto::ShardStatus& shard : status.shards()) {
+      server_ids.insert(shard.healthy_server_ids().begin(), shard.healthy_server_ids().end());
     }
+    facts[0] = {std::random_device()(), static_cast<uint32_t>(server_ids.size()),
+                static_cast<uint32_t>(status.shards_size()), count_healthy_replicas(status)};
     return {};
   }));
-  return std::vector(inode_ids.get_elements().begin(), inode_ids.get_elements().end());
+  RETURN_IF_ERROR(context.machines.merge_arrays(facts));
+  context.directory_prefix = fmt::format("bench-{:08x}-", facts->run_id);
+  context.shard_count = facts->shard_count;
+  context.replica_count = facts->replica_count;
+  report["servers"] = facts->server_count;
+  return {};
 }
 
-Result<void> check_file_system(LoadClient& client) {
-  ASSIGN_OR_RETURN(const CheckReport report, client.check_file_system());
-  if (!report.defects.empty()) {
-    return make_error(std::errc::bad_message, "fsck found defects: {}", report.defects);
-  }
+Result<void> check_file_system(const ScenarioContext& context, ScenarioReport& report) {
+  spdlog::info("running fsck");
+  const Stopwatch check;
+  const SharedArray<uint64_t> object_count;
+  RETURN_IF_ERROR(context.run_clients(1, [&](LoadClient& client, uint32_t) -> Result<void> {
+    ASSIGN_OR_RETURN(const CheckReport findings, client.check_file_system());
+    if (!findings.defects.empty()) {
+      return make_error(std::errc::bad_message, "fsck found defects: {}", findings.defects);
+    }
+    for (const std::string& warning : findings.warnings) {
+      spdlog::warn("fsck: {}", warning);
+    }
+    object_count[0] = findings.object_count;
+    return {};
+  }));
+  RETURN_IF_ERROR(context.machines.merge_arrays(object_count));
+  report["fsck_objects"] = object_count[0];
+  report["fsck_s"] = check.get_seconds();
   return {};
 }
 
 }  // namespace
 
+Result<void> ScenarioContext::run_client(uint32_t index, const ClientBody& body,
+                                         const ClientOptions& client_options) const {
+  ASSIGN_OR_RETURN(const auto client,
+                   LoadClient::connect_to_cluster(cluster, index, client_options));
+  RETURN_IF_ERROR(body(*client, index));
+  return client->shut_down();
+}
+
+Result<void> ScenarioContext::start_clients(WorkerGroup& workers, uint32_t count,
+                                            const ClientBody& body,
+                                            const ClientOptions& client_options,
+                                            uint32_t first_index) const {
+  return workers.start_workers(
+      count, [&](uint32_t index) { return run_client(index, body, client_options); }, first_index);
+}
+
+Result<void> ScenarioContext::run_clients(uint32_t count, const ClientBody& body,
+                                          const ClientOptions& client_options) const {
+  WorkerGroup workers(machines);
+  RETURN_IF_ERROR(start_clients(workers, count, body, client_options));
+  return workers.wait_for_exit();
+}
+
+Result<std::vector<InodeId>> ScenarioContext::create_directories(std::string_view name,
+                                                                 uint32_t count) const {
+  const SharedArray<InodeId> inode_ids(count + 1);
+  RETURN_IF_ERROR(run_clients(1, [&](LoadClient& client, uint32_t) -> Result<void> {
+    ASSIGN_OR_RETURN(inode_ids[count],
+                     client.create_directory(kRootInodeId, directory_prefix + std::string(name)));
+    for (uint32_t index = 0; index < count; ++index) {
+      ASSIGN_OR_RETURN(inode_ids[index],
+                       client.create_directory(inode_ids[count], fmt::to_string(index)));
+    }
+    return {};
+  }));
+  RETURN_IF_ERROR(machines.merge_arrays(inode_ids));
+  return std::vector(inode_ids.get_elements().begin(), inode_ids.get_elements().end());
+}
+
 Result<void> run_scenario(Scenario scenario, const ScenarioOptions& options,
-                          const LocalCluster& cluster, ScenarioReport& report) {
+                          const TargetCluster& cluster, MachineGroup& machines,
+                          ScenarioReport& report) {
+  ScenarioContext context{options, cluster, machines};
   report["verified"] = false;
-  report["servers"] = cluster.cluster_map.server_addresses_size();
+  RETURN_IF_ERROR(inspect_cluster(context, report));
+  report["load_machines"] = machines.get_machine_count();
   report["file_bytes"] = options.file_bytes;
-  RETURN_IF_ERROR(scenario(
-      {options, cluster, std::bind_front(create_directories, std::cref(cluster))}, report));
-  RETURN_IF_ERROR(run_in_child_process(cluster, check_file_system));
+  RETURN_IF_ERROR(scenario(context, report));
+  RETURN_IF_ERROR(check_file_system(context, report));
   report["verified"] = true;
   return {};
 }
 
-Result<void> start_cluster_from_child_process(const ClusterLayout& layout,
-                                              const LocalClusterOptions& options) {
-  WorkerGroup child;
-  RETURN_IF_ERROR(child.start_workers(1, [&](uint32_t) {
-    return start_local_cluster(layout, options).map([](const LocalCluster&) {});
-  }));
-  return child.wait_for_exit();
+uint32_t count_healthy_replicas(const proto::ClusterStatusReply& status) {
+  uint32_t count = 0;
+  for (const proto::ShardStatus& shard : status.shards()) {
+    if (!shard.has_leader_server_id()) {
+      return 0;
+    }
+    count += shard.healthy_server_ids_size();
+  }
+  return count;
 }
 
-Result<void> run_with_client(const LocalCluster& cluster, uint32_t index,
-                             const std::function<Result<void>(LoadClient&)>& body,
-                             const ClientOptions& options) {
-  ASSIGN_OR_RETURN(const auto client, LoadClient::connect_to_cluster(cluster, index, options));
-  RETURN_IF_ERROR(body(*client));
-  return client->shut_down();
+Result<void> start_cluster_from_child_process(MachineGroup& machines, const ClusterLayout& layout,
+                                              const LocalClusterOptions& options) {
+  WorkerGroup child(machines);
+  RETURN_IF_ERROR(child.start_local_worker(
+      [&] { return start_local_cluster(layout, options).map([](const LocalCluster&) {}); }));
+  return child.wait_for_exit();
 }
 
 }  // namespace epochfs

@@ -22,24 +22,32 @@ WorkerGroup::~WorkerGroup() {
 }
 
 Result<void> WorkerGroup::start_workers(uint32_t count,
-                                        const std::function<Result<void>(uint32_t)>& body) {
-  for (uint32_t index = 0; index < count; ++index) {
-    const pid_t pid = fork();
-    if (pid < 0) {
-      return make_system_error(fmt::format("cannot start worker {} of {}", index, count));
+                                        const std::function<Result<void>(uint32_t)>& body,
+                                        uint32_t first_index) {
+  for (uint32_t index = first_index; index < first_index + count; ++index) {
+    if (index % machines_.get_machine_count() == machines_.get_machine_index()) {
+      RETURN_IF_ERROR(start_local_worker([&] { return body(index); }));
     }
-    if (pid == 0) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
-      spdlog::set_level(std::max(spdlog::get_level(), spdlog::level::warn));
-      const Result<void> result = body(index);
-      if (!result) {
-        spdlog::error("worker {}: {}", index, result.error().message);
-      }
-      _exit(result ? EXIT_SUCCESS : EXIT_FAILURE);
-    }
-    running_pids_.push_back(pid);
-    ++worker_count_;
   }
+  return {};
+}
+
+Result<void> WorkerGroup::start_local_worker(const std::function<Result<void>()>& body) {
+  const pid_t pid = fork();
+  if (pid < 0) {
+    return make_system_error(fmt::format("cannot start worker {}", worker_count_));
+  }
+  if (pid == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    spdlog::set_level(std::max(spdlog::get_level(), spdlog::level::warn));
+    const Result<void> result = body();
+    if (!result) {
+      spdlog::error("worker {}: {}", worker_count_, result.error().message);
+    }
+    _exit(result ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
+  running_pids_.push_back(pid);
+  ++worker_count_;
   return {};
 }
 
@@ -66,9 +74,23 @@ Result<void> WorkerGroup::wait_for_exit() {
   return wait_until([this] { return running_pids_.empty(); });
 }
 
+Result<void> WorkerGroup::run_next_phase() {
+  start_next_phase();
+  return wait_for_phase_end();
+}
+
+Result<void> WorkerGroup::run_until_exit() {
+  start_next_phase();
+  return wait_for_exit();
+}
+
 Result<void> WorkerGroup::wait_until(const std::function<bool()>& condition) {
   while (!condition()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    if (siginfo_t child{};
+        waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid == 0) {
+      continue;
+    }
     int failed_status = 0;
     std::erase_if(running_pids_, [&](pid_t pid) {
       int status = 0;
@@ -80,7 +102,7 @@ Result<void> WorkerGroup::wait_until(const std::function<bool()>& condition) {
       return make_error(std::errc::io_error, "a worker failed with wait status {}", failed_status);
     }
   }
-  return {};
+  return machines_.wait_for_machines();
 }
 
 }  // namespace epochfs
