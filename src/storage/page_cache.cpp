@@ -47,14 +47,14 @@ CachedPage& PageCache::get_page(std::string_view key, size_t read_count, std::st
   return *page;
 }
 
-CachedPage* PageCache::split_page(CachedPage& page) {
-  std::optional<RecordPage> lower_half = page.records.split_lower_half();
-  if (!lower_half) {
+CachedPage* PageCache::split_page(CachedPage& page, size_t min_offset) {
+  std::optional<RecordPage> lower_part = page.records.split_lower_part(min_offset);
+  if (!lower_part) {
     return nullptr;
   }
   const std::string lower_bound = std::exchange(
       page.known_lower_bound, std::string(page.records.get_record(RecordPage::kFirstOffset)->key));
-  return &insert_page(lower_bound, page.known_lower_bound, std::move(*lower_half));
+  return &insert_page(lower_bound, page.known_lower_bound, std::move(*lower_part));
 }
 
 void PageCache::pin_page(CachedPage& page) {
@@ -76,15 +76,21 @@ void PageCache::evict_pages() {
     charged_bytes_ -= page.charged_bytes_;
     pages_by_upper_bound_.erase(page.upper_bound);
     unpinned_pages_.pop_back();
+    last_page_ = nullptr;
   }
 }
 
 CachedPage* PageCache::find_cached_page(std::string_view key) {
+  if (last_page_ != nullptr && key >= last_page_->known_lower_bound &&
+      UpperBoundLess()(key, last_page_->upper_bound)) {
+    return last_page_;
+  }
   const auto entry = pages_by_upper_bound_.upper_bound(key);
   if (entry == pages_by_upper_bound_.end() || key < entry->second->known_lower_bound) {
     return nullptr;
   }
-  return entry->second;
+  last_page_ = entry->second;
+  return last_page_;
 }
 
 // The store is current for the pages before the next cached one, because changed pages are pinned.

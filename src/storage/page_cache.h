@@ -46,8 +46,9 @@ class PageCache {
   [[nodiscard]] CachedPage& get_page(std::string_view key) { return get_page(key, 1, {}); }
   // On a miss, reads up to `read_count` pages with keys before `end`. An empty `end` is unbounded.
   [[nodiscard]] CachedPage& get_page(std::string_view key, size_t read_count, std::string_view end);
-  // Returns a new page with the lower half of the pinned `page`, or null if it has one record.
-  [[nodiscard]] CachedPage* split_page(CachedPage& page);
+  // Returns a new page with the lower part of the pinned `page`, or null if it has one record. See
+  // RecordPage::split_lower_part.
+  [[nodiscard]] CachedPage* split_page(CachedPage& page, size_t min_offset);
 
   void pin_page(CachedPage& page);
   void unpin_page(CachedPage& page);
@@ -72,6 +73,7 @@ class PageCache {
   std::list<CachedPage> pinned_pages_;
   std::list<CachedPage> unpinned_pages_;  // The most recently used is first.
   std::map<std::string_view, CachedPage*, UpperBoundLess> pages_by_upper_bound_;
+  CachedPage* last_page_ = nullptr;  // Consecutive accesses mostly go to one page.
 };
 
 }  // namespace epochfs::storage

@@ -66,7 +66,7 @@ class PagedRecordStore final : public RecordStore {
       }
       page.records.put_record(offset, key, value);
     }
-    split_oversized_page(page);
+    split_oversized_page(page, offset);
     pending_bytes_ += page.records.get_encoding().size();
   }
 
@@ -187,9 +187,10 @@ class PagedRecordStore final : public RecordStore {
     }
   }
 
-  void split_oversized_page(CachedPage& page) {
+  // Splitting before the new record leaves full pages behind keys that ascend, as fresh ids do.
+  void split_oversized_page(CachedPage& page, size_t record_offset) {
     if (page.records.get_encoding().size() > layout_.max_page_bytes) {
-      if (CachedPage* lower_page = cache_.split_page(page)) {
+      if (CachedPage* lower_page = cache_.split_page(page, record_offset)) {
         mark_page_dirty(*lower_page);
       }
     }

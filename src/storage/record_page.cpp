@@ -123,17 +123,19 @@ void RecordPage::erase_record(size_t offset, const Record& record) {
   encoding_.erase(offset, record.end_offset - offset);
 }
 
-std::optional<RecordPage> RecordPage::split_lower_half() {
+std::optional<RecordPage> RecordPage::split_lower_part(size_t min_offset) {
+  min_offset = std::max(min_offset, (encoding_.size() / 2) + 1);
   size_t split_offset = kFirstOffset;
   for (auto record = get_record(split_offset);
-       record && record->end_offset < encoding_.size() && split_offset <= encoding_.size() / 2;
+       record && record->end_offset < encoding_.size() && split_offset < min_offset;
        record = get_record(split_offset)) {
     split_offset = record->end_offset;
   }
   if (split_offset == kFirstOffset) {
     return std::nullopt;
   }
-  RecordPage lower_page(std::string_view(encoding_).substr(0, split_offset));
+  RecordPage lower_page;
+  lower_page.encoding_.assign(encoding_, 0, split_offset);
   encoding_.erase(kFirstOffset, split_offset - kFirstOffset);
   return lower_page;
 }

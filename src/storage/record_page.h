@@ -44,9 +44,9 @@ class RecordPage {
   void put_record(size_t offset, std::string_view key,
                   std::optional<std::string_view> inline_value);
   void erase_record(size_t offset, const Record& record);
-  // Moves about half of the bytes, with the lowest keys, to the result. Returns nullopt if the
-  // page has fewer than two records.
-  [[nodiscard]] std::optional<RecordPage> split_lower_half();
+  // Moves the records before `min_offset`, or about half of the bytes if that is more, to the
+  // result. Returns nullopt if the page has fewer than two records.
+  [[nodiscard]] std::optional<RecordPage> split_lower_part(size_t min_offset = 0);
 
  private:
   std::string encoding_;

@@ -45,7 +45,7 @@ void check_page(FuzzedDataProvider& provider) {
     }
   }
   Records records;
-  if (const std::optional<RecordPage> lower_page = page.split_lower_half()) {
+  if (const std::optional<RecordPage> lower_page = page.split_lower_part()) {
     add_records(*lower_page, records);
   }
   add_records(page, records);

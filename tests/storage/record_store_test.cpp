@@ -59,6 +59,12 @@ TEST_F(RecordStoreTest, AdjacentRecordsShareWrites) {
   EXPECT_EQ(commit_changes().writes_size(), 0);
 }
 
+TEST_F(RecordStoreTest, AscendingKeysFillTheirPages) {
+  put_small_records(1800);  // 18 of them fit into a page.
+
+  EXPECT_EQ(commit_changes().writes_size(), 100);
+}
+
 TEST_F(RecordStoreTest, ChangeDoesNotRewriteALargeNeighborOrAnotherPrefix) {
   records->put_record("b1", std::string(64 * kKiB, 'x'));
   records->put_record("a", std::string(1000, 'x'));
