@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "model/identifiers.h"
@@ -9,6 +10,17 @@
 #include "server/space_ledger.h"
 
 namespace epochfs {
+
+// A validation that proceeds in slices. Its result holds if, from its start on, none of the
+// session's leases on the shard is released.
+class PartValidation {
+ public:
+  virtual ~PartValidation() = default;
+
+  // Checks about `record_limit` further objects and entries. Returns the result after the last.
+  [[nodiscard]] virtual std::optional<proto::ValidateReply> validate_slice(
+      uint64_t record_limit) = 0;
+};
 
 // The objects of one shard and the leases on them. On the root shard it creates the root directory.
 // proto/peer.proto and proto/shard.proto specify the requests.
@@ -27,11 +39,18 @@ class Participant {
       const proto::AncestorRequest& request) const = 0;
 
   // Checks the form of `change_set`, which belongs to this shard, and its versions, leases, charge
-  // and tree invariants. Changes no object.
-  [[nodiscard]] virtual proto::ValidateReply validate_part(SessionId session_id,
-                                                           const proto::ChangeSet& change_set,
-                                                           const proto::Credential& credential,
-                                                           bool is_recovery) = 0;
+  // and tree invariants. Changes no object. The arguments must outlive the result.
+  [[nodiscard]] virtual std::unique_ptr<PartValidation> start_validation(
+      SessionId session_id, const proto::ChangeSet& change_set, const proto::Credential& credential,
+      bool is_recovery) = 0;
+  // The same in one slice.
+  [[nodiscard]] proto::ValidateReply validate_part(SessionId session_id,
+                                                   const proto::ChangeSet& change_set,
+                                                   const proto::Credential& credential,
+                                                   bool is_recovery) {
+    return *start_validation(session_id, change_set, credential, is_recovery)
+                ->validate_slice(UINT64_MAX);
+  }
   // Applies a validated part, unless the session's watermark on this shard already covers it.
   virtual void apply_part(SessionId session_id, proto::ChangeSet change_set) = 0;
 

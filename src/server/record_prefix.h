@@ -8,7 +8,7 @@ enum class RecordPrefix : char {
   kObject = 'o',       // Attributes, inline data and entries.
   kBlock = 'b',        // File data.
   kBlockLength = 'f',  // The length of each block.
-  kGarbage = 'd',      // Destroyed files whose blocks remain.
+  kGarbage = 'd',      // Runs of removed blocks that are not erased yet.
   kOrphan = 'n',       // Objects without a parent.
   kLease = 'l',        // Leases, by session.
   kParticipant = 'p',  // Watermarks of the sessions that use the shard.

@@ -77,6 +77,26 @@ TEST_P(Commit, EntryWithoutItsParentPointerIsRejected) {
   EXPECT_THAT(list_committed_names(), ElementsAre());
 }
 
+TEST_P(Commit, LargeBatchIsValidatedInSlicesAndAppliedWhole) {
+  constexpr size_t kFileCount = 24'000;
+  proto::ChangeSet batch = writer_.make_creation("0");
+  for (size_t index = 1; index < kFileCount; ++index) {
+    const proto::ChangeSet next = writer_.make_creation(std::to_string(index));
+    batch.set_last_sequence(next.last_sequence());
+    *batch.mutable_objects(0)->mutable_status() = next.objects(0).status();
+    *batch.mutable_objects(0)->add_entries() = next.objects(0).entries(0);
+    *batch.add_objects() = next.objects(1);
+  }
+  for (proto::SpaceCharge& charge : *batch.mutable_charges()) {
+    *charge.mutable_space() = encode_space({16 * kMiB, kFileCount});
+  }
+  proto::ChangeSet invalid = batch;
+  invalid.mutable_objects()->rbegin()->mutable_access()->set_mode(0170000);
+  EXPECT_THAT(writer_.commit_batch(invalid).rejection(), HasSubstr("mode=170000"));
+  EXPECT_EQ(writer_.commit_batch(batch).committed_sequence(), kFileCount);
+  EXPECT_EQ(list_committed_names().size(), kFileCount);
+}
+
 TEST_P(Commit, MalformedBatchesAreRejected) {
   const proto::ChangeSet valid = writer_.make_creation("a");
   std::vector<proto::ChangeSet> batches(7, valid);

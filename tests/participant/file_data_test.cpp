@@ -78,6 +78,23 @@ TEST_F(FileData, SparseFileOfTheMaximumSizeStoresOneBlock) {
   EXPECT_EQ(shard.count_records(RecordPrefix::kBlock), 0);
 }
 
+TEST_F(FileData, TruncationOfALargeFileErasesItsBlocksInLaterSteps) {
+  for (uint64_t block_index = 0; block_index < 5000; ++block_index) {
+    writer.write_data(file_id, block_index * kBlockBytes, "secret");
+  }
+  writer.commit_changes();
+  writer.truncate_file(file_id, 3);
+  writer.write_data(file_id, (20 * kBlockBytes) + 6, "new");
+  writer.commit_changes();
+  EXPECT_GT(shard.count_records(RecordPrefix::kBlock), 4000);
+  EXPECT_EQ(shard.ledger.used, shard.measure_stored_space());
+  shard.start_next_term();
+  EXPECT_TRUE(read_content() == "sec" + std::string((20 * kBlockBytes) + 3, '\0') + "new");
+  EXPECT_EQ(shard.count_records(RecordPrefix::kBlock), 2);
+  EXPECT_EQ(shard.count_records(RecordPrefix::kGarbage), 0);
+  EXPECT_EQ(shard.ledger.used, shard.measure_stored_space());
+}
+
 TEST_F(FileData, ReadingRequiresALeaseOnTheStatusKey) {
   writer.write_data(file_id, 0, "secret");
   writer.commit_changes();

@@ -10,6 +10,7 @@
 #include "proto/peer.pb.h"
 #include "server/check/defect_list.h"
 #include "server/check/link_checker.h"
+#include "server/participant/garbage_runs.h"
 #include "server/participant/record_format.h"
 #include "server/space/space_accounts.h"
 #include "storage/record_store.h"
@@ -23,6 +24,7 @@ class RecordChecker {
  public:
   RecordChecker(const KeyValueReader& snapshot, ShardId shard_id, const std::stop_token& stop_token)
       : records_(make_record_store(snapshot, kCacheBytes)),
+        garbage_(*records_),
         shard_id_(shard_id),
         stop_token_(stop_token),
         links_(shard_id) {}
@@ -85,7 +87,7 @@ class RecordChecker {
     if (object_.access().type() == proto::FILE_TYPE_DIRECTORY && parent_count > 1) {
       return make_defect("the directory has {} parents", parent_count);
     }
-    if (parent_count == 0 && !has_marker(RecordPrefix::kOrphan, inode_id)) {
+    if (parent_count == 0 && !has_orphan_marker(inode_id)) {
       return make_defect("the object has no parent and is not listed as an orphan");
     }
     const uint64_t size_bytes = object_.status().size_bytes();
@@ -138,7 +140,7 @@ class RecordChecker {
       return make_defect("block_index={} has {} bytes, which is not its recorded length",
                          block_index, data.size());
     }
-    if (has_marker(RecordPrefix::kGarbage, inode_id)) {
+    if (garbage_.contains_block(inode_id, block_index)) {
       return {};
     }
     ASSIGN_OR_RETURN(const proto::Object owner, read_object(inode_id));
@@ -195,8 +197,8 @@ class RecordChecker {
     }
   }
 
-  [[nodiscard]] bool has_marker(RecordPrefix prefix, InodeId inode_id) const {
-    return records_->get_value(encode_record_key(prefix, {inode_id})).has_value();
+  [[nodiscard]] bool has_orphan_marker(InodeId inode_id) const {
+    return records_->get_value(encode_record_key(RecordPrefix::kOrphan, {inode_id})).has_value();
   }
 
   [[nodiscard]] Result<proto::Object> read_object(InodeId inode_id) const {
@@ -210,6 +212,7 @@ class RecordChecker {
   }
 
   std::unique_ptr<RecordStore> records_;
+  GarbageRuns garbage_;
   ShardId shard_id_;
   const std::stop_token& stop_token_;
   LinkChecker links_;

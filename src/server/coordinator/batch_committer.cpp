@@ -3,27 +3,29 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "server/coordinator/flow_control.h"
 
 namespace epochfs {
 namespace {
 
-uint64_t get_size_bytes(const BatchParts& parts) {
-  uint64_t size_bytes = 0;
-  for (const auto& [shard_id, part] : parts) {
-    size_bytes += part.ByteSizeLong();
-  }
-  return size_bytes;
-}
+// The objects and entries of one slice, which takes a few milliseconds.
+constexpr int kSliceRecordCount = 8192;
 
 }  // namespace
 
-std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch, Callback on_done) {
+BatchCommitter::~BatchCommitter() {
+  session_.flow_control.scheduler.cancel_turn(session_.get_session_id());
+}
+
+std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
+                                                         uint64_t size_bytes, Callback on_done) {
   if (batch.first_sequence() != session_.get_committed_sequence() + 1) {
     return make_error(std::errc::invalid_argument,
                       "first_sequence={} does not follow committed_sequence={}",
                       batch.first_sequence(), session_.get_committed_sequence());
   }
   last_sequence_ = batch.last_sequence();
+  size_bytes_ = size_bytes;
   ASSIGN_OR_RETURN(parts_,
                    split_batch(std::move(batch), session_.leader.get_cluster_map().shards_size()));
   if (Result<void> result = start_cycle_check(); !result) {
@@ -33,9 +35,11 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   for (const auto& [shard_id, part] : parts_) {
     if (shard_id != session_.leader.get_shard_id()) {
       request_validation(shard_id, part);
+    } else if (part.objects_size() > kSliceRecordCount) {
+      start_home_validation();
     }
   }
-  if (!validation_calls_.empty() || cycle_check_) {
+  if (has_pending_checks()) {
     on_done_ = std::move(on_done);
     return std::nullopt;
   }
@@ -44,13 +48,10 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   return result;
 }
 
-bool BatchCommitter::is_validating_remotely(ShardId shard_id) const {
+bool BatchCommitter::depends_on_leases(ShardId shard_id) const {
   return depends_on_ancestors_ ||
-         (shard_id != session_.leader.get_shard_id() && parts_.contains(shard_id));
-}
-
-bool BatchCommitter::is_recovery() const {
-  return session_.record.state().phase() == proto::SESSION_PHASE_RECOVERING;
+         (shard_id == session_.leader.get_shard_id() ? is_home_part_sliced_
+                                                     : parts_.contains(shard_id));
 }
 
 Result<void> BatchCommitter::start_cycle_check() {
@@ -71,12 +72,13 @@ Result<void> BatchCommitter::start_cycle_check() {
 }
 
 void BatchCommitter::request_validation(ShardId shard_id, const proto::ChangeSet& part) {
+  PROBE("coordinator.cross_shard_batch");
   proto::PeerRequest request;
   proto::ValidateRequest& validate = *request.mutable_validate();
   validate.mutable_part()->set_session_id(session_.get_session_id());
   *validate.mutable_part()->mutable_change_set() = part;
   *validate.mutable_credential() = session_.record.credential();
-  validate.set_is_recovery(is_recovery());
+  validate.set_is_recovery(session_.is_recovering());
   validation_calls_[shard_id] = session_.leader.call_shard(
       shard_id, std::move(request),
       std::bind_front(&BatchCommitter::handle_validation, this, shard_id));
@@ -90,14 +92,43 @@ void BatchCommitter::handle_validation(ShardId shard_id, const proto::PeerReply&
                                        reply.failure().message()));
 }
 
-void BatchCommitter::handle_check_result(Result<void> result) {
-  if (result) {
-    if (!validation_calls_.empty() || cycle_check_) {
-      return;
-    }
-    PROBE("coordinator.cross_shard_batch");
-    result = validate_and_apply_home_part();
+void BatchCommitter::start_home_validation() {
+  PROBE("coordinator.home_part_sliced");
+  is_home_part_sliced_ = true;
+  home_validation_ = session_.home_participant.start_validation(
+      session_.get_session_id(), parts_.at(session_.leader.get_shard_id()),
+      session_.record.credential(), session_.is_recovering());
+  session_.flow_control.request_turn(session_, 0, [this] { validate_next_slice(); });
+}
+
+void BatchCommitter::validate_next_slice() {
+  if (const auto reply = home_validation_->validate_slice(kSliceRecordCount)) {
+    home_validation_.reset();
+    handle_check_result(add_validation(session_.leader.get_shard_id(), *reply));
+  } else {
+    session_.flow_control.request_turn(session_, 0, [this] { validate_next_slice(); });
   }
+}
+
+bool BatchCommitter::has_pending_checks() const {
+  return !validation_calls_.empty() || cycle_check_ || home_validation_ != nullptr;
+}
+
+void BatchCommitter::handle_check_result(const Result<void>& result) {
+  if (!result) {
+    finish_batch(result);
+  } else if (has_pending_checks()) {
+    return;
+  } else if (size_bytes_ <= kMaxImmediateBytes) {
+    finish_batch(validate_and_apply_home_part());
+  } else {
+    session_.flow_control.request_turn(session_, 0,
+                                       [this] { finish_batch(validate_and_apply_home_part()); });
+  }
+}
+
+void BatchCommitter::finish_batch(const Result<void>& result) {
+  session_.flow_control.scheduler.cancel_turn(session_.get_session_id());
   reset_batch();
   std::exchange(on_done_, nullptr)(result);
 }
@@ -107,34 +138,23 @@ Result<void> BatchCommitter::add_validation(ShardId shard_id, const proto::Valid
     return make_error(std::errc::invalid_argument, "shard_id={}: {}", shard_id, reply.rejection());
   }
   entitlements_.add_part(reply);
-  for (const proto::LinkImbalance& imbalance : reply.imbalances()) {
-    const Link link{imbalance.parent_id(), imbalance.child_id(), imbalance.child_type()};
-    imbalances_[link] += imbalance.count();
-    if (imbalances_[link] == 0) {
-      imbalances_.erase(link);
-    }
-  }
+  links_.add_imbalances(reply);
   return {};
 }
 
-// The home part is validated last, so that nothing can happen between its validation and its
-// application.
+// Unless it is sliced, the home part is validated last, so that nothing can happen between its
+// validation and its application.
 Result<void> BatchCommitter::validate_and_apply_home_part() {
-  session_.leader.allow_proposal_split(get_size_bytes(parts_));
+  session_.leader.allow_proposal_split(size_bytes_);
   const SessionId session_id = session_.get_session_id();
   auto home_part = parts_.extract(session_.leader.get_shard_id());
-  if (home_part) {
+  if (home_part && !is_home_part_sliced_) {
     RETURN_IF_ERROR(add_validation(
-        home_part.key(),
-        session_.home_participant.validate_part(session_id, home_part.mapped(),
-                                                session_.record.credential(), is_recovery())));
+        home_part.key(), session_.home_participant.validate_part(session_id, home_part.mapped(),
+                                                                 session_.record.credential(),
+                                                                 session_.is_recovering())));
   }
-  if (!imbalances_.empty()) {
-    const auto& [link, count] = *imbalances_.begin();
-    return make_error(std::errc::invalid_argument,
-                      "entries and parent pointers of parent_id={} child_id={} differ by count={}",
-                      std::get<0>(link), std::get<1>(link), count);
-  }
+  RETURN_IF_ERROR(links_.check_all_links());
   RETURN_IF_ERROR(entitlements_.check_balance());
   if (home_part) {
     session_.home_participant.apply_part(session_id, std::move(home_part.mapped()));
@@ -148,8 +168,10 @@ Result<void> BatchCommitter::validate_and_apply_home_part() {
 }
 
 void BatchCommitter::reset_batch() {
+  home_validation_.reset();
+  is_home_part_sliced_ = false;
   parts_.clear();
-  imbalances_.clear();
+  links_ = {};
   entitlements_ = {};
   validation_calls_.clear();
   cycle_check_.reset();

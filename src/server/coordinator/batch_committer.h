@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <tuple>
 
 #include "base/result.h"
 #include "server/coordinator/batch_parts.h"
@@ -13,36 +12,44 @@
 #include "server/coordinator/entitlement_balance.h"
 #include "server/coordinator/outbox.h"
 #include "server/coordinator/session_context.h"
+#include "server/link_balance.h"
 
 namespace epochfs {
 
 // Validates one batch at a time on every shard that it touches, then applies the home part, stores
 // the others in the outbox and advances the watermark, all in one task. A rejected batch changes
-// nothing. Destroying the committer abandons the batch.
+// nothing. A home part with many objects is validated in slices, which are turns of the
+// CommitScheduler. Destroying the committer abandons the batch.
 class BatchCommitter {
  public:
   using Callback = std::function<void(const Result<void>&)>;
 
   BatchCommitter(SessionContext& session, Outbox& outbox) : session_(session), outbox_(outbox) {}
+  BatchCommitter(const BatchCommitter&) = delete;
+  BatchCommitter& operator=(const BatchCommitter&) = delete;
+  ~BatchCommitter();
 
-  // Returns the outcome, unless other shards must validate: then `on_done` receives it later. A
-  // success is durable once the writes so far are committed. Requires !is_validating().
-  [[nodiscard]] std::optional<Result<void>> commit_batch(proto::ChangeSet batch, Callback on_done);
+  // Returns the outcome, unless that takes several tasks: then `on_done` receives it later. A
+  // success is durable once the writes so far are committed. `size_bytes` is the serialized size of
+  // `batch`. Requires !is_validating().
+  [[nodiscard]] std::optional<Result<void>> commit_batch(proto::ChangeSet batch,
+                                                         uint64_t size_bytes, Callback on_done);
 
   [[nodiscard]] bool is_validating() const { return !parts_.empty(); }
   // Whether a release on `shard_id` could invalidate the batch after its validation.
-  [[nodiscard]] bool is_validating_remotely(ShardId shard_id) const;
+  [[nodiscard]] bool depends_on_leases(ShardId shard_id) const;
 
  private:
-  using Link = std::tuple<InodeId, InodeId, proto::FileType>;  // Parent, child and child type.
-
-  [[nodiscard]] bool is_recovery() const;
   // Starts the check that a restricted credential needs. Fails if it can decide at once.
   Result<void> start_cycle_check();
   void request_validation(ShardId shard_id, const proto::ChangeSet& part);
   void handle_validation(ShardId shard_id, const proto::PeerReply& reply);
+  void start_home_validation();
+  void validate_next_slice();
+  [[nodiscard]] bool has_pending_checks() const;
   // Finishes the batch, unless `result` is a success and further checks are pending.
-  void handle_check_result(Result<void> result);
+  void handle_check_result(const Result<void>& result);
+  void finish_batch(const Result<void>& result);
   Result<void> add_validation(ShardId shard_id, const proto::ValidateReply& reply);
   Result<void> validate_and_apply_home_part();
   void reset_batch();
@@ -52,11 +59,14 @@ class BatchCommitter {
   Callback on_done_;
   BatchParts parts_;
   Sequence last_sequence_ = 0;
-  std::map<Link, int64_t> imbalances_;  // Only those that are not zero.
+  uint64_t size_bytes_ = 0;
+  LinkBalance links_;
   EntitlementBalance entitlements_;
   std::map<ShardId, std::unique_ptr<PeerCall>> validation_calls_;
   std::optional<CycleCheck> cycle_check_;  // While it is pending.
   bool depends_on_ancestors_ = false;
+  std::unique_ptr<PartValidation> home_validation_;  // While it is pending.
+  bool is_home_part_sliced_ = false;
 };
 
 }  // namespace epochfs

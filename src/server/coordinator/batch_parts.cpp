@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "model/limits.h"
 
@@ -71,14 +72,18 @@ Result<proto::ChangeSet> parse_batch(const std::string& data) {
 Result<BatchParts> split_batch(proto::ChangeSet batch, ShardId shard_count) {
   BatchParts parts;
   InodeId previous_inode_id = 0;
-  for (proto::ObjectChange& change : *batch.mutable_objects()) {
+  for (const proto::ObjectChange& change : batch.objects()) {
     const InodeId inode_id = change.inode_id();
     if (inode_id <= previous_inode_id) {
       return make_error(std::errc::invalid_argument, "inode_id={} does not exceed inode_id={}",
                         inode_id, previous_inode_id);
     }
     previous_inode_id = inode_id;
-    *parts[get_shard_id(inode_id)].add_objects() = std::move(change);
+  }
+  std::vector<proto::ObjectChange*> changes(batch.objects_size());
+  batch.mutable_objects()->ExtractSubrange(0, batch.objects_size(), changes.data());
+  for (proto::ObjectChange* change : changes) {
+    parts[get_shard_id(change->inode_id())].mutable_objects()->AddAllocated(change);
   }
   std::optional<ShardId> previous_shard_id;
   for (proto::SpaceCharge& charge : *batch.mutable_charges()) {

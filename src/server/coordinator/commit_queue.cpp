@@ -10,8 +10,7 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint64_t kBatchOverheadBytes = kKiB;
-// A session commits batches of this total size in one task without waiting for a turn.
-constexpr uint64_t kMaxImmediateBytes = 32 * kKiB;
+constexpr uint64_t kMinBackgroundParseBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -76,9 +75,8 @@ bool CommitQueue::is_ready(Sequence first_sequence) const {
 }
 
 void CommitQueue::commit_ready_batches() {
-  const SessionId session_id = session_.get_session_id();
   uint64_t immediate_bytes = 0;
-  while (!is_awaiting_turn_ && !committer_.is_validating() && !batches_.empty()) {
+  while (!is_start_pending_ && !committer_.is_validating() && !batches_.empty()) {
     const BatchKey key = batches_.begin()->first;
     const Batch& batch = batches_.begin()->second;
     if (batch.last_sequence <= session_.get_committed_sequence()) {
@@ -90,23 +88,43 @@ void CommitQueue::commit_ready_batches() {
     } else if (immediate_bytes + batch.size_bytes <= kMaxImmediateBytes) {
       immediate_bytes += batch.size_bytes;
       start_commit(key);
+    } else if (batch.size_bytes < kMinBackgroundParseBytes) {
+      commit_in_turn(key);
     } else {
-      PROBE("coordinator.batch_awaits_turn");
-      is_awaiting_turn_ = true;
-      flow_control_.scheduler.request_turn(
-          session_id, batch.size_bytes, flow_control_.credits.is_recalled(session_id), [this, key] {
-            is_awaiting_turn_ = false;
-            start_commit(key);
-            commit_ready_batches();
-          });
+      parse_in_background(key);
     }
   }
-  flow_control_.credits.update_queue(session_id, queued_bytes_,
+  flow_control_.credits.update_queue(session_.get_session_id(), queued_bytes_,
                                      has_ready_batch() ? 0 : session_.get_committed_sequence() + 1);
 }
 
+void CommitQueue::parse_in_background(const BatchKey& key) {
+  PROBE("coordinator.batch_parsed_in_background");
+  is_start_pending_ = true;
+  Batch& batch = batches_.at(key);
+  batch.parsed_change_set = std::make_shared<Result<proto::ChangeSet>>();
+  session_.leader.get_runtime().run_in_background(
+      [result = batch.parsed_change_set, data = std::exchange(batch.change_set, {})] {
+        *result = parse_batch(data);
+      },
+      lifetime_.guard_callback([this, key] { commit_in_turn(key); }));
+}
+
+void CommitQueue::commit_in_turn(const BatchKey& key) {
+  PROBE("coordinator.batch_awaits_turn");
+  is_start_pending_ = true;
+  flow_control_.request_turn(session_, batches_.at(key).size_bytes, [this, key] {
+    is_start_pending_ = false;
+    start_commit(key);
+    commit_ready_batches();
+  });
+}
+
 void CommitQueue::start_commit(const BatchKey& key) {
-  Result<proto::ChangeSet> change_set = parse_batch(std::exchange(batches_.at(key).change_set, {}));
+  Batch& batch = batches_.at(key);
+  Result<proto::ChangeSet> change_set = batch.parsed_change_set
+                                            ? std::move(*batch.parsed_change_set)
+                                            : parse_batch(std::exchange(batch.change_set, {}));
   if (!change_set) {
     finish_commit(key, tl::unexpected(change_set.error()));
     return;
@@ -115,7 +133,8 @@ void CommitQueue::start_commit(const BatchKey& key) {
     finish_commit(key, result);
     commit_ready_batches();
   };
-  if (const auto result = committer_.commit_batch(*std::move(change_set), on_done)) {
+  if (const auto result =
+          committer_.commit_batch(*std::move(change_set), batch.size_bytes, on_done)) {
     finish_commit(key, *result);
   }
 }

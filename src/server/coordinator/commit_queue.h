@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 #include <utility>
 
+#include "base/lifetime.h"
 #include "server/coordinator/batch_committer.h"
 #include "server/coordinator/session_context.h"
 #include "server/requester.h"
@@ -34,7 +36,8 @@ class CommitQueue {
 
  private:
   struct Batch {
-    std::string change_set;  // Serialized. Moved out when its commit starts.
+    std::string change_set;  // Moved out when it is parsed.
+    std::shared_ptr<Result<proto::ChangeSet>> parsed_change_set;
     Sequence last_sequence = 0;
     uint64_t size_bytes = 0;
     RequesterGroup requesters;
@@ -43,6 +46,8 @@ class CommitQueue {
 
   [[nodiscard]] bool is_ready(Sequence first_sequence) const;
   void commit_ready_batches();
+  void parse_in_background(const BatchKey& key);
+  void commit_in_turn(const BatchKey& key);
   void start_commit(const BatchKey& key);
   void finish_commit(const BatchKey& key, const Result<void>& result);
   void answer_batch(BatchKey key, const Result<void>& result);
@@ -54,7 +59,8 @@ class CommitQueue {
   std::function<void(bool)> on_batch_finished_;
   std::map<BatchKey, Batch> batches_;
   uint64_t queued_bytes_ = 0;
-  bool is_awaiting_turn_ = false;
+  bool is_start_pending_ = false;  // The next batch is being parsed, or waits for its turn.
+  Lifetime lifetime_;
 };
 
 }  // namespace epochfs

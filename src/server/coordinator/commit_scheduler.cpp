@@ -20,7 +20,6 @@ void CommitScheduler::request_turn(SessionId session_id, uint64_t size_bytes, bo
                                    Task task) {
   waiting_turns_[session_id] = {.is_urgent = is_urgent,
                                 .finish_offset_bytes = served_offset_bytes_ + size_bytes,
-                                .size_bytes = size_bytes,
                                 .task = std::move(task)};
   schedule_turn();
 }
@@ -64,13 +63,15 @@ void CommitScheduler::run_next_turn() {
   served_offset_bytes_ = std::max(served_offset_bytes_, turn.finish_offset_bytes);
   turn.task();
 
-  uncommitted_turns_.push_back({context_.get_runtime().get_time(), turn.size_bytes});
-  uncommitted_bytes_ += turn.size_bytes;
-  context_.run_after_commit(lifetime_.guard_callback([this] {
-    uncommitted_bytes_ -= uncommitted_turns_.front().size_bytes;
-    uncommitted_turns_.pop_front();
-    schedule_turn();
-  }));
+  if (const uint64_t written_bytes = context_.get_records().get_pending_bytes()) {
+    uncommitted_turns_.push_back({context_.get_runtime().get_time(), written_bytes});
+    uncommitted_bytes_ += written_bytes;
+    context_.run_after_commit(lifetime_.guard_callback([this] {
+      uncommitted_bytes_ -= uncommitted_turns_.front().written_bytes;
+      uncommitted_turns_.pop_front();
+      schedule_turn();
+    }));
+  }
   schedule_turn();
   if (waiting_turns_.empty()) {
     on_idle_();

@@ -9,6 +9,9 @@
 
 namespace epochfs {
 
+// A session commits batches of this total size in one task without waiting for a turn.
+inline constexpr uint64_t kMaxImmediateBytes = 32 * kKiB;
+
 // Decides when a shard works on the large batches of its sessions. Each turn is its own task, so
 // renewals, lease requests and small batches run in between. Turns pause while the replicas lag,
 // because every reply waits for the writes before it. See journal/flow-control.md.
@@ -18,8 +21,8 @@ class CommitScheduler {
   CommitScheduler(ShardContext& context, Task on_idle)
       : context_(context), on_idle_(std::move(on_idle)) {}
 
-  // Runs `task` later. Sessions get equal shares of bytes, after those with urgent turns. A session
-  // has at most one waiting turn.
+  // Runs `task` later. Sessions get equal shares of `size_bytes`, after those with urgent turns. A
+  // session has at most one waiting turn.
   void request_turn(SessionId session_id, uint64_t size_bytes, bool is_urgent, Task task);
   // Each does nothing if the session has no waiting turn.
   void make_turn_urgent(SessionId session_id);
@@ -31,12 +34,11 @@ class CommitScheduler {
   struct WaitingTurn {
     bool is_urgent = false;
     uint64_t finish_offset_bytes = 0;  // Its virtual finish time under fair queuing.
-    uint64_t size_bytes = 0;
     Task task;
   };
   struct UncommittedTurn {
     TimePoint end_time;
-    uint64_t size_bytes = 0;
+    uint64_t written_bytes = 0;
   };
 
   [[nodiscard]] bool can_start_turn() const;

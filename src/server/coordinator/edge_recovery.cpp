@@ -114,8 +114,11 @@ void EdgeRecovery::commit_next_run() {
   Result<proto::ChangeSet> run = epochs_.fold_next_run();
   if (!run) {
     reject_remaining_epochs(run.error());
-  } else if (const auto result = committer_.commit_batch(
-                 *std::move(run), std::bind_front(&EdgeRecovery::handle_run_result, this))) {
+    return;
+  }
+  const uint64_t size_bytes = run->ByteSizeLong();
+  if (const auto result = committer_.commit_batch(
+          *std::move(run), size_bytes, std::bind_front(&EdgeRecovery::handle_run_result, this))) {
     handle_run_result(*result);
   }
 }

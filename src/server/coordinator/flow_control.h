@@ -1,8 +1,10 @@
 #pragma once
 
+#include <utility>
+
 #include "server/coordinator/commit_scheduler.h"
 #include "server/coordinator/credit_issuer.h"
-#include "server/shard_context.h"
+#include "server/coordinator/session_context.h"
 
 namespace epochfs {
 
@@ -10,6 +12,14 @@ namespace epochfs {
 struct FlowControl {
   explicit FlowControl(ShardContext& context)
       : scheduler(context, [this] { credits.schedule_update(); }), credits(context, scheduler) {}
+
+  // The turn is urgent if another session waits for this one.
+  void request_turn(const SessionContext& session, uint64_t size_bytes, Task task) {
+    const SessionId session_id = session.get_session_id();
+    scheduler.request_turn(session_id, size_bytes,
+                           session.is_recovering() || credits.is_recalled(session_id),
+                           std::move(task));
+  }
 
   CommitScheduler scheduler;
   CreditIssuer credits;

@@ -61,7 +61,7 @@ void RequestRelay::answer_all_requests(const proto::Message& reply) {
 
 bool RequestRelay::must_hold(const proto::ShardRequest& request) const {
   return request.after_sequence() > session_.get_committed_sequence() ||
-         (request.has_release() && committer_.is_validating_remotely(request.shard_id()));
+         (request.has_release() && committer_.depends_on_leases(request.shard_id()));
 }
 
 void RequestRelay::relay_request(uint64_t request_id) {

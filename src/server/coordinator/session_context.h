@@ -21,6 +21,9 @@ struct SessionContext {
   [[nodiscard]] Sequence get_committed_sequence() const {
     return record.state().committed_sequence();
   }
+  [[nodiscard]] bool is_recovering() const {
+    return record.state().phase() == proto::SESSION_PHASE_RECOVERING;
+  }
   void store_record() const {
     leader.get_records().put_record(encode_record_key(RecordPrefix::kSession, {get_session_id()}),
                                     record.SerializeAsString());

@@ -50,51 +50,53 @@ void shorten_block(std::string& block, uint64_t length_bytes) {
   block.resize(std::min<uint64_t>(block.size(), length_bytes));
 }
 
-void erase_punched_blocks(ShardBlockStore& blocks, proto::Object& record,
-                          const proto::ObjectChange& change) {
+Space discard_punched_blocks(ShardBlockStore& blocks, proto::Object& record,
+                             const proto::ObjectChange& change) {
   const BlockSet& punched = change.punched_blocks();
+  Space erased_cost;
   if (has_blocks(record)) {
     for (int index = 0; index < get_run_count(punched); ++index) {
-      blocks.erase_blocks(change.inode_id(), get_run(punched, index));
+      erased_cost += blocks.discard_blocks(change.inode_id(), get_run(punched, index));
     }
   } else if (contains_block(punched, 0)) {
     record.mutable_inline_data()->clear();
   }
+  return erased_cost;
 }
 
 // Removes the data from `retained_bytes` on, and moves the rest to where the new size keeps it.
-void truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, InodeId inode_id,
-                            uint64_t retained_bytes, bool becomes_inline) {
-  if (!has_blocks(record)) {
-    shorten_block(*record.mutable_inline_data(), retained_bytes);
-    if (!becomes_inline) {
-      if (!record.inline_data().empty()) {
-        blocks.write_block(inode_id, 0, std::move(*record.mutable_inline_data()));
-      }
-      record.clear_inline_data();
-    }
-    return;
-  }
-  if (retained_bytes == record.status().size_bytes()) {
-    return;
-  }
+Space truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, InodeId inode_id,
+                             uint64_t retained_bytes, bool becomes_inline) {
   const uint64_t boundary_index = retained_bytes / kBlockBytes;
   std::string boundary_block;
-  if (retained_bytes % kBlockBytes != 0) {
-    boundary_block = blocks.read_block(inode_id, boundary_index);
-    shorten_block(boundary_block, retained_bytes % kBlockBytes);
+  Space erased_cost;
+  if (!has_blocks(record)) {
+    if (record.has_inline_data()) {
+      boundary_block = std::move(*record.mutable_inline_data());
+    }
+    record.clear_inline_data();
+  } else if (retained_bytes == record.status().size_bytes()) {
+    return {};
+  } else {
+    if (retained_bytes % kBlockBytes != 0) {
+      boundary_block = blocks.read_block(inode_id, boundary_index);
+    }
+    // The boundary block is erased first. It is measured as a replacement.
+    erased_cost = blocks.discard_blocks(inode_id, {boundary_index, UINT64_MAX}) -
+                  get_block_cost(boundary_block.size());
   }
-  blocks.erase_blocks(inode_id, {boundary_index, UINT64_MAX});
+  shorten_block(boundary_block, retained_bytes % kBlockBytes);
   if (becomes_inline) {
     record.set_inline_data(std::move(boundary_block));
   } else if (!boundary_block.empty()) {
-    blocks.write_block(inode_id, boundary_index, std::move(boundary_block));
+    erased_cost += blocks.write_block(inode_id, boundary_index, std::move(boundary_block));
   }
+  return erased_cost;
 }
 
-// Applies the writes from `write` on that fall into its block. Returns the first other write.
-WriteIterator apply_block_writes(ShardBlockStore& blocks, InodeId inode_id, uint64_t retained_bytes,
-                                 WriteIterator write, WriteIterator end) {
+// Applies the writes from `write` on that fall into its block, and advances `write` past them.
+Space apply_block_writes(ShardBlockStore& blocks, InodeId inode_id, uint64_t retained_bytes,
+                         WriteIterator& write, const WriteIterator& end) {
   const uint64_t block_index = write->offset() / kBlockBytes;
   const uint64_t overwritten_bytes = write->offset() % kBlockBytes == 0 ? write->data().size() : 0;
   std::string block;
@@ -104,8 +106,7 @@ WriteIterator apply_block_writes(ShardBlockStore& blocks, InodeId inode_id, uint
   for (; write != end && write->offset() / kBlockBytes == block_index; ++write) {
     patch_block(block, *write);
   }
-  blocks.write_block(inode_id, block_index, std::move(block));
-  return write;
+  return blocks.write_block(inode_id, block_index, std::move(block));
 }
 
 }  // namespace
@@ -117,25 +118,19 @@ void measure_data_change(const ShardBlockStore& blocks, const proto::Object& rec
     usage.removed += get_block_cost(old_length_bytes);
     usage.added += get_block_cost(new_length_bytes);
   };
-  const BlockSet& punched = change.punched_blocks();
   const auto get_retained_length = [&](uint64_t block_index) {
-    return contains_block(punched, block_index) ? 0
-                                                : count_bytes_before(retained_bytes, block_index);
+    return contains_block(change.punched_blocks(), block_index)
+               ? 0
+               : count_bytes_before(retained_bytes, block_index);
   };
-  const auto measure_removal = [&](uint64_t block_index, uint64_t length_bytes) {
-    replace_length(length_bytes, std::min(length_bytes, get_retained_length(block_index)));
-    return true;
-  };
-  if (has_blocks(record)) {
-    BlockSet shortened = punched;
-    if (retained_bytes < record.status().size_bytes()) {
-      insert_blocks(shortened, {retained_bytes / kBlockBytes, UINT64_MAX});
-    }
-    for (int index = 0; index < get_run_count(shortened); ++index) {
-      blocks.visit_lengths(change.inode_id(), get_run(shortened, index), measure_removal);
-    }
-  } else {
-    measure_removal(0, record.inline_data().size());
+  // The inline data, or the block in which a truncation ends.
+  const uint64_t boundary_index = retained_bytes / kBlockBytes;
+  const uint64_t boundary_bytes = get_retained_length(boundary_index);
+  if (!has_blocks(record) ||
+      (boundary_bytes != 0 && retained_bytes < record.status().size_bytes())) {
+    const uint64_t length_bytes =
+        get_stored_length(blocks, record, change.inode_id(), boundary_index);
+    replace_length(length_bytes, std::min(length_bytes, boundary_bytes));
   }
 
   for (int index = 0; index < change.writes_size(); ++index) {
@@ -155,23 +150,24 @@ void measure_data_change(const ShardBlockStore& blocks, const proto::Object& rec
   }
 }
 
-void apply_data_change(ShardBlockStore& blocks, proto::Object& record,
-                       proto::ObjectChange& change) {
+Space apply_data_change(ShardBlockStore& blocks, proto::Object& record,
+                        proto::ObjectChange& change) {
   const uint64_t retained_bytes = get_retained_bytes(record, change);
   const bool becomes_inline = change.status().size_bytes() <= kMaxInlineDataBytes;
-  erase_punched_blocks(blocks, record, change);
-  truncate_and_move_data(blocks, record, change.inode_id(), retained_bytes, becomes_inline);
+  Space erased_cost = discard_punched_blocks(blocks, record, change);
+  erased_cost +=
+      truncate_and_move_data(blocks, record, change.inode_id(), retained_bytes, becomes_inline);
 
   auto& writes = *change.mutable_writes();
-  if (becomes_inline) {
-    for (proto::DataWrite& write : writes) {
-      patch_block(*record.mutable_inline_data(), write);
-    }
-    return;
-  }
   for (auto write = writes.begin(); write != writes.end();) {
-    write = apply_block_writes(blocks, change.inode_id(), retained_bytes, write, writes.end());
+    if (becomes_inline) {
+      patch_block(*record.mutable_inline_data(), *write++);
+    } else {
+      erased_cost +=
+          apply_block_writes(blocks, change.inode_id(), retained_bytes, write, writes.end());
+    }
   }
+  return erased_cost;
 }
 
 Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object& record,

@@ -16,13 +16,16 @@ struct UsageChange {
   Space removed;
 };
 
-// Adds the cost of the truncation, the punches and the writes of `change` to `usage`.
+// Adds the cost of the truncation, the punches and the writes of `change` to `usage`, apart from
+// that of the blocks which it removes whole.
 void measure_data_change(const ShardBlockStore& blocks, const proto::Object& record,
                          const proto::ObjectChange& change, UsageChange& usage);
 
 // Applies the truncation, the punches and the writes to `blocks` and to the inline data of
-// `record`. Moves the data out of `change`.
-void apply_data_change(ShardBlockStore& blocks, proto::Object& record, proto::ObjectChange& change);
+// `record`. Moves the data out of `change`. Returns the cost of the whole blocks that it has
+// erased. It may leave garbage.
+[[nodiscard]] Space apply_data_change(ShardBlockStore& blocks, proto::Object& record,
+                                      proto::ObjectChange& change);
 
 // Appends the stored blocks in `range` to `reply`, and their size to `total_bytes`. Fails once that
 // exceeds kMaxReadBytes.

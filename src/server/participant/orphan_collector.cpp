@@ -8,8 +8,6 @@ namespace {
 
 constexpr uint64_t kOrphansPerStep = 1024;
 constexpr uint64_t kBlocksPerStep = 2048;
-// The number of blocks that are erased together with their object.
-constexpr uint64_t kImmediateBlockCount = 8;
 
 }  // namespace
 
@@ -17,21 +15,20 @@ OrphanCollector::OrphanCollector(ShardContext& context, SpaceLedger& ledger, Sha
     : context_(context),
       ledger_(ledger),
       tables_(tables),
-      orphan_ids_(context.get_records(), RecordPrefix::kOrphan),
-      candidate_ids_(orphan_ids_.get_inode_ids()),
-      garbage_ids_(context.get_records(), RecordPrefix::kGarbage) {
+      orphans_(context.get_records(), RecordPrefix::kOrphan),
+      candidate_ids_(orphans_.get_inode_ids()) {
   schedule_step();
 }
 
 void OrphanCollector::set_orphan_state(InodeId inode_id, bool is_orphan) {
-  orphan_ids_.set_marker(inode_id, is_orphan);
+  orphans_.set_marker(inode_id, is_orphan);
   if (!is_orphan) {
     candidate_ids_.erase(inode_id);
   }
 }
 
 void OrphanCollector::recheck_orphans(const KeyRange& range) {
-  const absl::btree_set<InodeId>& orphan_ids = orphan_ids_.get_inode_ids();
+  const absl::btree_set<InodeId>& orphan_ids = orphans_.get_inode_ids();
   for (auto orphan = orphan_ids.lower_bound(range.begin.inode_id);
        orphan != orphan_ids.end() && Key{*orphan, kAccessPosition} < range.end; ++orphan) {
     candidate_ids_.insert(*orphan);
@@ -43,28 +40,21 @@ Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& rec
   set_orphan_state(inode_id, false);
   tables_.objects.erase_inode(inode_id);
   Space cost = get_record_cost(record);
-  if (record.status().size_bytes() <= kMaxInlineDataBytes) {
-    return cost;
-  }
-  const auto erased = tables_.blocks.erase_blocks(inode_id, {0, UINT64_MAX}, kImmediateBlockCount);
-  cost.bytes += erased.cost_bytes;
-  if (erased.block_count == kImmediateBlockCount) {
-    PROBE("participant.deferred_block_deletion");
-    garbage_ids_.set_marker(inode_id, true);
-    schedule_step();
+  if (record.status().size_bytes() > kMaxInlineDataBytes) {
+    cost += tables_.blocks.discard_blocks(inode_id, {0, UINT64_MAX});
   }
   return cost;
 }
 
 void OrphanCollector::schedule_step() {
-  if (is_step_scheduled_ || (candidate_ids_.empty() && garbage_ids_.get_inode_ids().empty())) {
+  if (is_step_scheduled_ || (candidate_ids_.empty() && !tables_.blocks.may_have_garbage())) {
     return;
   }
   is_step_scheduled_ = true;
   ledger_.set_erasure_pending(true);
   context_.run_after_commit(lifetime_.guard_callback([this] {
     Space cost = destroy_unleased_orphans();
-    cost += erase_garbage_blocks();
+    cost += tables_.blocks.erase_garbage(kBlocksPerStep);
     ledger_.update_usage({}, cost);
     is_step_scheduled_ = false;
     ledger_.set_erasure_pending(false);
@@ -82,22 +72,6 @@ Space OrphanCollector::destroy_unleased_orphans() {
       PROBE("participant.orphan_collected");
       CHECK(tables_.objects.read_inode(inode_id, record), "orphan inode_id={}", inode_id);
       cost += destroy_object(inode_id, record);
-    }
-  }
-  return cost;
-}
-
-Space OrphanCollector::erase_garbage_blocks() {
-  Space cost;
-  uint64_t remaining_count = kBlocksPerStep;
-  while (remaining_count > 0 && !garbage_ids_.get_inode_ids().empty()) {
-    const InodeId inode_id = *garbage_ids_.get_inode_ids().begin();
-    const auto erased = tables_.blocks.erase_blocks(inode_id, {0, UINT64_MAX}, remaining_count);
-    cost.bytes += erased.cost_bytes;
-    remaining_count -= erased.block_count;
-    if (remaining_count > 0) {
-      --remaining_count;
-      garbage_ids_.set_marker(inode_id, false);
     }
   }
   return cost;

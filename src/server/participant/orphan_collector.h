@@ -11,8 +11,9 @@
 
 namespace epochfs {
 
-// Destroys the objects that have no parent and no lease on their access key. It works in bounded
-// steps, each after the commit of the previous one, so that mass deletion does not stall the shard.
+// Destroys the objects that have no parent and no lease on their access key, and erases garbage
+// blocks. It works in bounded steps, each after the commit of the previous one, so that mass
+// deletion does not stall the shard.
 class OrphanCollector {
  public:
   OrphanCollector(ShardContext& context, SpaceLedger& ledger, ShardTables& tables);
@@ -24,22 +25,18 @@ class OrphanCollector {
   // Erases the object now, and the blocks of a large file later. `record` is its current state.
   // Returns the cost of what was erased, which the caller must report to the ledger.
   [[nodiscard]] Space destroy_object(InodeId inode_id, const proto::Object& record);
-
-  // Whether blocks of the destroyed object `inode_id` remain.
-  [[nodiscard]] bool has_garbage(InodeId inode_id) const { return garbage_ids_.contains(inode_id); }
+  // Must be called after blocks were discarded.
+  void schedule_step();
 
  private:
-  void schedule_step();
-  // Each returns the cost of what it erased.
+  // Returns the cost of what it erased.
   Space destroy_unleased_orphans();
-  Space erase_garbage_blocks();
 
   ShardContext& context_;
   SpaceLedger& ledger_;
   ShardTables& tables_;
-  MarkerSet orphan_ids_;
+  MarkerSet orphans_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may have lost their last lease.
-  MarkerSet garbage_ids_;
   bool is_step_scheduled_ = false;
   Lifetime lifetime_;
 };

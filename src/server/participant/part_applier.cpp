@@ -11,18 +11,18 @@ namespace epochfs {
 namespace {
 
 // Applies `change` to the entries, to the blocks and to `record`, which it does not store.
-void apply_object_change(ShardTables& tables, proto::Object& record, proto::ObjectChange& change) {
+// Returns the cost of the whole blocks that it has erased.
+Space apply_object_change(ShardTables& tables, proto::Object& record, proto::ObjectChange& change) {
   if (change.has_access()) {
     restore_hidden_values(record.access(), *change.mutable_access());
     record.set_allocated_access(change.release_access());
   }
-  if (record.access().type() == proto::FILE_TYPE_REGULAR) {
-    apply_data_change(tables.blocks, record, change);
-  }
-  for (const proto::EntryChange& entry : change.entries()) {
-    tables.objects.apply_entry_change(change.inode_id(), entry);
-  }
+  const Space erased_cost = record.access().type() == proto::FILE_TYPE_REGULAR
+                                ? apply_data_change(tables.blocks, record, change)
+                                : Space{};
+  tables.objects.apply_entry_changes(change);
   record.set_allocated_status(change.release_status());
+  return erased_cost;
 }
 
 }  // namespace
@@ -67,7 +67,7 @@ void PartApplier::apply_part(SessionId session_id, proto::ChangeSet part) {
       continue;
     }
     measure_object_change(tables_.blocks, record, change, usage);
-    apply_object_change(tables_, record, change);
+    usage.removed += apply_object_change(tables_, record, change);
 
     const KeyRange access_range = make_key_range(inode_id, kAccessPosition);
     if (change.is_unreferenced()) {
@@ -83,6 +83,7 @@ void PartApplier::apply_part(SessionId session_id, proto::ChangeSet part) {
     orphans_.set_orphan_state(inode_id, record.access().parent_ids().empty());
   }
   ledger_.update_usage(usage.added, usage.removed);
+  orphans_.schedule_step();
 }
 
 }  // namespace epochfs

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "server/participant/change_authorizer.h"
 #include "server/participant/change_cost.h"
 #include "server/participant/change_form.h"
@@ -54,12 +55,41 @@ Result<void> check_charge(const Space& charge, const Space& unused_grant,
 
 }  // namespace
 
-Result<proto::ValidateReply> PartValidator::validate_part(const proto::ChangeSet& part,
-                                                          const Space& unused_grant) {
-  RETURN_IF_ERROR(check_part_form(shard_id_, part));
-  link_changes_.reserve(2 * static_cast<size_t>(part.objects_size()));
-  for (const proto::ObjectChange& change : part.objects()) {
-    Result<void> result = check_object_change_form(session_id_, part, change);
+std::optional<proto::ValidateReply> PartValidator::validate_slice(uint64_t record_limit) {
+  if (Result<void> result = check_slice(record_limit); !result) {
+    PROBE("participant.part_rejected");
+    reply_.Clear();
+    reply_.set_rejection(std::move(result.error().message));
+  } else if (checked_object_count_ < part_.objects_size()) {
+    return std::nullopt;
+  } else {
+    links_.list_imbalances(reply_);
+  }
+  return std::move(reply_);
+}
+
+Result<void> PartValidator::check_header() const {
+  if (writer_.progress.is_ended) {
+    return make_error(kInvalid, "session_id={} has ended", writer_.session_id);
+  }
+  if (part_.first_sequence() <= writer_.progress.applied_sequence) {
+    return make_error(kInvalid, "first_sequence={} is not after applied_sequence={}",
+                      part_.first_sequence(), writer_.progress.applied_sequence);
+  }
+  return check_part_form(shard_id_, part_);
+}
+
+Result<void> PartValidator::check_slice(uint64_t record_limit) {
+  if (checked_object_count_ == 0) {
+    RETURN_IF_ERROR(check_header());
+  }
+  for (uint64_t record_count = 0; checked_object_count_ < part_.objects_size();) {
+    if (record_count >= record_limit) {
+      return {};
+    }
+    const proto::ObjectChange& change = part_.objects(checked_object_count_++);
+    record_count += 1 + change.entries_size();
+    Result<void> result = check_object_change_form(writer_.session_id, part_, change);
     if (result) {
       result = check_object_change(change);
     }
@@ -68,9 +98,8 @@ Result<proto::ValidateReply> PartValidator::validate_part(const proto::ChangeSet
                         result.error().message);
     }
   }
-  RETURN_IF_ERROR(check_charge(get_part_charge(part), unused_grant, usage_));
-  RETURN_IF_ERROR(sum_link_changes());
-  return std::move(reply_);
+  RETURN_IF_ERROR(check_charge(get_part_charge(part_), writer_.unused_grant, usage_));
+  return links_.check_local_links();
 }
 
 Result<void> PartValidator::check_object_change(const proto::ObjectChange& change) {
@@ -83,8 +112,8 @@ Result<void> PartValidator::check_object_change(const proto::ObjectChange& chang
 
 Result<void> PartValidator::check_leased_change(const proto::ObjectChange& change) {
   RETURN_IF_ERROR(load_expected_record(change));
-  if (rights_.is_restricted()) {
-    RETURN_IF_ERROR(authorize_change(rights_, record_, change, reply_));
+  if (writer_.rights.is_restricted()) {
+    RETURN_IF_ERROR(authorize_change(writer_.rights, record_, change, reply_));
   }
   RETURN_IF_ERROR(
       check_resulting_state(change.has_access() ? change.access() : record_.access(), change));
@@ -95,7 +124,7 @@ Result<void> PartValidator::check_leased_change(const proto::ObjectChange& chang
 }
 
 Result<void> PartValidator::check_leases(const proto::ObjectChange& change) const {
-  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id_);
+  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(writer_.session_id);
   const auto check_position = [&](uint64_t position) -> Result<void> {
     if (!is_exclusive(leases.get_value({change.inode_id(), position}))) {
       return make_error(std::errc::no_lock_available, "no exclusive lease on position={}",
@@ -107,7 +136,7 @@ Result<void> PartValidator::check_leases(const proto::ObjectChange& change) cons
       !is_readable(leases.get_value({change.inode_id(), kStatusPosition}))) {
     RETURN_IF_ERROR(check_position(kStatusPosition));
   }
-  if (rights_.is_restricted() && !change.has_expected_version() &&
+  if (writer_.rights.is_restricted() && !change.has_expected_version() &&
       leases.get_value({change.inode_id(), kAccessPosition}) != proto::LEASE_MODE_EDGE_BACKED) {
     return make_error(std::errc::no_lock_available, "the id is not a fresh id of the session");
   }
@@ -123,7 +152,7 @@ Result<void> PartValidator::check_leases(const proto::ObjectChange& change) cons
 Result<void> PartValidator::load_expected_record(const proto::ObjectChange& change) {
   const bool is_stored = tables_.objects.read_inode(change.inode_id(), record_);
   if (!change.has_expected_version()) {
-    if (is_stored || orphans_.has_garbage(change.inode_id())) {
+    if (is_stored) {
       return make_error(std::errc::file_exists, "the change creates an object that exists");
     }
     record_.Clear();
@@ -156,10 +185,10 @@ Result<void> PartValidator::check_access_change(const proto::ObjectChange& chang
   RETURN_IF_ERROR(check_hidden_values(before, after));
   if (!std::ranges::equal(before.parent_ids(), after.parent_ids())) {
     for (const InodeId parent_id : before.parent_ids()) {
-      link_changes_.push_back({change.inode_id(), parent_id, after.type(), 1});
+      links_.add_change(parent_id, change.inode_id(), after.type(), 1);
     }
     for (const InodeId parent_id : after.parent_ids()) {
-      link_changes_.push_back({change.inode_id(), parent_id, after.type(), -1});
+      links_.add_change(parent_id, change.inode_id(), after.type(), -1);
     }
   }
   return {};
@@ -180,12 +209,12 @@ Result<void> PartValidator::check_entry_changes(const proto::ObjectChange& chang
     if (child.inode_id != 0) {
       --entry_count;
       subdirectory_count -= child.type == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
-      link_changes_.push_back({child.inode_id, change.inode_id(), child.type, -1});
+      links_.add_change(change.inode_id(), child.inode_id, child.type, -1);
     }
     if (entry.child_id() != 0) {
       ++entry_count;
       subdirectory_count += entry.child_type() == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
-      link_changes_.push_back({entry.child_id(), change.inode_id(), entry.child_type(), 1});
+      links_.add_change(change.inode_id(), entry.child_id(), entry.child_type(), 1);
     }
   }
   const proto::Status& status = change.status();
@@ -193,31 +222,6 @@ Result<void> PartValidator::check_entry_changes(const proto::ObjectChange& chang
     return make_error(kInvalid, "entry_count={} and subdirectory_count={} must be {} and {}",
                       status.entry_count(), status.subdirectory_count(), entry_count,
                       subdirectory_count);
-  }
-  return {};
-}
-
-Result<void> PartValidator::sum_link_changes() {
-  std::ranges::sort(link_changes_, {}, &LinkChange::get_link);
-  for (auto next = link_changes_.begin(); next != link_changes_.end();) {
-    const LinkChange& link = *next;
-    int64_t count = 0;
-    for (; next != link_changes_.end() && next->get_link() == link.get_link(); ++next) {
-      count += next->count;
-    }
-    if (count == 0) {
-      continue;
-    }
-    if (get_shard_id(link.parent_id) == get_shard_id(link.child_id)) {
-      return make_error(kInvalid,
-                        "entries of parent_id={} and parent pointers of child_id={} differ by {}",
-                        link.parent_id, link.child_id, count);
-    }
-    proto::LinkImbalance& imbalance = *reply_.add_imbalances();
-    imbalance.set_parent_id(link.parent_id);
-    imbalance.set_child_id(link.child_id);
-    imbalance.set_child_type(link.child_type);
-    imbalance.set_count(count);
   }
   return {};
 }

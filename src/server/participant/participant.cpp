@@ -80,23 +80,22 @@ class ShardParticipant final : public Participant {
     return list_leased_ancestors(tables_, request);
   }
 
-  proto::ValidateReply validate_part(SessionId session_id, const proto::ChangeSet& change_set,
-                                     const proto::Credential& credential,
-                                     bool is_recovery) override {
+  std::unique_ptr<PartValidation> start_validation(SessionId session_id,
+                                                   const proto::ChangeSet& change_set,
+                                                   const proto::Credential& credential,
+                                                   bool is_recovery) override {
     SessionProgress progress = read_session_progress(records_, session_id);
     if (is_recovery && !progress.is_recovering) {
       progress.is_recovering = true;
       write_session_progress(records_, session_id, progress);
     }
-    Result<proto::ValidateReply> result =
-        check_part(session_id, progress, change_set, CredentialRights(credential));
-    if (result) {
-      return *std::move(result);
-    }
-    PROBE("participant.part_rejected");
-    proto::ValidateReply reply;
-    reply.set_rejection(std::move(result.error().message));
-    return reply;
+    return std::make_unique<PartValidator>(
+        tables_, change_set,
+        PartValidator::Writer{.session_id = session_id,
+                              .rights = CredentialRights(credential),
+                              .progress = progress,
+                              .unused_grant = ledger_.get_unused_grant(session_id)},
+        shard_id_);
   }
 
   void apply_part(SessionId session_id, proto::ChangeSet change_set) override {
@@ -134,22 +133,6 @@ class ShardParticipant final : public Participant {
   }
 
  private:
-  [[nodiscard]] Result<proto::ValidateReply> check_part(SessionId session_id,
-                                                        const SessionProgress& progress,
-                                                        const proto::ChangeSet& part,
-                                                        CredentialRights rights) const {
-    if (progress.is_ended) {
-      return make_error(std::errc::invalid_argument, "session_id={} has ended", session_id);
-    }
-    if (part.first_sequence() <= progress.applied_sequence) {
-      return make_error(std::errc::invalid_argument,
-                        "first_sequence={} is not after applied_sequence={}", part.first_sequence(),
-                        progress.applied_sequence);
-    }
-    return PartValidator(tables_, orphans_, shard_id_, session_id, rights)
-        .validate_part(part, ledger_.get_unused_grant(session_id));
-  }
-
   void handle_block_request(const proto::RelayedRequest& relayed, PeerResponder responder) {
     if (!CredentialRights(relayed.credential()).is_restricted()) {
       responder(read_blocks(relayed, nullptr));

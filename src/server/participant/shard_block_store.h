@@ -8,42 +8,52 @@
 
 #include "model/block_set.h"
 #include "model/identifiers.h"
+#include "model/space.h"
+#include "server/participant/garbage_runs.h"
 #include "storage/record_store.h"
 
 namespace epochfs {
 
 // The blocks of the files that are not stored inline. Each block has a second, small record with
 // its length, so that accounting and deletion never read file data.
+//
+// Discarding any number of blocks takes a bounded time. Those that stay stored are garbage: they
+// read as holes, and occupy space until they are erased or overwritten.
 class ShardBlockStore {
  public:
-  // The visitors return whether the scan continues, and must not write.
-  using LengthVisitor = absl::FunctionRef<bool(uint64_t block_index, uint64_t length_bytes)>;
+  // Returns whether the scan continues. Must not write.
   using BlockVisitor = absl::FunctionRef<bool(uint64_t block_index, std::string_view data)>;
 
-  explicit ShardBlockStore(RecordStore& records) : records_(records) {}
+  explicit ShardBlockStore(RecordStore& records) : records_(records), garbage_(records) {}
 
   // A hole has length 0 and empty data.
   [[nodiscard]] uint64_t get_length(InodeId inode_id, uint64_t block_index) const;
   [[nodiscard]] std::string read_block(InodeId inode_id, uint64_t block_index) const;
-  // Visits the stored blocks in `run`.
-  void visit_lengths(InodeId inode_id, const BlockRun& run, LengthVisitor visitor) const;
   // Visits the stored blocks in [begin_index, end_index).
   void visit_blocks(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
                     BlockVisitor visitor) const;
 
-  // Empty `data` erases the block.
-  void write_block(InodeId inode_id, uint64_t block_index, std::string data);
+  // `data` is not empty. Returns the cost of the garbage that it replaces.
+  [[nodiscard]] Space write_block(InodeId inode_id, uint64_t block_index, std::string data);
+  // Turns `run` into holes. Returns the cost of the blocks that it erases at once.
+  [[nodiscard]] Space discard_blocks(InodeId inode_id, const BlockRun& run);
 
-  struct ErasedBlocks {
-    uint64_t block_count = 0;
-    uint64_t cost_bytes = 0;
-  };
-  // Erases the first `count_limit` stored blocks in `run`.
-  ErasedBlocks erase_blocks(InodeId inode_id, const BlockRun& run,
-                            uint64_t count_limit = UINT64_MAX);
+  [[nodiscard]] bool may_have_garbage() const { return !garbage_.is_empty(); }
+  // Erases at most `count_limit` blocks, and returns their cost.
+  [[nodiscard]] Space erase_garbage(uint64_t count_limit);
 
  private:
+  struct ErasedBlocks {
+    uint64_t block_count = 0;
+    uint64_t end_index = 0;  // No block of the run remains before it.
+    Space cost;
+  };
+
+  // Erases the first `count_limit` stored blocks in `run`, garbage or not.
+  ErasedBlocks erase_blocks(InodeId inode_id, const BlockRun& run, uint64_t count_limit);
+
   RecordStore& records_;
+  GarbageRuns garbage_;
 };
 
 }  // namespace epochfs

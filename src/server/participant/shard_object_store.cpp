@@ -1,6 +1,9 @@
 #include "server/participant/shard_object_store.h"
 
+#include <algorithm>
 #include <string>
+#include <utility>
+#include <vector>
 
 namespace epochfs {
 
@@ -55,12 +58,22 @@ void ShardObjectStore::visit_entries(const KeyRange& range,
       });
 }
 
-void ShardObjectStore::apply_entry_change(InodeId directory_id, const proto::EntryChange& change) {
-  const std::string key = encode_entry_key(directory_id, change.name());
-  if (change.child_id() == 0) {
-    records_.erase_record(key);
-  } else {
-    records_.put_record(key, encode_entry_value(change.child_id(), change.child_type()));
+// In key order, so that each page is visited once and new pages are filled.
+void ShardObjectStore::apply_entry_changes(const proto::ObjectChange& change) {
+  std::vector<std::pair<uint64_t, int>> positions_and_indexes;
+  positions_and_indexes.reserve(static_cast<size_t>(change.entries_size()));
+  for (int index = 0; index < change.entries_size(); ++index) {
+    positions_and_indexes.emplace_back(get_entry_position(change.entries(index).name()), index);
+  }
+  std::sort(positions_and_indexes.begin(), positions_and_indexes.end());
+  for (const auto& [position, index] : positions_and_indexes) {
+    const proto::EntryChange& entry = change.entries(index);
+    const std::string key = encode_entry_key(change.inode_id(), entry.name());
+    if (entry.child_id() == 0) {
+      records_.erase_record(key);
+    } else {
+      records_.put_record(key, encode_entry_value(entry.child_id(), entry.child_type()));
+    }
   }
 }
 

@@ -35,7 +35,7 @@ class ShardObjectStore {
   // Visits the entries in `range`, which lies within one object, until `visitor` returns false.
   void visit_entries(const KeyRange& range,
                      absl::FunctionRef<bool(const EntryRecord&)> visitor) const;
-  void apply_entry_change(InodeId directory_id, const proto::EntryChange& change);
+  void apply_entry_changes(const proto::ObjectChange& change);
 
  private:
   RecordStore& records_;

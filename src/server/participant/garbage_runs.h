@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "model/block_set.h"
+#include "model/identifiers.h"
+#include "storage/record_store.h"
+
+namespace epochfs {
+
+// The runs of block indexes that were removed from their files, but may still have stored blocks.
+// The runs of one file are disjoint. They are kept only in the records.
+class GarbageRuns {
+ public:
+  struct FileRun {
+    InodeId inode_id = 0;
+    BlockRun run;
+  };
+
+  explicit GarbageRuns(RecordStore& records);
+
+  void add_run(InodeId inode_id, const BlockRun& run);
+  void remove_run(InodeId inode_id, const BlockRun& run);
+
+  [[nodiscard]] bool is_empty() const { return is_empty_; }
+  // Returns the lowest run of all files, or nullopt, which also makes is_empty() true.
+  [[nodiscard]] std::optional<FileRun> find_first_run();
+  // Returns the first garbage run that overlaps `run`, whole.
+  [[nodiscard]] std::optional<BlockRun> find_overlap(InodeId inode_id, const BlockRun& run) const;
+  [[nodiscard]] bool contains_block(InodeId inode_id, uint64_t block_index) const {
+    return find_overlap(inode_id, {block_index, block_index + 1}).has_value();
+  }
+
+ private:
+  [[nodiscard]] std::optional<FileRun> read_run(std::string_view begin_key,
+                                                std::string_view end_key) const;
+  void write_run(InodeId inode_id, const BlockRun& run);
+
+  RecordStore& records_;
+  bool is_empty_ = false;  // Spares the lookups. It may be false although no run exists.
+};
+
+}  // namespace epochfs

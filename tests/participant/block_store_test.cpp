@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <string>
+
+#include "server/participant/shard_block_store.h"
+#include "support/memory_key_value_store.h"
+#include "support/seeded_random.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kBlockCount = 100;
+
+using Blocks = std::map<uint64_t, std::string>;  // By block index.
+
+Blocks read_blocks(const ShardBlockStore& store, InodeId inode_id, const BlockRun& run) {
+  Blocks blocks;
+  store.visit_blocks(inode_id, run.begin, run.end, [&](uint64_t index, std::string_view data) {
+    blocks.emplace(index, data);
+    return true;
+  });
+  return blocks;
+}
+
+TEST(BlockStore, GarbageReadsAsHolesAndIsAccountedOnce) {
+  MemoryStoreDisk disk;
+  MemoryKeyValueStore key_values(disk);
+  const std::unique_ptr<RecordStore> records = make_record_store(key_values, kMiB);
+  std::optional<ShardBlockStore> store(std::in_place, *records);
+  std::map<InodeId, Blocks> expected_files;
+  Space used;
+  SeededRandom random(1);
+  for (int step = 0; step < 20'000; ++step) {
+    const InodeId inode_id = random.draw_between(1, 2);
+    Blocks& expected = expected_files[inode_id];
+    const uint64_t index = random.draw_below(kBlockCount);
+    const BlockRun run{index, random.draw_chance(30) ? UINT64_MAX : index + random.draw_below(60)};
+    if (random.draw_chance(97)) {
+      const std::string data = std::to_string(step);
+      used = used + get_block_cost(data.size()) - get_block_cost(expected[index].size());
+      used = used - store->write_block(inode_id, index, data);
+      expected[index] = data;
+    } else if (random.draw_chance(60)) {
+      used = used - store->discard_blocks(inode_id, run);
+      expected.erase(expected.lower_bound(run.begin), expected.lower_bound(run.end));
+    } else {
+      store.emplace(*records);
+      used = used - store->erase_garbage(random.draw_below(20));
+    }
+    ASSERT_EQ(read_blocks(*store, inode_id, run),
+              Blocks(expected.lower_bound(run.begin), expected.lower_bound(run.end)))
+        << "step=" << step;
+    const std::string next = expected.contains(index + 1) ? expected[index + 1] : "";
+    ASSERT_EQ(store->read_block(inode_id, index + 1), next) << "step=" << step;
+    ASSERT_EQ(store->get_length(inode_id, index + 1), next.size()) << "step=" << step;
+  }
+  used = used - store->erase_garbage(UINT64_MAX);
+  EXPECT_FALSE(store->may_have_garbage());
+  Space expected_used;
+  for (const auto& [inode_id, blocks] : expected_files) {
+    for (const auto& [index, data] : blocks) {
+      expected_used += get_block_cost(data.size());
+    }
+  }
+  EXPECT_EQ(used, expected_used);
+}
+
+}  // namespace
+}  // namespace epochfs
