@@ -31,6 +31,10 @@ struct ClientOptions {
   std::string disk_cache_path;
   uint64_t disk_cache_bytes = 8 * kGiB;
 
+  // If false, prefetching stays within the directory of a miss. For programs that divide a tree
+  // among several clients, each of which would otherwise fetch the parts of the others.
+  bool prefetches_trees = true;
+
   // How long epochs wait to be folded if nothing needs them in the datacenter.
   Duration fold_duration = std::chrono::seconds(5);
   // An epoch is sealed at this size, if no save, recall or timeout seals it earlier.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/cache/prefetch_counters.h"
 #include "model/identifiers.h"
 #include "model/space.h"
 #include "proto/session.pb.h"
@@ -52,6 +53,7 @@ struct ClientStatus {
   uint64_t lease_request_count = 0;
   uint64_t recall_count = 0;
   uint64_t block_request_count = 0;
+  PrefetchCounters prefetch;
   uint64_t wan_sent_bytes = 0;
   uint64_t wan_received_bytes = 0;
 

@@ -60,6 +60,7 @@ struct Session {
   LeaseAcquirer acquirer;
   InodeAllocator allocator;
   LeaseRelinquisher relinquisher;
+  ActivityTracker activity;
   RecallHandler recalls;
   SpaceGrants grants;
   BlockFetcher fetcher;

@@ -45,6 +45,8 @@ ClientStatus SessionLifeCycle::get_status() const {
   status.lease_request_count = counters_.lease_request_count;
   status.recall_count = counters_.recall_count;
   status.block_request_count = counters_.block_request_count;
+  status.prefetch = counters_.prefetch;
+  status.prefetch.wait_duration = operations_.get_miss_duration();
   status.wan_sent_bytes = counters_.ended_sent_bytes;
   status.wan_received_bytes = counters_.ended_received_bytes;
   status.discarded = discarded_;

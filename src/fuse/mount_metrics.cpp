@@ -19,6 +19,20 @@ void add_operation_metrics(const ClientStatus& status, MetricList& list) {
                   status.memory_bytes);
 }
 
+void add_prefetch_metrics(const PrefetchCounters& counters, MetricList& list) {
+  list.add_metric("mount_miss_wait_seconds_total",
+                  "Time during which a call waited for a lease or for file data.",
+                  std::chrono::duration<double>(counters.wait_duration).count());
+  list.add_metric("mount_prefetched_objects_total", "Objects received before a call needed them.",
+                  counters.object_count);
+  list.add_metric("mount_used_prefetched_objects_total", "Prefetched objects that a call used.",
+                  counters.used_object_count);
+  list.add_metric("mount_prefetched_bytes_total", "File data received by read-ahead.",
+                  counters.data_bytes);
+  list.add_metric("mount_used_prefetched_bytes_total", "Prefetched file data that a call used.",
+                  counters.used_data_bytes);
+}
+
 void add_backlog_metrics(const ClientStatus& status, MetricList& list) {
   list.add_metric("mount_accepted_mutations_total", "Mutations of the session, applied locally.",
                   status.accepted_sequence);
@@ -48,6 +62,7 @@ void add_connection_metrics(const ClientStatus& status, MetricList& list) {
 void add_mount_metrics(FuseAdapter& adapter, MetricList& list) {
   const ClientStatus status = adapter.get_client().get_status();
   add_operation_metrics(status, list);
+  add_prefetch_metrics(status.prefetch, list);
   add_backlog_metrics(status, list);
   add_connection_metrics(status, list);
   list.add_metric("mount_discards_total", "Times that epochs were discarded.",

@@ -7,6 +7,8 @@ using testing::ElementsAre;
 
 constexpr int kDirectoryCount = 60;
 constexpr int kFileCount = 50;
+// A writer declines the recalls of a prefetch in the first second after a change.
+constexpr Duration kIdleDuration = 1s;
 
 std::string get_file_path(int directory_index, int file_index) {
   return fmt::format("/d/{}/{}", directory_index, file_index);
@@ -25,6 +27,7 @@ void create_tree(TestClient& writer) {
 TEST(Sharing, AColdReaderFetchesALeasedTreeInFewRequests) {
   SimulatedCluster cluster;
   create_tree(add_writer(cluster, "/d"));
+  cluster.run_for(kIdleDuration);
   TestClient& reader = cluster.add_client();
   for (int directory_index = 0; directory_index < kDirectoryCount; ++directory_index) {
     for (int file_index = 0; file_index < kFileCount; ++file_index) {
@@ -59,6 +62,7 @@ TEST(Sharing, AColdClientDeletesALeasedTreeInFewRequests) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d");
   create_tree(writer);
+  cluster.run_for(kIdleDuration);
   TestClient& remover = cluster.add_client();
   for (int directory_index = 0; directory_index < kDirectoryCount; ++directory_index) {
     for (int file_index = 0; file_index < kFileCount; ++file_index) {
@@ -77,6 +81,7 @@ TEST(Sharing, ExclusiveLeasesOnATreeBecomeEdgeBackedInFewRequests) {
   for (int index = 0; index < 12; ++index) {
     ASSERT_OK(writer.create_directory(fmt::format("/d/{}/empty", index)));
   }
+  cluster.run_for(kIdleDuration);
   // Removing directories prefetches the tree without edge backing, which removing files then needs.
   TestClient& remover = cluster.add_client();
   for (int index = 0; index < 12; ++index) {

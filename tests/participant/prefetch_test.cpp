@@ -40,6 +40,13 @@ class Prefetch : public testing::Test {
     writer.commit_changes();
   }
 
+  void decline_recall(const proto::Recall& recall, const KeyRange& range) {
+    proto::ShardRequest request;
+    request.mutable_release()->set_generation(recall.generation());
+    *request.mutable_release()->add_declined() = make_lease(range, kNone);
+    shard.send_request(kWriter, request);
+  }
+
   FakeShard shard;
   ChangeRecorder writer{shard, kWriter, 100000};
   InodeId directory_id, first_id, second_id, last_id;
@@ -60,7 +67,7 @@ TEST_F(Prefetch, TreeOfOneWriterIsOneRangeWithAllItsRecords) {
   }
 }
 
-TEST_F(Prefetch, IsBreadthFirstAndNeverCoversAnUnlistedObject) {
+TEST_F(Prefetch, ListsChildrenBeforeTheirDescendantsAndNeverCoversAnUnlistedObject) {
   shard.end_session(kWriter);
   const proto::AcquireReply grant = acquire_at_once(make_prefetch(kRootInodeId, kShared, 7));
   EXPECT_EQ(list_object_ids(grant), (std::vector{kRootInodeId, directory_id, last_id}));
@@ -94,7 +101,7 @@ TEST_F(Prefetch, DirectoriesOnlyPinsTheirAccessAndSharesFiles) {
 
 TEST_F(Prefetch, RecallsTheTreeOnceAndIncludesWhatTheHolderFlushed) {
   proto::AcquireRequest request = make_prefetch(kRootInodeId, kShared);
-  request.mutable_prefetch()->set_may_recall(true);
+  request.mutable_prefetch()->mutable_speculation();
   const PendingReply pending = shard.send_acquire(kReader, request);
   const std::vector<proto::Recall> recalls = shard.take_recalls(kWriter);
   ASSERT_EQ(recalls.size(), 1);
@@ -107,10 +114,37 @@ TEST_F(Prefetch, RecallsTheTreeOnceAndIncludesWhatTheHolderFlushed) {
   EXPECT_EQ(pending->value().shard().acquire().objects().at(2).inline_data(), "flushed");
 }
 
+TEST_F(Prefetch, SkipsWhatTheHolderDeclines) {
+  proto::AcquireRequest request = make_prefetch(kRootInodeId, kShared);
+  request.mutable_prefetch()->mutable_speculation()->add_traversed_directory_ids(directory_id);
+  const PendingReply pending = shard.send_acquire(kReader, request);
+  const proto::Recall recall = shard.take_recalls(kWriter).at(0);
+  EXPECT_EQ(recall.speculation().traversed_directory_ids().at(0), directory_id);
+
+  decline_recall(recall, make_object_range(last_id));
+
+  EXPECT_EQ(list_object_ids(pending->value().shard().acquire()),
+            (std::vector{kRootInodeId, directory_id, first_id, second_id}));
+}
+
+TEST_F(Prefetch, AWaiterThatSharedADeclinedRecallStartsOneThatCannotBeDeclined) {
+  proto::AcquireRequest request = make_prefetch(kRootInodeId, kShared);
+  request.mutable_prefetch()->mutable_speculation();
+  shard.send_acquire(kReader, request);
+  const KeyRange range = make_object_range(last_id);
+  const PendingReply pending = shard.send_acquire(kOther, make_acquire(range, kShared));
+  decline_recall(shard.take_recalls(kWriter).at(0), range);
+  EXPECT_FALSE(*pending);
+
+  decline_recall(shard.take_recalls(kWriter).at(0), range);
+
+  EXPECT_EQ(list_object_ids(pending->value().shard().acquire()), std::vector{last_id});
+}
+
 TEST_F(Prefetch, SkipsWhatAnUnresponsiveHolderKeeps) {
   shard.relinquish_range(kWriter, {{kRootInodeId, 0}, {last_id, 0}});
   proto::AcquireRequest request = make_prefetch(kRootInodeId, kShared);
-  request.mutable_prefetch()->set_may_recall(true);
+  request.mutable_prefetch()->mutable_speculation();
   const PendingReply pending = shard.send_acquire(kReader, request);
   EXPECT_FALSE(*pending);
   shard.run_for(std::chrono::seconds(2));

@@ -50,7 +50,7 @@ TEST_P(HiddenSubtree, IsOmittedFromPrefetchesAndDesiredRanges) {
     proto::AcquireRequest& acquire = *request.mutable_shard_request()->mutable_acquire();
     acquire.mutable_prefetch()->set_mode(proto::LEASE_MODE_SHARED);
     acquire.mutable_prefetch()->set_record_limit(100);
-    acquire.mutable_prefetch()->set_may_recall(true);
+    acquire.mutable_prefetch()->mutable_speculation();
     for (const InodeId inode_id : {kRootInodeId, top_id, middle_id, file_id}) {
       acquire.mutable_prefetch()->add_root_inode_ids(inode_id);
       *acquire.add_desired() = make_lease(make_object_range(inode_id), proto::LEASE_MODE_SHARED);

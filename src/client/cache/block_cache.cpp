@@ -33,6 +33,8 @@ bool BlockCache::load_block(Inode& inode, uint64_t block_index) {
     return is_hole(inode, block_index);
   }
   const auto block = element->second;
+  counters_.used_data_bytes +=
+      std::exchange(block->is_prefetched, false) ? block->stored_length : 0;
   if (block->is_resident) {
     resident_blocks_.splice(resident_blocks_.end(), resident_blocks_, block);
     return true;
@@ -80,9 +82,11 @@ bool BlockCache::end_fetch(InodeId inode_id, uint64_t block_index, uint64_t fetc
   return is_current;
 }
 
-void BlockCache::insert_block(Inode& inode, uint64_t block_index, std::string data) {
+void BlockCache::insert_block(Inode& inode, uint64_t block_index, std::string data,
+                              bool is_prefetched) {
+  counters_.data_bytes += is_prefetched ? data.size() : 0;
   if (!has_block(inode, block_index)) {
-    add_block(inode, block_index, std::move(data));
+    add_block(inode, block_index, std::move(data)).is_prefetched = is_prefetched;
   }
 }
 

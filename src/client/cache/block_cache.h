@@ -10,6 +10,7 @@
 
 #include "client/cache/disk_cache.h"
 #include "client/cache/inode.h"
+#include "client/cache/prefetch_counters.h"
 #include "model/block_set.h"
 #include "model/key.h"
 
@@ -20,7 +21,8 @@ namespace epochfs {
 class BlockCache {
  public:
   // `disk_cache` may be null.
-  explicit BlockCache(DiskCache* disk_cache) : disk_cache_(disk_cache) {}
+  BlockCache(DiskCache* disk_cache, PrefetchCounters& counters)
+      : disk_cache_(disk_cache), counters_(counters) {}
 
   // Whether the block is cached or known to be a hole.
   [[nodiscard]] bool has_block(const Inode& inode, uint64_t block_index) const;
@@ -37,7 +39,8 @@ class BlockCache {
   uint64_t begin_fetch(InodeId inode_id, const BlockRun& run);
   bool end_fetch(InodeId inode_id, uint64_t block_index, uint64_t fetch_generation);
   // Adds committed data, unless has_block holds.
-  void insert_block(Inode& inode, uint64_t block_index, std::string data);
+  void insert_block(Inode& inode, uint64_t block_index, std::string data,
+                    bool is_prefetched = false);
   // Requires load_block, unless `data` replaces all of the block's content.
   void write_block(Inode& inode, uint64_t block_index, uint64_t offset, std::string_view data);
   // Removes the data from `size_bytes` on, for the mutation inode.last_change_sequence.
@@ -58,6 +61,7 @@ class BlockCache {
     std::optional<DiskCache::Location> location;  // Valid while `data` is unchanged.
     bool is_resident = true;
     bool is_modified = false;
+    bool is_prefetched = false;  // And not used yet.
     uint64_t stored_length = 0;
   };
   struct PendingFetches {
@@ -75,6 +79,7 @@ class BlockCache {
   static uint64_t get_cost_bytes(const Block& block);
 
   DiskCache* disk_cache_;
+  PrefetchCounters& counters_;
   BlockIndex index_;           // By (inode id, block index).
   BlockList resident_blocks_;  // Least recently used first.
   BlockList spilled_blocks_;   // Oldest first.

@@ -37,8 +37,8 @@ KeyRange make_block_range(InodeId inode_id, uint64_t first_block_index, uint64_t
 // Groups blocks into requests, by shard and size.
 class BlockFetcher::RequestBuilder {
  public:
-  RequestBuilder(BlockFetcher& fetcher, uint64_t request_limit_bytes)
-      : fetcher_(fetcher), request_limit_bytes_(request_limit_bytes) {}
+  RequestBuilder(BlockFetcher& fetcher, bool is_read_ahead)
+      : fetcher_(fetcher), is_read_ahead_(is_read_ahead) {}
 
   void add_block(const Inode& inode, uint64_t block_index) {
     auto& [request, block_count] = requests_[get_shard_id(inode.inode_id)];
@@ -47,12 +47,14 @@ class BlockFetcher::RequestBuilder {
       request.spans.push_back({inode.inode_id, block_index, block_index, inode.data_generation});
     }
     ++request.spans.back().end_block_index;
+    request.is_read_ahead = is_read_ahead_;
     request.after_sequence = std::max(request.after_sequence, inode.refetch_sequence);
     const uint64_t size_bytes =
         std::min(kBlockBytes, inode.fetchable_bytes - (block_index * kBlockBytes));
     request.size_bytes += size_bytes;
     total_bytes_ += size_bytes;
-    if (++block_count == kMaxRequestBlockCount || request.size_bytes >= request_limit_bytes_) {
+    if (++block_count == kMaxRequestBlockCount ||
+        request.size_bytes >= (is_read_ahead_ ? kReadAheadRequestBytes : kMaxReadBytes)) {
       fetcher_.send_request(std::exchange(request, {}));
       block_count = 0;
     }
@@ -81,7 +83,7 @@ class BlockFetcher::RequestBuilder {
 
  private:
   BlockFetcher& fetcher_;
-  uint64_t request_limit_bytes_;
+  bool is_read_ahead_;
   absl::btree_map<ShardId, std::pair<Request, uint64_t>> requests_;  // With their block counts.
   uint64_t total_bytes_ = 0;
 };
@@ -89,7 +91,7 @@ class BlockFetcher::RequestBuilder {
 std::vector<SharedOutcome> BlockFetcher::fetch_blocks(Inode& inode, std::span<const BlockRun> runs,
                                                       bool includes_cached) {
   const uint64_t fetchable_block_count = get_block_count(inode.fetchable_bytes);
-  RequestBuilder builder(*this, kMaxReadBytes);
+  RequestBuilder builder(*this, /*is_read_ahead=*/false);
   for (const BlockRun& run : runs) {
     const uint64_t end_block_index = std::min(run.end, fetchable_block_count);
     if (includes_cached) {
@@ -166,7 +168,7 @@ void BlockFetcher::read_ahead_in_file(Inode& inode, uint64_t offset, uint64_t si
   if (in_flight_bytes_ >= get_read_ahead_budget_bytes()) {
     return;
   }
-  RequestBuilder builder(*this, kReadAheadRequestBytes);
+  RequestBuilder builder(*this, /*is_read_ahead=*/true);
   builder.add_missing_blocks(inode, offset / kBlockBytes,
                              offset + std::min(size_bytes, get_read_ahead_budget_bytes()));
   builder.send_requests();
@@ -174,18 +176,22 @@ void BlockFetcher::read_ahead_in_file(Inode& inode, uint64_t offset, uint64_t si
 
 void BlockFetcher::read_ahead_in_subtree(const Inode& inode) {
   const InodeId directory_id = inode.get_parent_id();
-  const MissScope scope =
+  const std::optional<MissScope> scope =
       misses_.record_miss(directory_id, inode.inode_id, context_.runtime.get_time());
+  if (!scope) {
+    return;
+  }
   const uint64_t window_bytes =
-      std::min(kMinSubtreeWindowBytes << std::min(scope.miss_count, kMaxSubtreeDoublingCount),
+      std::min(kMinSubtreeWindowBytes << std::min(scope->miss_count, kMaxSubtreeDoublingCount),
                get_read_ahead_budget_bytes());
-  if (scope.item_count < 2 || in_flight_bytes_ > window_bytes / 2) {
+  if (in_flight_bytes_ > window_bytes / 2) {
     return;
   }
   const uint64_t prefix_bytes =
       is_scanning() ? std::min(kScannedFilePrefixBytes, window_bytes) : kFilePrefixBytes;
-  RequestBuilder builder(*this, kReadAheadRequestBytes);
-  walk_outward(cache_, directory_id, scope.directory_id, [&](const EntryTarget& target) {
+  RequestBuilder builder(*this, /*is_read_ahead=*/true);
+  walk_outward(cache_, {directory_id, scope->directory_id}, [&](const EntryTable::Entry& entry) {
+    const EntryTarget& target = entry.target;
     const Inode* file = target.child_type == proto::FILE_TYPE_REGULAR
                             ? cache_.find_inode(target.child_id)
                             : nullptr;
@@ -270,7 +276,8 @@ void BlockFetcher::receive_reply(const Request& request, proto::ReadBlocksReply*
         std::ranges::count(reply->unleased_inode_ids(), span.inode_id) == 0;
     for (uint64_t index = span.first_block_index; index < span.end_block_index; ++index) {
       if (blocks_.end_fetch(span.inode_id, index, span.fetch_generation) && is_span_current) {
-        blocks_.insert_block(*inode, index, std::move(data_by_block[Key{span.inode_id, index}]));
+        blocks_.insert_block(*inode, index, std::move(data_by_block[Key{span.inode_id, index}]),
+                             request.is_read_ahead);
       }
     }
   }

@@ -18,7 +18,11 @@ class BlockFetcher {
  public:
   BlockFetcher(SessionContext& context, ShardRequester& requester, ObjectCache& cache,
                BlockCache& blocks)
-      : context_(context), requester_(requester), cache_(cache), blocks_(blocks), misses_(cache) {}
+      : context_(context),
+        requester_(requester),
+        cache_(cache),
+        blocks_(blocks),
+        misses_(cache, context.options.prefetches_trees) {}
 
   // Requests the blocks in `runs` that are neither cached nor in flight. With `includes_cached`,
   // one reply delivers all of them, so that eviction cannot starve the caller. Returns the requests
@@ -43,6 +47,7 @@ class BlockFetcher {
     std::vector<Span> spans;
     Sequence after_sequence = 0;
     uint64_t size_bytes = 0;
+    bool is_read_ahead = false;
   };
   // How much of the read-ahead across files has been useful.
   struct ScanState {

@@ -13,6 +13,12 @@ namespace epochfs {
 
 struct PendingChange;
 
+// The latest activity of one kind on an object or beneath it. See ActivityTracker.
+struct SubtreeActivity {
+  TimePoint time = TimePoint::min();
+  uint32_t required_recall_count = 0;  // Since then, within the active subtrees of its children.
+};
+
 // The cached records of one object. ObjectCache keeps each record only while its key is leased.
 struct Inode {
   InodeId inode_id = 0;
@@ -25,7 +31,10 @@ struct Inode {
   bool is_hot = false;
   // This session dropped the last link and reference. Kept until that is committed.
   bool is_destroyed = false;
-  bool is_recently_used = true;
+  // It arrived with a prefetch, and no operation has used it yet.
+  bool is_prefetched = false;
+  // The number of times that the eviction clock passes the object before it evicts it.
+  uint8_t retention_count = 1;
   // Until then the session that created the object may lock all of it without a request.
   bool has_sent_lock_request = false;
   uint64_t access_bytes = 0;  // The memory accounted for `access`.
@@ -34,6 +43,9 @@ struct Inode {
   PendingChange* pending_change = nullptr;  // Owned by the open epoch.
   Sequence creation_sequence = 0;           // 0 unless this session created the object.
   TimePoint creation_time;
+
+  SubtreeActivity change_activity;
+  SubtreeActivity use_activity;  // Reads and changes.
 
   // Equals ObjectCache::get_pin_generation() while this directory and its ancestors are known to
   // be held in modes that survive expiry.

@@ -8,17 +8,19 @@ namespace {
 // Longer than a program takes to use a full prefetch, or the next one would start small again.
 constexpr Duration kHistoryTimeout = std::chrono::seconds(60);
 constexpr size_t kMaxHistoryCount = 16384;
-constexpr size_t kMaxItemCount = 4;
-constexpr size_t kWideningItemCount = 3;
+// The children with misses that make the directory of a miss traversed, and one of its ancestors.
+constexpr size_t kDirectoryChildCount = 2;
+constexpr size_t kAncestorChildCount = 3;
 constexpr int kMaxAncestorCount = 64;
 
 }  // namespace
 
-MissScope MissTracker::record_miss(InodeId directory_id, uint64_t item, TimePoint now) {
+std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId child_id,
+                                                  TimePoint now) {
   if (histories_.size() > kMaxHistoryCount) {
     histories_.clear();
   }
-  MissScope scope;
+  std::optional<MissScope> scope;
   for (int depth = 0; directory_id != 0 && depth < kMaxAncestorCount; ++depth) {
     History& history = histories_[directory_id];
     if (history.miss_count > 0 && now - history.last_miss_time > kHistoryTimeout) {
@@ -26,16 +28,18 @@ MissScope MissTracker::record_miss(InodeId directory_id, uint64_t item, TimePoin
     }
     ++history.miss_count;
     history.last_miss_time = now;
-    if (history.items.size() < kMaxItemCount &&
-        std::ranges::find(history.items, item) == history.items.end()) {
-      history.items.push_back(item);
+    if (!history.is_traversed && child_id != 0 &&
+        std::ranges::find(history.child_ids, child_id) == history.child_ids.end()) {
+      history.child_ids.push_back(child_id);
+      history.is_traversed =
+          history.child_ids.size() >= (depth == 0 ? kDirectoryChildCount : kAncestorChildCount);
     }
-    if (depth == 0 || history.items.size() >= kWideningItemCount) {
-      scope = {directory_id, history.miss_count, static_cast<uint32_t>(history.items.size())};
+    if (history.is_traversed) {
+      scope = {directory_id, scope ? scope->lowest_directory_id : directory_id, history.miss_count};
     }
     const Inode* directory = cache_.find_inode(directory_id);
-    item = directory_id;
-    directory_id = directory == nullptr ? 0 : directory->get_parent_id();
+    child_id = directory_id;
+    directory_id = directory == nullptr || !includes_ancestors_ ? 0 : directory->get_parent_id();
   }
   return scope;
 }

@@ -4,37 +4,43 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 
 #include "base/units.h"
 #include "client/cache/object_cache.h"
 
 namespace epochfs {
 
-// Where recent cache misses suggest that the next ones will be.
+// Where recent cache misses suggest that the next ones will be. A directory is traversed once there
+// are misses under several of its children.
 struct MissScope {
-  InodeId directory_id = 0;
-  uint32_t miss_count = 0;  // Recent misses beneath the directory.
-  uint32_t item_count = 0;  // Distinct children with such misses, counted up to a small limit.
+  InodeId directory_id = 0;         // The highest traversed directory above the latest miss.
+  InodeId lowest_directory_id = 0;  // The lowest one.
+  uint32_t miss_count = 0;          // Recent misses beneath `directory_id`.
 };
 
-// Counts misses per directory. A walk along one path never widens the scope, because each directory
-// sees only one child; a traversal or a build soon does.
+// Counts misses per directory. A walk along one path traverses nothing, because each directory sees
+// only one child; a tree walk or a build soon does.
 class MissTracker {
  public:
-  explicit MissTracker(const ObjectCache& cache) : cache_(cache) {}
+  // Without `includes_ancestors` a scope is always the directory of the miss.
+  MissTracker(const ObjectCache& cache, bool includes_ancestors)
+      : cache_(cache), includes_ancestors_(includes_ancestors) {}
 
-  // `item` identifies the missing child or name. Returns the highest ancestor with misses under
-  // several children, or else `directory_id`.
-  MissScope record_miss(InodeId directory_id, uint64_t item, TimePoint now);
+  // `child_id` is 0 for a miss on the directory's own entries. Returns nothing if neither the
+  // directory nor an ancestor is traversed.
+  std::optional<MissScope> record_miss(InodeId directory_id, InodeId child_id, TimePoint now);
 
  private:
   struct History {
     uint32_t miss_count = 0;
+    bool is_traversed = false;
     TimePoint last_miss_time;
-    absl::InlinedVector<uint64_t, 4> items;
+    absl::InlinedVector<InodeId, 3> child_ids;  // With misses, until it is traversed.
   };
 
   const ObjectCache& cache_;
+  bool includes_ancestors_;
   absl::flat_hash_map<InodeId, History> histories_;
 };
 

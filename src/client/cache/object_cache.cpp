@@ -67,9 +67,19 @@ void ObjectCache::visit_inodes(const KeyRange& range,
 }
 
 void ObjectCache::install_grant(const RangeMap<LeaseMode>& granted,
+                                const RangeMap<LeaseMode>& required,
                                 google::protobuf::RepeatedPtrField<proto::Object>& objects) {
   for (proto::Object& object : objects) {
+    const size_t previous_count = inodes_.size();
     install_object(object, granted);
+    const auto [run, mode] = required.get_run({object.inode_id(), kAccessPosition});
+    if (inodes_.size() > previous_count && mode == proto::LEASE_MODE_NONE &&
+        run.contains(make_object_range(object.inode_id()))) {
+      Inode& inode = get_or_add_inode(object.inode_id());
+      inode.is_prefetched = true;
+      extend_retention(inode);
+      ++counters_.object_count;
+    }
   }
   granted.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode granted_mode) {
     if (is_readable(granted_mode)) {
@@ -216,8 +226,7 @@ std::vector<KeyRange> ObjectCache::evict_objects(
     uint64_t limit_bytes, bool must_keep_pins,
     const std::function<bool(const Inode&)>& is_evictable) {
   std::vector<KeyRange> ranges;
-  // The clock algorithm: the first pass over an object clears its use bit.
-  for (uint64_t step_count = 2 * inodes_.size();
+  for (uint64_t step_count = (kLongRetentionCount + 1) * inodes_.size();
        step_count > 0 && !inodes_.empty() && get_memory_bytes() > limit_bytes; --step_count) {
     auto element = inodes_.lower_bound(next_eviction_id_);
     if (element == inodes_.end()) {
@@ -225,9 +234,14 @@ std::vector<KeyRange> ObjectCache::evict_objects(
     }
     Inode& inode = *element->second;
     next_eviction_id_ = inode.inode_id + 1;
-    if (std::exchange(inode.is_recently_used, false) || !is_evictable(inode)) {
+    if (inode.retention_count > 0) {
+      --inode.retention_count;
       continue;
     }
+    if (!is_evictable(inode)) {
+      continue;
+    }
+    wasted_object_count_ += inode.is_prefetched ? 1 : 0;
     const KeyRange range = get_eviction_range(element, must_keep_pins);
     limit_leases(range, proto::LEASE_MODE_NONE);
     if (!ranges.empty() && ranges.back().begin <= range.end && range.begin <= ranges.back().end) {
@@ -260,6 +274,11 @@ KeyRange ObjectCache::get_eviction_range(Inodes::const_iterator element,
     end_id = std::next(element)->first;
   }
   return {{first_id, 0}, {end_id, 0}};
+}
+
+uint64_t ObjectCache::estimate_object_count(uint64_t size_bytes) {
+  constexpr uint64_t kTypicalAccessAndNameBytes = 256;
+  return size_bytes / (kInodeBytes + EntryTable::kEntryBytes + kTypicalAccessAndNameBytes);
 }
 
 uint64_t ObjectCache::get_memory_bytes() const {

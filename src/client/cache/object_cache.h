@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "client/cache/block_cache.h"
@@ -19,7 +20,8 @@ namespace epochfs {
 // no record does not exist. The servers may know of more leases than this cache remembers.
 class ObjectCache {
  public:
-  explicit ObjectCache(BlockCache& blocks) : blocks_(blocks) {}
+  ObjectCache(BlockCache& blocks, PrefetchCounters& counters)
+      : blocks_(blocks), counters_(counters) {}
 
   [[nodiscard]] const RangeMap<LeaseMode>& get_leases() const { return leases_; }
   [[nodiscard]] LeaseMode get_mode(Key key) const { return find_run(key).mode; }
@@ -33,8 +35,17 @@ class ObjectCache {
   // Visits the objects with a key in `range`, destroyed ones too. The visitor must not erase any.
   void visit_inodes(const KeyRange& range, const std::function<void(Inode&)>& visitor) const;
 
-  // Adds `granted`, and those records of `objects` that it makes readable.
-  void install_grant(const RangeMap<LeaseMode>& granted,
+  // Reports that an operation uses the object.
+  void record_use(Inode& inode) {
+    inode.retention_count = inode.is_directory() ? kLongRetentionCount : 1;
+    counters_.used_object_count += std::exchange(inode.is_prefetched, false) ? 1 : 0;
+  }
+  // Makes eviction prefer the files that were used already.
+  static void extend_retention(Inode& inode) { inode.retention_count = kLongRetentionCount; }
+
+  // Adds `granted`, and those records of `objects` that it makes readable. Objects without a
+  // key in `required` count as prefetched.
+  void install_grant(const RangeMap<LeaseMode>& granted, const RangeMap<LeaseMode>& required,
                      google::protobuf::RepeatedPtrField<proto::Object>& objects);
   // Weakens the leases in `range` to at most `limit`, and drops what is no longer readable. The
   // open epoch must not have changed those records.
@@ -56,8 +67,14 @@ class ObjectCache {
                                       const std::function<bool(const Inode&)>& is_evictable);
   [[nodiscard]] uint64_t get_memory_bytes() const;
   [[nodiscard]] uint64_t get_object_count() const { return inodes_.size(); }
+  // Counts the prefetched objects that were evicted unused.
+  [[nodiscard]] uint64_t get_wasted_object_count() const { return wasted_object_count_; }
+  // Returns how many typical objects, with their entries, fit into `size_bytes`.
+  [[nodiscard]] static uint64_t estimate_object_count(uint64_t size_bytes);
 
  private:
+  static constexpr uint8_t kLongRetentionCount = 2;
+
   using Inodes = absl::btree_map<InodeId, std::unique_ptr<Inode>>;
 
   struct LeaseRun {
@@ -76,6 +93,7 @@ class ObjectCache {
                                             bool must_keep_pins) const;
 
   BlockCache& blocks_;
+  PrefetchCounters& counters_;
   RangeMap<LeaseMode> leases_;
   Inodes inodes_;
   // A direct-mapped cache of `inodes_`. Its size is a power of two, and at least theirs.
@@ -86,6 +104,7 @@ class ObjectCache {
   uint64_t record_bytes_ = 0;
   uint64_t pin_generation_ = 1;
   InodeId next_eviction_id_ = 0;
+  uint64_t wasted_object_count_ = 0;
 };
 
 }  // namespace epochfs

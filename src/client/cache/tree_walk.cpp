@@ -6,51 +6,114 @@
 namespace epochfs {
 namespace {
 
-// Bounds the time for which one walk holds the client.
-constexpr uint64_t kMaxVisitCount = 200'000;
+using Entry = EntryTable::Entry;
+
+// Each function returns false if `visitor` did.
+bool visit_cyclically(const EntryTable& entries, uint64_t first_position,
+                      EntryTable::Visitor visitor) {
+  if (!entries.visit_entries(first_position, visitor)) {
+    return false;
+  }
+  bool is_continued = true;
+  entries.visit_entries(0, [&](const Entry& entry) {
+    return entry.position < first_position && (is_continued = visitor(entry));
+  });
+  return is_continued;
+}
+
+bool visit_from_cursor(const EntryTable& entries, const WalkCursor& cursor,
+                       EntryTable::Visitor visitor) {
+  const Entry& first = cursor.get_entry();
+  if (cursor.get_order() == VisitOrder::kPosition) {
+    return entries.visit_entries(first.position, visitor);
+  }
+  const auto is_later = [is_by_name = cursor.get_order() == VisitOrder::kName](const Entry* left,
+                                                                               const Entry* right) {
+    return is_by_name ? left->name > right->name : left->target.child_id > right->target.child_id;
+  };
+  // The visitor usually stops long before the end, so a heap is cheaper than sorting.
+  std::vector<const Entry*> heap;
+  entries.visit_entries(0, [&](const Entry& entry) {
+    if (!is_later(&first, &entry)) {
+      heap.push_back(&entry);
+    }
+    return true;
+  });
+  std::ranges::make_heap(heap, is_later);
+  for (; !heap.empty(); heap.pop_back()) {
+    std::ranges::pop_heap(heap, is_later);
+    if (!visitor(*heap.back())) {
+      return false;
+    }
+  }
+  return true;
+}
+
+class OutwardWalk {
+ public:
+  using Visitor = absl::FunctionRef<WalkAction(const Entry&)>;
+
+  OutwardWalk(const ObjectCache& cache, const WalkOptions& options, Visitor visitor)
+      : cache_(cache), options_(options), visitor_(visitor) {}
+
+  void run_walk() {
+    const Inode* top = cache_.find_inode(options_.directory_id);
+    while (top != nullptr && visit_top_entries(*top) && visit_descendants() &&
+           top->inode_id != options_.scope_id) {
+      finished_id_ = top->inode_id;
+      top = cache_.find_inode(top->get_parent_id());
+    }
+  }
+
+ private:
+  bool visit_top_entries(const Inode& top) {
+    const auto visit = [this](const Entry& entry) { return visit_entry(entry); };
+    if (finished_id_ == 0 && options_.cursor != nullptr) {
+      return visit_from_cursor(top.entries, *options_.cursor, visit);
+    }
+    const Entry* finished = finished_id_ == 0 ? nullptr : top.entries.find_child(finished_id_);
+    return visit_cyclically(top.entries, finished == nullptr ? 0 : finished->position, visit);
+  }
+
+  bool visit_descendants() {
+    std::ranges::reverse(directories_);
+    while (!directories_.empty()) {
+      const Inode& directory = *directories_.back();
+      directories_.pop_back();
+      const auto earlier_count = std::ssize(directories_);
+      if (!directory.entries.visit_entries(
+              0, [this](const Entry& entry) { return visit_entry(entry); })) {
+        return false;
+      }
+      std::reverse(directories_.begin() + earlier_count, directories_.end());
+    }
+    return true;
+  }
+
+  bool visit_entry(const Entry& entry) {
+    const EntryTarget& target = entry.target;
+    const WalkAction action = target.child_id == finished_id_ ? WalkAction::kSkip : visitor_(entry);
+    if (action == WalkAction::kDescend && target.child_type == proto::FILE_TYPE_DIRECTORY) {
+      if (const Inode* child = cache_.find_inode(target.child_id)) {
+        directories_.push_back(child);
+      }
+    }
+    return action != WalkAction::kStop && ++visit_count_ < options_.max_visit_count;
+  }
+
+  const ObjectCache& cache_;
+  const WalkOptions& options_;
+  Visitor visitor_;
+  std::vector<const Inode*> directories_;  // With unvisited entries. The last is next.
+  InodeId finished_id_ = 0;                // The child of the current top that the walk came from.
+  uint64_t visit_count_ = 0;
+};
 
 }  // namespace
 
-void walk_outward(const ObjectCache& cache, InodeId directory_id, InodeId scope_id,
-                  const std::function<WalkAction(const EntryTarget&)>& visitor) {
-  uint64_t visit_count = 0;
-  InodeId finished_id = 0;
-  for (const Inode* top = cache.find_inode(directory_id); top != nullptr;
-       top = finished_id == scope_id ? nullptr : cache.find_inode(top->get_parent_id())) {
-    std::vector<const Inode*> stack = {top};
-    while (!stack.empty()) {
-      const Inode& directory = *stack.back();
-      stack.pop_back();
-      const auto stack_size = static_cast<std::ptrdiff_t>(stack.size());
-      const EntryTable::Entry* finished = &directory == top && finished_id != 0
-                                              ? directory.entries.find_child(finished_id)
-                                              : nullptr;
-      const uint64_t first_position = finished == nullptr ? 0 : finished->position;
-      bool is_stopped = false;
-      const auto visit_entry = [&](const EntryTable::Entry& entry) {
-        const EntryTarget& target = entry.target;
-        const WalkAction action =
-            target.child_id == finished_id ? WalkAction::kSkip : visitor(target);
-        if (action == WalkAction::kDescend && target.child_type == proto::FILE_TYPE_DIRECTORY) {
-          if (const Inode* child = cache.find_inode(target.child_id)) {
-            stack.push_back(child);
-          }
-        }
-        is_stopped = action == WalkAction::kStop || ++visit_count > kMaxVisitCount;
-        return !is_stopped;
-      };
-      if (directory.entries.visit_entries(first_position, visit_entry)) {
-        directory.entries.visit_entries(0, [&](const EntryTable::Entry& entry) {
-          return entry.position < first_position && visit_entry(entry);
-        });
-      }
-      if (is_stopped) {
-        return;
-      }
-      std::reverse(stack.begin() + stack_size, stack.end());
-    }
-    finished_id = top->inode_id;
-  }
+void walk_outward(const ObjectCache& cache, const WalkOptions& options,
+                  absl::FunctionRef<WalkAction(const EntryTable::Entry&)> visitor) {
+  OutwardWalk(cache, options, visitor).run_walk();
 }
 
 }  // namespace epochfs

@@ -57,20 +57,12 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
     PrefetchPlanner::Plan plan;
     if (!needs.was_denied && get_shard_id(needs.first_miss.inode_id) == shard_id &&
         !hot_directories_.contains(needs.first_miss.inode_id)) {
-      plan = planner_.plan_request(needs.first_miss,
-                                   std::ranges::none_of(requests_, &Request::has_prefetch));
+      plan = planner_.plan_request(needs.first_miss);
     }
     proto::AcquireRequest request = build_request(shard_id, needs, plan.extent);
     request.set_priority(priority);
-    for (auto& [prefetch_shard_id, prefetch] : plan.prefetches) {
-      if (prefetch_shard_id == shard_id) {
-        *request.mutable_prefetch() = std::move(prefetch);
-      } else {
-        proto::AcquireRequest prefetch_request;
-        prefetch_request.set_priority(priority);
-        *prefetch_request.mutable_prefetch() = std::move(prefetch);
-        send_request(prefetch_shard_id, std::move(prefetch_request));
-      }
+    if (plan.prefetch) {
+      *request.mutable_prefetch() = *std::move(plan.prefetch);
     }
     outcomes.push_back(send_request(shard_id, std::move(request)));
     if (needs.was_denied) {
@@ -85,6 +77,13 @@ SharedOutcome LeaseAcquirer::acquire_fresh_ids(ShardId shard_id, uint32_t id_cou
   proto::AcquireRequest request;
   request.set_fresh_inode_count(id_count);
   return send_request(shard_id, std::move(request), std::move(on_grant));
+}
+
+void LeaseAcquirer::send_prefetch(ShardId shard_id, proto::Prefetch prefetch, Task on_done) {
+  proto::AcquireRequest request;
+  request.set_priority(UINT64_MAX);  // Behind every operation.
+  *request.mutable_prefetch() = std::move(prefetch);
+  send_request(shard_id, std::move(request), {}, std::move(on_done));
 }
 
 SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& needs,
@@ -163,7 +162,7 @@ void LeaseAcquirer::widen_request(const LeaseMiss& miss, Extent extent,
 }
 
 SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireRequest message,
-                                          GrantHandler on_grant) {
+                                          GrantHandler on_grant, Task on_done) {
   ++context_.counters.lease_request_count;
   const Sequence committed_sequence = pipeline_.get_committed_sequence();
   std::erase_if(uncommitted_barriers_, [&](const LeaseBarrier& barrier) {
@@ -173,7 +172,6 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
                                                           .priority = message.priority(),
                                                           .send_time = context_.runtime.get_time(),
                                                           .after_sequence = committed_sequence,
-                                                          .has_prefetch = message.has_prefetch(),
                                                           .barriers = uncommitted_barriers_});
   for (const proto::Lease& lease : message.required()) {
     // Only a prefix of a long range is certain to be granted; a repeated request then continues.
@@ -190,7 +188,8 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
        .after_sequence = request->after_sequence,
        .channel = record_limit > kMaxControlRecordCount ? Channel::kBulk : Channel::kControl,
        .expected_reply_bytes = record_limit * kReplyBytesPerRecord},
-      [this, request, on_grant = std::move(on_grant)](Result<proto::ShardReply> reply) {
+      [this, request, on_grant = std::move(on_grant),
+       on_done = std::move(on_done)](Result<proto::ShardReply> reply) {
         if (reply) {
           install_grant(*request, *reply->mutable_acquire());
           if (on_grant) {
@@ -198,6 +197,9 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
           }
         }
         requests_.erase(request);
+        if (on_done) {
+          on_done();
+        }
       });
   return request->outcome;
 }
@@ -217,7 +219,8 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
       });
     }
   }
-  cache_.install_grant(granted, *reply.mutable_objects());
+  planner_.record_grant(reply);
+  cache_.install_grant(granted, request.required, *reply.mutable_objects());
   install_snapshots(request, reply);
 
   const TimePoint retry_time = context_.runtime.get_time() + kBackingRetryDelay;
@@ -261,7 +264,9 @@ void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
     hot_directories_.drop_snapshots(barrier.range);
   }
   for (Request& request : requests_) {
-    if (request.shard_id != get_shard_id(barrier.range.begin.inode_id)) {
+    // An eviction outdates no grant that is read after the evicted state was committed.
+    if (request.shard_id != get_shard_id(barrier.range.begin.inode_id) ||
+        (barrier.generation == 0 && barrier.sequence <= request.after_sequence)) {
       continue;
     }
     if (request.barriers.size() >= kMaxBarrierCount + uncommitted_barriers_.size()) {

@@ -34,7 +34,8 @@ class LeaseAcquirer {
         requester_(requester),
         pipeline_(pipeline),
         cache_(cache),
-        planner_(context, cache),
+        prefetcher_(context, cache, std::bind_front(&LeaseAcquirer::send_prefetch, this)),
+        planner_(context, prefetcher_),
         hot_directories_(context.runtime,
                          [this](InodeId inode_id) { return request_snapshot(inode_id); }) {}
 
@@ -49,6 +50,7 @@ class LeaseAcquirer {
   [[nodiscard]] Sequence get_released_sequence(const KeyRange& range) const;
   void record_recall(InodeId inode_id) { planner_.record_recall(inode_id); }
   [[nodiscard]] HotDirectoryCache& get_hot_directories() { return hot_directories_; }
+  [[nodiscard]] TreePrefetcher& get_prefetcher() { return prefetcher_; }
 
  private:
   struct Request {
@@ -57,7 +59,6 @@ class LeaseAcquirer {
     TimePoint send_time;
     Sequence after_sequence = 0;
     RangeMap<LeaseMode> required;
-    bool has_prefetch = false;
     std::vector<LeaseBarrier> barriers;
     SharedOutcome outcome;
     std::optional<LeaseNeedList> exact_needs;  // Set if it requires nothing else.
@@ -70,7 +71,8 @@ class LeaseAcquirer {
   void widen_request(const LeaseMiss& miss, PrefetchPlanner::Plan::Extent extent,
                      proto::AcquireRequest& request) const;
   SharedOutcome send_request(ShardId shard_id, proto::AcquireRequest message,
-                             GrantHandler on_grant = {});
+                             GrantHandler on_grant = {}, Task on_done = {});
+  void send_prefetch(ShardId shard_id, proto::Prefetch prefetch, Task on_done);
   void install_grant(const Request& request, proto::AcquireReply& reply);
   SharedOutcome request_snapshot(InodeId directory_id);
   void install_snapshots(const Request& request, const proto::AcquireReply& reply);
@@ -79,6 +81,7 @@ class LeaseAcquirer {
   ShardRequester& requester_;
   const EpochPipeline& pipeline_;
   ObjectCache& cache_;
+  TreePrefetcher prefetcher_;
   PrefetchPlanner planner_;
   HotDirectoryCache hot_directories_;
   std::list<Request> requests_;

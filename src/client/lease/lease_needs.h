@@ -32,7 +32,6 @@ using LeaseNeedList = absl::InlinedVector<LeaseNeed, 12>;
 struct LeaseMiss {
   InodeId inode_id = 0;
   InodeId directory_id = 0;  // The object's directory, the object itself for an entry, or 0.
-  uint64_t item = 0;         // Distinguishes the misses within the directory.
   LeaseMode mode = proto::LEASE_MODE_NONE;
   bool is_adding_entry = false;  // Such operations change no existing file.
 };

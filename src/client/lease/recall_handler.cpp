@@ -36,6 +36,9 @@ void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall
         {.shard_id = shard_id,
          .recall = recall,
          .deferral_deadline = session_.context.runtime.get_time() + kMaxDeferralDuration});
+    if (PendingRecall& added = recalls_.back(); recall.has_speculation()) {
+      added.declined_ranges = session_.activity.decline_active_ranges(added.recall);
+    }
   } else {
     known->recall.set_priority(recall.priority());
     known->recall.set_waiter_session_id(recall.waiter_session_id());
@@ -87,8 +90,8 @@ void RecallHandler::write_back_upper_cache(RecallIterator pending) {
 
 void RecallHandler::stop_using_leases(RecallIterator pending) {
   const proto::Recall& recall = pending->recall;
-  const bool is_voluntary =
-      recall.waiter_session_id() == session_.context.session_id || recall.waiter_session_id() == 0;
+  const bool is_required = !recall.has_speculation() && recall.waiter_session_id() != 0 &&
+                           recall.waiter_session_id() != session_.context.session_id;
   std::vector<KeyRange> dropped_ranges;
   for (const proto::Lease& limit : recall.limits()) {
     const KeyRange range = get_range(limit);
@@ -97,11 +100,12 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
     if (sequence > session_.pipeline.get_backlog().get_sealed_sequence()) {
       session_.pipeline.seal_epoch();
     }
+    if (is_required && range.end <= Key{range.begin.inode_id + 1, 0}) {
+      session_.acquirer.record_recall(range.begin.inode_id);
+      session_.activity.record_required_recall(range.begin.inode_id);
+    }
     session_.cache.limit_leases(range, limit.mode());
     session_.acquirer.add_barrier({range, limit.mode(), recall.generation(), sequence});
-    if (!is_voluntary && range.end <= Key{range.begin.inode_id + 1, 0}) {
-      session_.acquirer.record_recall(range.begin.inode_id);
-    }
     if (!is_readable(limit.mode())) {
       dropped_ranges.push_back(range);
     }
@@ -136,6 +140,9 @@ void RecallHandler::send_release(RecallIterator pending) {
   proto::ShardRequest request;
   proto::ReleaseRequest& release = *request.mutable_release();
   release.set_generation(pending->recall.generation());
+  for (const KeyRange& range : pending->declined_ranges) {
+    *release.add_declined() = make_lease(range, proto::LEASE_MODE_NONE);
+  }
   for (const proto::Lease& limit : pending->recall.limits()) {
     if (!is_readable(limit.mode())) {
       for (const InodeId inode_id : session_.relinquisher.retain_references(get_range(limit))) {

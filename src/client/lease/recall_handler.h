@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "client/lease/activity_tracker.h"
 #include "client/lease/lease_acquirer.h"
 #include "client/lease/lease_relinquisher.h"
 #include "runtime/timer.h"
@@ -26,6 +27,7 @@ class RecallHandler {
     ObjectCache& cache;
     LeaseAcquirer& acquirer;
     LeaseRelinquisher& relinquisher;
+    ActivityTracker& activity;
     UpperCache* upper_cache = nullptr;
     DeferralPredicate should_defer;
   };
@@ -40,7 +42,8 @@ class RecallHandler {
  private:
   struct PendingRecall {
     ShardId shard_id = 0;
-    proto::Recall recall;
+    proto::Recall recall;  // Without the declined ranges.
+    std::vector<KeyRange> declined_ranges;
     TimePoint deferral_deadline;
     bool is_started = false;
     bool is_invalidated = false;

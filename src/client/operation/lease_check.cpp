@@ -30,7 +30,7 @@ const HotDirectoryCache::Snapshot* LeaseCheck::require_attributes(InodeId inode_
 }
 
 void LeaseCheck::require_entries(InodeId directory_id, const KeyRange& range) {
-  require_shared(range, {directory_id, directory_id, range.begin.position});
+  require_shared(range, {directory_id, directory_id});
 }
 
 void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
@@ -56,10 +56,8 @@ void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
 
 void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name,
                                       const EntryChangeOptions& options) {
-  const LeaseMiss miss{.inode_id = directory_id,
-                       .directory_id = directory_id,
-                       .item = name.position,
-                       .is_adding_entry = options.is_adding};
+  const LeaseMiss miss{
+      .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = options.is_adding};
   // In the session's own directories, every change must survive an office cut.
   const bool has_merged_status = is_hot(directory_id);
   const bool prefers_edge_backing =
@@ -86,9 +84,6 @@ void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
   }
   if (needs_.first_miss.inode_id == 0) {
     miss.mode = need.mode;
-    if (miss.item == 0) {
-      miss.item = miss.inode_id;
-    }
     if (const Inode* inode = session_.cache.find_inode(miss.inode_id);
         inode != nullptr && miss.directory_id == 0) {
       miss.directory_id = inode->get_parent_id();

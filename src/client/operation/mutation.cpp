@@ -11,6 +11,7 @@ namespace epochfs {
 Mutation::Mutation(Session& session, bool is_edge_backed, std::span<const ShardCost> costs)
     : session_(session),
       epoch_(session.pipeline.begin_mutation(is_edge_backed)),
+      start_time_(session.context.runtime.get_time()),
       time_ns_(session.context.runtime.get_wall_time_ns()) {
   for (const auto& [shard_id, cost] : costs) {
     session_.grants.charge_grant(shard_id, cost, epoch_);
@@ -25,7 +26,7 @@ Inode& Mutation::create_inode(InodeId inode_id, proto::Access access) {
   inode.status.set_access_time_ns(time_ns_);
   session_.cache.update_access_bytes(inode);
   session_.blocks.reset_file(inode);
-  epoch_.record_creation(inode, session_.context.runtime.get_time());
+  epoch_.record_creation(inode, start_time_);
   change_content(inode);
   return inode;
 }
@@ -69,17 +70,26 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
 
 void Mutation::destroy_if_unused(Inode& inode) {
   if (inode.is_orphan() && !session_.references.contains(inode.inode_id)) {
-    epoch_.record_destruction(inode, session_.context.runtime.get_time());
+    epoch_.record_destruction(inode, start_time_);
+  }
+}
+
+void Mutation::report_change(Inode& inode) {
+  session_.activity.record_change(inode, start_time_);
+  if (inode.last_change_sequence == 0) {
+    session_.acquirer.get_prefetcher().record_first_change();
   }
 }
 
 void Mutation::change_status(Inode& inode) {
+  report_change(inode);
   epoch_.record_change(inode);
   inode.status.set_change_time_ns(time_ns_);
 }
 
 void Mutation::change_access(Inode& inode) {
   session_.cache.update_access_bytes(inode);
+  report_change(inode);
   epoch_.record_access_change(inode);
   inode.status.set_change_time_ns(time_ns_);
 }

@@ -43,10 +43,13 @@ class Mutation {
   void punch_range(Inode& inode, const ByteRange& range);
 
  private:
+  // Tells the components that adapt to the workload. Call it before the epoch records the change.
+  void report_change(Inode& inode);
   void change_entry(Inode& parent, const EntryName& name, Inode& child, bool is_added);
 
   Session& session_;
   OpenEpoch& epoch_;
+  TimePoint start_time_;
   int64_t time_ns_;
 };
 

@@ -217,7 +217,7 @@ Result<Inode*> OperationAttempt::get_inode(InodeId inode_id) {
   if (gate_.discarded_changes && gate_.discarded_changes->has_lost_permission(*inode)) {
     return gate_.discarded_changes->get_error();
   }
-  inode->is_recently_used = true;
+  session_->cache.record_use(*inode);
   return inode;
 }
 

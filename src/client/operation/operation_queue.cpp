@@ -16,8 +16,9 @@ Client::OperationId OperationQueue::run_operation(Client::Attempt attempt) {
   Client::OperationId operation_id = 0;
   ++operation_count_;
   if (!run_attempt(operation, false)) {
-    if (!operation.state.requests.empty() || !operation.state.block_requests.empty()) {
+    if (operation.state.has_missed()) {
       ++miss_count_;
+      miss_start_time_ = miss_start_time_.value_or(runtime_.get_time());
     }
     operation_id = next_operation_id_++;
     operations_.emplace(operation_id, std::move(operation));
@@ -29,7 +30,9 @@ Client::OperationId OperationQueue::run_operation(Client::Attempt attempt) {
 
 bool OperationQueue::cancel_operation(Client::OperationId operation_id) {
   CHECK(!is_in_attempt_);
-  return operations_.erase(operation_id) > 0;
+  const bool was_waiting = operations_.erase(operation_id) > 0;
+  update_miss_duration();
+  return was_waiting;
 }
 
 void OperationQueue::retry_operations() {
@@ -39,8 +42,22 @@ void OperationQueue::retry_operations() {
           run_attempt(element->second, true) ? operations_.erase(element) : std::next(element);
     }
   } while (enforce_memory_limits());
+  update_miss_duration();
   if (gate_.session != nullptr) {
     gate_.session->recalls.start_ready_recalls();
+  }
+}
+
+Duration OperationQueue::get_miss_duration() const {
+  return miss_duration_ + (miss_start_time_ ? runtime_.get_time() - *miss_start_time_ : Duration{});
+}
+
+void OperationQueue::update_miss_duration() {
+  miss_duration_ = get_miss_duration();
+  miss_start_time_.reset();
+  if (std::ranges::any_of(operations_,
+                          [](const auto& element) { return element.second.state.has_missed(); })) {
+    miss_start_time_ = runtime_.get_time();
   }
 }
 

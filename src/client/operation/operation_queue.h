@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "client/client.h"
 #include "client/operation/operation_attempt.h"
@@ -27,6 +28,8 @@ class OperationQueue {
   [[nodiscard]] uint64_t get_operation_count() const { return operation_count_; }
   // Counts the operations whose first attempt requested a lease or file data.
   [[nodiscard]] uint64_t get_miss_count() const { return miss_count_; }
+  // Returns the time during which at least one operation waited for a lease or file data.
+  [[nodiscard]] Duration get_miss_duration() const;
 
  private:
   struct WaitingOperation {
@@ -36,6 +39,8 @@ class OperationQueue {
   };
 
   bool run_attempt(WaitingOperation& operation, bool has_waited);
+  // Call it after the set of waiting operations or their requests have changed.
+  void update_miss_duration();
   // Returns whether this made room for mutations that had to wait.
   bool enforce_memory_limits();
 
@@ -45,6 +50,8 @@ class OperationQueue {
   Client::OperationId next_operation_id_ = 1;
   uint64_t operation_count_ = 0;
   uint64_t miss_count_ = 0;
+  Duration miss_duration_{};  // Without the current period, which began at `miss_start_time_`.
+  std::optional<TimePoint> miss_start_time_;
   bool is_in_attempt_ = false;
 };
 

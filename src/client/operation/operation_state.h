@@ -24,6 +24,8 @@ struct OperationState {
   SharedOutcome usage_request;
   std::optional<Sequence> save_sequence;
   std::shared_ptr<LockClaim> lock_claim;
+
+  [[nodiscard]] bool has_missed() const { return !requests.empty() || !block_requests.empty(); }
 };
 
 }  // namespace epochfs

@@ -31,7 +31,8 @@ Result<InodeView> OperationAttempt::read_attributes(LeaseCheck& check, InodeId i
                                                     InodeId directory_id) {
   const HotDirectoryCache::Snapshot* snapshot = check.require_attributes(inode_id, directory_id);
   RETURN_IF_ERROR(wait_for_leases(check));
-  ASSIGN_OR_RETURN(const Inode* inode, get_inode(inode_id));
+  ASSIGN_OR_RETURN(Inode* const inode, get_inode(inode_id));
+  session_->activity.record_read(*inode);
   return snapshot == nullptr
              ? make_view(*inode)
              : InodeView{inode_id, &inode->access, &snapshot->status, snapshot->expiry_time};
@@ -54,10 +55,11 @@ std::optional<InodeView> OperationAttempt::peek_attributes(InodeId inode_id) {
   // After a discard, only a lookup knows whether the name may be answered.
   const bool is_serving =
       session_ != nullptr && session_->lease.is_valid() && !gate_.discarded_changes;
-  const Inode* inode = is_serving ? session_->cache.find_inode(inode_id) : nullptr;
+  Inode* inode = is_serving ? session_->cache.find_inode(inode_id) : nullptr;
   if (inode == nullptr || !inode->has_access || !inode->has_status || inode->is_hot) {
     return std::nullopt;
   }
+  session_->cache.record_use(*inode);
   return make_view(*inode);
 }
 
@@ -78,6 +80,7 @@ Result<InodeView> OperationAttempt::look_up_entry(InodeId parent_id, std::string
     // Builds make many failed lookups, so this message is not formatted.
     return tl::unexpected(Error{std::errc::no_such_file_or_directory, "no such entry"});
   }
+  session_->acquirer.get_prefetcher().record_lookup(parent_id, entry_name, child_id);
   return read_attributes(check, child_id, parent_id);
 }
 
@@ -92,7 +95,7 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
       readable_end = range.end;
     }
   });
-  const Inode* cached = session_->cache.find_inode(directory_id);
+  Inode* const cached = session_->cache.find_inode(directory_id);
   const auto is_listable = [&](const EntryTable::Entry& entry) {
     return Key{directory_id, entry.position} < readable_end;
   };
@@ -115,6 +118,8 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
                ? Result<void>()
                : tl::unexpected(directory.error());
   }
+  session_->activity.record_read(*cached);
+  session_->acquirer.get_prefetcher().record_listing(directory_id, remainder.begin.position);
   cached->entries.visit_entries(remainder.begin.position, [&](const EntryTable::Entry& entry) {
     return is_listable(entry) &&
            visitor({entry.name, entry.target.child_id, entry.target.child_type, entry.position});
@@ -161,6 +166,7 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
     data.append(block.substr(std::min<uint64_t>(block_offset, block.size()), length_bytes));
     data.resize(position - offset + length_bytes);
   }
+  session_->activity.record_read(*inode);
   session_->fetcher.record_read(*inode, offset, size_bytes);
   return data;
 }

@@ -262,7 +262,8 @@ bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft
   PROBE("participant.prefetch_recall");
   PrefetchWait& wait = waiter.prefetch_wait.emplace(context_.get_runtime());
   for (const auto& [holder_id, limits] : conflicts) {
-    recalls_.share_or_start_recall(holder_id, limits, waiter.origin);
+    recalls_.share_or_start_recall(holder_id, limits, waiter.origin,
+                                   &waiter.request.prefetch().speculation());
     wait.holder_ids.push_back(holder_id);
   }
   if (waiter.paths != nullptr) {
@@ -297,7 +298,7 @@ bool AcquireScheduler::serve_waiter(Waiter& waiter, uint64_t& record_budget) {
     waiter.responder(waiter.build_reply(*waiter.paths));
     return true;
   }
-  const bool may_recall = waiter.request.prefetch().may_recall() && !waiter.prefetch_wait;
+  const bool may_recall = waiter.request.prefetch().has_speculation() && !waiter.prefetch_wait;
   const CredentialRights rights(waiter.credential);
   GrantDraft draft(tables_.objects, rights);
   GrantPlanner planner({.tables = tables_,

@@ -53,7 +53,7 @@ class AcquireScheduler {
   [[nodiscard]] std::vector<proto::Blocker> list_blockers() const;
 
  private:
-  // The recalls that a prefetch with `may_recall` has started.
+  // The recalls that a speculative prefetch has started.
   struct PrefetchWait {
     explicit PrefetchWait(Runtime& runtime) : timeout(runtime) {}
 

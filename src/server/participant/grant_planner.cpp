@@ -1,7 +1,5 @@
 #include "server/participant/grant_planner.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <utility>
 #include <vector>
@@ -117,63 +115,71 @@ void GrantPlanner::add_desired_range(const KeyRange& range, LeaseMode mode) {
 }
 
 void GrantPlanner::add_prefetch(const proto::Prefetch& prefetch) {
-  const uint64_t record_limit =
-      std::min(inputs_.record_limit, draft_.get_record_count() + prefetch.record_limit());
-  std::vector<InodeId> queue;
-  absl::flat_hash_set<InodeId> queued_ids;
-  const auto enqueue_object = [&](InodeId inode_id) {
-    if (inputs_.tables.inode_ids.is_allocated(inode_id) && queue.size() < kMaxGrantRecordCount &&
-        (inputs_.paths == nullptr || inputs_.paths->is_unchanged(inode_id)) &&
-        queued_ids.insert(inode_id).second) {
-      queue.push_back(inode_id);
-    }
-  };
+  PrefetchWalk walk{.prefetch = prefetch,
+                    .record_limit = std::min(inputs_.record_limit,
+                                             draft_.get_record_count() + prefetch.record_limit())};
   for (const InodeId inode_id : prefetch.root_inode_ids()) {
+    if (walk.is_full) {
+      return;
+    }
     // A draft with another writer's access key only selects recalls, so it needs no verdict.
     if (is_optional_object_reachable(inode_id) ||
         (inputs_.ignores_holders &&
          inputs_.tables.leases.get_table().has_conflict(inputs_.session_id,
                                                         make_key_range(inode_id, kAccessPosition),
                                                         proto::LEASE_MODE_SHARED))) {
-      enqueue_object(inode_id);
+      visit_object(walk, inode_id);
     }
   }
-  for (size_t index = 0; index < queue.size() && get_remaining_count(record_limit) > 0; ++index) {
-    const proto::Object* directory =
-        add_prefetched_object(prefetch, queue[index], record_limit, index == 0);
-    if (directory != nullptr && inputs_.rights.may_search(directory->access())) {
-      for (const proto::Entry& entry : directory->entries()) {
-        enqueue_object(entry.child_id());
-      }
+  std::ranges::reverse(walk.directories);
+  while (!walk.directories.empty() && !walk.is_full) {
+    const proto::Object& directory = *walk.directories.back();
+    walk.directories.pop_back();
+    const auto earlier_count = std::ssize(walk.directories);
+    for (const proto::Entry& entry : directory.entries()) {
+      visit_object(walk, entry.child_id());
     }
+    std::reverse(walk.directories.begin() + earlier_count, walk.directories.end());
   }
 }
 
-const proto::Object* GrantPlanner::add_prefetched_object(const proto::Prefetch& prefetch,
-                                                         InodeId inode_id, uint64_t record_limit,
-                                                         bool is_first) {
+void GrantPlanner::visit_object(PrefetchWalk& walk, InodeId inode_id) {
+  walk.is_full = walk.is_full || get_remaining_count(walk.record_limit) == 0 ||
+                 walk.visited_ids.size() >= kMaxGrantRecordCount;
+  if (walk.is_full || !inputs_.tables.inode_ids.is_allocated(inode_id) ||
+      (inputs_.paths != nullptr && !inputs_.paths->is_unchanged(inode_id)) ||
+      !walk.visited_ids.insert(inode_id).second) {
+    return;
+  }
   const proto::Object* object = draft_.load_object(inode_id);
   if (object == nullptr) {
-    return nullptr;
+    return;
   }
-  const uint64_t entry_limit = get_remaining_count(record_limit) - 1;
+  const uint64_t entry_limit = get_remaining_count(walk.record_limit) - 1;
   const uint64_t entry_count = object->status().entry_count();
-  if (!is_first && entry_count > entry_limit &&
+  if (walk.visited_ids.size() > 1 && entry_count > entry_limit &&
       entry_count <= GrantDraft::kSmallDirectoryEntryCount) {
-    return nullptr;
+    walk.is_full = true;
+  } else if (add_prefetched_object(walk.prefetch, inode_id, *object, entry_limit) &&
+             !object->entries().empty() && inputs_.rights.may_search(object->access())) {
+    walk.directories.push_back(object);
   }
-  const bool is_directory = object->access().type() == proto::FILE_TYPE_DIRECTORY;
-  LeaseMode content_mode = limit_optional_mode(inode_id, object, prefetch.mode());
+}
+
+bool GrantPlanner::add_prefetched_object(const proto::Prefetch& prefetch, InodeId inode_id,
+                                         const proto::Object& object, uint64_t entry_limit) {
+  const bool is_directory = object.access().type() == proto::FILE_TYPE_DIRECTORY;
+  LeaseMode content_mode = limit_optional_mode(inode_id, &object, prefetch.mode());
   LeaseMode access_mode = content_mode;
   if (prefetch.is_directories_only() && is_exclusive(content_mode)) {
     access_mode = is_directory ? proto::LEASE_MODE_PINNED : proto::LEASE_MODE_SHARED;
     content_mode = is_directory ? content_mode : proto::LEASE_MODE_SHARED;
   }
   const KeyRange whole_range = make_object_range(inode_id);
-  if (access_mode == content_mode && may_list(object) &&
+  if (access_mode == content_mode && may_list(&object) &&
       is_available(whole_range, content_mode, inputs_.ignores_holders)) {
     draft_.add_range(whole_range, content_mode, entry_limit);
-    return object;
+    return true;
   }
 
   // A path walk through a directory needs only its access; any other use needs the status too.
@@ -181,7 +187,7 @@ const proto::Object* GrantPlanner::add_prefetched_object(const proto::Prefetch& 
   access_mode = choose_prefetch_mode(parts.access, access_mode);
   const LeaseMode status_mode = choose_prefetch_mode(parts.status, content_mode);
   if (!is_readable(access_mode) || (!is_directory && !is_readable(status_mode))) {
-    return nullptr;
+    return false;
   }
   draft_.add_range(parts.access, access_mode, 0);
   if (is_readable(status_mode)) {
@@ -189,11 +195,11 @@ const proto::Object* GrantPlanner::add_prefetched_object(const proto::Prefetch& 
   }
   const LeaseMode entries_mode =
       choose_prefetch_mode(parts.entries, std::max(status_mode, proto::LEASE_MODE_SHARED));
-  if (!is_readable(entries_mode) || !may_list(object)) {
-    return nullptr;
+  if (!is_readable(entries_mode) || !may_list(&object)) {
+    return false;
   }
   draft_.add_range(parts.entries, entries_mode, entry_limit);
-  return object;
+  return true;
 }
 
 void GrantPlanner::add_gaps() {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
+#include <vector>
 
 #include "base/result.h"
 #include "model/credential_rights.h"
@@ -40,12 +43,22 @@ class GrantPlanner {
   [[nodiscard]] Result<void> plan_grant(const proto::AcquireRequest& request);
 
  private:
+  struct PrefetchWalk {
+    const proto::Prefetch& prefetch;
+    uint64_t record_limit = 0;
+    absl::flat_hash_set<InodeId> visited_ids;
+    std::vector<const proto::Object*> directories;  // With unvisited children. The last is next.
+    bool is_full = false;
+  };
+
   Result<void> add_required_range(const proto::AcquireRequest& request, const proto::Lease& lease);
   void add_desired_range(const KeyRange& range, LeaseMode mode);
   void add_prefetch(const proto::Prefetch& prefetch);
-  // Returns the object if it was added with entries, whose children the walk then visits.
-  const proto::Object* add_prefetched_object(const proto::Prefetch& prefetch, InodeId inode_id,
-                                             uint64_t record_limit, bool is_first);
+  // Adds the object if it is available and fits, and schedules the visit of its children.
+  void visit_object(PrefetchWalk& walk, InodeId inode_id);
+  // Returns whether the object was added with its entries.
+  bool add_prefetched_object(const proto::Prefetch& prefetch, InodeId inode_id,
+                             const proto::Object& object, uint64_t entry_limit);
   // Adds the ids without an object between neighboring ranges, so that the ranges coalesce.
   void add_gaps();
 

@@ -51,6 +51,11 @@ void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequ
                                   proto::LEASE_MODE_REFERENCED);
     }
   }
+  if (recalls_.is_speculative(session_id, request.generation())) {
+    for (const proto::Lease& declined : request.declined()) {
+      retained_modes.assign_value(get_range(declined), proto::LEASE_MODE_EDGE_BACKED);
+    }
+  }
   limits->visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     retained_modes.visit_runs(range, [&](const KeyRange& run, LeaseMode retained_mode) {
       lower_lease(session_id, run, std::max(limit, retained_mode));

@@ -28,25 +28,31 @@ RecallDispatcher::RecallDispatcher(ShardContext& context,
       last_generation_(context.get_term() << kGenerationCounterBits) {}
 
 void RecallDispatcher::start_recall(SessionId holder_id, LeaseLimits limits,
-                                    const RecallOrigin& origin) {
+                                    const RecallOrigin& origin,
+                                    const proto::Speculation* speculation) {
   Holder& holder = holders_[holder_id];
   holder.add_coverage(limits, 1);
   const uint64_t generation = take_generation();
   Recall& recall = holder.recalls.try_emplace(generation, context_.get_runtime()).first->second;
   recall.limits = std::move(limits);
   recall.origin = origin;
+  if (speculation != nullptr) {
+    recall.speculation = *speculation;
+  }
   send_recall(holder_id, generation, recall);
 }
 
 bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
-                                             const RecallOrigin& origin) {
+                                             const RecallOrigin& origin,
+                                             const proto::Speculation* speculation) {
   const auto holder = holders_.find(holder_id);
   if (holder == holders_.end()) {
-    start_recall(holder_id, limits, origin);
+    start_recall(holder_id, limits, origin, speculation);
     return true;
   }
   for (auto& [generation, recall] : holder->second.recalls) {
-    if (origin < recall.origin && are_overlapping(limits, recall.limits)) {
+    if (speculation == nullptr && origin < recall.origin &&
+        are_overlapping(limits, recall.limits)) {
       PROBE("participant.recall_promoted");
       recall.origin = origin;
       send_recall(holder_id, generation, recall);
@@ -63,7 +69,7 @@ bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLim
   if (uncovered.is_empty()) {
     return false;
   }
-  start_recall(holder_id, std::move(uncovered), origin);
+  start_recall(holder_id, std::move(uncovered), origin, speculation);
   return true;
 }
 
@@ -129,6 +135,9 @@ void RecallDispatcher::send_recall(SessionId holder_id, uint64_t generation, Rec
   message.set_generation(generation);
   message.set_priority(recall.origin.priority);
   message.set_waiter_session_id(recall.origin.waiter_session_id);
+  if (recall.speculation) {
+    *message.mutable_speculation() = *recall.speculation;
+  }
   recall.limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     *message.add_limits() = make_lease(range, limit);
   });

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "model/range_map.h"
 #include "runtime/timer.h"
@@ -33,14 +34,21 @@ class RecallDispatcher {
   uint64_t take_generation() { return ++last_generation_; }
   [[nodiscard]] uint64_t get_last_generation() const { return last_generation_; }
 
-  void start_recall(SessionId holder_id, LeaseLimits limits, const RecallOrigin& origin);
+  // With `speculation` the holder may decline the recall.
+  void start_recall(SessionId holder_id, LeaseLimits limits, const RecallOrigin& origin,
+                    const proto::Speculation* speculation = nullptr);
   // Recalls the part of `limits` that no outstanding recall covers, and returns whether there was
   // one. Repeats at once the overlapping recalls whose origin is younger than `origin`.
   bool share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
-                             const RecallOrigin& origin);
+                             const RecallOrigin& origin,
+                             const proto::Speculation* speculation = nullptr);
 
   // Returns null unless the recall is outstanding.
   [[nodiscard]] const LeaseLimits* find_limits(SessionId holder_id, uint64_t generation) const;
+  // The recall must be outstanding.
+  [[nodiscard]] bool is_speculative(SessionId holder_id, uint64_t generation) const {
+    return holders_.at(holder_id).recalls.at(generation).speculation.has_value();
+  }
   // The recall must be outstanding.
   void complete_recall(SessionId holder_id, uint64_t generation);
   // Records that the outstanding recall cannot complete before the holder's edges are recovered.
@@ -60,6 +68,7 @@ class RecallDispatcher {
 
     LeaseLimits limits;
     RecallOrigin origin;
+    std::optional<proto::Speculation> speculation;
     bool is_stalled = false;
     Timer repeat_timer;
     std::unique_ptr<PeerCall> call;

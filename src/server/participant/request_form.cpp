@@ -42,6 +42,9 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
   RETURN_IF_ERROR(check_range_count("entry_change_directory_ids",
                                     request.entry_change_directory_ids_size(),
                                     kMaxEntryChangeDirectoryCount));
+  RETURN_IF_ERROR(check_range_count("traversed_directory_ids",
+                                    request.prefetch().speculation().traversed_directory_ids_size(),
+                                    kMaxTraversedDirectoryCount));
   for (const proto::Lease& lease : request.required()) {
     RETURN_IF_ERROR(check_requested_lease(lease));
     if (!inode_ids.is_allocated(lease.begin_inode_id())) {

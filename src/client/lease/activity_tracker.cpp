@@ -1,0 +1,156 @@
+#include "client/lease/activity_tracker.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+// An ancestor's activity time may be this much too early, so that few calls have to update it.
+constexpr Duration kActivityResolution = std::chrono::milliseconds(100);
+// Longer than the pauses of a build.
+constexpr Duration kActivityTimeout = std::chrono::seconds(30);
+// Once other sessions have required this many objects in the active subtrees of a directory, while
+// this one did nothing there, they are taking over finished work, and a short timeout applies.
+constexpr uint32_t kHandoverRecallCount = 3;
+constexpr Duration kHandoverTimeout = std::chrono::seconds(1);
+
+bool is_recent(const SubtreeActivity& activity, TimePoint now, Duration timeout) {
+  return activity.time > now - timeout;
+}
+
+}  // namespace
+
+// Judges the objects of one speculative recall. The waiter's traversed directories divide the tree
+// into subtrees, each of which is declined or released as a whole.
+class ActivityTracker::ActiveSubtrees {
+ public:
+  ActiveSubtrees(const ObjectCache& cache, const proto::Speculation& speculation, TimePoint now)
+      : cache_(cache),
+        traversed_ids_(speculation.traversed_directory_ids().begin(),
+                       speculation.traversed_directory_ids().end()),
+        now_(now) {
+    traversed_ids_.insert(kRootInodeId);
+  }
+
+  // Whether the session needs a lease above `limit` on the object.
+  bool contains_object(const Inode& inode, LeaseMode limit) {
+    const Inode& top = find_subtree_top(inode);
+    return is_active(top, &Inode::change_activity) ||
+           (!is_readable(limit) && is_active(top, &Inode::use_activity));
+  }
+
+ private:
+  [[nodiscard]] bool is_active(const Inode& top, ActivityField field) const {
+    const Inode* directory =
+        traversed_ids_.contains(top.inode_id) ? &top : cache_.find_inode(top.get_parent_id());
+    // A session that has lost the directory has not changed anything beneath it since.
+    const bool is_handed_over = directory == nullptr || !directory->has_access ||
+                                (directory->*field).required_recall_count >= kHandoverRecallCount;
+    return is_recent(top.*field, now_, is_handed_over ? kHandoverTimeout : kActivityTimeout);
+  }
+
+  const Inode& find_subtree_top(const Inode& inode) {
+    const Inode* top = &inode;
+    std::vector<InodeId> directory_ids;
+    while (!traversed_ids_.contains(top->inode_id) &&
+           !traversed_ids_.contains(top->get_parent_id())) {
+      if (const auto known = tops_.find(top->get_parent_id()); known != tops_.end()) {
+        top = known->second;
+        break;
+      }
+      const Inode* parent = cache_.find_inode(top->get_parent_id());
+      if (parent == nullptr) {
+        break;
+      }
+      directory_ids.push_back(parent->inode_id);
+      top = parent;
+    }
+    for (const InodeId directory_id : directory_ids) {
+      tops_.emplace(directory_id, top);
+    }
+    return *top;
+  }
+
+  const ObjectCache& cache_;
+  absl::flat_hash_set<InodeId> traversed_ids_;
+  TimePoint now_;
+  absl::flat_hash_map<InodeId, const Inode*> tops_;  // By directory.
+};
+
+void ActivityTracker::record_read(Inode& inode) {
+  record_activity(inode, &Inode::use_activity, context_.runtime.get_time());
+}
+
+void ActivityTracker::record_change(Inode& inode, TimePoint now) {
+  record_activity(inode, &Inode::use_activity, now);
+  record_activity(inode, &Inode::change_activity, now);
+}
+
+void ActivityTracker::record_activity(Inode& inode, ActivityField field, TimePoint now) {
+  for (Inode* current = &inode;
+       current != nullptr && !is_recent(current->*field, now, kActivityResolution);
+       current = cache_.find_inode(current->get_parent_id())) {
+    current->*field = {.time = now};
+  }
+}
+
+void ActivityTracker::record_required_recall(InodeId inode_id) {
+  // One operation may recall the keys of an object one after another.
+  if (std::exchange(last_required_id_, inode_id) == inode_id) {
+    return;
+  }
+  const TimePoint now = context_.runtime.get_time();
+  for (const ActivityField field : {&Inode::change_activity, &Inode::use_activity}) {
+    bool is_above_activity = false;
+    for (Inode* inode = cache_.find_inode(inode_id); inode != nullptr;
+         inode = cache_.find_inode(inode->get_parent_id())) {
+      (inode->*field).required_recall_count += is_above_activity ? 1 : 0;
+      is_above_activity = is_above_activity || is_recent(inode->*field, now, kActivityTimeout);
+    }
+  }
+}
+
+std::vector<KeyRange> ActivityTracker::decline_active_ranges(proto::Recall& recall) const {
+  ActiveSubtrees subtrees(cache_, recall.speculation(), context_.runtime.get_time());
+  std::vector<KeyRange> declined_ranges;
+  google::protobuf::RepeatedPtrField<proto::Lease> accepted_limits;
+  for (const proto::Lease& limit : recall.limits()) {
+    const KeyRange range = get_range(limit);
+    Key accepted_begin = range.begin;
+    const auto accept_keys_before = [&](Key end) {
+      if (accepted_begin < end) {
+        accepted_limits.Add(make_lease({accepted_begin, end}, limit.mode()));
+      }
+    };
+    bool is_previous_declined = false;
+    cache_.visit_inodes(range, [&](const Inode& inode) {
+      // A destroyed object has no parent, and its release would wait for a flush.
+      const bool is_declined = inode.is_destroyed || subtrees.contains_object(inode, limit.mode());
+      if (is_declined) {
+        const KeyRange object = make_object_range(inode.inode_id);
+        // The unused ids between two declined objects stay too, which keeps the lease one range.
+        if (!is_previous_declined) {
+          accept_keys_before(object.begin);
+          declined_ranges.push_back({.begin = std::max(object.begin, range.begin)});
+        }
+        accepted_begin = declined_ranges.back().end = std::min(object.end, range.end);
+      }
+      is_previous_declined = is_declined;
+    });
+    accept_keys_before(range.end);
+  }
+  if (!declined_ranges.empty()) {
+    PROBE("client.speculative_recall_declined");
+  }
+  *recall.mutable_limits() = std::move(accepted_limits);
+  return declined_ranges;
+}
+
+}  // namespace epochfs

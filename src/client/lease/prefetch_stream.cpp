@@ -1,0 +1,240 @@
+#include "client/lease/prefetch_stream.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+#include "client/cache/tree_walk.h"
+#include "model/limits.h"
+
+namespace epochfs {
+namespace {
+
+// The window doubles with each miss in the scope, and grows by a multiple of the used objects.
+constexpr uint64_t kBaseWindow = 64;
+constexpr uint32_t kMaxDoublingCount = 20;
+constexpr uint64_t kWindowGrowthPerUse = 8;
+// The next round starts when this fraction of the window is used.
+constexpr uint64_t kRefillDivisor = 16;
+// A round passes this many used objects per object of the window.
+constexpr uint64_t kVisitsPerWindowObject = 4;
+constexpr uint64_t kEstimatedSubtreeObjectCount = 16;
+// A larger reply would occupy the shard and the client for more than a round trip.
+constexpr uint64_t kMaxRequestRecordCount = 32768;
+constexpr uint64_t kRecordsPerObject = 2;
+// A round waits this long for the replies of the previous one, and then omits their shards.
+constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
+// Without a miss or a use, the rounds end here even if evictions or recalls undo each of them.
+constexpr int kMaxFollowUpRoundCount = 24;
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
+constexpr Duration kIdleTimeout = std::chrono::seconds(60);
+
+bool is_directory(const EntryTarget& target) {
+  return target.child_type == proto::FILE_TYPE_DIRECTORY;
+}
+
+// Calls `visitor` for the cached directory and its cached ancestors, until it returns false.
+void visit_ancestors(const ObjectCache& cache, InodeId directory_id, auto visitor) {
+  for (Inode* directory = cache.find_inode(directory_id);
+       directory != nullptr && visitor(*directory);
+       directory = cache.find_inode(directory->get_parent_id())) {
+  }
+}
+
+}  // namespace
+
+void PrefetchStream::record_miss(const LeaseMiss& miss, uint64_t window_limit) {
+  const TimePoint now = session_.context.runtime.get_time();
+  const std::optional<MissScope> scope = misses_.record_miss(
+      miss.directory_id, miss.inode_id == miss.directory_id ? 0 : miss.inode_id, now);
+  if (!scope) {
+    return;
+  }
+  if (!scope_ || scope_->directory_id != scope->directory_id ||
+      now - last_event_time_ > kIdleTimeout) {
+    scope_start_use_count_ = use_count_;
+  }
+  scope_ = scope;
+  last_miss_ = miss;
+  window_limit_ = window_limit;
+  // The program has entered the object, so its holder may now release the rest of it.
+  refusals_.erase(miss.inode_id);
+  start_rounds();
+}
+
+void PrefetchStream::follow_cursor() {
+  const TimePoint now = session_.context.runtime.get_time();
+  if (!scope_ || now - last_event_time_ > kIdleTimeout) {
+    next_round_use_count_ = UINT64_MAX;
+    return;
+  }
+  bool is_in_scope = false;
+  visit_ancestors(session_.cache, session_.cursor.get_directory_id(), [&](const Inode& directory) {
+    is_in_scope = directory.inode_id == scope_->directory_id;
+    return !is_in_scope;
+  });
+  next_round_use_count_ = use_count_ + 1 + (is_in_scope ? get_window() / kRefillDivisor : 0);
+  if (is_in_scope) {
+    start_rounds();
+  }
+}
+
+void PrefetchStream::start_rounds() {
+  cursor_ = session_.cursor;
+  last_event_time_ = session_.context.runtime.get_time();
+  remaining_round_count_ = kMaxFollowUpRoundCount;
+  is_round_due_ = true;
+  schedule_round();
+}
+
+// The round runs as a later task, so that the request of an operation that missed goes first.
+void PrefetchStream::schedule_round() {
+  const TimePoint now = session_.context.runtime.get_time();
+  const bool is_awaiting_reply = std::ranges::any_of(
+      request_times_, [&](const auto& element) { return now - element.second < kReplyTimeout; });
+  if (!is_awaiting_reply && !std::exchange(is_round_scheduled_, true)) {
+    session_.context.runtime.post_task(lifetime_.guard_callback([this] { run_round(); }));
+  }
+}
+
+void PrefetchStream::run_round() {
+  is_round_scheduled_ = is_round_due_ = false;
+  --remaining_round_count_;
+  const TimePoint now = session_.context.runtime.get_time();
+  absl::erase_if(refusals_, [&](const auto& element) {
+    return now > element.second.retry_time + kIdleTimeout;
+  });
+  const uint64_t window = get_window();
+  next_round_use_count_ = use_count_ + 1 + (window / kRefillDivisor);
+  RoundPlan plan = plan_round(window);
+  const uint64_t free_count = window - std::min(window, plan.ready_object_count);
+  if (free_count < window / kRefillDivisor) {
+    return;
+  }
+  for (auto& [shard_id, shard] : plan.shards) {
+    if (!request_times_.contains(shard_id)) {
+      send_request(
+          shard_id, std::move(shard.roots),
+          std::max(shard.estimated_object_count,
+                   free_count * shard.estimated_object_count / plan.estimated_object_count));
+    }
+  }
+}
+
+PrefetchStream::RoundPlan PrefetchStream::plan_round(uint64_t window) {
+  ObjectCache& cache = session_.cache;
+  const InodeId directory_id = cursor_.get_directory_id();
+  // The kernel resolves the path without a request, but the walk needs it.
+  visit_ancestors(cache, directory_id, [](Inode& directory) {
+    ObjectCache::extend_retention(directory);
+    return true;
+  });
+  const Inode* directory = cache.find_inode(directory_id);
+  const bool is_large = directory != nullptr && directory->entries.get_entry_count() > window;
+  const WalkOptions options{.directory_id = directory_id,
+                            .scope_id = scope_->directory_id,
+                            .cursor = is_large ? &cursor_ : nullptr,
+                            .max_visit_count = kVisitsPerWindowObject * window};
+  RoundPlan plan;
+  const auto visit_target = [&](const EntryTarget& target) {
+    if (is_leased(target)) {
+      Inode* inode = cache.find_inode(target.child_id);
+      if (inode != nullptr && (is_exclusive(last_miss_.mode) ? inode->last_change_sequence == 0
+                                                             : inode->is_prefetched)) {
+        ObjectCache::extend_retention(*inode);
+        ++plan.ready_object_count;
+      }
+      return WalkAction::kDescend;
+    }
+    if (!is_refused(target.child_id)) {
+      ShardPlan& shard = plan.shards[get_shard_id(target.child_id)];
+      const uint64_t object_count = is_directory(target) ? kEstimatedSubtreeObjectCount : 1;
+      shard.roots.push_back(target);
+      shard.estimated_object_count += object_count;
+      plan.estimated_object_count += object_count;
+    }
+    return WalkAction::kSkip;
+  };
+  if (last_miss_.inode_id == directory_id) {
+    visit_target({directory_id, proto::FILE_TYPE_DIRECTORY});
+  }
+  walk_outward(cache, options, [&](const EntryTable::Entry& entry) {
+    if (plan.ready_object_count + plan.estimated_object_count >= window) {
+      return WalkAction::kStop;
+    }
+    return is_candidate(entry.target) ? visit_target(entry.target) : WalkAction::kSkip;
+  });
+  return plan;
+}
+
+void PrefetchStream::send_request(ShardId shard_id, std::vector<EntryTarget> roots,
+                                  uint64_t object_count) {
+  proto::Prefetch prefetch;
+  prefetch.set_mode(last_miss_.mode);
+  prefetch.set_is_directories_only(last_miss_.is_adding_entry);
+  prefetch.set_record_limit(
+      static_cast<uint32_t>(std::min(kRecordsPerObject * object_count, kMaxRequestRecordCount)));
+  roots.resize(std::min<size_t>(roots.size(), prefetch.record_limit()));
+  for (const EntryTarget& root : roots) {
+    prefetch.add_root_inode_ids(root.child_id);
+  }
+  proto::Speculation& speculation = *prefetch.mutable_speculation();
+  visit_ancestors(session_.cache, scope_->lowest_directory_id, [&](const Inode& directory) {
+    speculation.add_traversed_directory_ids(directory.inode_id);
+    return speculation.traversed_directory_ids_size() < kMaxTraversedDirectoryCount;
+  });
+  request_times_[shard_id] = session_.context.runtime.get_time();
+  session_.sender(shard_id, std::move(prefetch),
+                  [this, shard_id, roots = std::move(roots)] { finish_request(shard_id, roots); });
+}
+
+void PrefetchStream::finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots) {
+  request_times_.erase(shard_id);
+  // The roots after the last granted one may only have exceeded the limits of the reply.
+  const auto granted_end = std::find_if(roots.rbegin(), roots.rend(), [&](const EntryTarget& root) {
+                             return is_leased(root);
+                           }).base();
+  const bool has_progress = granted_end != roots.begin();
+  const TimePoint now = session_.context.runtime.get_time();
+  std::for_each(roots.begin(), has_progress ? granted_end : roots.end(),
+                [&](const EntryTarget& root) {
+                  if (!is_leased(root)) {
+                    PROBE("client.prefetch_refused");
+                    Refusal& refusal = refusals_[root.child_id];
+                    refusal.delay = std::clamp(2 * refusal.delay, kMinRetryDelay, kMaxRetryDelay);
+                    refusal.retry_time = now + refusal.delay;
+                  }
+                });
+  is_round_due_ = is_round_due_ || (has_progress && remaining_round_count_ > 0);
+  if (is_round_due_) {
+    schedule_round();
+  }
+}
+
+uint64_t PrefetchStream::get_window() const {
+  return std::min(window_limit_, (kBaseWindow << std::min(scope_->miss_count, kMaxDoublingCount)) +
+                                     (kWindowGrowthPerUse * (use_count_ - scope_start_use_count_)));
+}
+
+bool PrefetchStream::is_leased(const EntryTarget& target) const {
+  // A large directory is granted in part, so its first entries stand for all.
+  return session_.cache.get_weakest_mode(
+             {{target.child_id, kStatusPosition},
+              {target.child_id, is_directory(target) ? kFirstEntryPosition + 1
+                                                     : kStatusPosition + 1}}) >= last_miss_.mode;
+}
+
+bool PrefetchStream::is_candidate(const EntryTarget& target) const {
+  return is_directory(target) ? session_.context.options.prefetches_trees
+                              : !last_miss_.is_adding_entry;
+}
+
+bool PrefetchStream::is_refused(InodeId inode_id) const {
+  const auto refusal = refusals_.find(inode_id);
+  return refusal != refusals_.end() &&
+         session_.context.runtime.get_time() < refusal->second.retry_time;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "client/cache/miss_tracker.h"
+#include "client/cache/object_cache.h"
+#include "client/cache/walk_cursor.h"
+#include "client/lease/lease_needs.h"
+#include "client/session_context.h"
+#include "proto/shard.pb.h"
+
+namespace epochfs {
+
+// Keeps a window of unused objects ahead of the cursor leased, within the scope of the recent
+// misses. The window grows with those misses and with each object that is used.
+//
+// A round walks the cache outward from the cursor, and asks each shard for the subtrees that are
+// missing there. Their replies reveal children on other shards, so rounds repeat until the window
+// is full or nothing more arrives.
+class PrefetchStream {
+ public:
+  // Requests a prefetch, and runs the task once its grant is installed or it has failed.
+  using Sender = std::function<void(ShardId, proto::Prefetch, Task)>;
+
+  struct Dependencies {
+    SessionContext& context;
+    ObjectCache& cache;
+    const WalkCursor& cursor;
+    const Sender& sender;
+  };
+
+  explicit PrefetchStream(const Dependencies& dependencies)
+      : session_(dependencies),
+        misses_(dependencies.cache, dependencies.context.options.prefetches_trees) {}
+
+  // `window_limit` counts objects.
+  void record_miss(const LeaseMiss& miss, uint64_t window_limit);
+  // Reports the total of the objects that were used in this stream's mode for the first time.
+  void record_use_count(uint64_t use_count) {
+    use_count_ = use_count;
+    if (use_count >= next_round_use_count_) {
+      follow_cursor();
+    }
+  }
+
+ private:
+  struct ShardPlan {
+    std::vector<EntryTarget> roots;
+    uint64_t estimated_object_count = 0;
+  };
+  struct Refusal {
+    TimePoint retry_time;
+    Duration delay{};  // Doubles with each refusal.
+  };
+  struct RoundPlan {
+    absl::btree_map<ShardId, ShardPlan> shards;
+    uint64_t ready_object_count = 0;      // Leased and unused.
+    uint64_t estimated_object_count = 0;  // Beneath the roots of all shards.
+  };
+
+  void follow_cursor();
+  void start_rounds();
+  void schedule_round();
+  void run_round();
+  [[nodiscard]] RoundPlan plan_round(uint64_t window);
+  void send_request(ShardId shard_id, std::vector<EntryTarget> roots, uint64_t object_count);
+  void finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots);
+
+  [[nodiscard]] uint64_t get_window() const;
+  [[nodiscard]] bool is_leased(const EntryTarget& target) const;
+  [[nodiscard]] bool is_candidate(const EntryTarget& target) const;
+  [[nodiscard]] bool is_refused(InodeId inode_id) const;
+
+  Dependencies session_;
+  MissTracker misses_;
+  std::optional<MissScope> scope_;
+  LeaseMiss last_miss_;
+  WalkCursor cursor_;  // The latest position within the scope.
+  uint64_t window_limit_ = 0;
+  TimePoint last_event_time_;
+
+  uint64_t use_count_ = 0;
+  uint64_t scope_start_use_count_ = 0;
+  uint64_t next_round_use_count_ = UINT64_MAX;
+
+  int remaining_round_count_ = 0;
+  bool is_round_due_ = false;
+  bool is_round_scheduled_ = false;
+  absl::btree_map<ShardId, TimePoint> request_times_;  // Of the requests in flight.
+  // Roots that a shard did not grant, mostly because their holder declined the recall.
+  absl::flat_hash_map<InodeId, Refusal> refusals_;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs

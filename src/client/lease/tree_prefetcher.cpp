@@ -1,0 +1,67 @@
+#include "client/lease/tree_prefetcher.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+// A window may fill this fraction of the metadata cache.
+constexpr uint64_t kCacheDivisor = 3;
+constexpr uint64_t kMinWindowLimit = 16;
+
+}  // namespace
+
+void TreePrefetcher::record_miss(const LeaseMiss& miss) {
+  const bool is_entry_miss = miss.inode_id == miss.directory_id;
+  if (cursor_.get_directory_id() != miss.directory_id ||
+      (!is_entry_miss && cursor_.get_entry().target.child_id != miss.inode_id)) {
+    // The kernel knew the name, so no lookup has moved the cursor.
+    const Inode* directory = is_entry_miss ? nullptr : cache_.find_inode(miss.directory_id);
+    const EntryTable::Entry* entry =
+        directory == nullptr ? nullptr : directory->entries.find_child(miss.inode_id);
+    if (entry == nullptr) {
+      cursor_.move_to_position(miss.directory_id, 0);
+    } else {
+      cursor_.move_to_child(miss.directory_id, {entry->position, entry->name}, miss.inode_id);
+    }
+  }
+  (is_exclusive(miss.mode) ? writes_ : reads_).record_miss(miss, adapt_window_limit());
+}
+
+void TreePrefetcher::record_lookup(InodeId directory_id, const EntryName& name, InodeId child_id) {
+  // Repeated lookups, such as those of the path to the directory, say nothing about the order.
+  if (const Inode* child = cache_.find_inode(child_id); child != nullptr && !child->is_prefetched) {
+    return;
+  }
+  cursor_.move_to_child(directory_id, name, child_id);
+  reads_.record_use_count(context_.counters.prefetch.used_object_count);
+}
+
+void TreePrefetcher::record_listing(InodeId directory_id, uint64_t first_position) {
+  cursor_.move_to_position(directory_id, first_position);
+  reads_.record_use_count(context_.counters.prefetch.used_object_count);
+}
+
+void TreePrefetcher::record_first_change() { writes_.record_use_count(++changed_object_count_); }
+
+uint64_t TreePrefetcher::adapt_window_limit() {
+  const uint64_t max_limit =
+      ObjectCache::estimate_object_count(context_.get_metadata_limit_bytes() / kCacheDivisor);
+  const uint64_t used_count = context_.counters.prefetch.used_object_count - judged_used_count_;
+  const uint64_t wasted_count = cache_.get_wasted_object_count() - judged_wasted_count_;
+  if (const uint64_t limit = max_limit >> halving_count_; used_count + wasted_count >= limit) {
+    judged_used_count_ += used_count;
+    judged_wasted_count_ += wasted_count;
+    if (wasted_count > used_count && limit > kMinWindowLimit) {
+      PROBE("client.prefetch_window_halved");
+      ++halving_count_;
+    } else if (wasted_count <= used_count && halving_count_ > 0) {
+      --halving_count_;
+    }
+  }
+  return std::max(max_limit >> halving_count_, kMinWindowLimit);
+}
+
+}  // namespace epochfs

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "client/cache/object_cache.h"
+#include "client/cache/walk_cursor.h"
+#include "client/lease/lease_needs.h"
+#include "client/lease/prefetch_stream.h"
+#include "client/session_context.h"
+
+namespace epochfs {
+
+// Follows a program through the tree, and fetches the leases and records ahead of it in the
+// background: one stream for reads, and one for changes.
+class TreePrefetcher {
+ public:
+  TreePrefetcher(SessionContext& context, ObjectCache& cache, PrefetchStream::Sender sender)
+      : context_(context),
+        cache_(cache),
+        sender_(std::move(sender)),
+        reads_({context, cache, cursor_, sender_}),
+        writes_({context, cache, cursor_, sender_}) {}
+
+  void record_miss(const LeaseMiss& miss);
+  // Reports a name that exists, before its object is read.
+  void record_lookup(InodeId directory_id, const EntryName& name, InodeId child_id);
+  void record_listing(InodeId directory_id, uint64_t first_position);
+  // Reports the first change to an object since it was cached.
+  void record_first_change();
+
+ private:
+  // Lowers the limit on the windows while more objects are evicted unused than are used.
+  uint64_t adapt_window_limit();
+
+  SessionContext& context_;
+  ObjectCache& cache_;
+  PrefetchStream::Sender sender_;
+  WalkCursor cursor_;
+  PrefetchStream reads_;
+  PrefetchStream writes_;
+  uint64_t changed_object_count_ = 0;
+  uint32_t halving_count_ = 0;
+  // The counts at the last change of `halving_count_`.
+  uint64_t judged_used_count_ = context_.counters.prefetch.used_object_count;
+  uint64_t judged_wasted_count_ = 0;
+};
+
+}  // namespace epochfs

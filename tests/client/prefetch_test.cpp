@@ -1,0 +1,265 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "client/client_fixture.h"
+#include "support/seeded_random.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kRoundTrip = 40ms;
+
+struct TreeShape {
+  int depth = 2;
+  int subdirectory_count = 6;
+  int file_count = 10;
+};
+
+// Returns the paths of the files.
+std::vector<std::string> create_tree(TestClient& writer, const std::string& root, TreeShape shape) {
+  EXPECT_THAT(writer.create_directory(root), Succeeds());
+  std::vector<std::string> paths;
+  for (int index = 0; index < shape.file_count; ++index) {
+    paths.push_back(fmt::format("{}/file{}", root, index));
+    EXPECT_THAT(writer.create_file(paths.back()), Succeeds());
+  }
+  if (shape.depth-- > 0) {
+    for (int index = 0; index < shape.subdirectory_count; ++index) {
+      std::ranges::move(create_tree(writer, fmt::format("{}/directory{}", root, index), shape),
+                        std::back_inserter(paths));
+    }
+  }
+  return paths;
+}
+
+// Visits a tree as `find -ls` does, or as `rm -r` does, at 25,000 paths per second.
+class TreeWalker {
+ public:
+  TreeWalker(SimulatedCluster& cluster, TestClient& client) : cluster_(cluster), client_(client) {}
+
+  // Returns the number of paths.
+  size_t walk_tree(const std::string& path, bool removes_paths = false) {
+    cluster_.run_for(40us);
+    const ObjectAttributes object = client_.get_attributes(path).value();
+    if (object.access.type() != proto::FILE_TYPE_DIRECTORY) {
+      EXPECT_TRUE(!removes_paths || client_.unlink_file(path));
+      return 1;
+    }
+    std::vector<std::string> names = client_.list_directory(path).value();
+    std::ranges::sort(names, {}, get_entry_position);
+    size_t path_count = 1;
+    for (const std::string& name : names) {
+      path_count += walk_tree(fmt::format("{}/{}", path, name), removes_paths);
+    }
+    EXPECT_TRUE(!removes_paths || client_.remove_directory(path));
+    return path_count;
+  }
+
+ private:
+  SimulatedCluster& cluster_;
+  TestClient& client_;
+};
+
+int64_t count_waited_round_trips(const TestClient& client) {
+  return client.get_status().prefetch.wait_duration / kRoundTrip;
+}
+
+// Changes every directory of a tree from create_tree, and returns the time that this waited.
+Duration rebuild_tree(TestClient& builder, const std::vector<std::string>& paths) {
+  const Duration start_duration = builder.get_status().prefetch.wait_duration;
+  for (const std::string& path : paths) {
+    EXPECT_THAT(builder.write_file(path, 0, "changed"), Succeeds());
+    EXPECT_THAT(builder.create_file(path + ".tmp"), Succeeds());
+    EXPECT_THAT(builder.unlink_file(path + ".tmp"), Succeeds());
+  }
+  return builder.get_status().prefetch.wait_duration - start_duration;
+}
+
+class LiveSibling : public testing::TestWithParam<bool> {};
+
+// The builder also wrote the siblings, so the holder alone does not tell the trees apart.
+TEST_P(LiveSibling, KeepsItsLeasesWhileAnotherClientReadsOrRemovesTheOtherSiblings) {
+  SimulatedCluster cluster;
+  ASSERT_OK(add_writer(cluster, "/work").shut_down());
+  TestClient& builder = cluster.add_client();
+  for (int index = 0; index < 5; ++index) {
+    create_tree(builder, fmt::format("/work/old{}", index), {.depth = 1});
+  }
+  const std::vector<std::string> live_paths = create_tree(builder, "/work/live", {});
+  cluster.run_for(40s);
+  // Most of the live tree is as old as its siblings, and the build pauses.
+  ASSERT_OK(builder.write_file(live_paths.back(), 0, "changed"));
+  cluster.run_for(5s);
+
+  TreeWalker walker(cluster, cluster.add_client());
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_EQ(walker.walk_tree(fmt::format("/work/old{}", index), GetParam()), 77);
+  }
+  cluster.run_for(1s);
+
+  ASSERT_OK(builder.get_attributes("/work/live"));  // The removals have recalled the parent.
+  EXPECT_EQ(rebuild_tree(builder, live_paths), 0s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Prefetch, LiveSibling, testing::Bool());
+
+TEST(Prefetch, RemovingSiblingsLeavesTheLeasesOnATreeThatAnotherClientIsReading) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/work");
+  for (const char* name : {"old0", "old1", "old2", "old3", "source"}) {
+    create_tree(writer, fmt::format("/work/{}", name), {.depth = 1});
+  }
+  ASSERT_OK(writer.shut_down());
+  TestClient& reader = cluster.add_client();
+  TreeWalker(cluster, reader).walk_tree("/work/source");
+
+  TreeWalker remover(cluster, cluster.add_client());
+  for (int index = 0; index < 4; ++index) {
+    remover.walk_tree(fmt::format("/work/old{}", index), true);
+  }
+  ASSERT_OK(reader.get_attributes("/work/source"));
+  const Duration wait_duration = reader.get_status().prefetch.wait_duration;
+
+  TreeWalker(cluster, reader).walk_tree("/work/source");
+  EXPECT_EQ(reader.get_status().prefetch.wait_duration, wait_duration);
+}
+
+TEST(Prefetch, ClientsThatCreateDirectoriesUnderOneParentRecallNothingWithinThem) {
+  SimulatedCluster cluster;
+  add_writer(cluster, "/work");
+  std::vector<std::pair<TestClient*, std::vector<std::string>>> builds;
+  for (int index = 0; index < 8; ++index) {
+    TestClient& builder = cluster.add_client();
+    builds.emplace_back(&builder,
+                        create_tree(builder, fmt::format("/work/{}", index), {.depth = 1}));
+  }
+  for (int round = 0; round < 6; ++round) {
+    for (size_t index = 0; index < builds.size(); ++index) {
+      ASSERT_OK(builds[index].first->create_directory(fmt::format("/work/{}.{}", index, round)));
+    }
+  }
+  for (const auto& [builder, paths] : builds) {
+    ASSERT_OK(builder->get_attributes(paths.front()));
+    EXPECT_EQ(rebuild_tree(*builder, paths), 0s);
+  }
+}
+
+TEST(Prefetch, AWalkOverTheTreeOfAnIdleWriterWaitsForFewRoundTrips) {
+  for (const Duration idle_duration : {2s, 40s}) {
+    SimulatedCluster cluster;
+    TestClient& writer = cluster.add_client();
+    create_tree(writer, "/tree", {.depth = 4});
+    cluster.run_for(idle_duration);
+    TestClient& reader = cluster.add_client();
+
+    EXPECT_EQ(TreeWalker(cluster, reader).walk_tree("/tree"), 17105);
+
+    EXPECT_LE(count_waited_round_trips(reader), 25);
+  }
+}
+
+TEST(Prefetch, AWalkOverATreeThatIsScatteredOverShardsWaitsForFewRoundTrips) {
+  SimulatedCluster cluster({.shard_count = 4});
+  TestClient& writer = cluster.add_client();
+  const std::vector<std::string> paths = create_tree(writer, "/tree", {.depth = 3});
+  SeededRandom random(1);
+  for (ShardId shard_id = 0; shard_id < 4; ++shard_id) {
+    TestClient& editor = cluster.add_client({.client = {.home_shard_id = shard_id}});
+    for (int count = 0; count < 200; ++count) {
+      const std::string& path = paths[random.draw_below(paths.size())];
+      ASSERT_OK(editor.create_file(path + ".new"));
+      ASSERT_OK(editor.rename_path(path + ".new", path));
+    }
+  }
+  cluster.run_for(40s);
+  TestClient& reader = cluster.add_client();
+
+  EXPECT_EQ(TreeWalker(cluster, reader).walk_tree("/tree"), 2849);
+
+  EXPECT_LE(count_waited_round_trips(reader), 25);
+}
+
+TEST(Prefetch, ATreeThatExceedsTheCacheIsFetchedAboutOnce) {
+  SimulatedCluster cluster;
+  TestClient& writer = cluster.add_client();
+  create_tree(writer, "/tree", {.depth = 4});
+  ASSERT_OK(writer.shut_down());
+  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = 6 * kMiB}});
+
+  const size_t path_count = TreeWalker(cluster, reader).walk_tree("/tree");
+
+  EXPECT_LT(reader.get_status().prefetch.object_count, path_count * 3 / 2);
+  EXPECT_LE(count_waited_round_trips(reader), 80);
+}
+
+TEST(Prefetch, StaysWithinTheDirectoryOfAMissIfTreesAreDisabled) {
+  SimulatedCluster cluster;
+  TestClient& writer = cluster.add_client();
+  create_tree(writer, "/tree", {.depth = 1, .subdirectory_count = 10, .file_count = 200});
+  ASSERT_OK(writer.shut_down());
+  TestClient& reader = cluster.add_client({.client = {.prefetches_trees = false}});
+
+  for (int index = 0; index < 4; ++index) {
+    TreeWalker(cluster, reader).walk_tree(fmt::format("/tree/directory{}", index));
+  }
+
+  EXPECT_LT(reader.get_status().cached_object_count, 6 * 200);
+  EXPECT_LE(count_waited_round_trips(reader), 25);
+}
+
+// Has room for about a quarter of the files of one directory.
+class LargeDirectory : public testing::Test {
+ protected:
+  static constexpr size_t kFileCount = 8000;
+
+  LargeDirectory() {
+    TestClient& writer = cluster.add_client();
+    paths = create_tree(writer, "/d", {.depth = 0, .file_count = kFileCount});
+    EXPECT_THAT(writer.shut_down(), Succeeds());
+  }
+
+  TestClient& visit_files(uint64_t memory_limit_bytes = 5 * kMiB) {
+    TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = memory_limit_bytes}});
+    for (const std::string& path : paths) {
+      EXPECT_THAT(reader.get_attributes(path), Succeeds());
+    }
+    return reader;
+  }
+
+  void shuffle_paths(size_t kept_count) {
+    SeededRandom random(1);
+    for (size_t index = 0; index < kept_count; ++index) {
+      std::swap(paths[index], paths[random.draw_between(index, paths.size() - 1)]);
+    }
+    paths.resize(kept_count);
+  }
+
+  SimulatedCluster cluster;
+  std::vector<std::string> paths;
+};
+
+TEST_F(LargeDirectory, IsFetchedAboutOnceInTheOrderOfInodeIdsOrNames) {
+  for (int order = 0; order < 2; ++order) {
+    const TestClient& reader = visit_files();
+    EXPECT_LT(reader.get_status().prefetch.object_count, kFileCount * 3 / 2);
+    EXPECT_LE(count_waited_round_trips(reader), 50);
+    std::ranges::sort(paths);
+  }
+}
+
+TEST_F(LargeDirectory, RandomVisitsShrinkThePrefetch) {
+  shuffle_paths(2000);
+  EXPECT_LT(visit_files().get_status().prefetch.object_count, 32 * paths.size());
+}
+
+TEST_F(LargeDirectory, LookupsDoNotFetchEntriesThatTheCacheCannotHold) {
+  shuffle_paths(500);
+  EXPECT_LT(visit_files(kMiB).get_status().wan_received_bytes, paths.size() * 2 * kKiB);
+}
+
+}  // namespace
+}  // namespace epochfs
