@@ -94,6 +94,37 @@ the page invalidation behind the repetition. That left 27 reads of zeros and 167
 The refresh costs a second lease acquisition when the writer recalls at once. In the append test the
 writer completed 25 to 60% fewer appends.
 
+## Calls that send no GETATTR
+
+`splice`, `sendfile`, `copy_file_range` and page faults compare with `i_size` and stop there, even if
+the attributes are invalid. After another mount extended an open file, all four ended at the old size.
+
+| Option | Outcome |
+|---|---|
+| Implement `COPY_FILE_RANGE` | `generic_copy_file_checks` shortens the length to `i_size` before FUSE sees the call. Rejected from the source. |
+| Direct I/O for readers | Fixes `splice` only, and gives up the page cache. |
+| Refresh every open file after its recall | Stale for two round trips, and an idle reader takes the lease from the writer again and again. Not built. |
+| Raise the size with `NOTIFY_STORE` | Chosen. The call then sends a READ, and the refresh above sets the real size before the reply. |
+
+The provisional size has three hazards:
+
+- A read takes a page and compares with `i_size` afterwards. If the last page is dropped and the size
+  raised in between, it returns that page's zeros. So the size is raised only after the file has been
+  idle for 20 ms without pages. Above a round trip of 25 ms the writer has no lease before that.
+- An append starts at `i_size`, and a write overtakes the refresh. So a file with a writable descriptor
+  keeps its size, and only its next READ refreshes it.
+- The store locks the last page under the runtime's mutex. Its offset is random, so that no READ can
+  hold that lock.
+
+The refresh now also reaches an inode through `open_by_handle_at`, which needs root but no descriptor.
+That covers mappings of closed files, other PID namespaces, and `access` and `chdir`: a GETATTR that may
+be ignored waits for a refresh if the mode or owner has changed.
+
+The test for `access` found a livelock that two readers could already cause. A READ waited for a
+refresh, a page invalidation for the READ, and each further recall sent another invalidation, which
+overtook the refresh. Each attempt left a thread blocked on the page, 4,300 after nine minutes. Delaying
+the retry was not enough. A recall now joins an invalidation in progress if no page was filled since.
+
 ## Other findings
 
 - A rename moves the dentry with its timeout, and so out of the reach of a pending invalidation. The
@@ -118,15 +149,16 @@ writer completed 25 to 60% fewer appends.
 
 - A load from a mapping passes no fence. It can see an old page while a blocked READ or WRITE of the
   same file delays the invalidation, and for as long as the daemon is paused.
-- While the access of an inode is uncertain, `access` and `chdir` may answer by its old mode, and the
-  kernel may deny what the new mode allows. They send no request that the adapter could check.
-- The size refresh needs the reader in the daemon's PID namespace, and the file in its descriptor
-  table.
+- Without root, the refresh needs the reader in the daemon's PID namespace and the file in its
+  descriptor table. `access` and `chdir` may then answer by an old mode.
+- `fchmod` by a new owner fails in `setattr_prepare`, before any request, and no notification sets an
+  owner.
 - `open(O_CREAT)` fails with `ESTALE` if another mount creates a symlink at the name between the
   LOOKUP and the CREATE, twice in one call.
-- After an append that raced with another mount's, the descriptor's offset is too low. The data is in
-  the right place.
+- After an append that raced with another mount's, the descriptor's offset is wrong, because
+  `generic_write_checks` takes it from `i_size`. The data is at the right offset, except with
+  `RWF_APPEND`, which `fuse_write_flags` does not pass on.
 - `..` in a working directory that another mount moved leads to the old parent until the new path is
-  looked up.
+  looked up. `follow_dotdot` uses `d_parent` without revalidation.
 - The daemon cannot see `mmap`. A save writes back, and thereby drops, the pages of every file that
   is open for reading and writing and has been read.

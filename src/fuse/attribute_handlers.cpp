@@ -21,6 +21,17 @@ std::optional<uint64_t> get_file_handle(const fuse_file_info* info) {
   return info == nullptr ? std::nullopt : std::optional(info->fh);
 }
 
+void reply_to_refresh(FuseAdapter& adapter, const FuseRequest& request, const InodeView& inode) {
+  adapter.reply_with_attributes(request, inode);
+  KernelInode* cached = adapter.get_cache().find_inode(inode.inode_id);
+  if (adapter.get_attribute_refresher().record_reply(inode.inode_id, request.caller.get_thread_id(),
+                                                     inode.get_size_bytes()) &&
+      cached != nullptr) {
+    cached->has_uncertain_permissions = false;
+    adapter.get_outdated_sizes().remove_file(inode.inode_id);
+  }
+}
+
 // The body of a GETATTR, which is also the request at which InodeFences stops a system call.
 struct AttributeReader {
   Result<void> operator()(FuseRequest& request, Operation& operation) {
@@ -28,12 +39,10 @@ struct AttributeReader {
     if (file_handle) {
       RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
     }
-    SizeRefresher& refresher = adapter.get_size_refresher();
     const pid_t thread_id = request.caller.get_thread_id();
     if (is_refresh) {
       ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
-      adapter.reply_with_attributes(request, inode);
-      refresher.record_reply(inode_id, thread_id, inode.get_size_bytes());
+      reply_to_refresh(adapter, request, inode);
       return {};
     }
     InodeFences& fences = adapter.get_fences();
@@ -61,32 +70,48 @@ struct AttributeReader {
       return tl::unexpected(Error{kPostponed});
     }
     ASSIGN_OR_RETURN(const InodeView inode, operation.get_attributes(inode_id));
-    // A GETATTR with a file handle precedes a read or a seek, which uses the kernel's size.
-    if (file_handle && !is_size_refreshed && adapter.may_span_recall(request, inode_id)) {
-      is_size_refreshed = true;
-      refresher.refresh_size(inode_id, thread_id,
-                             [&runner, held = request.shared_from_this()](std::optional<uint64_t>) {
-                               runner.run_request(held);
-                             });
+    if (!is_refreshed && needs_refresh(adapter, request, inode)) {
+      is_refreshed = true;
+      adapter.get_attribute_refresher().refresh_attributes(
+          inode_id, thread_id,
+          [&runner, held = request.shared_from_this()](std::optional<uint64_t>) {
+            runner.run_request(held);
+          });
       return tl::unexpected(Error{kPostponed});
+    }
+    if (file_handle) {
+      adapter.get_outdated_sizes().record_read_reply(inode_id, /*has_attributes=*/true);
     }
     adapter.reply_with_attributes(request, inode);
     return {};
   }
 
+  // A GETATTR with a file handle precedes a read or a seek, which uses the kernel's size. Any other
+  // may precede a permission check.
+  bool needs_refresh(FuseAdapter& adapter, const FuseRequest& request,
+                     const InodeView& inode) const {
+    if (!file_handle) {
+      return adapter.may_use_old_permissions(request, inode);
+    }
+    return adapter.may_span_recall(request, inode_id) ||
+           (adapter.get_outdated_sizes().is_provisional(inode_id) &&
+            adapter.may_be_overtaken(request, inode_id));
+  }
+
   InodeId inode_id = 0;
   std::optional<uint64_t> file_handle;
-  bool is_refresh = false;  // Caused by SizeRefresher.
+  bool is_refresh = false;  // Caused by AttributeRefresher.
   bool may_pass_fence = false;
-  bool is_size_refreshed = false;
+  bool is_refreshed = false;
 };
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
   const bool is_refresh =
-      adapter.get_size_refresher().is_refresh_request(inode_id, fuse_req_ctx(handle)->pid);
+      adapter.get_attribute_refresher().is_refresh_request(inode_id, fuse_req_ctx(handle)->pid);
   const FuseRequestPointer request =
       adapter.make_request(handle, AttributeReader{inode_id, get_file_handle(info), is_refresh});
+  request->read_inode_id = inode_id;
   request->locked_file_id = is_refresh ? inode_id : 0;  // A READ may be waiting for it.
   adapter.get_runner().run_request(request);
 }

@@ -17,12 +17,14 @@ constexpr Duration kUnrelatedStallTimeout = std::chrono::seconds(1);
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(Runtime& runtime, Notifier& notifier, KernelCache& cache,
-                                   InodeFences& fences, RecentReplies& recent_replies)
+                                   InodeFences& fences, RecentReplies& recent_replies,
+                                   FileCallback on_open_file_recalled)
     : runtime_(runtime),
       notifier_(notifier),
       cache_(cache),
       fences_(fences),
       recent_replies_(recent_replies),
+      on_open_file_recalled_(std::move(on_open_file_recalled)),
       timer_(runtime) {}
 
 void CacheInvalidator::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
@@ -46,6 +48,7 @@ void CacheInvalidator::invalidate_ranges(std::vector<KeyRange> ranges, Task on_d
   for (const InodeId inode_id : state.access_ids) {
     cache_.find_inode(inode_id)->has_uncertain_access = true;
   }
+  std::ranges::for_each(state.open_file_ids, on_open_file_recalled_);
   const bool has_inodes = !state.inodes.empty();
   std::vector<InodeNotification> inodes = select_needed_notifications(state.inodes);
   Task on_invalidated = [this, batch, inodes, state = std::move(state)]() mutable {
@@ -132,22 +135,44 @@ bool CacheInvalidator::write_back_ranges(const std::vector<KeyRange>& ranges, Ta
 void CacheInvalidator::write_back_files(const std::vector<InodeId>& inode_ids, Task on_done) {
   const auto remaining_count = std::make_shared<size_t>(inode_ids.size());
   for (const InodeId inode_id : inode_ids) {
-    if (KernelInode* inode = cache_.find_inode(inode_id)) {
-      inode->has_pages = false;
-      ++inode->write_back_count;
-      ++inode->notification_count;
-    }
-    notifier_.invalidate_pages(inode_id, [this, inode_id, remaining_count, on_done] {
-      KernelInode* current = cache_.find_inode(inode_id);
-      if (current != nullptr && current->write_back_count != 0) {
-        --current->write_back_count;
-      }
-      record_notification(inode_id);
+    write_back_file(inode_id, [remaining_count, on_done] {
       if (--*remaining_count == 0) {
         on_done();
       }
     });
   }
+}
+
+// A write-back in progress suffices if no page was filled since its start. A new one for each
+// recall would keep overtaking the attribute refresh for which the READ that blocks them all is
+// waiting.
+void CacheInvalidator::write_back_file(InodeId inode_id, Task on_done) {
+  KernelInode* inode = cache_.find_inode(inode_id);
+  std::shared_ptr<std::vector<Task>>& waiters = write_back_waiters_[inode_id];
+  if (waiters && inode != nullptr && inode->write_back_count != 0 && !inode->has_pages) {
+    waiters->push_back(std::move(on_done));
+    return;
+  }
+  waiters = std::make_shared<std::vector<Task>>(1, std::move(on_done));
+  if (inode != nullptr) {
+    inode->has_pages = false;
+    ++inode->write_back_count;
+    ++inode->notification_count;
+  }
+  notifier_.invalidate_pages(inode_id, [this, inode_id, own_waiters = waiters] {
+    KernelInode* current = cache_.find_inode(inode_id);
+    if (current != nullptr && current->write_back_count != 0) {
+      --current->write_back_count;
+    }
+    record_notification(inode_id);
+    if (const auto latest = write_back_waiters_.find(inode_id);
+        latest != write_back_waiters_.end() && latest->second == own_waiters) {
+      write_back_waiters_.erase(latest);
+    }
+    for (const Task& waiter : *own_waiters) {
+      waiter();
+    }
+  });
 }
 
 void CacheInvalidator::invalidate_file(InodeId inode_id) {

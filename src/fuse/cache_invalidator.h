@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -25,9 +26,11 @@ namespace epochfs {
 // the invalidation completes in the background.
 class CacheInvalidator final : public UpperCache {
  public:
+  using FileCallback = std::function<void(InodeId)>;
+
   // The references must outlive this object, and `notifier` must run no callback after it.
   CacheInvalidator(Runtime& runtime, Notifier& notifier, KernelCache& cache, InodeFences& fences,
-                   RecentReplies& recent_replies);
+                   RecentReplies& recent_replies, FileCallback on_open_file_recalled);
 
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
   // Gives up on a file whose write-back waits for a blocked request.
@@ -65,6 +68,7 @@ class CacheInvalidator final : public UpperCache {
   void start_blocking_jobs(const BatchPointer& batch, StaleState state);
   [[nodiscard]] std::vector<InodeNotification> select_needed_notifications(
       const std::vector<InodeNotification>& candidates);
+  void write_back_file(InodeId inode_id, Task on_done);
   void record_notification(InodeId inode_id);
   [[nodiscard]] bool is_finished_or_stalled(const Batch& batch) const;
   void record_progress(Batch& batch);
@@ -75,10 +79,13 @@ class CacheInvalidator final : public UpperCache {
   KernelCache& cache_;
   InodeFences& fences_;
   RecentReplies& recent_replies_;
+  FileCallback on_open_file_recalled_;
   // Completed in order, because an earlier batch may hold names that a later one also covers.
   std::deque<BatchPointer> invalidations_;
   std::vector<BatchPointer> write_backs_;
   absl::flat_hash_map<InodeId, uint32_t> blocked_request_counts_;
+  // The callbacks of the latest write-back of each file, while that is in progress.
+  absl::flat_hash_map<InodeId, std::shared_ptr<std::vector<Task>>> write_back_waiters_;
   Timer timer_;
 };
 

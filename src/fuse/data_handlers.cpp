@@ -28,31 +28,42 @@ struct DataReader {
     FuseAdapter& adapter = get_adapter(request.handle);
     RETURN_IF_ERROR(adapter.find_open_file(file_handle));
     ASSIGN_OR_RETURN(std::string data, operation.read_data(inode_id, offset, size_bytes));
+    if (needs_refresh(adapter, request, data.size())) {
+      adapter.get_attribute_refresher().refresh_attributes(
+          inode_id, request.caller.get_thread_id(),
+          [this, &adapter, held = request.shared_from_this()](std::optional<uint64_t> file_bytes) {
+            if (!file_bytes) {
+              adapter.get_outdated_sizes().record_failed_refresh(inode_id);
+            }
+            kernel_size_bytes = file_bytes.value_or(0);  // `held` owns this object.
+            adapter.get_runner().run_request(held);
+          });
+      return tl::unexpected(Error{kPostponed});
+    }
     if (data.size() < size_bytes) {
-      // Past the end of the file and up to its own size, the kernel would return zeros.
-      if (max_kernel_size_bytes > offset + data.size() &&
-          adapter.may_span_recall(request, inode_id)) {
-        adapter.get_size_refresher().refresh_size(
-            inode_id, request.caller.get_thread_id(),
-            [this, &adapter,
-             held = request.shared_from_this()](std::optional<uint64_t> file_bytes) {
-              max_kernel_size_bytes = file_bytes.value_or(0);  // `held` owns this object.
-              adapter.get_runner().run_request(held);
-            });
-        return tl::unexpected(Error{kPostponed});
-      }
       adapter.record_data_reply(request, inode_id);
     }
+    adapter.get_outdated_sizes().record_read_reply(inode_id, /*has_attributes=*/false);
     record_filled_page(adapter, inode_id);
     fuse_reply_buf(request.handle, data.data(), data.size());
     return {};
+  }
+
+  // Past the end of the file and up to its own size, the kernel would return zeros.
+  bool needs_refresh(FuseAdapter& adapter, const FuseRequest& request, uint64_t data_bytes) const {
+    const bool is_end_of_file = data_bytes < size_bytes;
+    if (kernel_size_bytes && (!is_end_of_file || *kernel_size_bytes <= offset + data_bytes)) {
+      return false;
+    }
+    return adapter.get_outdated_sizes().needs_refresh(inode_id, is_end_of_file) ||
+           (is_end_of_file && adapter.may_span_recall(request, inode_id));
   }
 
   InodeId inode_id = 0;
   uint64_t file_handle = 0;
   uint64_t offset = 0;
   uint64_t size_bytes = 0;
-  uint64_t max_kernel_size_bytes = UINT64_MAX;
+  std::optional<uint64_t> kernel_size_bytes;  // As of the last refresh.
 };
 
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_t offset,
@@ -60,7 +71,7 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
   FuseAdapter& adapter = get_adapter(handle);
   const FuseRequestPointer read_request = adapter.make_request(
       handle, DataReader{inode_id, info->fh, static_cast<uint64_t>(offset), size_bytes});
-  read_request->locked_file_id = inode_id;
+  read_request->locked_file_id = read_request->read_inode_id = inode_id;
   adapter.get_runner().run_request(read_request);
 }
 

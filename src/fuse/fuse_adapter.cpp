@@ -1,5 +1,6 @@
 #include "fuse/fuse_adapter.h"
 
+#include <absl/hash/hash.h>
 #include <fcntl.h>
 
 #include <algorithm>
@@ -21,6 +22,11 @@ constexpr Duration kMaxArrivalDelay = std::chrono::milliseconds(100);
 
 double get_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+uint32_t hash_permissions(const struct stat& attributes) {
+  return static_cast<uint32_t>(
+      absl::HashOf(attributes.st_mode, attributes.st_uid, attributes.st_gid));
+}
+
 }  // namespace
 
 FuseAdapter::FuseAdapter(Runtime& runtime, const FuseChannel& channel, Notifier& notifier,
@@ -31,8 +37,11 @@ FuseAdapter::FuseAdapter(Runtime& runtime, const FuseChannel& channel, Notifier&
       options_(options),
       cache_(options.max_name_count),
       fences_(runtime, read_system_call),
-      invalidator_(runtime, notifier, cache_, fences_, recent_replies_),
-      size_refresher_(notifier, cache_),
+      invalidator_(runtime, notifier, cache_, fences_, recent_replies_,
+                   [this](InodeId inode_id) { outdated_sizes_.record_recall(inode_id); }),
+      attribute_refresher_(runtime, notifier, cache_),
+      outdated_sizes_(runtime, notifier, cache_, invalidator_,
+                      [this](InodeId inode_id) { return runner_->has_held_read(inode_id); }),
       lease_timer_(runtime) {}
 
 void FuseAdapter::attach_client(Client& client) {
@@ -157,6 +166,14 @@ bool FuseAdapter::has_uncertain_access(InodeId inode_id) {
   return inode != nullptr && inode->has_uncertain_access;
 }
 
+bool FuseAdapter::may_use_old_permissions(const FuseRequest& request, const InodeView& inode) {
+  const KernelInode* cached = cache_.find_inode(inode.inode_id);
+  return !request.caller.is_root() && cached != nullptr && cached->has_uncertain_access &&
+         may_be_overtaken(request, inode.inode_id) &&
+         (cached->has_uncertain_permissions ||
+          cached->permission_hash != hash_permissions(make_stat(inode)));
+}
+
 void FuseAdapter::record_data_reply(const FuseRequest& request, InodeId inode_id) {
   recent_replies_.record_reply(request.caller.get_thread_id(), 0, inode_id, runtime_.get_time());
 }
@@ -171,6 +188,7 @@ void FuseAdapter::record_listing(const FuseRequest& request, InodeId directory_i
 
 void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
   if (cache_.drop_lookups(inode_id, lookup_count)) {
+    outdated_sizes_.remove_file(inode_id);
     client_->drop_references(inode_id, 1);
   }
 }
@@ -185,8 +203,12 @@ void FuseAdapter::open_file(InodeId inode_id, fuse_file_info& info) {
   // stale offset. Its pages would be dropped anyway, once the kernel sees the new mtime.
   const OpenFile file{.discard_count = client_->get_discard_count(),
                       .saved_change_count = inode == nullptr ? 0 : inode->change_count,
+                      .is_writable = access_mode != O_RDONLY,
                       .is_read_write = access_mode == O_RDWR,
                       .is_direct = access_mode == O_WRONLY};
+  if (inode != nullptr && file.is_writable) {
+    ++inode->writer_count;
+  }
   cache_.open_file(inode_id, file.is_read_write);
   info.fh = ++last_file_handle_;
   info.keep_cache = 1;
@@ -201,6 +223,9 @@ void FuseAdapter::open_file(InodeId inode_id, fuse_file_info& info) {
 void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
   client_->unlock_file_handle(inode_id, file_handle);
   if (const auto node = open_files_.extract(file_handle)) {
+    if (KernelInode* inode = cache_.find_inode(inode_id); inode && node.mapped().is_writable) {
+      --inode->writer_count;
+    }
     cache_.close_file(inode_id, node.mapped().is_read_write);
     invalidator_.drop_unused_names();
   }
@@ -252,6 +277,10 @@ Duration FuseAdapter::choose_attribute_timeout(const FuseRequest& request,
                                                const struct stat& attributes,
                                                Duration lease_timeout) {
   KernelInode* inode = cache_.find_inode(attributes.st_ino);
+  if (inode != nullptr) {
+    const uint32_t hash = hash_permissions(attributes);
+    inode->has_uncertain_permissions |= std::exchange(inode->permission_hash, hash) != hash;
+  }
   if (lease_timeout == Duration::zero() || may_be_overtaken(request, attributes.st_ino)) {
     if (inode != nullptr && request.is_held) {
       // The next requests of this caller must still find the access uncertain.
@@ -262,6 +291,7 @@ Duration FuseAdapter::choose_attribute_timeout(const FuseRequest& request,
   inode->has_attributes = true;
   // A write overtakes a request like a notification does.
   inode->has_uncertain_access &= inode->open_count != 0;
+  inode->has_uncertain_permissions &= inode->has_uncertain_access;
   // The reply to a mutation can take effect after the invalidation by a concurrent open.
   if (options_.entry_timeout <= lease_timeout || request.is_mutation || inode->open_count != 0 ||
       !(S_ISREG(attributes.st_mode) || S_ISLNK(attributes.st_mode))) {

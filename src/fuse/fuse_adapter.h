@@ -8,14 +8,15 @@
 #include <vector>
 
 #include "client/client.h"
+#include "fuse/attribute_refresher.h"
 #include "fuse/cache_invalidator.h"
 #include "fuse/fuse_channel.h"
 #include "fuse/inode_fences.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/libfuse.h"
+#include "fuse/outdated_sizes.h"
 #include "fuse/recent_replies.h"
 #include "fuse/request_runner.h"
-#include "fuse/size_refresher.h"
 #include "runtime/timer.h"
 
 namespace epochfs {
@@ -29,6 +30,7 @@ struct FuseAdapterOptions {
 struct OpenFile {
   uint64_t discard_count = 0;       // Client::get_discard_count() when it was opened.
   uint64_t saved_change_count = 0;  // KernelInode::change_count when it was opened or saved.
+  bool is_writable = false;
   bool is_read_write = false;
   bool is_direct = false;  // Its writes bypass the page cache.
 };
@@ -54,7 +56,8 @@ class FuseAdapter {
   [[nodiscard]] KernelCache& get_cache() { return cache_; }
   [[nodiscard]] InodeFences& get_fences() { return fences_; }
   [[nodiscard]] CacheInvalidator& get_invalidator() { return invalidator_; }
-  [[nodiscard]] SizeRefresher& get_size_refresher() { return size_refresher_; }
+  [[nodiscard]] AttributeRefresher& get_attribute_refresher() { return attribute_refresher_; }
+  [[nodiscard]] OutdatedSizes& get_outdated_sizes() { return outdated_sizes_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
   [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body);
@@ -82,6 +85,9 @@ class FuseAdapter {
   // Whether `request` has waited, and may have begun before a recall of the inode was complete.
   [[nodiscard]] bool may_span_recall(const FuseRequest& request, InodeId inode_id);
   [[nodiscard]] bool has_uncertain_access(InodeId inode_id);
+  // Whether the kernel may check the caller against another mode or owner than those of `inode`,
+  // although `request` returns them.
+  [[nodiscard]] bool may_use_old_permissions(const FuseRequest& request, const InodeView& inode);
   void record_listing(const FuseRequest& request, InodeId directory_id);
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
 
@@ -111,7 +117,8 @@ class FuseAdapter {
   InodeFences fences_;
   RecentReplies recent_replies_;
   CacheInvalidator invalidator_;
-  SizeRefresher size_refresher_;
+  AttributeRefresher attribute_refresher_;
+  OutdatedSizes outdated_sizes_;
   Client* client_ = nullptr;
   std::unique_ptr<RequestRunner> runner_;
   absl::flat_hash_map<uint64_t, OpenFile> open_files_;

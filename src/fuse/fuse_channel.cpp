@@ -85,6 +85,7 @@ FuseChannel::~FuseChannel() {
 }
 
 Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_context) {
+  mount_path_ = mount_path;
   handler_context_ = handler_context;
   if (fuse_session_mount(session_, mount_path.c_str()) != 0) {
     return make_error(std::errc::io_error, "cannot mount {:?} with options {:?}", mount_path,

@@ -63,6 +63,7 @@ class FuseChannel {
   [[nodiscard]] std::map<std::string, uint64_t> get_request_counts() const;
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
+  [[nodiscard]] const std::string& get_mount_path() const { return mount_path_; }
 
   [[nodiscard]] static void* get_handler_context(fuse_req_t handle);
   // Whether the OPEN, CREATE or WRITE that is being dispatched asks to clear set-id bits.
@@ -92,6 +93,7 @@ class FuseChannel {
   Serializer serializer_;
   FuseChannelOptions options_;
   fuse_session* session_ = nullptr;
+  std::string mount_path_;
   void* handler_context_ = nullptr;
   bool is_refusing_ = false;
   std::array<uint64_t, 64> request_counts_{};  // By opcode.

@@ -295,6 +295,9 @@ void KernelCache::collect_inodes(const KeyRange& range, StaleState& state) const
     if (has_status && inode.may_have_pages()) {
       state.files_with_pages.push_back(inode_id);
     }
+    if (has_status && inode.open_count != 0) {
+      state.open_file_ids.push_back(inode_id);
+    }
   }
 }
 

@@ -23,6 +23,7 @@ struct KernelInode {
   // The keys of its cached names. Some may be outdated or repeated.
   absl::InlinedVector<Key, 1> name_keys;
   uint32_t open_count = 0;
+  uint32_t writer_count = 0;
   uint32_t read_write_count = 0;  // Descriptors that allow a writable shared mapping.
   uint32_t write_back_count = 0;  // Write-backs in progress.
   bool is_directory = false;
@@ -34,6 +35,8 @@ struct KernelInode {
   // The kernel ignores the attributes in the reply to a request that an INVAL_INODE overtook, and
   // then checks permissions against those that it had before.
   bool has_uncertain_access = false;  // Its access key was recalled, and no reply surely applied.
+  bool has_uncertain_permissions = false;  // A reply that it may have ignored had new ones.
+  uint32_t permission_hash = 0;            // Of the mode and owner in the last reply.
   uint32_t notification_count = 0;
   TimePoint notification_time = TimePoint::min();  // Of the last INVAL_INODE or its effect.
   TimePoint recall_time = TimePoint::min();
@@ -59,6 +62,7 @@ struct StaleState {
   std::vector<InodeId> access_ids;        // The inodes whose permissions may change.
   std::vector<InodeNotification> inodes;  // Includes the directories of `live_names`.
   std::vector<InodeId> files_with_pages;
+  std::vector<InodeId> open_file_ids;  // The open files whose size may change.
   absl::btree_map<InodeId, StaleNames> live_names;
 };
 

@@ -97,6 +97,14 @@ void KernelNotifier::invalidate_attributes(InodeId inode_id) {
   fuse_lowlevel_notify_inval_inode(channel_.get_session(), inode_id, kNoPagesOffset, 0);
 }
 
+// A store that does not start at a page boundary leaves its page invalid.
+void KernelNotifier::raise_size(InodeId inode_id, uint64_t size_bytes) {
+  char byte = 0;
+  fuse_bufvec data{.count = 1, .buf = {{.size = sizeof(byte), .mem = &byte}}};
+  fuse_lowlevel_notify_store(channel_.get_session(), inode_id, static_cast<off_t>(size_bytes - 1),
+                             &data, FUSE_BUF_NO_SPLICE);
+}
+
 void KernelNotifier::invalidate_inodes(std::vector<InodeNotification> inodes,
                                        std::vector<pid_t> thread_ids, Task on_done) {
   Task work = [this, inodes = std::move(inodes), thread_ids = std::move(thread_ids)] {
@@ -140,8 +148,12 @@ void KernelNotifier::prune_inodes(std::vector<InodeId> inode_ids) {
 }
 
 void KernelNotifier::request_attributes(pid_t thread_id, InodeId inode_id, Task on_done) {
-  submit_blocking_job({[=] { stat_descriptor(thread_id, inode_id); }, std::move(on_done)},
-                      /*is_urgent=*/true);
+  Task work = [this, thread_id, inode_id] {
+    if (!stat_descriptor(thread_id, inode_id)) {
+      stat_cached_inode(channel_.get_mount_path(), inode_id);
+    }
+  };
+  submit_blocking_job({std::move(work), std::move(on_done)}, /*is_urgent=*/true);
 }
 
 bool KernelNotifier::is_own_thread(pid_t thread_id) const {

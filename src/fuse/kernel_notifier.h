@@ -25,6 +25,7 @@ class KernelNotifier final : public Notifier {
   void stop_threads();
 
   void invalidate_attributes(InodeId inode_id) override;
+  void raise_size(InodeId inode_id, uint64_t size_bytes) override;
   void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
                          Task on_done) override;
   void invalidate_pages(InodeId inode_id, Task on_done) override;

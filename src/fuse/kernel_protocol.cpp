@@ -1,7 +1,9 @@
 #include "fuse/kernel_protocol.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,6 +12,8 @@
 #include <cstring>
 #include <span>
 #include <string>
+
+#include "base/file_descriptor.h"
 
 namespace epochfs {
 namespace {
@@ -161,6 +165,23 @@ ssize_t DispatchScope::write_message(int descriptor, iovec* parts, int part_coun
     buffered_replies.append(static_cast<const char*>(part.iov_base), part.iov_len);
   }
   return header.len;
+}
+
+void stat_cached_inode(const std::string& mount_path, uint64_t inode_id) {
+  if (geteuid() != 0) {
+    return;
+  }
+  // The layout of fuse_encode_fh: the halves of the node id, and the generation.
+  constexpr int kHandleType = 0x81;
+  const std::array<uint32_t, 3> words{static_cast<uint32_t>(inode_id >> 32),
+                                      static_cast<uint32_t>(inode_id), 0};
+  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> buffer{};
+  auto* handle = new (buffer.data()) file_handle{sizeof(words), kHandleType};
+  std::memcpy(buffer.data() + sizeof(file_handle), words.data(), sizeof(words));
+  const FileDescriptor root(open(mount_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor inode(open_by_handle_at(root.get(), handle, O_PATH | O_CLOEXEC));
+  struct statx attributes{};
+  statx(inode.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &attributes);
 }
 
 void send_prune_notification(int device_descriptor, std::span<const uint64_t> inode_ids) {

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 
 #include "base/units.h"
 #include "fuse/libfuse.h"
@@ -52,6 +53,10 @@ class DispatchScope {
   int device_descriptor_;
   char* buffer_;
 };
+
+// Makes the kernel send a GETATTR for an inode that it has cached, and waits for it. Reaches the
+// inode through its file handle, which needs root, and opens `mount_path` for that.
+void stat_cached_inode(const std::string& mount_path, uint64_t inode_id);
 
 // Sends FUSE_NOTIFY_PRUNE, which libfuse 3.14 does not know. Older kernels refuse it.
 void send_prune_notification(int device_descriptor, std::span<const uint64_t> inode_ids);

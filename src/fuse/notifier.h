@@ -33,6 +33,10 @@ class Notifier {
   // Takes effect before it returns.
   virtual void invalidate_attributes(InodeId inode_id) = 0;
 
+  // Makes the size of a file that has no cached pages at least `size_bytes`, which is a multiple of
+  // the page size. Takes effect before it returns, and overtakes requests like an invalidation.
+  virtual void raise_size(InodeId inode_id, uint64_t size_bytes) = 0;
+
   // First waits until the replies made so far are written, and until `thread_ids` have applied
   // theirs to the kernel's caches. Never waits for an unanswered request.
   virtual void invalidate_inodes(std::vector<InodeNotification> inodes,
@@ -49,8 +53,8 @@ class Notifier {
   // effect before.
   virtual void prune_inodes(std::vector<InodeId> inode_ids) = 0;
 
-  // Makes the kernel send a new GETATTR for a file that `thread_id` has open, if that thread can be
-  // inspected. Waits for the reply, and then like invalidate_pages.
+  // Makes the kernel send a new GETATTR for an inode that `thread_id` is using. Without root, that
+  // needs a descriptor of this thread. Waits for the reply, and then like invalidate_pages.
   virtual void request_attributes(pid_t thread_id, InodeId inode_id, Task on_done) = 0;
   // Whether request_attributes runs on this thread.
   [[nodiscard]] virtual bool is_own_thread(pid_t thread_id) const = 0;

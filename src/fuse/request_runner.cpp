@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <vector>
 
@@ -53,6 +54,12 @@ void RequestRunner::fail_all_requests(std::errc code) {
   for (const FuseRequestPointer& request : std::exchange(held_requests_, {})) {
     fail_request(request, code);
   }
+}
+
+bool RequestRunner::has_held_read(InodeId inode_id) const {
+  return std::ranges::any_of(held_requests_, [inode_id](const FuseRequestPointer& request) {
+    return request->read_inode_id == inode_id;
+  });
 }
 
 // libfuse holds the lock of the request during this call, so the reply is left to a task.

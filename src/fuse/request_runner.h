@@ -32,6 +32,7 @@ struct FuseRequest : std::enable_shared_from_this<FuseRequest> {
   TimePoint arrival_time;
   bool is_mutation = false;
   InodeId locked_file_id = 0;  // The file whose pages the kernel may hold locked meanwhile.
+  InodeId read_inode_id = 0;   // The inode of a READ or GETATTR.
   bool is_cancelled_by_any_signal = false;
   // Bulk input. Points into the receive buffer, and is copied only if the request waits.
   std::string_view data;
@@ -58,6 +59,7 @@ class RequestRunner {
   // Keeps a request that will be run later, and makes it interruptible.
   void hold_request(const FuseRequestPointer& request);
   void fail_all_requests(std::errc code);
+  [[nodiscard]] bool has_held_read(InodeId inode_id) const;
 
  private:
   static void handle_interrupt(fuse_req_t handle, void* runner);

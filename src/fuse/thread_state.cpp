@@ -149,22 +149,24 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   return status;
 }
 
-void stat_descriptor(pid_t thread_id, InodeId inode_id) {
+bool stat_descriptor(pid_t thread_id, InodeId inode_id) {
   const auto stat_link = [](const std::filesystem::path& link, int flags) {
     struct statx attributes{};
     return statx(AT_FDCWD, link.c_str(), flags, STATX_BASIC_STATS, &attributes) == 0
                ? attributes.stx_ino
                : 0;
   };
+  bool is_found = false;
   std::error_code error;
   for (std::filesystem::directory_iterator link(fmt::format("/proc/{0}/task/{0}/fd", thread_id),
                                                 error);
        link != end(link); link.increment(error)) {
     // The same number on another file system costs only a needless call.
     if (stat_link(link->path(), AT_STATX_DONT_SYNC) == inode_id) {
-      stat_link(link->path(), AT_STATX_FORCE_SYNC);
+      is_found |= stat_link(link->path(), AT_STATX_FORCE_SYNC) == inode_id;
     }
   }
+  return is_found;
 }
 
 std::optional<bool> is_changing_owner(pid_t thread_id) {

@@ -49,7 +49,8 @@ struct SystemCall {
 [[nodiscard]] std::optional<bool> is_changing_owner(pid_t thread_id);
 [[nodiscard]] bool can_read_kernel_stacks();
 
-// Makes the kernel send a GETATTR for a file that the thread has open, and waits for it.
-void stat_descriptor(pid_t thread_id, InodeId inode_id);
+// Makes the kernel send a GETATTR for a file that the thread has open, and waits for it. Returns
+// false if it finds no such descriptor.
+[[nodiscard]] bool stat_descriptor(pid_t thread_id, InodeId inode_id);
 
 }  // namespace epochfs

@@ -3,7 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "fuse/size_refresher.h"
+#include "fuse/attribute_refresher.h"
+#include "fuse/outdated_sizes.h"
 #include "model/range_map.h"
 #include "support/simulated_world.h"
 
@@ -27,6 +28,9 @@ class ManualNotifier final : public Notifier {
   explicit ManualNotifier(Runtime& runtime) : runtime_(runtime) {}
 
   void invalidate_attributes(InodeId /*inode_id*/) override {}
+  void raise_size(InodeId inode_id, uint64_t /*size_bytes*/) override {
+    raised_file_ids.push_back(inode_id);
+  }
   void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
                          Task on_done) override {
     awaited_thread_ids = std::move(thread_ids);
@@ -56,6 +60,7 @@ class ManualNotifier final : public Notifier {
   }
 
   std::vector<pid_t> awaited_thread_ids;
+  std::vector<InodeId> raised_file_ids;
   size_t notification_count = 0;
 
  private:
@@ -101,7 +106,13 @@ class CacheInvalidatorTest : public testing::Test {
   std::optional<SystemCall> system_call;
   InodeFences fences{runtime, [this](pid_t) { return system_call; }};
   RecentReplies recent_replies;
-  CacheInvalidator invalidator{runtime, notifier, cache, fences, recent_replies};
+  CacheInvalidator invalidator{
+      runtime,        notifier,
+      cache,          fences,
+      recent_replies, [this](InodeId inode_id) { outdated_sizes.record_recall(inode_id); }};
+  bool has_pending_read = false;
+  OutdatedSizes outdated_sizes{runtime, notifier, cache, invalidator,
+                               [this](InodeId) { return has_pending_read; }};
   int release_count = 0;
   std::vector<Verdict> verdicts;
 };
@@ -144,21 +155,35 @@ TEST_F(CacheInvalidatorTest, InvalidAttributesAreNotInvalidatedAgain) {
 }
 
 TEST_F(CacheInvalidatorTest, SizeRefreshIsRepeatedIfANotificationOvertakesIt) {
-  SizeRefresher refresher(notifier, cache);
+  AttributeRefresher refresher(runtime, notifier, cache);
   std::vector<std::optional<uint64_t>> sizes;
   const auto record_size = [&](std::optional<uint64_t> size_bytes) { sizes.push_back(size_bytes); };
-  refresher.refresh_size(kFileId, kThreadId, record_size);
+  refresher.refresh_attributes(kFileId, kThreadId, record_size);
   EXPECT_TRUE(refresher.is_refresh_request(kFileId, kOwnThreadId));
   EXPECT_FALSE(refresher.is_refresh_request(kFileId, kThreadId));
   cache.find_inode(kFileId)->has_attributes = true;
   recall_object(kFileId);
   refresher.record_reply(kFileId, kOwnThreadId, 10);
+  world.run_for(kShortWait);
   refresher.record_reply(kFileId, kOwnThreadId, 20);
   complete_jobs();
   EXPECT_THAT(sizes, ElementsAre(20));
-  refresher.refresh_size(kFileId, kThreadId, record_size);
+  refresher.refresh_attributes(kFileId, kThreadId, record_size);
   complete_jobs();
   EXPECT_THAT(sizes, ElementsAre(20, std::nullopt));
+}
+
+TEST_F(CacheInvalidatorTest, RecallsDoNotOvertakeARefreshWhileAWriteBackIsBlocked) {
+  cache.find_inode(kFileId)->has_pages = true;
+  invalidator.add_blocked_request(kFileId);
+  recall_object(kFileId);
+  AttributeRefresher refresher(runtime, notifier, cache);
+  refresher.refresh_attributes(kFileId, kThreadId, [](std::optional<uint64_t>) {});
+  recall_object(kFileId);
+  EXPECT_TRUE(refresher.record_reply(kFileId, kOwnThreadId, 10));
+  EXPECT_TRUE(fences.has_stale_data(kFileId));
+  complete_jobs();
+  EXPECT_FALSE(fences.has_stale_data(kFileId));
 }
 
 TEST_F(CacheInvalidatorTest, PathWalkWaitsUntilStaleNamesAreInvalidated) {
@@ -255,6 +280,26 @@ TEST_F(CacheInvalidatorTest, WriteBackIsAwaitedUnlessItsFileIsBlocked) {
   EXPECT_EQ(release_count, 1);
   complete_jobs();
   EXPECT_EQ(release_count, 1);
+}
+
+TEST_F(CacheInvalidatorTest, SizeIsRaisedOnlyAfterPagesAreDroppedAndReadsAreAnswered) {
+  cache.find_inode(kFileId)->has_pages = true;
+  recall_object(kFileId);
+  EXPECT_THAT(notifier.raised_file_ids, IsEmpty());
+  has_pending_read = true;
+  complete_jobs();
+  EXPECT_THAT(notifier.raised_file_ids, IsEmpty());
+  has_pending_read = false;
+  world.run_for(kShortWait);
+  EXPECT_THAT(notifier.raised_file_ids, ElementsAre(kFileId));
+  EXPECT_TRUE(outdated_sizes.needs_refresh(kFileId, /*is_end_of_file=*/true));
+}
+
+TEST_F(CacheInvalidatorTest, SizeOfAFileWithAWriterIsRefreshedByAReadInsteadOfRaised) {
+  cache.find_inode(kFileId)->writer_count = 1;
+  recall_object(kFileId);
+  EXPECT_THAT(notifier.raised_file_ids, IsEmpty());
+  EXPECT_TRUE(outdated_sizes.needs_refresh(kFileId, /*is_end_of_file=*/false));
 }
 
 }  // namespace

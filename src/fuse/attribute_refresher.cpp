@@ -1,33 +1,44 @@
-#include "fuse/size_refresher.h"
+#include "fuse/attribute_refresher.h"
 
+#include <chrono>
 #include <utility>
 
 #include "base/probe.h"
 
 namespace epochfs {
+namespace {
 
-void SizeRefresher::refresh_size(InodeId inode_id, pid_t thread_id, SizeCallback on_refreshed) {
+// Under contention a recall directly follows each grant, and would overtake every immediate retry.
+constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
+
+}  // namespace
+
+void AttributeRefresher::refresh_attributes(InodeId inode_id, pid_t thread_id,
+                                            SizeCallback on_refreshed) {
   Refresh& refresh = refreshes_[inode_id];
   refresh.callbacks.push_back(std::move(on_refreshed));
   if (refresh.callbacks.size() == 1) {
     refresh.reader_thread_id = thread_id;
+    refresh.retry_timer = std::make_unique<Timer>(runtime_);
     start_refresh(inode_id, refresh);
   }
 }
 
-bool SizeRefresher::is_refresh_request(InodeId inode_id, pid_t thread_id) const {
+bool AttributeRefresher::is_refresh_request(InodeId inode_id, pid_t thread_id) const {
   return started_counts_.contains(inode_id) && notifier_.is_own_thread(thread_id);
 }
 
-void SizeRefresher::record_reply(InodeId inode_id, pid_t thread_id, uint64_t size_bytes) {
+bool AttributeRefresher::record_reply(InodeId inode_id, pid_t thread_id, uint64_t size_bytes) {
   const auto refresh = refreshes_.find(inode_id);
-  if (refresh == refreshes_.end()) {
-    return;
+  if (refresh == refreshes_.end() || refresh->second.refresh_id == 0) {
+    return false;
   }
   if (refresh->second.notification_count != get_notification_count(inode_id)) {
-    PROBE("fuse.size_refresh_overtaken");
-    start_refresh(inode_id, refresh->second);
-    return;
+    PROBE("fuse.attribute_refresh_overtaken");
+    refresh->second.refresh_id = 0;
+    refresh->second.retry_timer->start_once(
+        kRetryDelay, [this, inode_id] { start_refresh(inode_id, refreshes_.at(inode_id)); });
+    return false;
   }
   // The thread applies the size, and may then wait for the page of a pending READ.
   notifier_.invalidate_inodes({}, {thread_id},
@@ -37,10 +48,11 @@ void SizeRefresher::record_reply(InodeId inode_id, pid_t thread_id, uint64_t siz
                                 }
                               });
   refreshes_.erase(refresh);
+  return true;
 }
 
-void SizeRefresher::start_refresh(InodeId inode_id, Refresh& refresh) {
-  PROBE("fuse.size_refresh");
+void AttributeRefresher::start_refresh(InodeId inode_id, Refresh& refresh) {
+  PROBE("fuse.attribute_refresh");
   refresh.refresh_id = ++last_refresh_id_;
   refresh.notification_count = get_notification_count(inode_id);
   ++started_counts_[inode_id];
@@ -51,7 +63,7 @@ void SizeRefresher::start_refresh(InodeId inode_id, Refresh& refresh) {
         }
         const auto current = refreshes_.find(inode_id);
         if (current != refreshes_.end() && current->second.refresh_id == refresh_id) {
-          PROBE("fuse.size_refresh_failed");
+          PROBE("fuse.attribute_refresh_failed");
           const auto node = refreshes_.extract(current);
           for (const SizeCallback& on_refreshed : node.mapped().callbacks) {
             on_refreshed(std::nullopt);
@@ -60,7 +72,7 @@ void SizeRefresher::start_refresh(InodeId inode_id, Refresh& refresh) {
       });
 }
 
-uint32_t SizeRefresher::get_notification_count(InodeId inode_id) {
+uint32_t AttributeRefresher::get_notification_count(InodeId inode_id) {
   const KernelInode* inode = cache_.find_inode(inode_id);
   return inode == nullptr ? 0 : inode->notification_count;
 }

@@ -1,0 +1,134 @@
+"""Calls that trust the kernel's cached size or mode still see another mount's changes."""
+
+import ctypes
+import mmap
+import os
+import select
+import subprocess
+import time
+
+import pytest
+from posix_support import make_user_command, needs_root
+
+# An idle descriptor follows an extension 25 ms after the recall.
+IDLE_SECONDS = 0.3
+
+
+def copy_with_sendfile(source, output, offset):
+    return os.sendfile(output, source, offset, 1 << 20)
+
+
+def copy_with_copy_file_range(source, output, offset):
+    return os.copy_file_range(source, output, 1 << 20, offset)
+
+
+def copy_with_splice(source, output, offset):
+    read_end, write_end = os.pipe()
+    with open(read_end, "rb", buffering=0) as pipe, open(write_end, "wb"):
+        size = os.splice(source, write_end, 1 << 16, offset)
+        return size and os.write(output, pipe.read(size))
+
+
+def copy_to_end(copy, source, output_path, offset):
+    with open(output_path, "wb") as output:
+        while size := copy(source.fileno(), output.fileno(), offset):
+            offset += size
+    return output_path.read_bytes()
+
+
+@pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range, copy_with_splice])
+def test_copy_follows_the_size_that_another_mount_set(directories, copy):
+    content = os.urandom(400_000)
+    (directories[0] / "file").write_bytes(content[:5000])
+    with open(directories[1] / "file", "rb", buffering=0) as source:
+        source.read()
+        for size, offset in [(6000, 5000), (400_000, 300_000), (70_000, 0), (100, 200_000)]:
+            (directories[0] / "file").write_bytes(content[:size])
+            time.sleep(IDLE_SECONDS)
+            copied = copy_to_end(copy, source, directories[1] / "copy", offset)
+            assert copied == content[offset:size]
+
+
+def test_copy_from_a_writable_descriptor_continues_past_the_old_size(directories):
+    content = os.urandom(300_000)
+    (directories[0] / "file").write_bytes(content[:8192])
+    with open(directories[1] / "file", "r+b", buffering=0) as source:
+        (directories[0] / "file").write_bytes(content)
+        assert copy_to_end(copy_with_sendfile, source, directories[1] / "copy", 0) == content
+
+
+def test_provisional_size_is_not_visible(directories):
+    (directories[0] / "file").touch()
+    with open(directories[1] / "file", "rb", buffering=0) as source:
+
+        def append_nothing():
+            with open(directories[1] / "file", "ab", buffering=0) as appender:
+                return appender.tell()
+
+        for size, get_size in enumerate(
+            [
+                lambda: os.fstat(source.fileno()).st_size,
+                lambda: source.seek(0, os.SEEK_END),
+                lambda: len(os.pread(source.fileno(), 100, 0)),
+                append_nothing,
+            ],
+            start=1,
+        ):
+            (directories[0] / "file").write_bytes(b"x" * size)
+            time.sleep(IDLE_SECONDS)
+            assert get_size() == size
+
+
+def test_mapping_without_a_descriptor_covers_an_extension(directories):
+    """Python's mmap module refuses to map beyond the end of the file."""
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    content = os.urandom(200_000)
+    (directories[0] / "file").write_bytes(content[:100])
+    with open(directories[1] / "file", "rb") as file:
+        address = ctypes.c_void_p(
+            libc.mmap(None, len(content), mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
+        )
+    try:
+        (directories[0] / "file").write_bytes(content)
+        time.sleep(IDLE_SECONDS)
+        # A fault in a system call gives EFAULT instead of SIGBUS.
+        with open(os.memfd_create("copy"), "r+b") as copy:
+            tail_address = ctypes.c_void_p(address.value + 150_000)
+            assert libc.write(copy.fileno(), tail_address, 50_000) == 50_000
+            assert os.pread(copy.fileno(), 50_000, 0) == content[150_000:]
+    finally:
+        libc.munmap(address, len(content))
+
+
+# Answers each input line with the result of access. The second thread refills the kernel's cache,
+# whose invalidation overtakes a GETATTR.
+ACCESS_CHECKER = """
+import os, sys, threading
+descriptor = os.open("object", os.O_RDONLY)
+output = os.open(os.devnull, os.O_WRONLY)
+def fill_cache(is_directory):
+    while True:
+        os.listdir(descriptor) if is_directory else os.sendfile(output, descriptor, 0, 1)
+threading.Thread(target=fill_cache, args=[os.path.isdir("object")], daemon=True).start()
+for line in sys.stdin:
+    print(os.access("object", os.R_OK), flush=True)
+"""
+
+
+@needs_root
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_access_follows_a_chmod_while_the_object_keeps_changing(directories, is_directory):
+    path = directories[0] / "object"
+    path.mkdir() if is_directory else path.write_bytes(bytes(1 << 20))
+    command = make_user_command("/usr/bin/python3", "-Ic", ACCESS_CHECKER)
+    with subprocess.Popen(
+        command, cwd=directories[1], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    ) as checker:
+        for mode, expected in [(0o755, b"True\n"), (0o711, b"False\n")] * 10:
+            path.chmod(mode)
+            checker.stdin.write(b"\n")
+            while not select.select([checker.stdout], [], [], 0.001)[0]:
+                path.chmod(mode)
+                os.utime(path)
+            assert checker.stdout.readline() == expected
