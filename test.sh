@@ -19,9 +19,14 @@ run_check() {
 
 # Usage: configure_and_build DIRECTORY CMAKE_OPTION...
 configure_and_build() {
-  announce_step "Building $1"
-  cmake -S . -B "$1" -G Ninja --log-level=WARNING -DEPOCHFS_BUILD_TESTS=ON "${@:2}"
-  cmake --build "$1" --parallel "$job_count"
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING -DEPOCHFS_BUILD_TESTS=ON "${@:2}" &&
+    cmake --build "$1" --parallel "$job_count"
+}
+
+build_sanitized() {
+  configure_and_build build-sanitized -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
+    -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -g1 -fno-omit-frame-pointer -DNDEBUG" \
+    -DEPOCHFS_SANITIZERS=address,undefined
 }
 
 run_clang_tidy() {
@@ -31,30 +36,53 @@ run_clang_tidy() {
       clang-tidy-19 -p build-sanitized --quiet --extra-arg=-fno-caret-diagnostics
 }
 
+# Runs in the background, on the CPU time that the tests leave idle.
+build_and_analyze_sanitized() {
+  chrt --idle --pid 0 "$BASHPID"
+  build_sanitized && run_clang_tidy
+}
+
+finish_background_job() {
+  local exit_status=0
+  wait "$background_pid" || exit_status=$?
+  cat build/background.log
+  return "$exit_status"
+}
+
 run_ctest() {
   reports+=("$1/ctest.xml")
   ctest --test-dir "$1" --parallel "$job_count" --timeout 900 --no-tests=error \
     --output-on-failure --output-junit ctest.xml
 }
 
+# Usage: run_pytest REPORT_NAME PYTEST_OPTION...
 run_pytest() {
-  reports+=(build/pytest.xml)
-  /usr/bin/python3 -m pytest --junit-xml=build/pytest.xml
+  reports+=("build/$1.xml")
+  /usr/bin/python3 -m pytest --junit-xml="build/$1.xml" "${@:2}"
 }
 
 announce_step "Installing packages"
 scripts/install_packages.sh build package sample test
 job_count=$(scripts/count_jobs.sh)
+# A test cluster has about ten processes, which mostly wait.
+cluster_count=$((job_count < 8 ? 2 : job_count / 4))
 
 run_check "Format and script linters" scripts/lint.sh
+announce_step "Release build"
 configure_and_build build -DCMAKE_BUILD_TYPE=Release
+# With job control the job has its own process group, so an early exit can end all of it.
+set -m
+build_and_analyze_sanitized </dev/null &>build/background.log &
+background_pid=$!
+set +m
+trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
+
 run_check "Unit and simulation tests" run_ctest build
-run_check "Cluster tests" run_pytest
-configure_and_build build-sanitized -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
-  -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-O1 -g1 -fno-omit-frame-pointer -DNDEBUG" \
-  -DEPOCHFS_SANITIZERS=address,undefined
+run_check "Cluster tests" run_pytest pytest -m "not calls_sync" -n "$cluster_count" --dist loadfile
+run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
+run_check "Sanitized build and clang-tidy" finish_background_job
+trap - EXIT
 run_check "Unit and simulation tests under ASan and UBSan" run_ctest build-sanitized
-run_check "clang-tidy" run_clang_tidy
 
 for step in "${failed_steps[@]}"; do
   echo "FAILED: $step"

@@ -55,6 +55,7 @@ def test_each_kind_of_save_covers_earlier_mutations(start_cluster):
 
 
 @needs_root
+@pytest.mark.calls_sync
 @pytest.mark.parametrize("sync_mode", ["auto", "relay"])
 def test_sync_saves(start_cluster, sync_mode):
     options = f"{HOLD_EPOCHS},sync={sync_mode}"

@@ -18,7 +18,7 @@ from promises.reader import audit_stream
 from promises.scenarios import mutate_randomly
 from promises.stream import Stream, list_save_methods
 
-pytestmark = needs_root
+pytestmark = [needs_root, pytest.mark.calls_sync]
 
 
 def test_promises_hold_under_random_faults(tmp_path):
