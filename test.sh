@@ -29,17 +29,10 @@ build_sanitized() {
     -DEPOCHFS_SANITIZERS=address,undefined
 }
 
-run_clang_tidy() {
-  # Largest files first, so that the last ones finish together.
-  find src tests bench -name '*.cpp' -printf '%s %p\n' | sort -rn | cut -d' ' -f2- |
-    xargs --max-procs="$job_count" --max-args=1 \
-      clang-tidy-19 -p build-sanitized --quiet --extra-arg=-fno-caret-diagnostics
-}
-
 # Runs in the background, on the CPU time that the tests leave idle.
 build_and_analyze_sanitized() {
   chrt --idle --pid 0 "$BASHPID"
-  build_sanitized && run_clang_tidy
+  build_sanitized && /usr/bin/python3 scripts/run_clang_tidy.py build-sanitized "$job_count"
 }
 
 finish_background_job() {

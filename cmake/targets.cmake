@@ -8,21 +8,16 @@ function(epochfs_add_subdirectories parent)
 endfunction()
 
 # Precompiles the headers that take most of the time to parse, if `target` has enough `sources` to
-# repay that. The remaining arguments are further headers. A compiler launcher such as ccache could
-# not cache the objects.
+# repay that. The remaining arguments are further headers. With them g++ 12 reports false positives
+# inside std::string, so only clang uses them.
 function(epochfs_precompile_headers target sources)
   list(LENGTH sources source_count)
-  if(source_count LESS 5 OR target STREQUAL epochfs_base OR CMAKE_CXX_COMPILER_LAUNCHER)
-    return()
-  endif()
-  target_precompile_headers(
-    ${target} PRIVATE <algorithm> <chrono> <filesystem> <functional> <map> <memory> <fmt/format.h>
-    <google/protobuf/message.h> <google/protobuf/generated_message_reflection.h> <spdlog/spdlog.h>
-    ${ARGN})
-  if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
-    # A precompiled header loses the pragmas with which libstdc++ suppresses these false positives.
-    target_compile_options(${target} PRIVATE -Wno-array-bounds -Wno-stringop-overflow
-                                             -Wno-stringop-overread)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND source_count GREATER_EQUAL 5
+     AND NOT target STREQUAL epochfs_base)
+    target_precompile_headers(
+      ${target} PRIVATE <algorithm> <chrono> <filesystem> <functional> <map> <memory> <fmt/format.h>
+      <google/protobuf/message.h> <google/protobuf/generated_message_reflection.h> <spdlog/spdlog.h>
+      ${ARGN})
   endif()
 endfunction()
 
