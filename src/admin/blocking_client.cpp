@@ -53,6 +53,12 @@ ClientStatus BlockingClient::get_status() {
   return status;
 }
 
+Duration BlockingClient::get_remaining_lease_duration() {
+  Duration duration{};
+  runtime_.run_serialized([&] { duration = client_->get_remaining_lease_duration(); });
+  return duration;
+}
+
 template <typename Value, typename Start>
 Result<Value> BlockingClient::wait_for_callback(const Start& start) {
   Result<Value> result;
@@ -64,6 +70,11 @@ Result<Value> BlockingClient::wait_for_callback(const Start& start) {
   });
   completion_.acquire();
   return result;
+}
+
+Result<proto::ClusterStatusReply> BlockingClient::get_cluster_status() {
+  return wait_for_callback<proto::ClusterStatusReply>(
+      [&](auto on_done) { client_->get_cluster_status(on_done); });
 }
 
 Result<CheckReport> BlockingClient::check_file_system() {

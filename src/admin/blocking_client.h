@@ -49,6 +49,9 @@ class BlockingClient {
 
   Result<void> flush_mutations();
   [[nodiscard]] ClientStatus get_status();
+  [[nodiscard]] Duration get_remaining_lease_duration();
+  // Needs a session.
+  Result<proto::ClusterStatusReply> get_cluster_status();
   Result<CheckReport> check_file_system();
   Result<void> shut_down();
 

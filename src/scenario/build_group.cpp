@@ -28,7 +28,7 @@ Result<void> BuildGroup::start_builders(std::string_view name, const Body& body,
   }
   const auto run_client = [&](LoadClient& client, uint32_t index) -> Result<void> {
     BuildMix mix(client, get_mix_options(index));
-    RETURN_IF_ERROR(name.empty() ? client.wait_for_session()
+    RETURN_IF_ERROR(name.empty() ? client.access_root()
                                  : mix.create_root_directory(parent_ids[index], "output"));
     return run_builder(client, mix, index, body);
   };

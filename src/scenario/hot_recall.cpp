@@ -42,7 +42,7 @@ class HotRecall {
 
   // A reader looks up one file of the epoch, and a writer changes it.
   Result<void> access_epoch(LoadClient& client, uint32_t index) {
-    RETURN_IF_ERROR(client.wait_for_session());
+    RETURN_IF_ERROR(client.access_root());
     waiters.finish_phase();
     const Stopwatch wait;
     ASSIGN_OR_RETURN(const InodeId inode_id, look_up_file(client, index));

@@ -78,13 +78,14 @@ Result<void> LiveTraffic::run_lease_requests(LoadClient& client, uint32_t index)
 
 // A lease runs from the renewal's request, so a late reply leaves less of it.
 Result<void> LiveTraffic::watch_renewals(LoadClient& client) {
-  RETURN_IF_ERROR(client.wait_for_session());
+  RETURN_IF_ERROR(client.access_root());
   const SessionId session_id = client.get_status().session_id;
-  Duration longest = client.get_remaining_lease_duration();
+  Duration longest = client.get_library().get_remaining_lease_duration();
   workers_.finish_phase();
-  for (Duration previous = client.get_remaining_lease_duration(); !workers_.is_phase_over();) {
+  for (Duration previous = client.get_library().get_remaining_lease_duration();
+       !workers_.is_phase_over();) {
     std::this_thread::sleep_for(kRenewalPollInterval);
-    const Duration remaining = client.get_remaining_lease_duration();
+    const Duration remaining = client.get_library().get_remaining_lease_duration();
     if (remaining > std::exchange(previous, remaining)) {
       longest = std::max(longest, remaining);
       const double delay_seconds = std::chrono::duration<double>(longest - remaining).count();

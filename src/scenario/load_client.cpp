@@ -5,6 +5,8 @@
 namespace epochfs {
 namespace {
 
+constexpr Duration kSessionTimeout = std::chrono::minutes(2);
+
 Result<InodeId> get_inode_id(const Result<InodeView>& inode) {
   return inode.map([](const InodeView& view) { return view.inode_id; });
 }
@@ -28,20 +30,13 @@ Result<std::unique_ptr<LoadClient>> LoadClient::connect_to_cluster(const TargetC
            .link_conditions_path = cluster.local ? cluster.local->layout.get_links_path() : "",
            .node_name = options.site_name}));
   client->round_trip_seconds_ = site.round_trip_seconds;
-  client->runtime_ = &client->network_->create_runtime(0);
-  Result<std::unique_ptr<Client>> library;
-  client->runtime_->run_serialized([&] { library = make_client(*client->runtime_, options, {}); });
-  ASSIGN_OR_RETURN(client->client_, std::move(library));
+  ASSIGN_OR_RETURN(client->library_,
+                   BlockingClient::create(client->network_->create_runtime(0), options));
+  RETURN_IF_ERROR(client->library_->wait_for_session(kSessionTimeout));
   return client;
 }
 
-LoadClient::~LoadClient() {
-  if (network_) {
-    network_->stop();
-  }
-}
-
-Result<void> LoadClient::wait_for_session() {
+Result<void> LoadClient::access_root() {
   return run_attempt([](Operation& operation) {
     return operation.get_access(kRootInodeId).map([](const proto::Access*) {});
   });
@@ -115,50 +110,6 @@ Result<void> LoadClient::set_attributes(InodeId inode_id, const AttributeChanges
 
 Result<void> LoadClient::save_mutations() {
   return run_attempt([](Operation& operation) { return operation.save_mutations(); });
-}
-
-Result<void> LoadClient::flush_mutations() {
-  return run_attempt([](Operation& operation) { return operation.flush_mutations(); });
-}
-
-ClientStatus LoadClient::get_status() {
-  ClientStatus status;
-  runtime_->run_serialized([&] { status = client_->get_status(); });
-  return status;
-}
-
-Duration LoadClient::get_remaining_lease_duration() {
-  Duration duration{};
-  runtime_->run_serialized([&] { duration = client_->get_remaining_lease_duration(); });
-  return duration;
-}
-
-template <typename Value, typename Start>
-Result<Value> LoadClient::wait_for_callback(const Start& start) {
-  Result<Value> result;
-  runtime_->run_serialized([&] {
-    start([&](Result<Value> outcome) {
-      result = std::move(outcome);
-      completion_.release();
-    });
-  });
-  completion_.acquire();
-  return result;
-}
-
-Result<proto::ClusterStatusReply> LoadClient::get_cluster_status() {
-  RETURN_IF_ERROR(wait_for_session());
-  return wait_for_callback<proto::ClusterStatusReply>(
-      [&](auto on_done) { client_->get_cluster_status(on_done); });
-}
-
-Result<CheckReport> LoadClient::check_file_system() {
-  RETURN_IF_ERROR(wait_for_session());
-  return wait_for_callback<CheckReport>([&](auto on_done) { client_->check_file_system(on_done); });
-}
-
-Result<void> LoadClient::shut_down() {
-  return wait_for_callback<void>([&](auto on_done) { client_->shut_down(on_done); });
 }
 
 }  // namespace epochfs

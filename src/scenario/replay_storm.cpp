@@ -17,7 +17,7 @@ Result<void> wait_for_operator(const ScenarioContext& context) {
   spdlog::info("waiting for the operator to kill and restart servers");
   return context.run_clients(1, [&](LoadClient& client, uint32_t) -> Result<void> {
     for (const bool is_healthy : {false, true}) {
-      while ((client.get_cluster_status().map(count_healthy_replicas).value_or(0) >=
+      while ((client.get_library().get_cluster_status().map(count_healthy_replicas).value_or(0) >=
               context.replica_count) != is_healthy) {
         std::this_thread::sleep_for(kStatusInterval);
       }
@@ -63,6 +63,10 @@ Result<void> run_replay_storm(const ScenarioContext& context, ScenarioReport& re
   live.start_measurement();
   ASSIGN_OR_RETURN(const BuildGroup::Totals totals, group.run_builders());
   RETURN_IF_ERROR(context.machines.merge_arrays(early_commit_count));
+  if (early_commit_count[0] > totals.mutation_count / 100) {
+    spdlog::warn("{} operations were committed before the storm; clients do that without edges",
+                 early_commit_count[0].load());
+  }
   report["clients"] = client_count;
   report["committed_operations"] = totals.mutation_count;
   report["committed_before_storm"] = early_commit_count[0].load();

@@ -17,7 +17,8 @@ Result<void> inspect_cluster(ScenarioContext& context, ScenarioReport& report) {
   };
   const SharedArray<Facts> facts;
   RETURN_IF_ERROR(context.run_clients(1, [&](LoadClient& client, uint32_t) -> Result<void> {
-    ASSIGN_OR_RETURN(const proto::ClusterStatusReply status, client.get_cluster_status());
+    ASSIGN_OR_RETURN(const proto::ClusterStatusReply status,
+                     client.get_library().get_cluster_status());
     std::set<uint32_t> server_ids;
     for (const proto::ShardStatus& shard : status.shards()) {
       server_ids.insert(shard.healthy_server_ids().begin(), shard.healthy_server_ids().end());
@@ -39,7 +40,7 @@ Result<void> check_file_system(const ScenarioContext& context, ScenarioReport& r
   const Stopwatch check;
   const SharedArray<uint64_t> object_count;
   RETURN_IF_ERROR(context.run_clients(1, [&](LoadClient& client, uint32_t) -> Result<void> {
-    ASSIGN_OR_RETURN(const CheckReport findings, client.check_file_system());
+    ASSIGN_OR_RETURN(const CheckReport findings, client.get_library().check_file_system());
     if (!findings.defects.empty()) {
       return make_error(std::errc::bad_message, "fsck found defects: {}", findings.defects);
     }
@@ -62,7 +63,7 @@ Result<void> ScenarioContext::run_client(uint32_t index, const ClientBody& body,
   ASSIGN_OR_RETURN(const auto client,
                    LoadClient::connect_to_cluster(cluster, index, client_options));
   RETURN_IF_ERROR(body(*client, index));
-  return client->shut_down();
+  return client->get_library().shut_down();
 }
 
 Result<void> ScenarioContext::start_clients(WorkerGroup& workers, uint32_t count,

@@ -50,7 +50,7 @@ Result<void> run_shared_directory(const ScenarioContext& context, ScenarioReport
   const SharedArray<uint64_t> file_counts(client_count);
   WorkerGroup writers(context.machines);
   const auto write_files = [&](LoadClient& client, uint32_t index) -> Result<void> {
-    RETURN_IF_ERROR(client.wait_for_session());
+    RETURN_IF_ERROR(client.access_root());
     writers.finish_phase();
     uint64_t& count = file_counts[index];
     for (const Stopwatch run; count < options.operation_count.value_or(kDefaultFileCount) &&
