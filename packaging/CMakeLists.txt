@@ -14,6 +14,7 @@ foreach(type fuse.epochfs fuseblk.epochfs)
 endforeach()
 install(FILES epochfs-edge.service epochfs-server.service DESTINATION lib/systemd/system)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME epochfs)
+install(FILES alerts.yml DESTINATION share/epochfs)
 install(FILES ${manual} DESTINATION share/man/man1)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/epochfs)
 

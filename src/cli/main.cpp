@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/command.h"
+#include "monitor/log_format.h"
 
 namespace epochfs {
 namespace {
@@ -13,7 +14,14 @@ constexpr int kUsageErrorStatus = 2;
 
 void configure_logging(CLI::App& app) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("epochfs"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  const auto set_format = [](const std::string& name) {
+    spdlog::set_formatter(make_log_formatter(name == "json" ? LogFormat::kJson : LogFormat::kText));
+  };
+  set_format("text");
+  app.add_option_function<std::string>("--log-format", set_format, "Form of each line of the log")
+      ->check(CLI::IsMember({"text", "json"}))
+      ->default_str("text")
+      ->envname("EPOCHFS_LOG_FORMAT");
   const auto set_level = [](const std::string& level) {
     spdlog::set_level(spdlog::level::from_str(level));
   };
@@ -44,7 +52,7 @@ int run_program(int argument_count, char** arguments) {
   CLI::App app("A write-back network file system for builds far from their servers.", "epochfs");
   app.set_version_flag("--version", "epochfs " EPOCHFS_VERSION);
   app.require_subcommand(0, 1);
-  app.fallthrough();  // Accepts --log-level after the subcommand too.
+  app.fallthrough();  // Accepts the log options after the subcommand too.
   app.failure_message([](const CLI::App* /*app*/, const CLI::Error& error) {
     return fmt::format("epochfs: {} (see --help)\n", error.what());
   });

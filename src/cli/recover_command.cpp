@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "fuse/control_socket.h"
-#include "fuse/status_report.h"
+#include "fuse/status_text.h"
 
 namespace epochfs {
 namespace {

@@ -1,8 +1,10 @@
+#include <absl/strings/escaping.h>
+
 #include <memory>
 
 #include "cli/command.h"
 #include "fuse/control_socket.h"
-#include "fuse/status_report.h"
+#include "fuse/status_text.h"
 
 namespace epochfs {
 namespace {
@@ -14,7 +16,12 @@ struct StatusArguments {
 
 Result<void> print_status(const StatusArguments& arguments) {
   ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(arguments.path));
-  ASSIGN_OR_RETURN(const nlohmann::json status, send_control_request(mount, "status"));
+  ASSIGN_OR_RETURN(const std::vector<MountEntry> table, read_mount_table());
+  ASSIGN_OR_RETURN(const std::filesystem::path path, resolve_path(table, arguments.path));
+  const std::filesystem::path relative_path = path.lexically_relative(mount.mount_path);
+  ASSIGN_OR_RETURN(
+      const nlohmann::json status,
+      send_control_request(mount, "status", {{"path", absl::CEscape(relative_path.string())}}));
   fmt::print("{}", arguments.is_json ? status.dump() + '\n' : format_status(status));
   return {};
 }
@@ -23,7 +30,8 @@ Result<void> print_status(const StatusArguments& arguments) {
 
 void add_status_command(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand(
-      "status", "Show a mount's session, unsaved work and waits, and the health of the cluster");
+      "status",
+      "Show a mount's unsaved work and waits, who holds a path, and the cluster's health");
   const auto arguments = std::make_shared<StatusArguments>();
   command->add_option("path", arguments->path, "A path in the mount")
       ->type_name("PATH")

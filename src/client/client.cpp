@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/lifetime.h"
 #include "client/check/check_runner.h"
+#include "client/inspect/inspector.h"
 #include "client/link/cluster_status_query.h"
 #include "client/session_life_cycle.h"
 
@@ -19,7 +20,8 @@ class SessionClient final : public Client {
       : runtime_(runtime),
         sessions_(runtime, std::move(options), std::move(callbacks), std::move(disk_cache),
                   references_),
-        checks_(runtime) {}
+        checks_(runtime),
+        inspector_(runtime, sessions_) {}
 
   OperationId run_operation(Attempt attempt) override {
     return sessions_.get_operations().run_operation(std::move(attempt));
@@ -83,8 +85,13 @@ class SessionClient final : public Client {
   void get_cluster_status(
       std::function<void(Result<proto::ClusterStatusReply>)> on_reply) override {
     const Session* session = sessions_.get_session();
-    query_cluster_status(runtime_, session != nullptr ? session->link.get() : nullptr,
+    query_cluster_status(runtime_, session != nullptr ? session->link.get() : nullptr, std::nullopt,
                          lifetime_.guard_callback(std::move(on_reply)));
+  }
+
+  void inspect_activity(const std::vector<std::string>& path_names,
+                        std::function<void(Inspection)> on_done) override {
+    inspector_.start_inspection(path_names, std::move(on_done));
   }
 
   void check_file_system(std::function<void(Result<CheckReport>)> on_done) override {
@@ -100,6 +107,7 @@ class SessionClient final : public Client {
   ReferenceTable references_;
   SessionLifeCycle sessions_;
   CheckRunner checks_;
+  Inspector inspector_;
   Lifetime lifetime_;
 };
 

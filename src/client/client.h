@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "client/check/check_report.h"
 #include "client/client_status.h"
+#include "client/inspect/inspection.h"
 #include "client/operation.h"
 #include "model/key.h"
 #include "runtime/runtime.h"
@@ -103,6 +104,10 @@ class Client {
   // Fails if the coordinator does not answer within a few seconds.
   virtual void get_cluster_status(
       std::function<void(Result<proto::ClusterStatusReply>)> on_reply) = 0;
+  // Reports what is unsaved and what waits, and who holds the object that `path_names` lead to from
+  // the root. Takes no lease, so it answers while calls on that path wait.
+  virtual void inspect_activity(const std::vector<std::string>& path_names,
+                                std::function<void(Inspection)> on_done) = 0;
 
   // Checks the committed state of all shards. Needs a session and a credential that may act as
   // root.

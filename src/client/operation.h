@@ -89,6 +89,7 @@ struct AllocationOptions {
 struct SpaceUsage {
   Space capacity;
   Space used;
+  bool is_disk_full = false;  // A server of the home shard accepts no new data.
 };
 
 // The file system calls available to one attempt; see Client::run_operation. Calls never block, and

@@ -208,7 +208,8 @@ void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {
         struct statvfs result{};
         result.f_bsize = result.f_frsize = kStatfsBlockBytes;
         result.f_blocks = usage.capacity.bytes / kStatfsBlockBytes;
-        result.f_bfree = result.f_bavail = free_space.bytes / kStatfsBlockBytes;
+        result.f_bfree = free_space.bytes / kStatfsBlockBytes;
+        result.f_bavail = usage.is_disk_full ? 0 : result.f_bfree;
         result.f_files = usage.capacity.inodes;
         result.f_ffree = result.f_favail = free_space.inodes;
         result.f_namemax = kMaxNameBytes;

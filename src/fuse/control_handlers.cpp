@@ -1,5 +1,7 @@
 #include "fuse/control_handlers.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
@@ -22,13 +24,26 @@ void handle_flush(FuseAdapter& adapter, const ControlRequest& /*request*/,
   });
 }
 
+// Returns the names of a C-escaped path. Other users could learn which names exist, so get none.
+std::vector<std::string> decode_path_argument(const ControlRequest& request) {
+  const auto argument = request.arguments.find("path");
+  std::string path;
+  if (!request.is_from_owner || argument == request.arguments.end() || !argument->is_string() ||
+      !absl::CUnescape(argument->get<std::string>(), &path) || path == ".") {
+    return {};
+  }
+  return absl::StrSplit(path, '/', absl::SkipEmpty());
+}
+
 // The client's part is read first, so that it describes the time of the request.
 void handle_status(FuseAdapter& adapter, const ControlRequest& request,
                    ControlReplyCallback on_reply) {
-  adapter.get_client().get_cluster_status(
-      [&adapter, status = adapter.get_client().get_status(), is_from_owner = request.is_from_owner,
-       on_reply = std::move(on_reply)](const Result<proto::ClusterStatusReply>& cluster) {
-        json report = encode_status(status, cluster, /*includes_paths=*/is_from_owner);
+  const std::vector<std::string> names = decode_path_argument(request);
+  adapter.get_client().inspect_activity(
+      names, [&adapter, names, status = adapter.get_client().get_status(),
+              is_from_owner = request.is_from_owner,
+              on_reply = std::move(on_reply)](const Inspection& inspection) {
+        json report = encode_status(status, inspection, names, /*includes_paths=*/is_from_owner);
         report["kernel"] = {{"inode_count", adapter.get_cache().get_inode_count()},
                             {"name_count", adapter.get_cache().get_name_count()},
                             {"request_counts", adapter.get_channel().get_request_counts()}};

@@ -59,6 +59,7 @@ class Participant {
   virtual void end_session(SessionId session_id) = 0;
 
   [[nodiscard]] virtual std::vector<proto::Blocker> list_blockers() const = 0;
+  [[nodiscard]] virtual proto::PathReport report_path(const proto::PathQuery& query) const = 0;
 };
 
 // `context` and `ledger` must outlive the result.

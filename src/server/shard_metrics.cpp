@@ -57,6 +57,8 @@ void add_shard_metrics(const ShardNode& node, ShardId shard_id, MetricList& list
   if (status) {
     list.add_metric("shard_healthy_replicas", "Replicas that answer and have caught up.",
                     status->healthy_server_ids_size(), labels);
+    list.add_metric("shard_replicas", "Replicas that the shard should have.",
+                    status->replica_count(), labels);
     add_session_metrics(*status, labels, list);
     add_wait_metrics(*status, labels, list);
     add_space_metrics(*status, labels, list);

@@ -152,7 +152,7 @@ def test_repeated_import_replaces_only_what_differs(shared_cluster, source, dest
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT])
 def test_interrupted_import_resumes(start_cluster, source, signal_number):
-    cluster = start_cluster(servers=1, edges=0, mounts=1, rtt="0ms", lease="3s")
+    cluster = start_cluster(servers=1, edges=0, rtt="0ms", lease="3s")
     create_files(source, directory_count=20, file_count=20)
     (source / "d7/large").write_bytes(os.urandom(MIB) * 40)
     (source / "d7/large").chmod(0o600)
@@ -160,7 +160,7 @@ def test_interrupted_import_resumes(start_cluster, source, signal_number):
     arguments = get_import_arguments(cluster, source, "copy")
 
     with subprocess.Popen([EPOCHFS, *arguments], stderr=subprocess.PIPE) as process:
-        wait_until(lambda: process.poll() is not None or (copy / "d7").exists())
+        wait_until(lambda: process.poll() is not None or (cluster.mounts[1] / "copy/d7").exists())
         process.send_signal(signal_number)
     import_tree(cluster, source, "copy")
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "fuse/status_text.h"
+
 namespace epochfs {
 namespace {
 
@@ -28,24 +30,36 @@ TEST(StatusReport, NamesUnsavedWorkAndBlockers) {
   }
   const nlohmann::json status = encode_status(
       {.session_id = 5, .accepted_sequence = 10, .saved_sequence = 7, .committed_sequence = 2},
-      cluster, true);
-  EXPECT_EQ(status["blockers"].size(), 1);
+      {.cluster = cluster,
+       .unsaved_object_count = 1,
+       .unsaved_paths = {"new\n"},
+       .wait_counts = {{WaitReason::kLease, 2}},
+       .blocked_paths = {{45, "a/b"}}},
+      {}, true);
   const std::string text = format_status(status);
   EXPECT_THAT(text, HasSubstr("3 unsaved, 5 saved on the edges only, 2 committed"));
-  EXPECT_THAT(text, HasSubstr("inode 45 is held by client \"builder\""));
+  EXPECT_THAT(text, HasSubstr(R"("new\n")"));
+  EXPECT_THAT(text, HasSubstr("2 calls for a lease"));
+  EXPECT_THAT(
+      text,
+      HasSubstr(R"(this mount waits for client "builder" (session 8, unknown) to release "a/b")"));
+  EXPECT_THAT(text, HasSubstr("(session 6, unknown) waits for client \"builder\""));
+  EXPECT_THAT(text, HasSubstr("to release inode 46"));
   EXPECT_THAT(text, HasSubstr("no leader answers"));
 }
 
 TEST(StatusReport, EscapesDiscardedPaths) {
-  const nlohmann::json status = encode_status(make_status_with_discard(),
-                                              make_error(std::errc::timed_out, "no answer"), true);
+  const nlohmann::json status =
+      encode_status(make_status_with_discard(),
+                    {.cluster = make_error(std::errc::timed_out, "no answer")}, {}, true);
   EXPECT_EQ(status["discarded"]["paths"], nlohmann::json::array({"a\\n\\377"}));
   EXPECT_THAT(format_status(status), HasSubstr("epochfs recover"));
 }
 
-TEST(StatusReport, HidesDiscardedPathsFromOtherUsers) {
+TEST(StatusReport, HidesPathsFromOtherUsers) {
   const nlohmann::json status =
-      encode_status(make_status_with_discard(), proto::ClusterStatusReply(), false);
+      encode_status(make_status_with_discard(), {.unsaved_paths = {"secret"}}, {}, false);
+  EXPECT_EQ(status["unsaved"]["paths"].size(), 0);
   EXPECT_EQ(status["discarded"]["paths"].size(), 0);
   EXPECT_EQ(status["discarded"]["omitted_path_count"], 4);
 }

@@ -170,6 +170,27 @@ TEST_F(Confidentiality, ALookupThatRacesWithAnUnlinkIsNotDenied) {
   }
 }
 
+TEST_F(Confidentiality, StatusFollowsNoNameForARestrictedCredential) {
+  commit_directory(0, "/private", 0700);
+  commit_file(0, "/private/file", 0644);
+  TestClient& user = add_user();
+  ASSERT_OK(user.get_attributes("/"));
+  proto::Message request;
+  proto::PathQuery& query = *request.mutable_cluster_status_request()->mutable_path_query();
+  query.set_inode_id(kRootInodeId);
+  query.add_names("private");
+  query.add_names("file");
+  const auto count_resolved_names = [&](TestClient& client) {
+    return send_request(client, 2, request)
+        .cluster_status_reply()
+        .shards(0)
+        .path_report()
+        .resolved_name_count();
+  };
+  EXPECT_EQ(count_resolved_names(*administrators[2]), 2);
+  EXPECT_EQ(count_resolved_names(user), 0);
+}
+
 TEST_F(Confidentiality, StatusOmitsTheBlockersOfOtherCredentials) {
   commit_directory(0, "/private", 0700);
   commit_file(0, "/private/file", 0644);

@@ -14,6 +14,7 @@ constexpr Duration kClusterStatusTimeout = std::chrono::seconds(5);
 }  // namespace
 
 void query_cluster_status(Runtime& runtime, ShardLink* link,
+                          const std::optional<proto::PathQuery>& path_query,
                           std::function<void(Result<proto::ClusterStatusReply>)> on_reply) {
   // The reply and the timeout race; the first one takes the callback.
   auto complete = [callback = std::make_shared<decltype(on_reply)>(std::move(on_reply))](
@@ -30,6 +31,9 @@ void query_cluster_status(Runtime& runtime, ShardLink* link,
   }
   proto::Message request;
   request.mutable_cluster_status_request()->set_include_waiters(true);
+  if (path_query) {
+    *request.mutable_cluster_status_request()->mutable_path_query() = *path_query;
+  }
   link->send_request(
       std::move(request), Channel::kControl, [complete](const proto::Message& reply) {
         complete(reply.has_cluster_status_reply()

@@ -1,14 +1,29 @@
 #include "client/link/usage_cache.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
+#include "base/probe.h"
 #include "client/link/reply_error.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kReportTimeout = std::chrono::seconds(1);
+
+bool is_complete(const proto::ClusterStatusReply& cluster) {
+  return std::ranges::all_of(cluster.shards(), &proto::ShardStatus::has_leader_server_id);
+}
+
+SpaceUsage sum_usage(const proto::ClusterStatusReply& cluster, ShardId home_shard_id) {
+  SpaceUsage usage{.capacity = decode_space(cluster.capacity())};
+  for (const proto::ShardStatus& shard : cluster.shards()) {
+    usage.used += decode_space(shard.used());
+    usage.is_disk_full |= shard.shard_id() == home_shard_id && shard.is_disk_full();
+  }
+  return usage;
+}
 
 }  // namespace
 
@@ -23,25 +38,31 @@ SharedOutcome UsageCache::request_usage(Sequence committed_sequence) {
     return request_;
   }
   request_ = std::make_shared<RequestOutcome>();
+  send_request(committed_sequence);
+  return request_;
+}
+
+// The coordinator waits for a silent shard before it answers, which paces the repetitions.
+void UsageCache::send_request(Sequence committed_sequence) {
   proto::Message message;
   message.mutable_cluster_status_request();
-  context_.link.send_request(
-      std::move(message), Channel::kControl,
-      [this, committed_sequence](const proto::Message& reply) {
-        request_->is_finished = true;
-        if (reply.has_cluster_status_reply()) {
-          usage_ = {.capacity = decode_space(reply.cluster_status_reply().capacity())};
-          for (const proto::ShardStatus& shard : reply.cluster_status_reply().shards()) {
-            usage_.used += decode_space(shard.used());
-          }
-          report_time_ = context_.runtime.get_time();
-          report_sequence_ = committed_sequence;
-        } else {
-          request_->error = get_reply_error(reply);
-        }
-        context_.retry_operations();
-      });
-  return request_;
+  context_.link.send_request(std::move(message), Channel::kControl,
+                             [this, committed_sequence](const proto::Message& reply) {
+                               if (!reply.has_cluster_status_reply()) {
+                                 request_->error = get_reply_error(reply);
+                               } else if (is_complete(reply.cluster_status_reply())) {
+                                 usage_ = sum_usage(reply.cluster_status_reply(),
+                                                    get_shard_id(context_.session_id));
+                                 report_time_ = context_.runtime.get_time();
+                                 report_sequence_ = committed_sequence;
+                               } else {
+                                 PROBE("client.usage_incomplete");
+                                 send_request(committed_sequence);
+                                 return;
+                               }
+                               request_->is_finished = true;
+                               context_.retry_operations();
+                             });
 }
 
 }  // namespace epochfs

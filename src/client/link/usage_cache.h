@@ -16,10 +16,12 @@ class UsageCache {
   // Returns the report if it is recent, and no older than the commit of `sequence`.
   [[nodiscard]] std::optional<SpaceUsage> get_recent_usage(Sequence sequence) const;
   [[nodiscard]] const SpaceUsage& get_usage() const { return usage_; }
-  // Returns the request to wait for.
+  // Returns the request to wait for, which finishes once every shard has answered.
   SharedOutcome request_usage(Sequence committed_sequence);
 
  private:
+  void send_request(Sequence committed_sequence);
+
   SessionContext& context_;
   SpaceUsage usage_;
   std::optional<TimePoint> report_time_;

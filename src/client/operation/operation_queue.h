@@ -30,6 +30,11 @@ class OperationQueue {
   [[nodiscard]] uint64_t get_miss_count() const { return miss_count_; }
   // Returns the time during which at least one operation waited for a lease or file data.
   [[nodiscard]] Duration get_miss_duration() const;
+  void visit_states(const std::function<void(const OperationState&)>& visitor) const {
+    for (const auto& [operation_id, operation] : operations_) {
+      visitor(operation.state);
+    }
+  }
 
  private:
   struct WaitingOperation {

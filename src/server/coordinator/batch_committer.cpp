@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/metrics.h"
 #include "base/probe.h"
 #include "server/coordinator/flow_control.h"
 
@@ -162,6 +163,10 @@ Result<void> BatchCommitter::validate_and_apply_home_part() {
   for (auto& [shard_id, part] : parts_) {
     outbox_.add_part(shard_id, std::move(part));
   }
+  COUNT_METRIC("committed_batches_total", "Batches that this server committed as a coordinator.",
+               1);
+  COUNT_METRIC("committed_mutations_total", "Mutations in those batches, before folding.",
+               last_sequence_ - session_.get_committed_sequence());
   session_.record.mutable_state()->set_committed_sequence(last_sequence_);
   session_.store_record();
   return {};

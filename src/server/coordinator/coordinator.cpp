@@ -229,9 +229,12 @@ void Coordinator::assign_home_shard(const Requester& requester) {
   requester.send_reply(std::move(reply));
 }
 
-void Coordinator::start_status_query(const proto::ClusterStatusRequest& request,
+void Coordinator::start_status_query(proto::ClusterStatusRequest request,
                                      const proto::Credential& credential,
                                      const Requester& requester) {
+  if (request.has_path_query() && !credential.may_act_as_root()) {
+    request.mutable_path_query()->clear_names();
+  }
   const auto is_waiter_visible = [this, credential](SessionId waiter_id) {
     const auto session = sessions_.find(waiter_id);
     return credential.may_act_as_root() ||

@@ -43,8 +43,8 @@ class Coordinator {
                                        const proto::Credential& credential,
                                        const Requester& requester);
   void assign_home_shard(const Requester& requester);
-  void start_status_query(const proto::ClusterStatusRequest& request,
-                          const proto::Credential& credential, const Requester& requester);
+  void start_status_query(proto::ClusterStatusRequest request, const proto::Credential& credential,
+                          const Requester& requester);
   void expire_revoked_sessions();
   void add_session(proto::SessionRecord record);
   void replace_session_with_outcome(SessionId session_id);

@@ -48,6 +48,7 @@ void LeaderTerm::handle_peer_message(proto::PeerRequest request, const Requester
 
 void LeaderTerm::report_server_limits(const std::vector<uint64_t>& capacity_bytes,
                                       uint64_t disk_headroom_bytes) {
+  is_disk_full_ = disk_headroom_bytes == 0;
   ledger_->report_server_limits(capacity_bytes, disk_headroom_bytes);
 }
 
@@ -118,6 +119,13 @@ proto::ShardStatus LeaderTerm::get_status(const proto::ClusterStatusRequest& req
   *status.mutable_granted() = encode_space(ledger_->get_granted_space());
   if (space_pool_ != nullptr) {
     *status.mutable_cluster_capacity() = encode_space(space_pool_->get_capacity());
+  }
+  status.set_replica_count(
+      get_cluster_map().shards(static_cast<int>(options_.shard_id)).server_ids_size());
+  status.set_is_disk_full(is_disk_full_);
+  if (request.has_path_query() &&
+      epochfs::get_shard_id(request.path_query().inode_id()) == options_.shard_id) {
+    *status.mutable_path_report() = participant_->report_path(request.path_query());
   }
   if (request.include_waiters()) {
     for (proto::Blocker& blocker : participant_->list_blockers()) {

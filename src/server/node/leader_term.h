@@ -59,6 +59,7 @@ class LeaderTerm final : public LeaderContext {
   Replica& replica_;
   const ShardNodeOptions& options_;
   const uint64_t term_;
+  bool is_disk_full_ = false;
   GroupCommit group_commit_;
   PeerCaller peer_caller_;
   PeerFence peer_fence_;

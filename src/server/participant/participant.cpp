@@ -8,6 +8,7 @@
 #include "server/participant/lease_service.h"
 #include "server/participant/part_applier.h"
 #include "server/participant/part_validator.h"
+#include "server/participant/path_report.h"
 #include "server/participant/request_form.h"
 #include "server/participant/session_progress.h"
 
@@ -130,6 +131,10 @@ class ShardParticipant final : public Participant {
 
   [[nodiscard]] std::vector<proto::Blocker> list_blockers() const override {
     return leases_.list_blockers();
+  }
+
+  [[nodiscard]] proto::PathReport report_path(const proto::PathQuery& query) const override {
+    return make_path_report(tables_, query);
   }
 
  private:

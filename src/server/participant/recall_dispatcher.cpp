@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/metrics.h"
 #include "base/probe.h"
 
 namespace epochfs {
@@ -30,6 +31,7 @@ RecallDispatcher::RecallDispatcher(ShardContext& context,
 void RecallDispatcher::start_recall(SessionId holder_id, LeaseLimits limits,
                                     const RecallOrigin& origin,
                                     const proto::Speculation* speculation) {
+  COUNT_METRIC("recalls_total", "Lease recalls started.", 1);
   Holder& holder = holders_[holder_id];
   holder.add_coverage(limits, 1);
   const uint64_t generation = take_generation();

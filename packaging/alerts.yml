@@ -1,0 +1,69 @@
+# Prometheus alert rules. They expect one scrape job per cluster, and change no label of it.
+# /usr/share/doc/epochfs/operations.md has the procedures that the descriptions name.
+groups:
+  - name: epochfs
+    rules:
+      # The range keeps the alert firing when all replicas of the shard are down.
+      - alert: EpochfsQuorumLost
+        expr: |
+          group by (job, shard) (present_over_time(epochfs_shard_leader[1d]))
+            unless on (job, shard) epochfs_shard_leader == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} has no leader
+          description: Calls that need the shard wait. See "Lost server".
+
+      - alert: EpochfsReplicaMissing
+        expr: epochfs_shard_healthy_replicas < epochfs_shard_replicas
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} has only {{ $value }} healthy replicas
+          description: The shard tolerates fewer further failures. See "Lost server".
+
+      # The second term covers a discard that was acknowledged between two scrapes.
+      - alert: EpochfsEpochsDiscarded
+        expr: |
+          epochfs_mount_discarded_epochs > 0 or increase(epochfs_mount_discards_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Mount {{ $labels.instance }} has lost unsaved changes
+          description: Its changes fail until `epochfs recover`. See "Discarded epochs".
+
+      # An unreachable holder normally delays a request for one lease period, by default 20 s.
+      - alert: EpochfsRecallStuck
+        expr: epochfs_shard_longest_lease_wait_seconds > 60
+        labels: {severity: critical}
+        annotations:
+          summary: A request on shard {{ $labels.shard }} has waited over a minute for a lease
+          description: '`epochfs status` names the holder. See "Cut office".'
+
+      - alert: EpochfsEdgeUnreachable
+        expr: epochfs_mount_connected_edges < epochfs_mount_edges and epochfs_mount_lease_valid == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Mount {{ $labels.instance }} reaches only {{ $value }} edges
+          description: Without a majority, saves wait for the datacenter. See "Lost edge".
+
+      - alert: EpochfsSpaceLow
+        expr: |
+          sum by (job) (max by (job, shard) (epochfs_shard_used_bytes))
+            > 0.8 * max by (job) (epochfs_capacity_bytes)
+          or sum by (job) (max by (job, shard) (epochfs_shard_used_inodes))
+            > 0.8 * max by (job) (epochfs_capacity_inodes)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The file system is over 80% full
+          description: Writes will fail with ENOSPC. See "Full disk".
+
+      - alert: EpochfsDiskLow
+        expr: |
+          epochfs_disk_free_bytes < 0.1 * epochfs_disk_limit_bytes or epochfs_disk_headroom_bytes == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is nearly full
+          description: One full server makes the writes to its shards fail. See "Full disk".

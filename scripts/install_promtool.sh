@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Provides build/promtool, which tests the alert rules, unless promtool is installed. It only
+# unpacks Debian's package, because an installation would start a Prometheus server.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+if command -v promtool >/dev/null || [[ -x build/promtool ]]; then
+  exit 0
+fi
+directory=$(mktemp --directory)
+trap 'rm -r "$directory"' EXIT
+(cd "$directory" && apt-get --quiet download prometheus && dpkg-deb --extract ./*.deb .)
+install -D "$directory/usr/bin/promtool" build/promtool

@@ -1,0 +1,52 @@
+#include "server/participant/path_report.h"
+
+#include <map>
+
+#include "model/name.h"
+
+namespace epochfs {
+namespace {
+
+// No session has this id, so every lease of a sufficient mode conflicts with it.
+constexpr SessionId kNoSessionId = 0;
+
+void add_holders(const LeaseIntervalTable& leases, proto::PathReport& report) {
+  const KeyRange range = make_object_range(report.inode_id());
+  std::map<SessionId, bool> is_writer_by_session;
+  leases.visit_conflicts(kNoSessionId, range, proto::LEASE_MODE_EXCLUSIVE,
+                         [&](SessionId holder_id, const KeyRange&) {
+                           is_writer_by_session.emplace(holder_id, false);
+                         });
+  leases.visit_conflicts(
+      kNoSessionId, range, proto::LEASE_MODE_SHARED,
+      [&](SessionId holder_id, const KeyRange&) { is_writer_by_session[holder_id] = true; });
+  for (const auto& [session_id, is_writer] : is_writer_by_session) {
+    proto::LeaseHolder& holder = *report.add_holders();
+    holder.set_session_id(session_id);
+    holder.set_is_writer(is_writer);
+  }
+}
+
+}  // namespace
+
+proto::PathReport make_path_report(const ShardTables& tables, const proto::PathQuery& query) {
+  const ShardId shard_id = get_shard_id(query.inode_id());
+  proto::PathReport report;
+  report.set_inode_id(query.inode_id());
+  for (const std::string& name : query.names()) {
+    const InodeId child_id =
+        validate_name(name) ? tables.objects.find_entry(report.inode_id(), name).inode_id : 0;
+    if (child_id == 0) {
+      break;
+    }
+    report.set_inode_id(child_id);
+    report.set_resolved_name_count(report.resolved_name_count() + 1);
+    if (get_shard_id(child_id) != shard_id) {
+      return report;
+    }
+  }
+  add_holders(tables.leases.get_table(), report);
+  return report;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,1 @@
+epochfs_add_test(monitor epochfs_monitor nlohmann_json::nlohmann_json)
