@@ -56,6 +56,7 @@ run_pytest() {
 
 announce_step "Installing packages"
 scripts/install_packages.sh build package sample test
+scripts/install_promtool.sh
 job_count=$(scripts/count_jobs.sh)
 # A test cluster has about ten processes, which mostly wait.
 cluster_count=$((job_count < 8 ? 2 : job_count / 4))

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "fuse/attribute_conversion.h"
+
 namespace epochfs {
 namespace {
 
@@ -16,8 +18,8 @@ std::string get_source_path(const TargetDirectory& parent, const std::string& na
 EntryImporter::EntryImporter(BlockingClient& client, ImportState& state)
     : writer_(client), state_(state), buffer_(kChunkBytes, '\0') {}
 
-Result<EntryGroup> EntryImporter::import_directory(const TargetDirectory& parent,
-                                                   const std::string& name, SourceObject source) {
+Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, const std::string& name,
+                                                   SourceObject source) {
   ASSIGN_OR_RETURN(const std::optional<TargetObject> existing, find_existing(parent, name));
   const auto target = std::make_shared<TargetDirectory>();
   target->source_path = get_source_path(parent, name);
@@ -26,11 +28,13 @@ Result<EntryGroup> EntryImporter::import_directory(const TargetDirectory& parent
   target->access_time = source.attributes.st_atim;
   target->modification_time = source.attributes.st_mtim;
   if (target->is_new) {
-    RETURN_IF_ERROR(remove_existing(parent, name, existing));
+    RETURN_IF_ERROR(prepare_name(parent, name, existing));
     ASSIGN_OR_RETURN(target->inode_id, writer_.create_object(parent.inode_id, name, source.access,
                                                              parent.is_set_group_id));
   } else {
     target->inode_id = existing->inode_id;
+    target->has_final_times =
+        existing->modification_time_ns == get_time_ns(target->modification_time);
     RETURN_IF_ERROR(writer_.replace_access(existing->inode_id, existing->access, source.access));
   }
   state_.count_entry(target->is_new);
@@ -65,7 +69,7 @@ Result<void> EntryImporter::create_links() {
 }
 
 Result<void> EntryImporter::finish_entry(TargetDirectory& directory) {
-  if (--directory.unfinished_count != 0) {
+  if (--directory.unfinished_count != 0 || directory.has_final_times) {
     return {};
   }
   return writer_.set_times(directory.inode_id, directory.access_time, directory.modification_time);
@@ -79,8 +83,9 @@ Result<std::optional<TargetObject>> EntryImporter::find_existing(const TargetDir
   return parent.is_new ? std::nullopt : writer_.find_entry(parent.inode_id, name);
 }
 
-Result<bool> EntryImporter::remove_existing(const TargetDirectory& parent, const std::string& name,
-                                            const std::optional<TargetObject>& existing) {
+Result<bool> EntryImporter::prepare_name(TargetDirectory& parent, const std::string& name,
+                                         const std::optional<TargetObject>& existing) {
+  parent.has_final_times = false;
   const Result<void> result =
       existing ? writer_.remove_entry(parent.inode_id, name, *existing) : Result<void>();
   if (!result && result.error().code == std::errc::directory_not_empty) {
@@ -92,14 +97,14 @@ Result<bool> EntryImporter::remove_existing(const TargetDirectory& parent, const
 }
 
 // A changed file is replaced and not overwritten, because it may have other names and readers.
-Result<InodeId> EntryImporter::copy_file(const TargetDirectory& parent, const std::string& name,
+Result<InodeId> EntryImporter::copy_file(TargetDirectory& parent, const std::string& name,
                                          const SourceObject& source) {
   ASSIGN_OR_RETURN(const std::optional<TargetObject> existing, find_existing(parent, name));
   if (existing && is_finished_copy(*existing, source)) {
     state_.count_entry(/*is_copied=*/false);
     return existing->inode_id;
   }
-  ASSIGN_OR_RETURN(const bool is_name_free, remove_existing(parent, name, existing));
+  ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(parent, name, existing));
   if (!is_name_free) {
     return 0;
   }
@@ -149,7 +154,7 @@ Result<void> EntryImporter::create_link(const PendingLink& link) {
     state_.count_entry(/*is_copied=*/false);
     return {};
   }
-  ASSIGN_OR_RETURN(const bool is_name_free, remove_existing(*link.parent, link.name, existing));
+  ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(*link.parent, link.name, existing));
   if (is_name_free) {
     RETURN_IF_ERROR(writer_.link_object(inode_id, link.parent->inode_id, link.name));
     state_.count_entry(/*is_copied=*/true);

@@ -19,7 +19,7 @@ class EntryImporter {
 
   // Gives directory `name`, or `parent_id` itself if `name` is empty, the owner and permissions of
   // `source`, and creates it if necessary. Returns it as a group without entries.
-  Result<EntryGroup> import_directory(const TargetDirectory& parent, const std::string& name,
+  Result<EntryGroup> import_directory(TargetDirectory& parent, const std::string& name,
                                       SourceObject source);
   // `source` is not a directory. A further name of a file waits for create_links.
   Result<void> import_file(const std::shared_ptr<TargetDirectory>& parent, const std::string& name,
@@ -39,11 +39,12 @@ class EntryImporter {
 
   Result<std::optional<TargetObject>> find_existing(const TargetDirectory& parent,
                                                     const std::string& name);
-  // Returns whether the name is free afterwards. A directory with entries stays, and is reported.
-  Result<bool> remove_existing(const TargetDirectory& parent, const std::string& name,
-                               const std::optional<TargetObject>& existing);
+  // Precedes each new entry, and removes `existing`. Returns whether the name is free: a directory
+  // with entries stays, and is reported.
+  Result<bool> prepare_name(TargetDirectory& parent, const std::string& name,
+                            const std::optional<TargetObject>& existing);
   // Returns 0 if the file was reported.
-  Result<InodeId> copy_file(const TargetDirectory& parent, const std::string& name,
+  Result<InodeId> copy_file(TargetDirectory& parent, const std::string& name,
                             const SourceObject& source);
   // Returns the error of the source, if any.
   Result<std::optional<Error>> copy_data(InodeId inode_id, const SourceObject& source);

@@ -81,7 +81,8 @@ class TreeImport {
     const auto& addresses = options_.cluster_map.server_addresses();
     for (uint32_t index = 0; index < sessions_.size(); ++index) {
       ImportSession& session = sessions_[index];
-      // No later mutation cancels an earlier one, so there is nothing to fold.
+      // No later mutation cancels an earlier one, so there is nothing to fold. A prefetched
+      // tree would mostly belong to other sessions.
       ASSIGN_OR_RETURN(
           session.client,
           BlockingClient::create(network_.create_runtime(index),
@@ -89,6 +90,7 @@ class TreeImport {
                                   .client_name = fmt::format("import-{}", index),
                                   .home_shard_id = index % options_.cluster_map.shards_size(),
                                   .memory_limit_bytes = kSessionMemoryBytes,
+                                  .prefetches_trees = false,
                                   .fold_duration = Duration::zero()}));
       session.importer = std::make_unique<EntryImporter>(*session.client, state_);
     }
@@ -129,8 +131,8 @@ class TreeImport {
     ASSIGN_OR_RETURN(const InodeId inode_id,
                      prepare_destination(TargetWriter(*session.client), options_.destination_path,
                                          source.access));
-    return session.importer->import_directory(
-        {.inode_id = inode_id, .source_path = options_.source_path}, "", std::move(source));
+    TargetDirectory destination{.inode_id = inode_id, .source_path = options_.source_path};
+    return session.importer->import_directory(destination, "", std::move(source));
   }
 
   // Runs `function` for each session index, concurrently. Returns the first error.

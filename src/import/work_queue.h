@@ -22,6 +22,8 @@ struct TargetDirectory {
   bool is_set_group_id = false;
   timespec access_time{};
   timespec modification_time{};
+  // An earlier import has set the times, and no entry has changed since.
+  std::atomic<bool> has_final_times = false;
   // The listing and the postponed entries. Whoever finishes the last one sets the times.
   std::atomic<size_t> unfinished_count = 1;
 };
