@@ -58,7 +58,13 @@ def test_hot_recall_serves_every_waiter(flags):
 
 def test_memory_pressure_stays_within_the_limit():
     report = run_scenario(
-        "memory-pressure", "--operations", 600_000, "--memory-limit", "96MiB", "--bandwidth", "1Gbit"
+        "memory-pressure",
+        "--operations",
+        600_000,
+        "--memory-limit",
+        "96MiB",
+        "--bandwidth",
+        "1Gbit",
     )
     assert report["memory_limit_bytes"] == 96 << 20
     assert report["peak_rss_bytes"] <= 96 << 20 < report["unlimited_peak_rss_bytes"]
