@@ -79,6 +79,17 @@ TEST(Scale, ConcurrentReadsAndWritesMatchAStringWhileBothCachesOverflow) {
   }
 }
 
+TEST(Scale, EachOfManyWritersOnAnEmptyFileSystemKeepsAGrant) {
+  SimulatedCluster cluster({.capacity_bytes = 128 * kMiB});
+  std::vector<TestClient*> writers;
+  for (int index = 0; index < 60; ++index) {
+    writers.push_back(&add_writer(cluster, fmt::format("/{}", index)));
+  }
+  for (const TestClient* writer : writers) {
+    EXPECT_GE(writer->get_status().unused_grant.bytes, 16 * kKiB) << writer->get_address();
+  }
+}
+
 TEST(Scale, LeasesOnDeletedFilesDoNotAccumulate) {
   constexpr int kFileCount = 700;
   SimulatedCluster cluster;

@@ -108,9 +108,17 @@ Space ShardLedger::get_speculative_space(const Waiter& waiter) const {
   if (reclaimer_.has_requests()) {
     return {};
   }
+  // With equal shares, the sessions of all shards together leave about half of the space. Otherwise
+  // the first ones would take it all, and each later request would recall their grants.
+  const uint64_t share_count = (accounts_.get_grants().size() + waiters_.size()) *
+                               static_cast<uint64_t>(context_.get_cluster_map().shards_size());
+  const Space obtainable = get_obtainable_space();
+  const Space share{obtainable.bytes / std::max<uint64_t>(share_count, 1),
+                    obtainable.inodes / std::max<uint64_t>(share_count, 1)};
+  const Space desired_total = get_minimum(waiter.desired_total, waiter.required_total + share);
   const Space base_total =
       get_maximum(waiter.required_total, accounts_.get_grant(waiter.session_id).granted_total);
-  return get_minimum(waiter.desired_total - base_total, kMaxSpeculativeSpace);
+  return get_minimum(desired_total - base_total, kMaxSpeculativeSpace);
 }
 
 Space ShardLedger::get_grantable_disk_space() const {
