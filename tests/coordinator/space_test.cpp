@@ -106,6 +106,16 @@ TEST_F(SpaceTest, ConcurrentRequestsOnAllShardsShareTheCapacityExactly) {
   EXPECT_EQ(granted_bytes, 250 * kMiB);
 }
 
+TEST_F(SpaceTest, EarlySessionsLeaveSpeculativeSpaceForLaterOnes) {
+  for (int index = 0; index < 40; ++index) {
+    WireSession& session = add_session(1);
+    for (int repetition = 0; repetition < 3; ++repetition) {
+      session.request_space(1, {}, kWindow);
+    }
+    EXPECT_GE(session.get_unused_grant(1).bytes, 512 * kKiB) << "index=" << index;
+  }
+}
+
 TEST_F(SpaceTest, RepeatedRequestGrantsNothingMore) {
   WireSession& session = add_session(1);
   EXPECT_EQ(session.request_space(1, make_bytes(1), make_bytes(8)), make_bytes(8));

@@ -9,6 +9,7 @@
 namespace epochfs {
 namespace {
 
+constexpr Space kMinWindow{kMiB, 256};
 constexpr Space kMaxWindow{512 * kMiB, 262144};
 
 }  // namespace
@@ -71,6 +72,11 @@ SharedOutcome SpaceGrants::request_space(ShardId shard_id, const Space& cost,
             get_maximum(updated.granted_total, decode_space(reply->space().granted_total()));
         updated.may_top_up = total != updated.granted_total || total.covers(desired_total);
         updated.granted_total = total;
+        if (!total.covers(desired_total)) {
+          const Space half{updated.window.bytes / 2, updated.window.inodes / 2};
+          updated.window = get_minimum(
+              updated.window, get_maximum(get_maximum(half, kMinWindow), total - required_total));
+        }
         if (!total.covers(required_total)) {
           outcome->error = {std::errc::no_space_on_device,
                             fmt::format("shard_id={} has no free space", shard_id)};

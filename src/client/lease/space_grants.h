@@ -34,7 +34,8 @@ class SpaceGrants {
   struct Grant {
     Space granted_total;
     Space charged_total;
-    // How far ahead to ask. It grows when a writer has to wait.
+    // How far ahead to ask. It grows when a writer has to wait, and shrinks when a shard grants
+    // less.
     Space window{16 * kMiB, 16384};
     // False while space is scarce, so that the session holds no more than it needs.
     bool may_top_up = false;
