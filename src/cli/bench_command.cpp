@@ -50,10 +50,10 @@ struct BenchArguments {
 uint64_t compute_fingerprint(const BenchArguments& arguments) {
   const ScenarioOptions& options = arguments.options;
   return std::hash<std::string>()(fmt::format(
-      "{} {} {} {} {} {} {} {} {}", arguments.scenario_name, options.client_count.value_or(0),
+      "{} {} {} {} {} {} {} {} {} {}", arguments.scenario_name, options.client_count.value_or(0),
       options.operation_count.value_or(0), options.file_bytes, options.duration.count(),
       options.outputs_per_save, options.mutations_per_second, options.has_waiting_writers,
-      options.baseline_duration.count()));
+      options.baseline_duration.count(), options.removes_files));
 }
 
 Result<void> run_on_cluster(const BenchArguments& arguments, const TargetCluster& cluster,
@@ -144,6 +144,8 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
                       "fleet: kill a server of the local cluster after this time");
   command.add_flag("--restart-all", options.restarts_all_servers,
                    "replay-storm: restart every server of the local cluster");
+  command.add_flag("--remove-files", options.removes_files,
+                   "Delete the build mix's files once they are verified");
   command.add_flag("--writers", options.has_waiting_writers, "hot-recall: the waiters write");
   add_size_option(command, "--memory-limit", options.memory_limit_bytes,
                   "memory-pressure: the limit")

@@ -17,6 +17,32 @@ uint64_t get_peak_resident_bytes() {
   return static_cast<uint64_t>(usage.ru_maxrss) * kKiB;
 }
 
+// Works as `rm -r` does, and keeps the directory itself.
+Result<void> remove_entries(LoadClient& client, InodeId directory_id) {
+  for (uint64_t position = 0;;) {
+    std::vector<std::pair<std::string, EntryView>> entries;
+    RETURN_IF_ERROR(client.run_attempt([&](Operation& operation) {
+      entries.clear();
+      return operation.list_entries(directory_id, position, [&](const EntryView& entry) {
+        entries.emplace_back(entry.name, entry);
+        return true;
+      });
+    }));
+    if (entries.empty()) {
+      return {};
+    }
+    for (const auto& [name, entry] : entries) {
+      if (entry.child_type == proto::FILE_TYPE_DIRECTORY) {
+        RETURN_IF_ERROR(remove_entries(client, entry.child_id));
+        RETURN_IF_ERROR(client.remove_directory(directory_id, name));
+      } else {
+        RETURN_IF_ERROR(client.unlink_file(directory_id, name));
+      }
+      position = entry.position;
+    }
+  }
+}
+
 }  // namespace
 
 Result<void> BuildGroup::start_builders(std::string_view name, const Body& body,
@@ -99,7 +125,16 @@ Result<void> BuildGroup::verify_builds() {
     }
     return {};
   };
-  return context_.run_clients(verifier_count, verify_directories);
+  RETURN_IF_ERROR(context_.run_clients(verifier_count, verify_directories));
+  return context_.options.removes_files ? remove_builds() : Result<void>();
+}
+
+Result<void> BuildGroup::remove_builds() const {
+  spdlog::info("deleting the results");
+  const auto remove_files = [&](LoadClient& client, uint32_t index) {
+    return remove_entries(client, get_directory_id(index));
+  };
+  return context_.run_clients(client_count_, remove_files, divide_memory_limit(client_count_));
 }
 
 BuildMixOptions BuildGroup::get_mix_options(uint32_t index) const {

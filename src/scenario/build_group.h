@@ -42,8 +42,10 @@ class BuildGroup {
   // Adds the start time of run_builders and, for a local cluster, what it cost the servers.
   void report_server_usage(ScenarioReport& report) const;
 
-  // Ends the builders and verifies their directories.
+  // Ends the builders and verifies their directories. Then applies ScenarioOptions::removes_files.
   Result<void> verify_builds();
+  // Empties those directories, each with a new client.
+  Result<void> remove_builds() const;
   [[nodiscard]] InodeId get_directory_id(uint32_t index) const {
     return builders_[index].result.directory_id;
   }

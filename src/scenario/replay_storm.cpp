@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint32_t kDefaultClientCount = 600;
 constexpr uint64_t kDefaultOperationCount = 50'000;
+// The clients fill their backlogs one after another. One that finds its edges overloaded flushes.
+constexpr double kAccumulatedOperationsPerSecond = 1e6;
 constexpr Duration kStatusInterval = std::chrono::milliseconds(50);
 
 // Returns once the cluster has lost replicas and has all of them again.
@@ -41,12 +43,15 @@ Result<void> restart_servers(const ScenarioContext& context) {
 Result<void> run_replay_storm(const ScenarioContext& context, ScenarioReport& report) {
   const ScenarioOptions& options = context.options;
   const uint32_t client_count = options.client_count.value_or(kDefaultClientCount);
+  const uint64_t operation_count = options.operation_count.value_or(kDefaultOperationCount);
   const SharedArray<std::atomic<uint64_t>> early_commit_count;
   BuildGroup group(context, client_count);
-  const auto hold_operations = [&](LoadClient& client, BuildMix& mix, uint32_t) -> Result<void> {
+  const auto hold_operations = [&](LoadClient& client, BuildMix& mix,
+                                   uint32_t index) -> Result<void> {
     const Sequence initial_sequence = client.get_status().committed_sequence;
-    RETURN_IF_ERROR(
-        mix.add_outputs_until(options.operation_count.value_or(kDefaultOperationCount)));
+    std::this_thread::sleep_for(std::chrono::duration<double>(
+        static_cast<double>(index * operation_count) / kAccumulatedOperationsPerSecond));
+    RETURN_IF_ERROR(mix.add_outputs_until(operation_count));
     group.get_workers().finish_phase();
     early_commit_count[0] += client.get_status().committed_sequence - initial_sequence;
     return {};

@@ -24,6 +24,7 @@ struct ScenarioOptions {
   Duration kill_delay{};
   Duration baseline_duration = std::chrono::seconds(5);
   bool restarts_all_servers = false;
+  bool removes_files = false;
   bool has_waiting_writers = false;
   uint64_t memory_limit_bytes = 256 * kMiB;
 };
