@@ -1,22 +1,16 @@
 """`epochfs import`, compared with its source through a mount."""
 
-import hashlib
 import os
 import signal
-import socket
 import stat
-import struct
 import subprocess
 from uuid import uuid4
 
 import pytest
 from harness import EPOCHFS, run_epochfs, wait_until
+from sample_trees import MIB, create_files, create_sample_tree, describe_tree
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes owners")
-
-MIB = 1 << 20
-# VFS_CAP_REVISION_2 with the effective flag, and CAP_NET_BIND_SERVICE permitted.
-CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 10, 0, 0, 0)
 
 
 def get_import_arguments(cluster, source, destination, credential=None):
@@ -27,43 +21,6 @@ def get_import_arguments(cluster, source, destination, credential=None):
 
 def import_tree(cluster, source, destination, check=True):
     return run_epochfs(*get_import_arguments(cluster, source, destination), check=check)
-
-
-def describe_object(path):
-    status = path.lstat()
-    names = os.listxattr(path, follow_symlinks=False)
-    description = {
-        "owner": (status.st_uid, status.st_gid),
-        "mode": status.st_mode,
-        "mtime_ns": status.st_mtime_ns,
-        "rdev": status.st_rdev,
-        "attributes": {name: os.getxattr(path, name, follow_symlinks=False) for name in names},
-    }
-    if stat.S_ISREG(status.st_mode):
-        description["content"] = hashlib.sha256(path.read_bytes()).hexdigest()
-    elif stat.S_ISLNK(status.st_mode):
-        description["content"] = os.readlink(path)
-    return description
-
-
-def describe_tree(root):
-    """Maps each relative path to its attributes, its content and the first name of its inode."""
-    first_names = {}
-    return {
-        name: describe_object(root / name)
-        | {"first_name": first_names.setdefault((root / name).lstat().st_ino, name)}
-        for name in sorted(path.relative_to(root) for path in [root, *root.rglob("*")])
-    }
-
-
-def create_files(root, directory_count, file_count):
-    """Also links the first file of each directory into the previous directory."""
-    for index in range(directory_count):
-        (root / f"d{index}").mkdir(parents=True)
-        for file_index in range(file_count):
-            (root / f"d{index}/f{file_index}").write_text(f"{index} {file_index}\n" * file_index)
-        if index > 0:
-            os.link(root / f"d{index}/f0", root / f"d{index - 1}/link")
 
 
 @pytest.fixture
@@ -79,29 +36,8 @@ def destination(shared_cluster):
 
 
 @needs_root
-def test_import_keeps_every_type_and_attribute(shared_cluster, source, destination, monkeypatch):
-    create_files(source / "tree", directory_count=3, file_count=3)
-    (source / os.fsdecode(b"line\nbreak \xff")).write_bytes(os.urandom(3 * MIB + 5))
-    (source / "symlink").symlink_to("absent target")
-    os.setxattr(source / "symlink", "trusted.note", b"on a link", follow_symlinks=False)
-    os.link(source / "symlink", source / "tree/symlink", follow_symlinks=False)
-    os.mkfifo(source / "fifo", 0o640)
-    os.mknod(source / "device", stat.S_IFCHR | 0o600, os.makedev(240, 70000))
-    monkeypatch.chdir(source)
-    with socket.socket(socket.AF_UNIX) as listener:
-        listener.bind("socket")
-    shared = source / "shared"
-    (shared / "plain").mkdir(parents=True)
-    (shared / "program").write_text("content")
-    for path, mode, owner in [(shared, 0o2750, 1001), (shared / "program", 0o6750, 1002)]:
-        os.chown(path, owner, owner + 1000)
-        path.chmod(mode)
-        os.setxattr(path, "user.binary", b"\0\xff")
-    os.setxattr(shared / "program", "security.capability", CAPABILITY)
-    subprocess.run(["setfacl", "-m", "u:1003:r", shared / "program", source / "fifo"], check=True)
-    subprocess.run(["setfacl", "-m", "g:1004:rx,d:u:1005:rwx", shared], check=True)
-    os.utime(source / "fifo", ns=(1_000_000_001, -1_234_567_891))
-    source.chmod(0o1711)
+def test_import_keeps_every_type_and_attribute(shared_cluster, source, destination):
+    create_sample_tree(source)
 
     import_tree(shared_cluster, source, destination.name)
 
@@ -146,7 +82,7 @@ def test_repeated_import_replaces_only_what_differs(shared_cluster, source, dest
     assert "0 failed" in result.stdout
     assert (destination / "d0/f1").stat().st_ino == unchanged_inode
     actual = describe_tree(destination)
-    assert actual.pop(destination.joinpath("d2/extra").relative_to(destination))
+    assert actual.pop("d2/extra")
     assert actual == describe_tree(source)
 
 

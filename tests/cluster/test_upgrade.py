@@ -1,0 +1,83 @@
+"""Rolling restarts, and the data of earlier releases."""
+
+import itertools
+import json
+import os
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import wait_until
+from make_stored_cluster import ARCHIVE_DIRECTORY
+from sample_trees import describe_tree
+
+
+class Workload:
+    """Publishes numbered files through one mount, and reads each back through another."""
+
+    def __init__(self, directory, reader_directory):
+        self.directory = directory
+        self.reader_directory = reader_directory
+        self.completed_count = 0
+
+    def run_until(self, stop_event):
+        self.directory.mkdir()
+        with open(self.directory / "journal", "w") as journal:
+            for number in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+                content = f"{number}\n" * 1000
+                (self.directory / "temporary").write_text(content)
+                (self.directory / "temporary").rename(self.directory / f"file-{number % 8}")
+                print(number, file=journal, flush=True)
+                os.fsync(journal.fileno())
+                if number % 4 == 0:
+                    assert (self.reader_directory / f"file-{number % 8}").read_text() == content
+                self.completed_count += 1
+
+
+def test_rolling_restart_under_load_causes_no_error(start_cluster):
+    cluster = start_cluster(servers=3, rtt="4ms")
+    first, second = cluster.mounts
+    workloads = [Workload(first / "a", second / "a"), Workload(second / "b", first / "b")]
+    session_ids = [cluster.get_status(index)["session"]["session_id"] for index in (0, 1)]
+    stop_event = threading.Event()
+
+    def wait_for_progress():
+        for workload, result in zip(workloads, results):
+            target_count = workload.completed_count + 8
+            wait_until(lambda: result.done() or workload.completed_count >= target_count)
+
+    with ThreadPoolExecutor(len(workloads)) as pool:
+        results = [pool.submit(workload.run_until, stop_event) for workload in workloads]
+        try:
+            for name in [f"{role}-{index}" for role in ("server", "edge") for index in range(3)]:
+                wait_for_progress()
+                cluster.kill_node(name, signal.SIGTERM)
+                wait_for_progress()
+                cluster.up()
+        finally:
+            stop_event.set()
+
+    for index, (workload, result) in enumerate(zip(workloads, results)):
+        result.result()
+        numbers = (workload.reader_directory / "journal").read_text().split()
+        assert numbers == [str(number) for number in range(workload.completed_count)]
+        assert cluster.get_status(index)["session"]["session_id"] == session_ids[index]
+    cluster.check_file_system(0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the stored tree has several owners")
+@pytest.mark.parametrize(
+    "archive", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name
+)
+def test_stored_cluster_of_each_release_opens(start_cluster, tmp_path, archive):
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+
+    cluster = start_cluster(tmp_path)
+
+    tree = cluster.mounts[1] / "tree"
+    assert describe_tree(tree) == json.loads((tmp_path / "tree.json").read_text())
+    assert list(tmp_path.glob("data/*/*/damaged")) == []
+    (tree / "pending/file").rename(tree / "second/moved")
+    cluster.check_file_system(1)

@@ -1,0 +1,1 @@
+epochfs_add_test(upgrade epochfs_server epochfs_test_support)
