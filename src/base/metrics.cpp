@@ -1,5 +1,6 @@
 #include "base/metrics.h"
 
+#include <ctime>
 #include <mutex>
 
 #include "base/probe.h"
@@ -58,6 +59,8 @@ std::atomic<uint64_t>& get_metric_counter(const std::string& name, const std::st
 std::vector<Metric> collect_metrics() {
   MetricList list;
   add_counters(list);
+  list.add_metric("cpu_seconds_total", "CPU time of the process.",
+                  static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   for (const auto& [name, count] : get_probe_counts()) {
     list.add_metric("events_total", "Executions of rare code paths.", count, {{"event", name}});
   }

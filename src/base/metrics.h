@@ -52,7 +52,7 @@ class MetricSource {
 // Returns the process-wide counter named `name`. Thread-safe.
 std::atomic<uint64_t>& get_metric_counter(const std::string& name, const std::string& help);
 
-// Returns the counters, the probes and the metrics of all sources. Thread-safe.
+// Returns the counters, the CPU time, the probes and the metrics of all sources. Thread-safe.
 [[nodiscard]] std::vector<Metric> collect_metrics();
 
 }  // namespace epochfs

@@ -19,6 +19,15 @@ std::string format_node(const toml::node& node) {
   return text;
 }
 
+// `line_number` counts from 1. A long line is cut.
+std::string_view get_line(std::string_view text, size_t line_number) {
+  constexpr size_t kMaxLineBytes = 160;
+  for (; line_number > 1; --line_number) {
+    text.remove_prefix(text.find('\n') + 1);
+  }
+  return text.substr(0, std::min(text.find('\n'), kMaxLineBytes));
+}
+
 }  // namespace
 
 struct ConfigTable::State {
@@ -38,9 +47,10 @@ Result<ConfigTable> ConfigTable::parse(std::string_view text, const std::filesys
     const auto root = std::make_shared<const toml::table>(toml::parse(text));
     return ConfigTable(std::make_shared<const State>(State{path.string(), root, root.get(), ""}));
   } catch (const toml::parse_error& error) {
-    return make_error(std::errc::invalid_argument, "{}:{}:{}: not valid TOML in UTF-8: {}",
-                      path.string(), error.source().begin.line, error.source().begin.column,
-                      error.description());
+    return make_error(std::errc::invalid_argument,
+                      "{}:{}:{}: not valid TOML in UTF-8: {}; the line is {:?}", path.string(),
+                      error.source().begin.line, error.source().begin.column, error.description(),
+                      get_line(text, error.source().begin.line));
   }
 }
 

@@ -104,6 +104,7 @@ TEST(ClusterConfig, ErrorNamesFileLineKeyAndValue) {
       {valid + "[[site]]\nname = 'a'\nedges = ['host1:1']", R"("host1:1" is listed twice)"},
       {valid + "[[site]]\nname = 'a b'", R"(site[0].name = "a b": expected 1 to 63)"},
       {valid + "lease = 5s", "cluster.toml:3:10: not valid TOML"},
+      {valid + "lease = 5s\ncapacity = 0", R"(the line is "lease = 5s")"},
       {"name = 'a'", "cluster.toml: servers is missing"},
       {"name = 'a'\nservers = 'host:1'", "expected an array of quoted strings"},
       {"name = 'a'\nservers = ['host']", R"("host" is not HOST:PORT)"},

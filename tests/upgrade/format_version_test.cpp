@@ -20,7 +20,9 @@ class FormatVersionDeathTest : public testing::Test {
  protected:
   void start_replica() {
     MemoryAppendLog log(process_, log_disk_);
-    std::ignore = make_replica(process_, log, store_, {}, {});
+    ReplicaOptions options;
+    options.placement.add_server_ids(0);
+    std::ignore = make_replica(process_, log, store_, options, {});
   }
 
   SimulatedWorld world_{1};
