@@ -1,0 +1,69 @@
+# Hot directories
+
+## Problem
+
+An entry change needed the directory's status exclusively, and the kernel reads that status on every
+path walk. So writers in one directory took turns at two round trips each, and every `mkdir` in a
+shared parent stalled the builds below it. 200 writers created 5 files per second in total.
+
+## Options
+
+These were compared by reasoning. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| An increment mode that conflicts with shared and exclusive but not with itself | Modes are totally ordered: a grant is a maximum and a recall a minimum. Readers would still recall all writers. |
+| Send the operation to the shard | A second write path, with its own permission, space and ordering rules. |
+| Readers keep a shared lease and poll | The shard cannot tell readers from writers, so ending the hot state would block every path walk behind one dead reader. |
+| The shard pushes the status | No bound on the lag while a client is cut off. |
+| A flag in `Status`, set by a client | A restricted client could forge it, and 199 queued writers would still wait for the first. |
+| A replicated flag on the shard, shared status leases for writers only, and leaseless snapshots for readers | Chosen. |
+
+The flag changes only while nobody holds the status, the requester included: the shard recalls it from
+the requester too. That costs nothing, because it runs beside the other recalls, and it removes the
+hardest case, a client that upgrades a lease whose cached record is wrong. It also means that a change
+needs no mark on the wire. The shard knows from the flag how to read it, so folding and the edge logs
+are unchanged.
+
+A first draft advanced the stored modification time when a listing was recalled. That would have
+changed a time without a mutation. The shard now keeps that time in memory, for snapshots only.
+
+Two writers never make a directory hot, so two mounts that alternate see exact times and link counts.
+
+## Measurements
+
+`epochfs bench` on one machine with 8 vCPUs: 5 servers, 200 client processes, sites at 30, 45 and
+60 ms. One run each. "Off" is the same code with `ContentionTracker::mark_hot` never called. It ran
+before the change to the space grants below, which does not matter at 5 files per second but
+inflates both of its `shared-parent` times.
+
+| | Off | On | On, with equal shares of space |
+|---|---|---|---|
+| `shared-directory`: files/s (lookup, create and close) | 5 | 374 | 990 |
+| Round trips of a create, median and p99 | 295, 664 | 9.0, 28.5 | 1.6, 3.8 |
+| `shared-parent`: median build under private parents | 18.5 s | 27.5 s | 6.7 s |
+| The same under one parent | 61.9 s | 21.7 s | 7.0 s |
+| Round trips of the `mkdir` there, p99 | 1,438 | 8.9 | 3.4 |
+
+The p99 of 3.8 includes each client's first create, one in 75, which waits for the directory to become
+hot.
+
+**A wrong guess.** The median of 9 round trips looked like a serial step in the new code. The machine
+was 68% idle, and the probe `space.grant_recalled` had fired 17,058 times on an empty file system of a
+few GB. Each session asks for 16 MiB ahead on each shard that it uses and got up to a quarter of what
+was left, so the first ones took everything and each later create started a round of recalls. A
+session now holds at most an equal share ahead of its need.
+
+## One file with many readers
+
+Each release made the waiting writer visit all remaining holders again, which is quadratic. It now
+waits for the last holder that it recalled. This was not measured by itself. With 400 readers on the
+machine above, a write takes 2.3 to 2.4 round trips, of a possible 2.
+
+## Checks
+
+In 3,000 simulation seeds a directory became hot in 1,655 and cooled in 1,417, without a violation. The
+reference model does not compare the times and counts of an answer that the client marks as a snapshot.
+A model that did not write the change reviewed that, and noted that the simulation therefore cannot
+notice a directory that is wrongly hot. `tests/client/hot_directory_test.cpp` checks when a directory
+is hot and how long it lags.
