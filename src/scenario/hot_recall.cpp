@@ -84,6 +84,7 @@ Result<void> run_hot_recall(const ScenarioContext& context, ScenarioReport& repo
                                         std::bind_front(&HotRecall::hold_epoch, &recall),
                                         {.fold_duration = std::chrono::hours(1),
                                          .epoch_bytes = 32 * kMiB,
+                                         .epoch_mutation_count = UINT32_MAX,
                                          .epoch_duration = std::chrono::hours(1),
                                          .exclusive_idle_timeout = std::chrono::hours(1)},
                                         kFarthestClientIndex));

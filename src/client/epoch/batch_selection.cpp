@@ -4,17 +4,11 @@
 #include <iterator>
 
 namespace epochfs {
-namespace {
-
-// A shard applies a batch in one task, and takes a few milliseconds for this many mutations.
-constexpr uint64_t kPreferredMutationCount = 8192;
-
-}  // namespace
 
 size_t select_batch_length(const Backlog::Epochs& epochs,
                            const Backlog::Epochs::const_iterator& first,
                            const Backlog::Epochs::const_iterator& last_due,
-                           uint64_t max_batch_bytes) {
+                           uint64_t max_batch_bytes, uint64_t preferred_mutation_count) {
   const auto count_epochs_within = [&](uint64_t size_bytes) {
     const auto end =
         std::ranges::upper_bound(first, epochs.end(), first->begin_offset_bytes + size_bytes, {},
@@ -22,7 +16,7 @@ size_t select_batch_length(const Backlog::Epochs& epochs,
     return std::max<std::ptrdiff_t>(end - first, 1);
   };
   const auto mutation_end = std::ranges::lower_bound(
-      first + 1, epochs.end(), first->first_sequence + kPreferredMutationCount, {},
+      first + 1, epochs.end(), first->first_sequence + preferred_mutation_count, {},
       &SealedEpoch::last_sequence);
   const std::ptrdiff_t preferred_length = std::min(
       {last_due - first + 1, count_epochs_within(max_batch_bytes / 4), mutation_end - first});

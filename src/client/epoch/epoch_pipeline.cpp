@@ -68,7 +68,9 @@ OpenEpoch& EpochPipeline::begin_sequence(bool is_edge_backed) {
 
 void EpochPipeline::end_mutation() {
   if (open_epoch_.get_size_bytes() >=
-      std::min(context_.options.epoch_bytes, context_.get_data_limit_bytes() / 4)) {
+          std::min(context_.options.epoch_bytes, context_.get_data_limit_bytes() / 4) ||
+      get_accepted_sequence() - backlog_.get_sealed_sequence() >=
+          context_.options.epoch_mutation_count) {
     seal_epoch();
   }
 }

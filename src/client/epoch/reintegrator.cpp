@@ -64,10 +64,11 @@ void Reintegrator::send_due_batches() {
       }
       return;
     }
-    start_batch(
-        first, first->first_sequence <= last_unfolded_sequence_
-                   ? 1
-                   : select_batch_length(backlog_.get_epochs(), first, *last_due, max_batch_bytes));
+    start_batch(first,
+                first->first_sequence <= last_unfolded_sequence_
+                    ? 1
+                    : select_batch_length(backlog_.get_epochs(), first, *last_due, max_batch_bytes,
+                                          context_.options.epoch_mutation_count));
   }
 }
 
