@@ -1,50 +1,63 @@
 #include "server/link_balance.h"
 
+#include <algorithm>
+#include <tuple>
+
 namespace epochfs {
 
-void LinkBalance::add_change(InodeId parent_id, InodeId child_id, proto::FileType child_type,
-                             int64_t count) {
-  const auto link = counts_.try_emplace({parent_id, child_id, child_type}).first;
-  link->second += count;
-  if (link->second == 0) {
-    counts_.erase(link);
-  }
-}
-
 void LinkBalance::add_imbalances(const proto::ValidateReply& reply) {
-  if (counts_.empty()) {
-    counts_.reserve(static_cast<size_t>(reply.imbalances_size()));
-  }
   for (const proto::LinkImbalance& imbalance : reply.imbalances()) {
     add_change(imbalance.parent_id(), imbalance.child_id(), imbalance.child_type(),
-               imbalance.count());
+               static_cast<int32_t>(imbalance.count()));
   }
 }
 
-void LinkBalance::list_imbalances(proto::ValidateReply& reply) const {
-  for (const auto& [link, count] : counts_) {
+Result<void> LinkBalance::check_all_links() {
+  sum_changes();
+  return changes_.empty() ? Result<void>() : make_imbalance_error(changes_.front());
+}
+
+Result<void> LinkBalance::check_local_links(proto::ValidateReply& reply) {
+  sum_changes();
+  for (const Change& change : changes_) {
+    if (get_shard_id(change.parent_id) == get_shard_id(change.child_id)) {
+      return make_imbalance_error(change);
+    }
     proto::LinkImbalance& imbalance = *reply.add_imbalances();
-    imbalance.set_parent_id(std::get<0>(link));
-    imbalance.set_child_id(std::get<1>(link));
-    imbalance.set_child_type(std::get<2>(link));
-    imbalance.set_count(count);
+    imbalance.set_parent_id(change.parent_id);
+    imbalance.set_child_id(change.child_id);
+    imbalance.set_child_type(change.child_type);
+    imbalance.set_count(change.count);
   }
+  return {};
 }
 
-Result<void> LinkBalance::check_links(bool is_local_only) const {
-  const Link* lowest = nullptr;
-  for (const auto& [link, count] : counts_) {
-    const bool is_local = get_shard_id(std::get<0>(link)) == get_shard_id(std::get<1>(link));
-    if ((is_local || !is_local_only) && (lowest == nullptr || link < *lowest)) {
-      lowest = &link;
+// A merge sort, because the changes mostly come in ascending runs. A hash table is slower for large
+// batches: see journal/commit-performance.md.
+void LinkBalance::sum_changes() {
+  const auto is_less = [](const Change& left, const Change& right) {
+    return left.child_id != right.child_id ? left.child_id < right.child_id
+                                           : std::tie(left.parent_id, left.child_type) <
+                                                 std::tie(right.parent_id, right.child_type);
+  };
+  std::stable_sort(changes_.begin(), changes_.end(), is_less);
+  auto end = changes_.begin();
+  for (auto next = changes_.begin(); next != changes_.end();) {
+    Change sum = *next;
+    for (++next; next != changes_.end() && !is_less(sum, *next); ++next) {
+      sum.count += next->count;
+    }
+    if (sum.count != 0) {
+      *end++ = sum;
     }
   }
-  if (lowest == nullptr) {
-    return {};
-  }
+  changes_.erase(end, changes_.end());
+}
+
+tl::unexpected<Error> LinkBalance::make_imbalance_error(const Change& change) {
   return make_error(std::errc::invalid_argument,
                     "entries of parent_id={} and parent pointers of child_id={} differ by count={}",
-                    std::get<0>(*lowest), std::get<1>(*lowest), counts_.at(*lowest));
+                    change.parent_id, change.child_id, change.count);
 }
 
 }  // namespace epochfs

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
-#include <tuple>
+#include <vector>
 
 #include "base/result.h"
 #include "model/identifiers.h"
@@ -15,21 +13,29 @@ namespace epochfs {
 // pointers that they add. It is zero for every link of a valid batch.
 class LinkBalance {
  public:
-  void add_change(InodeId parent_id, InodeId child_id, proto::FileType child_type, int64_t count);
+  void add_change(InodeId parent_id, InodeId child_id, proto::FileType child_type, int32_t count) {
+    changes_.push_back({child_id, parent_id, child_type, count});
+  }
   void add_imbalances(const proto::ValidateReply& reply);
 
-  // Each fails with the lowest unbalanced link. The first ignores links between two shards.
-  [[nodiscard]] Result<void> check_local_links() const { return check_links(true); }
-  [[nodiscard]] Result<void> check_all_links() const { return check_links(false); }
-  // Appends the unbalanced links, in no particular order.
-  void list_imbalances(proto::ValidateReply& reply) const;
+  // Fails if a link is unbalanced.
+  [[nodiscard]] Result<void> check_all_links();
+  // Fails if a link within one shard is unbalanced. Appends the other unbalanced links to `reply`.
+  [[nodiscard]] Result<void> check_local_links(proto::ValidateReply& reply);
 
  private:
-  using Link = std::tuple<InodeId, InodeId, proto::FileType>;  // Parent, child and child type.
+  struct Change {
+    InodeId child_id = 0;
+    InodeId parent_id = 0;
+    proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
+    int32_t count = 0;
+  };
 
-  [[nodiscard]] Result<void> check_links(bool is_local_only) const;
+  // Leaves one change for each unbalanced link.
+  void sum_changes();
+  [[nodiscard]] static tl::unexpected<Error> make_imbalance_error(const Change& change);
 
-  absl::flat_hash_map<Link, int64_t> counts_;  // Only those that are not zero.
+  std::vector<Change> changes_;
 };
 
 }  // namespace epochfs

@@ -62,8 +62,6 @@ std::optional<proto::ValidateReply> PartValidator::validate_slice(uint64_t recor
     reply_.set_rejection(std::move(result.error().message));
   } else if (checked_object_count_ < part_.objects_size()) {
     return std::nullopt;
-  } else {
-    links_.list_imbalances(reply_);
   }
   return std::move(reply_);
 }
@@ -99,7 +97,7 @@ Result<void> PartValidator::check_slice(uint64_t record_limit) {
     }
   }
   RETURN_IF_ERROR(check_charge(get_part_charge(part_), writer_.unused_grant, usage_));
-  return links_.check_local_links();
+  return links_.check_local_links(reply_);
 }
 
 Result<void> PartValidator::check_object_change(const proto::ObjectChange& change) {

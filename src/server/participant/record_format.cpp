@@ -26,12 +26,16 @@ bool is_stored_inline(proto::FileType type, uint64_t size_bytes) {
   return type == proto::FILE_TYPE_REGULAR && size_bytes <= kMaxInlineDataBytes;
 }
 
+void append_entry_key(std::string& output, Key key, std::string_view name) {
+  output.push_back(static_cast<char>(RecordPrefix::kObject));
+  append_record_fields(output, {key.inode_id, key.position});
+  output.append(name);
+}
+
 std::string encode_entry_key(InodeId directory_id, std::string_view name) {
   std::string key;
   key.reserve(kEntryNameOffset + name.size());
-  key.push_back(static_cast<char>(RecordPrefix::kObject));
-  append_record_fields(key, {directory_id, get_entry_position(name)});
-  key.append(name);
+  append_entry_key(key, {directory_id, get_entry_position(name)}, name);
   return key;
 }
 

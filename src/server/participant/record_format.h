@@ -32,6 +32,8 @@ struct EntryRecord {
   proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
 };
 
+// `key` is the directory and the position of `name`.
+void append_entry_key(std::string& output, Key key, std::string_view name);
 [[nodiscard]] std::string encode_entry_key(InodeId directory_id, std::string_view name);
 [[nodiscard]] std::string encode_entry_value(InodeId child_id, proto::FileType child_type);
 // Distinguishes the two kinds of kObject record.

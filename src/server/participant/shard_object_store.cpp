@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <string>
-#include <utility>
 #include <vector>
 
 namespace epochfs {
@@ -58,21 +57,35 @@ void ShardObjectStore::visit_entries(const KeyRange& range,
       });
 }
 
-// In key order, so that each page is visited once and new pages are filled.
+// In key order, so that each page is visited once and new pages are filled. The keys are copied
+// into one buffer first, because visiting the messages in that order would miss the CPU caches.
 void ShardObjectStore::apply_entry_changes(const proto::ObjectChange& change) {
-  std::vector<std::pair<uint64_t, int>> positions_and_indexes;
-  positions_and_indexes.reserve(static_cast<size_t>(change.entries_size()));
-  for (int index = 0; index < change.entries_size(); ++index) {
-    positions_and_indexes.emplace_back(get_entry_position(change.entries(index).name()), index);
+  struct Write {
+    uint64_t position;
+    Child child;
+    uint32_t key_offset;
+    uint32_t key_bytes;
+  };
+  std::vector<Write> writes;
+  writes.reserve(static_cast<size_t>(change.entries_size()));
+  std::string keys;
+  for (const proto::EntryChange& entry : change.entries()) {
+    const uint64_t position = get_entry_position(entry.name());
+    const auto offset = static_cast<uint32_t>(keys.size());
+    append_entry_key(keys, {change.inode_id(), position}, entry.name());
+    writes.push_back({position,
+                      {entry.child_id(), entry.child_type()},
+                      offset,
+                      static_cast<uint32_t>(keys.size()) - offset});
   }
-  std::sort(positions_and_indexes.begin(), positions_and_indexes.end());
-  for (const auto& [position, index] : positions_and_indexes) {
-    const proto::EntryChange& entry = change.entries(index);
-    const std::string key = encode_entry_key(change.inode_id(), entry.name());
-    if (entry.child_id() == 0) {
+  std::sort(writes.begin(), writes.end(),
+            [](const Write& left, const Write& right) { return left.position < right.position; });
+  for (const Write& write : writes) {
+    const std::string_view key = std::string_view(keys).substr(write.key_offset, write.key_bytes);
+    if (write.child.inode_id == 0) {
       records_.erase_record(key);
     } else {
-      records_.put_record(key, encode_entry_value(entry.child_id(), entry.child_type()));
+      records_.put_record(key, encode_entry_value(write.child.inode_id, write.child.type));
     }
   }
 }
