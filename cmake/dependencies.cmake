@@ -6,7 +6,9 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
-unset(zstd_INCLUDE_DIRS CACHE) # RocksDB rejects the empty value that pkg-config caches below.
+# RocksDB rejects the empty values that pkg-config caches below.
+unset(lz4_INCLUDE_DIRS CACHE)
+unset(zstd_INCLUDE_DIRS CACHE)
 find_package(RocksDB REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tl-expected REQUIRED)
@@ -18,6 +20,7 @@ pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 if(EPOCHFS_BUILD_TESTS)

@@ -1,1 +1,2 @@
-epochfs_add_library(storage epochfs_runtime absl::cleanup PkgConfig::xxhash RocksDB::rocksdb-shared)
+epochfs_add_library(storage epochfs_runtime absl::cleanup PkgConfig::lz4 PkgConfig::xxhash
+                    RocksDB::rocksdb-shared)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "storage/value_compression.h"
 
 namespace epochfs::storage {
 namespace {
@@ -106,7 +107,7 @@ void PageCache::read_pages(std::string_view key, size_t read_count, std::string_
   bool is_done = false;
   const auto insert_stored_page = [&](std::string_view page_key, std::string_view encoding) {
     const std::string_view upper_bound = page_key.substr(1);
-    RecordPage records(encoding);
+    RecordPage records(decompress_value(encoding));
     if (const auto first_record = records.get_record(RecordPage::kFirstOffset)) {
       lower_bound = std::min<std::string_view>(lower_bound, first_record->key);
     }

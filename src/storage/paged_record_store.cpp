@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "storage/page_cache.h"
+#include "storage/value_compression.h"
 
 namespace epochfs {
 namespace storage {
@@ -94,7 +95,7 @@ class PagedRecordStore final : public RecordStore {
       proto::KeyValueWrite& write = *batch.add_writes();
       write.set_key(get_page_key(page->upper_bound));
       if (!page->records.is_empty()) {
-        write.set_value(page->records.get_encoding());
+        write.set_value(compress_value(page->records.get_encoding()));
       }
     }
     for (const auto& entry : pending_changes_.external_values) {
@@ -102,7 +103,7 @@ class PagedRecordStore final : public RecordStore {
       proto::KeyValueWrite& write = *batch.add_writes();
       write.set_key(get_external_value_key(entry->first));
       if (const std::optional<std::string>& value = entry->second.value) {
-        write.set_value(*value);
+        write.set_value(compress_value(*value));
       }
     }
     unapplied_changes_.push_back(std::exchange(pending_changes_, {}));
@@ -161,7 +162,7 @@ class PagedRecordStore final : public RecordStore {
                                            ? entry->second.value
                                            : store_.get_value(get_external_value_key(key));
     CHECK(value.has_value(), "the external value of key={:?} is missing", key);
-    return std::move(*value);
+    return entry != external_values_.end() ? std::move(*value) : decompress_value(*value);
   }
 
   void change_external_value(std::string_view key, std::optional<std::string> value) {

@@ -1,6 +1,7 @@
 #include "storage/record_page.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "storage/binary_struct.h"
@@ -40,8 +41,8 @@ bool is_less(std::string_view left, std::string_view right) {
 
 RecordPage::RecordPage() : encoding_(1, kPageVersion) {}
 
-RecordPage::RecordPage(std::string_view encoding) : encoding_(encoding) {
-  const Result<void> result = validate_encoding(encoding);
+RecordPage::RecordPage(std::string encoding) : encoding_(std::move(encoding)) {
+  const Result<void> result = validate_encoding(encoding_);
   CHECK(result.has_value(), "{}", result.error().message);
 }
 
@@ -88,15 +89,24 @@ std::optional<RecordPage::Record> RecordPage::get_record(size_t offset) const {
 // The hot loop of every access, so it decodes only the headers and keys.
 size_t RecordPage::find_offset(std::string_view key) const {
   const std::string_view encoding = encoding_;
-  size_t offset = kFirstOffset;
-  while (offset < encoding.size()) {
-    const auto header = decode_struct<RecordHeader>(encoding.substr(offset));
-    if (!is_less(encoding.substr(offset + sizeof(header), header.key_bytes), key)) {
-      break;
+  const auto skip_lower_records = [&](size_t offset) {
+    while (offset < encoding.size()) {
+      const auto header = decode_struct<RecordHeader>(encoding.substr(offset));
+      if (!is_less(encoding.substr(offset + sizeof(header), header.key_bytes), key)) {
+        break;
+      }
+      cursor_offset_ = offset;
+      offset += header.get_record_bytes();
     }
-    offset += header.get_record_bytes();
+    return offset;
+  };
+  const size_t start_offset = cursor_offset_;
+  const size_t offset = skip_lower_records(start_offset);
+  if (offset != start_offset || start_offset == kFirstOffset) {
+    return offset;
   }
-  return offset;
+  cursor_offset_ = kFirstOffset;
+  return skip_lower_records(kFirstOffset);
 }
 
 std::optional<RecordPage::Record> RecordPage::match_record(size_t offset,
@@ -112,6 +122,7 @@ void RecordPage::put_record(size_t offset, std::string_view key,
   const RecordHeader header{static_cast<uint16_t>(key.size()),
                             inline_value ? static_cast<uint16_t>(value.size()) : kExternalValue};
   const std::optional<Record> old_record = match_record(offset, key);
+  cursor_offset_ = std::min(cursor_offset_, offset);
   encoding_.replace(offset, old_record ? old_record->end_offset - offset : 0,
                     sizeof(header) + key.size() + value.size(), '\0');
   for (const std::string_view field : {get_struct_bytes(header), key, value}) {
@@ -120,6 +131,7 @@ void RecordPage::put_record(size_t offset, std::string_view key,
 }
 
 void RecordPage::erase_record(size_t offset, const Record& record) {
+  cursor_offset_ = std::min(cursor_offset_, offset);
   encoding_.erase(offset, record.end_offset - offset);
 }
 
@@ -136,6 +148,7 @@ std::optional<RecordPage> RecordPage::split_lower_part(size_t min_offset) {
   }
   RecordPage lower_page;
   lower_page.encoding_.assign(encoding_, 0, split_offset);
+  cursor_offset_ = kFirstOffset;
   encoding_.erase(kFirstOffset, split_offset - kFirstOffset);
   return lower_page;
 }

@@ -26,7 +26,7 @@ class RecordPage {
 
   RecordPage();
   // Terminates the process unless validate_encoding accepts `encoding`.
-  explicit RecordPage(std::string_view encoding);
+  explicit RecordPage(std::string encoding);
   // Checks the version, and that the records are complete and ascending.
   [[nodiscard]] static Result<void> validate_encoding(std::string_view encoding);
 
@@ -50,6 +50,8 @@ class RecordPage {
 
  private:
   std::string encoding_;
+  // The start of a record, or the end of the page. Searches for ascending keys continue from here.
+  mutable size_t cursor_offset_ = kFirstOffset;
 };
 
 }  // namespace epochfs::storage

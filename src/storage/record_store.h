@@ -20,7 +20,7 @@ class RecordStore : public KeyValueReader {
   virtual void put_record(std::string_view key, std::string value) = 0;
   virtual void erase_record(std::string_view key) = 0;
 
-  // Approximate size of the batch that take_write_batch would return.
+  // Approximate size of the batch that take_write_batch would return, before compression.
   [[nodiscard]] virtual uint64_t get_pending_bytes() const = 0;
   // Returns the changes since the previous call.
   [[nodiscard]] virtual proto::WriteBatch take_write_batch() = 0;

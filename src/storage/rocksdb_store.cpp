@@ -65,13 +65,13 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   options.write_buffer_size = share_bytes;
   options.max_write_buffer_number = kWriteBufferCount;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(share_bytes)));
-  options.compression = rocksdb::kLZ4Compression;
+  // The values are compressed already.
+  options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
   options.bytes_per_sync = kMiB;
 
   options.enable_blob_files = true;
   options.min_blob_size = kMinBlobBytes;
-  options.blob_compression_type = rocksdb::kLZ4Compression;
   options.blob_garbage_collection_force_threshold = kMaxBlobGarbageRatio;
 
   // All stores of a process share the thread pools and the limit on file descriptors.

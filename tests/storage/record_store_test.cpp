@@ -1,6 +1,7 @@
 #include <deque>
 
 #include "storage/paged_record_store.h"
+#include "storage/value_compression.h"
 #include "storage_fixture.h"
 #include "support/memory_key_value_store.h"
 
@@ -65,6 +66,16 @@ TEST_F(RecordStoreTest, AscendingKeysFillTheirPages) {
   EXPECT_EQ(commit_changes().writes_size(), 100);
 }
 
+TEST_F(RecordStoreTest, BatchesCarryCompressedValues) {
+  put_small_records(1000);
+  records->put_record("b", std::string(64 * kKiB, 'x'));
+
+  EXPECT_LT(commit_changes().ByteSizeLong(), 16 * kKiB);
+  records = make_record_store(store, 64 * kKiB);
+  EXPECT_EQ(records->get_value(make_key('o', 999)), std::string(100, 'v'));
+  EXPECT_EQ(records->get_value("b"), std::string(64 * kKiB, 'x'));
+}
+
 TEST_F(RecordStoreTest, ChangeDoesNotRewriteALargeNeighborOrAnotherPrefix) {
   records->put_record("b1", std::string(64 * kKiB, 'x'));
   records->put_record("a", std::string(1000, 'x'));
@@ -72,7 +83,7 @@ TEST_F(RecordStoreTest, ChangeDoesNotRewriteALargeNeighborOrAnotherPrefix) {
   commit_changes();
   records->put_record("b2", "small");
 
-  EXPECT_LT(commit_changes().ByteSizeLong(), 100);
+  EXPECT_LT(records->get_pending_bytes(), 100);
 }
 
 TEST_F(RecordStoreTest, ErasingEveryRecordEmptiesTheStore) {
@@ -201,11 +212,15 @@ class ModelComparison {
   void take_batch() {
     const uint64_t pending_bytes = records_->get_pending_bytes();
     const proto::WriteBatch batch = records_->take_write_batch();
-    EXPECT_GE(pending_bytes, batch.ByteSizeLong());
-    EXPECT_LE(pending_bytes, batch.ByteSizeLong() + (16 * batch.writes_size()));
-    for (const proto::KeyValueWrite& write : batch.writes()) {
+    proto::WriteBatch uncompressed = batch;
+    for (proto::KeyValueWrite& write : *uncompressed.mutable_writes()) {
       EXPECT_NE(write.key().at(0), '\0');
+      if (write.has_value()) {
+        write.set_value(storage::decompress_value(write.value()));
+      }
     }
+    EXPECT_GE(pending_bytes, uncompressed.ByteSizeLong());
+    EXPECT_LE(pending_bytes, uncompressed.ByteSizeLong() + (16 * batch.writes_size()));
     batches_.emplace_back(batch, expected_);
   }
 
