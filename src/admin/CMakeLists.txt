@@ -1,2 +1,2 @@
-epochfs_add_library(admin epochfs_client epochfs_net epochfs_storage absl::strings
+epochfs_add_library(admin epochfs_client epochfs_config epochfs_net epochfs_storage absl::strings
                     nlohmann_json::nlohmann_json)

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "client/link/reply_error.h"
-#include "client/link/session_opener.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -15,11 +15,22 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 }  // namespace
 
 Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
-    proto::ClusterMap cluster_map, const std::filesystem::path& credential_path) {
+    proto::ClusterMap file_map, const std::filesystem::path& credential_path) {
   ASSIGN_OR_RETURN(std::unique_ptr<NetworkNode> network,
                    NetworkNode::create({.credential_path = credential_path}));
-  return std::unique_ptr<AdminConnection>(
-      new AdminConnection(std::move(cluster_map), std::move(network)));
+  std::unique_ptr<AdminConnection> connection(
+      new AdminConnection(std::move(file_map), std::move(network)));
+  const auto& addresses = connection->cluster_map_.server_addresses();
+  proto::Message request;
+  request.mutable_cluster_map_request();
+  ASSIGN_OR_RETURN(const proto::Message reply,
+                   connection->send_request(
+                       make_bootstrap_options({addresses.begin(), addresses.end()}), request));
+  if (!is_valid_cluster_map(reply.cluster_map())) {
+    return make_error(std::errc::protocol_error, "the server sent an invalid cluster map");
+  }
+  connection->cluster_map_ = reply.cluster_map();
+  return connection;
 }
 
 AdminConnection::AdminConnection(proto::ClusterMap cluster_map,
@@ -43,11 +54,16 @@ Result<proto::Message> AdminConnection::call_shard(ShardId shard_id, proto::Mess
     return make_error(std::errc::invalid_argument, "shard_id={} is not below shard_count={}",
                       shard_id, cluster_map_.shards_size());
   }
+  return send_request(make_link_options(cluster_map_, shard_id), std::move(request));
+}
+
+Result<proto::Message> AdminConnection::send_request(ShardLinkOptions options,
+                                                     proto::Message request) {
   std::promise<proto::Message> promise;
   std::future<proto::Message> future = promise.get_future();
   std::unique_ptr<ShardLink> link;
   runtime_.run_serialized([&] {
-    link = std::make_unique<ShardLink>(runtime_, make_link_options(cluster_map_, shard_id));
+    link = std::make_unique<ShardLink>(runtime_, options);
     link->send_request(std::move(request), Channel::kControl,
                        [&](proto::Message reply) { promise.set_value(std::move(reply)); });
   });
@@ -58,7 +74,7 @@ Result<proto::Message> AdminConnection::call_shard(ShardId shard_id, proto::Mess
     link.reset();
   });
   if (!has_reply) {
-    return make_error(std::errc::timed_out, "shard_id={} does not answer: {}", shard_id,
+    return make_error(std::errc::timed_out, "shard_id={} does not answer: {}", options.shard_id,
                       connection_error);
   }
   proto::Message reply = future.get();

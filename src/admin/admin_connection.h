@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "client/client.h"
+#include "client/link/shard_link.h"
 #include "net/network_node.h"
 
 namespace epochfs {
@@ -14,8 +15,9 @@ namespace epochfs {
 // task of any runtime. Every call fails with ETIMEDOUT if the cluster does not answer.
 class AdminConnection {
  public:
+  // Fetches the cluster map from any server of `file_map`.
   [[nodiscard]] static Result<std::unique_ptr<AdminConnection>> create(
-      proto::ClusterMap cluster_map, const std::filesystem::path& credential_path);
+      proto::ClusterMap file_map, const std::filesystem::path& credential_path);
   ~AdminConnection();
 
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
@@ -26,6 +28,8 @@ class AdminConnection {
 
  private:
   AdminConnection(proto::ClusterMap cluster_map, std::unique_ptr<NetworkNode> network);
+
+  Result<proto::Message> send_request(ShardLinkOptions options, proto::Message request);
 
   proto::ClusterMap cluster_map_;
   std::unique_ptr<NetworkNode> network_;

@@ -1,3 +1,5 @@
+#include "cli/admin_command.h"
+
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
@@ -7,7 +9,6 @@
 
 #include "admin/epoch_export.h"
 #include "admin/eviction.h"
-#include "cli/command.h"
 #include "config/cluster_config.h"
 #include "model/session_phase.h"
 
@@ -60,8 +61,7 @@ Result<void> evict_sessions(AdminConnection& connection, const AdminOptions& opt
   if (options.site_name.empty()) {
     return evict_and_report(connection, options.session_id);
   }
-  if (std::ranges::count(connection.get_cluster_map().sites(), options.site_name,
-                         &proto::Site::name) == 0) {
+  if (find_site(connection.get_cluster_map(), options.site_name) == nullptr) {
     return make_error(std::errc::invalid_argument, "--site {:?} is not a site of {}",
                       options.site_name, options.config_path.string());
   }
@@ -122,23 +122,32 @@ Result<void> discard_session(AdminConnection& connection, const AdminOptions& op
 
 CLI::App& add_action(CLI::App& parent, const std::shared_ptr<AdminOptions>& options,
                      const std::string& name, const std::string& description, AdminAction action) {
-  CLI::App& command = *parent.add_subcommand(name, description);
-  add_administrator_options(command, options->config_path, options->credential_path);
-  set_command_action(command, [options, action]() -> Result<void> {
-    ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(options->config_path));
-    ASSIGN_OR_RETURN(
-        const std::unique_ptr<AdminConnection> connection,
-        AdminConnection::create(std::move(config.cluster_map), options->credential_path));
-    return action(*connection, *options);
-  });
-  return command;
+  return add_admin_subcommand(
+      parent, name, description, options->config_path, options->credential_path,
+      [options, action](AdminConnection& connection) { return action(connection, *options); });
 }
 
 }  // namespace
 
+CLI::App& add_admin_subcommand(CLI::App& admin, const std::string& name,
+                               const std::string& description, std::filesystem::path& config_path,
+                               std::filesystem::path& credential_path,
+                               std::function<Result<void>(AdminConnection&)> action) {
+  CLI::App& command = *admin.add_subcommand(name, description);
+  add_administrator_options(command, config_path, credential_path);
+  set_command_action(command, [&, action = std::move(action)]() -> Result<void> {
+    ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(config_path));
+    ASSIGN_OR_RETURN(const std::unique_ptr<AdminConnection> connection,
+                     AdminConnection::create(std::move(config.cluster_map), credential_path));
+    return action(*connection);
+  });
+  return command;
+}
+
 void add_admin_command(CLI::App& parent) {
   CLI::App& admin = *parent.add_subcommand("admin", "Administer a running cluster");
   admin.require_subcommand(1);
+  add_membership_commands(admin);
   const auto options = std::make_shared<AdminOptions>();
   const auto add_session_option = [&](CLI::App& command) {
     return command.add_option("--session", options->session_id, "As `admin sessions` prints it")

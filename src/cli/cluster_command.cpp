@@ -10,6 +10,7 @@
 #include "config/quantity.h"
 #include "local_cluster/lifecycle.h"
 #include "local_cluster/process.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -75,7 +76,10 @@ Result<void> print_cluster_status(const ClusterArguments& arguments) {
   for (const LocalNode& node : cluster.nodes) {
     const std::optional<Process> process = Process::find(node.pid_path);
     json["nodes"][node.name] = {{"running", process.has_value()}};
-    text += fmt::format("{:<12}{}\n", node.name,
+    if (!node.address.empty()) {
+      json["nodes"][node.name]["address"] = node.address;
+    }
+    text += fmt::format("{:<12}{:<24}{}\n", node.name, node.address,
                         process ? fmt::format("running as PID {}", process->get_pid()) : "stopped");
   }
   for (const LinkTopology::Site& site : cluster.topology.sites) {
@@ -104,6 +108,15 @@ void add_cluster_command(CLI::App& parent) {
 
   CLI::App* up = add_subcommand("up", "Create the cluster, or start its stopped nodes");
   add_local_cluster_options(*up, arguments->options);
+  up->add_option("--spare-servers", arguments->options.spare_server_count,
+                 "Further servers, for `epochfs admin add-server` in the order of their names")
+      ->check(CLI::Range(0U, kMaxServerCount));
+  up->add_option("--spare-edges", arguments->options.spare_edge_count,
+                 "Further edges in site-0, for `epochfs admin add-edge`")
+      ->check(CLI::Range(0U, kMaxEdgesPerSite));
+  up->add_option("--rebuild-delay", arguments->options.rebuild_delay,
+                 "How long a server may be down before its replicas are rebuilt elsewhere")
+      ->type_name("DURATION");
   set_command_action(
       *up, [arguments, up] { return start_cluster(*arguments, up->parse_order().size() > 1); });
 

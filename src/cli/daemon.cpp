@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
+#include <vector>
 
 #include "base/check.h"
 #include "base/descriptor_limit.h"
+#include "base/whole_file.h"
 
 namespace epochfs {
 namespace {
@@ -43,7 +47,9 @@ void add_daemon_options(CLI::App& command, DaemonOptions& options) {
       ->type_name("FILE")
       ->required();
   command
-      .add_option("--id", options.id, "Index of this node's address in the cluster file, from 0")
+      .add_option(
+          "--id", options.id,
+          "Index of this node's address in the cluster file, or the id from `epochfs admin`")
       ->required();
   command
       .add_option("--credential", options.network.credential_path,
@@ -98,6 +104,22 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
   return Daemon{
       std::make_unique<DiskMonitor>(options.data_directory, disk_bytes, max_ballast_bytes),
       std::move(network), disk_bytes, std::move(metrics_server)};
+}
+
+void restart_process() {
+  spdlog::error("the process restarts");
+  spdlog::default_logger()->flush();
+  std::string command_line = read_whole_file("/proc/self/cmdline").value_or("");
+  std::vector<char*> arguments;
+  for (size_t offset = 0; offset < command_line.size(); offset += strlen(arguments.back()) + 1) {
+    arguments.push_back(&command_line[offset]);
+  }
+  arguments.push_back(nullptr);
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  // The resolved path keeps the process's name. It does not exist once an upgrade has replaced it.
+  std::error_code error;
+  execv(std::filesystem::read_symlink("/proc/self/exe", error).c_str(), arguments.data());
+  execv("/proc/self/exe", arguments.data());
 }
 
 void wait_for_termination_signal(const Daemon& daemon) {

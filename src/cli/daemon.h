@@ -40,6 +40,10 @@ struct Daemon {
 [[nodiscard]] Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
                                           proto::Role role, const NodeIdentity& identity);
 
+// Replaces the process with a new run of the same command, as after a crash. Returns if that fails.
+// May be called from any thread.
+void restart_process();
+
 // Reports readiness to the service manager, if any, then exports the metrics of the disk until
 // SIGTERM or SIGINT.
 void wait_for_termination_signal(const Daemon& daemon);

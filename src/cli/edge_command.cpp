@@ -21,6 +21,10 @@ struct EdgeOptions {
 };
 
 Result<std::string> find_edge_address(const proto::ClusterMap& map, const EdgeOptions& options) {
+  // The cluster file does not list an edge from `epochfs admin add-edge`.
+  if (!options.daemon.network.listen_address.empty()) {
+    return options.daemon.network.listen_address;
+  }
   const std::string path = options.daemon.config_path.string();
   const auto site = std::ranges::find(map.sites(), options.site_name, &proto::Site::name);
   if (site == map.sites().end()) {

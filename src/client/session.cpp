@@ -43,6 +43,11 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
           },
       .on_reconnecting = [this] { lease.renew_session(); },
       .on_session_inactive = environment.on_inactive,
+      .on_newer_map =
+          [this, on_newer_map = environment.on_newer_map](const proto::ClusterMap& map) {
+            pipeline.follow_cluster_map(map);
+            on_newer_map(map);
+          },
   });
   lease.renew_session();
   allocator.request_ids();

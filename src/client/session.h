@@ -37,6 +37,7 @@ struct SessionEnvironment {
   RecallHandler::DeferralPredicate should_defer_recall;
   std::function<void(const proto::SessionState&)> on_inactive;
   std::function<void(const std::string& reason)> on_epoch_rejected;
+  std::function<void(const proto::ClusterMap&)> on_newer_map;
 };
 
 // The components of one session, wired together. Everything cached ends with the session.

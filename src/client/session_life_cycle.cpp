@@ -81,7 +81,8 @@ void SessionLifeCycle::shut_down(std::function<void(Result<void>)> on_done) {
 
 void SessionLifeCycle::open_session() {
   opener_ = std::make_unique<SessionOpener>(
-      runtime_, options_, [this](OpenedSession opened) { start_session(std::move(opened)); },
+      runtime_, options_, cluster_map_,
+      [this](OpenedSession opened) { start_session(std::move(opened)); },
       [this](const Error& error) { handle_refusal(error); });
 }
 
@@ -131,6 +132,7 @@ SessionEnvironment SessionLifeCycle::make_environment() {
       .on_inactive = [this](const proto::SessionState& state) { handle_inactive_session(state); },
       .on_epoch_rejected =
           [this](const std::string& reason) { close_session("an epoch was rejected: " + reason); },
+      .on_newer_map = [this](const proto::ClusterMap& map) { cluster_map_ = map; },
   };
 }
 

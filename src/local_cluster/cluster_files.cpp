@@ -60,9 +60,10 @@ std::string format_config(const LocalClusterOptions& options,
   std::string text = fmt::format(
       "# The cluster file of a local cluster.\n"
       "format_version = 1\nname = \"local-{:08x}\"\nservers = {}\nlease = {}\ncapacity = {}\n"
-      "root_uid = {}\nroot_gid = {}\n",
+      "rebuild_delay = {}\nroot_uid = {}\nroot_gid = {}\n",
       std::random_device()(), format_array(addresses.first(options.server_count)),
-      quote_toml_string(options.lease), quote_toml_string(options.capacity), geteuid(), getegid());
+      quote_toml_string(options.lease), quote_toml_string(options.capacity),
+      quote_toml_string(options.rebuild_delay), geteuid(), getegid());
   if (options.shard_count != 0) {
     text += fmt::format("shard_count = {}\n", options.shard_count);
   }
@@ -77,25 +78,31 @@ std::string format_config(const LocalClusterOptions& options,
   return text;
 }
 
-std::string format_settings(const LocalClusterOptions& options, uint64_t free_bytes) {
+std::string format_settings(const LocalClusterOptions& options,
+                            std::span<const std::string> spare_addresses, uint64_t free_bytes) {
   return fmt::format(
       "# Settings of a local cluster. Edit them only while it is down.\n"
       "format_version = 1\nmounts = {}\nmount_options = {}\nrtt = {}\nbandwidth = {}\n"
+      "spare_servers = {}\nspare_edges = {}\n"
       "# The nodes share one disk, so each gets a part of it.\ndisk_limit = \"{}MiB\"\n",
       options.mount_count, format_array(options.mount_options),
       quote_toml_string(options.round_trip_time), quote_toml_string(options.bandwidth),
-      free_bytes / options.server_count / kMiB);
+      format_array(spare_addresses.first(options.spare_server_count)),
+      format_array(spare_addresses.last(options.spare_edge_count)),
+      free_bytes / (options.server_count + options.spare_server_count) / kMiB);
 }
 
 }  // namespace
 
 Result<void> write_cluster_files(const ClusterLayout& layout, const LocalClusterOptions& options) {
-  ASSIGN_OR_RETURN(
-      const std::vector<std::string> addresses,
-      allocate_addresses(options.server_count + options.site_count * options.edges_per_site));
+  const uint32_t spare_count = options.spare_server_count + options.spare_edge_count;
+  ASSIGN_OR_RETURN(const std::vector<std::string> addresses,
+                   allocate_addresses(options.server_count +
+                                      options.site_count * options.edges_per_site + spare_count));
   RETURN_IF_ERROR(replace_file(layout.get_config_path(), format_config(options, addresses)));
   return replace_file(layout.get_settings_path(),
-                      format_settings(options, std::filesystem::space(layout.directory).available));
+                      format_settings(options, std::span(addresses).last(spare_count),
+                                      std::filesystem::space(layout.directory).available));
 }
 
 }  // namespace epochfs

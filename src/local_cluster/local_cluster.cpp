@@ -8,6 +8,7 @@
 #include "config/cluster_config.h"
 #include "config/config_table.h"
 #include "config/quantity.h"
+#include "config/stored_cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -22,13 +23,15 @@ struct Settings {
   std::vector<Duration> round_trip_times;  // The sites take them in turn.
   uint64_t bandwidth_bits_per_second = 0;
   uint64_t disk_limit_bytes = 0;
+  std::vector<std::string> spare_server_addresses;
+  std::vector<std::string> spare_edge_addresses;
 };
 
 Result<Settings> load_settings(const fs::path& path) {
   ASSIGN_OR_RETURN(const ConfigTable table, ConfigTable::load(path));
   RETURN_IF_ERROR(table.check_format_version(kFormatVersion));
-  RETURN_IF_ERROR(table.check_keys(
-      {"format_version", "mounts", "mount_options", "rtt", "bandwidth", "disk_limit"}));
+  RETURN_IF_ERROR(table.check_keys({"format_version", "mounts", "mount_options", "rtt", "bandwidth",
+                                    "disk_limit", "spare_servers", "spare_edges"}));
   Settings settings;
   ASSIGN_OR_RETURN(settings.mount_count, table.get_integer("mounts", 0, kMaxLocalMountCount));
   ASSIGN_OR_RETURN(settings.mount_options, table.get_strings("mount_options"));
@@ -36,6 +39,8 @@ Result<Settings> load_settings(const fs::path& path) {
   ASSIGN_OR_RETURN(settings.bandwidth_bits_per_second,
                    table.get_quantity("bandwidth", parse_bits_per_second));
   ASSIGN_OR_RETURN(settings.disk_limit_bytes, table.get_quantity("disk_limit", parse_size_bytes));
+  ASSIGN_OR_RETURN(settings.spare_server_addresses, table.get_strings("spare_servers"));
+  ASSIGN_OR_RETURN(settings.spare_edge_addresses, table.get_strings("spare_edges"));
   return settings;
 }
 
@@ -50,6 +55,7 @@ LocalNode& add_node(LocalCluster& cluster, proto::Role role, const std::string& 
   const std::string name = fmt::format("{}-{}", subcommand, index);
   LocalNode node{.name = name,
                  .role = role,
+                 .address = address,
                  .arguments = {subcommand},
                  .data_directory = directory / "data" / name,
                  .log_path = directory / "log" / (name + ".log"),
@@ -81,6 +87,12 @@ void add_servers_and_edges(LocalCluster& cluster, const Settings& settings) {
         add_node(cluster, proto::ROLE_SERVER, "server", id, map.server_addresses(id), "");
     append_daemon_options(node, id, cluster.layout, settings);
   }
+  for (const std::string& address : settings.spare_server_addresses) {
+    const int id = static_cast<int>(cluster.nodes.size());
+    LocalNode& node = add_node(cluster, proto::ROLE_SERVER, "server", id, address, "");
+    append_daemon_options(node, id, cluster.layout, settings);
+    append_option(node, "--listen", address);
+  }
   size_t edge_count = 0;
   for (const proto::Site& site : map.sites()) {
     const size_t time_index = cluster.topology.sites.size() % settings.round_trip_times.size();
@@ -90,6 +102,24 @@ void add_servers_and_edges(LocalCluster& cluster, const Settings& settings) {
       LocalNode& node = add_node(cluster, proto::ROLE_EDGE, "edge", edge_count++,
                                  site.edge_addresses(id), site.name());
       append_daemon_options(node, id, cluster.layout, settings);
+    }
+  }
+  for (const std::string& address : settings.spare_edge_addresses) {
+    const int id = static_cast<int>(edge_count++);
+    LocalNode& node = add_node(cluster, proto::ROLE_EDGE, "edge", id, address,
+                               map.sites().empty() ? "" : map.sites(0).name());
+    append_daemon_options(node, id, cluster.layout, settings);
+    append_option(node, "--listen", address);
+  }
+}
+
+// A server that cannot read its own map reports that when it starts.
+void adopt_newest_stored_map(LocalCluster& cluster) {
+  const proto::ClusterMap file_map = cluster.cluster_map;
+  for (const LocalNode& node : cluster.nodes) {
+    const auto map = load_stored_cluster_map(node.data_directory).value_or(std::nullopt);
+    if (map && map->version() > cluster.cluster_map.version()) {
+      cluster.cluster_map = apply_cluster_file(*map, file_map);
     }
   }
 }
@@ -134,6 +164,7 @@ Result<LocalCluster> load_local_cluster(const ClusterLayout& layout) {
   ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(layout.get_config_path()));
   LocalCluster cluster{.layout = layout, .cluster_map = std::move(config.cluster_map)};
   add_servers_and_edges(cluster, settings);
+  adopt_newest_stored_map(cluster);
   add_mounts(cluster, settings);
   return cluster;
 }

@@ -20,9 +20,14 @@ struct LocalClusterOptions {
   uint32_t site_count = 1;
   uint32_t edges_per_site = 3;
   uint32_t mount_count = 2;
+  // These run, but belong to the cluster only after `epochfs admin` adds them. The edges are in the
+  // first site.
+  uint32_t spare_server_count = 0;
+  uint32_t spare_edge_count = 0;
   std::string round_trip_time = "40ms";
   std::string bandwidth = "1Gbit";
   std::string lease = "20s";
+  std::string rebuild_delay = "10min";
   std::string capacity = "0";
   std::vector<std::string> mount_options;
 };
@@ -50,6 +55,7 @@ struct ClusterLayout {
 struct LocalNode {
   std::string name;
   proto::Role role = proto::ROLE_UNSPECIFIED;
+  std::string address;                 // Empty for a mount.
   std::vector<std::string> arguments;  // Of the epochfs program.
   std::filesystem::path data_directory;
   std::filesystem::path log_path;
@@ -59,7 +65,7 @@ struct LocalNode {
 
 struct LocalCluster {
   ClusterLayout layout;
-  proto::ClusterMap cluster_map;
+  proto::ClusterMap cluster_map;  // The newest that a server had stored at the time of loading.
   LinkTopology topology;
   std::vector<LocalNode> nodes;  // Servers, then edges, then mounts.
 };

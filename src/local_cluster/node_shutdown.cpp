@@ -28,6 +28,9 @@ struct StoppingNode {
 bool has_quorums(const proto::ClusterMap& map, std::span<const StoppingNode> nodes) {
   return std::ranges::all_of(map.shards(), [&](const proto::ShardPlacement& shard) {
     const auto running_count = std::ranges::count_if(shard.server_ids(), [&](uint32_t server_id) {
+      if (server_id >= nodes.size()) {
+        return false;
+      }
       const std::optional<Process>& process = nodes[server_id].process;
       return process && !process->is_being_killed();
     });

@@ -1,10 +1,9 @@
 #include "local_cluster/replica_monitor.h"
 
-#include <algorithm>
 #include <chrono>
 #include <utility>
 
-#include "client/link/session_opener.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -34,13 +33,17 @@ ReplicaMonitor::ReplicaMonitor(std::unique_ptr<NetworkNode> network,
 
 bool ReplicaMonitor::is_server_healthy(ServerId server_id) const {
   proto::ClusterStatusReply status;
-  runtime_.run_serialized([&] { status = status_; });
-  if (status.shards_size() != cluster_map_.shards_size()) {
+  proto::ClusterMap map;
+  runtime_.run_serialized([&] {
+    status = status_;
+    map = cluster_map_;
+  });
+  if (status.shards_size() != map.shards_size()) {
     return false;
   }
   for (int shard_id = 0; shard_id < status.shards_size(); ++shard_id) {
-    if (std::ranges::count(cluster_map_.shards(shard_id).server_ids(), server_id) !=
-        std::ranges::count(status.shards(shard_id).healthy_server_ids(), server_id)) {
+    if (contains_server(map.shards(shard_id).server_ids(), server_id) &&
+        !contains_server(status.shards(shard_id).healthy_server_ids(), server_id)) {
       return false;
     }
   }
@@ -49,6 +52,9 @@ bool ReplicaMonitor::is_server_healthy(ServerId server_id) const {
 
 void ReplicaMonitor::request_status() {
   proto::Message request;
+  request.mutable_cluster_map_request();
+  link_->send_request(request, Channel::kControl,
+                      [this](const proto::Message& reply) { cluster_map_ = reply.cluster_map(); });
   request.mutable_cluster_status_request();
   link_->send_request(std::move(request), Channel::kControl, [this](const proto::Message& reply) {
     status_ = reply.cluster_status_reply();

@@ -27,7 +27,7 @@ class ReplicaMonitor {
 
   std::unique_ptr<NetworkNode> network_;
   ThreadedRuntime& runtime_;
-  const proto::ClusterMap cluster_map_;
+  proto::ClusterMap cluster_map_;
   std::optional<ShardLink> link_;
   Timer timer_;
   proto::ClusterStatusReply status_;

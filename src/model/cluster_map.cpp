@@ -87,14 +87,46 @@ bool is_hosted_on(const proto::ShardPlacement& placement, ServerId server_id) {
          contains_server(placement.leaving_server_ids(), server_id);
 }
 
+size_t count_hosted_replicas(const proto::ClusterMap& map, ServerId server_id) {
+  const auto is_host = [&](const auto& placement) { return is_hosted_on(placement, server_id); };
+  return static_cast<size_t>(std::ranges::count_if(map.shards(), is_host) +
+                             std::ranges::count_if(map.forming_shards(), is_host));
+}
+
 bool is_server_active(const proto::ClusterMap& map, ServerId server_id) {
   return !contains_server(map.draining_server_ids(), server_id) &&
          !contains_server(map.removed_server_ids(), server_id);
 }
 
+std::optional<ServerId> find_server(const proto::ClusterMap& map, std::string_view address) {
+  for (int server_id = 0; server_id < map.server_addresses_size(); ++server_id) {
+    if (map.server_addresses(server_id) == address &&
+        !contains_server(map.removed_server_ids(), server_id)) {
+      return server_id;
+    }
+  }
+  return std::nullopt;
+}
+
 const proto::Site* find_site(const proto::ClusterMap& map, std::string_view name) {
   const auto site = std::ranges::find(map.sites(), name, &proto::Site::name);
   return site == map.sites().end() ? nullptr : &*site;
+}
+
+std::vector<std::string> list_edge_addresses(const proto::ClusterMap& map,
+                                             std::string_view site_name) {
+  const proto::Site* site = find_site(map, site_name);
+  return site == nullptr
+             ? std::vector<std::string>()
+             : std::vector(site->edge_addresses().begin(), site->edge_addresses().end());
+}
+
+std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map) {
+  std::set<std::string> addresses;
+  for (const proto::Site& site : map.sites()) {
+    addresses.insert(site.edge_addresses().begin(), site.edge_addresses().end());
+  }
+  return addresses;
 }
 
 proto::ClusterMap apply_cluster_file(proto::ClusterMap map, const proto::ClusterMap& file_map) {

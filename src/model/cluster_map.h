@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -34,14 +37,27 @@ inline constexpr size_t kMaxClusterNameLength = 63;
 // The shards below this id serve clients.
 [[nodiscard]] uint32_t count_open_shards(const proto::ClusterMap& map);
 
+// Whether the shard's group has yet to confirm `placement`.
+[[nodiscard]] inline bool is_moving(const proto::ShardPlacement& placement) {
+  return placement.membership().placement_version() != placement.version();
+}
 // The servers that keep a replica: the targets, and then the leaving ones.
 [[nodiscard]] std::vector<ServerId> list_host_ids(const proto::ShardPlacement& placement);
 [[nodiscard]] bool is_hosted_on(const proto::ShardPlacement& placement, ServerId server_id);
+[[nodiscard]] size_t count_hosted_replicas(const proto::ClusterMap& map, ServerId server_id);
 // Whether the server is neither draining nor removed.
 [[nodiscard]] bool is_server_active(const proto::ClusterMap& map, ServerId server_id);
 
+// Ignores the removed servers, whose addresses may be used again.
+[[nodiscard]] std::optional<ServerId> find_server(const proto::ClusterMap& map,
+                                                  std::string_view address);
 // Returns null if there is no such site.
 [[nodiscard]] const proto::Site* find_site(const proto::ClusterMap& map, std::string_view name);
+
+// Empty if there is no such site.
+[[nodiscard]] std::vector<std::string> list_edge_addresses(const proto::ClusterMap& map,
+                                                           std::string_view site_name);
+[[nodiscard]] std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map);
 
 // Returns `map` with everything that the cluster file still decides taken from `file_map`: the
 // settings, the addresses of the founding servers, and the sites that were never administered.

@@ -37,6 +37,7 @@ class ShardContext {
 
   [[nodiscard]] virtual Runtime& get_runtime() = 0;
   [[nodiscard]] virtual RecordStore& get_records() = 0;
+  // The content may be replaced between tasks. Servers and shards are only ever appended.
   [[nodiscard]] virtual const proto::ClusterMap& get_cluster_map() const = 0;
   [[nodiscard]] virtual ShardId get_shard_id() const = 0;
   [[nodiscard]] virtual uint64_t get_term() const = 0;

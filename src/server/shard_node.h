@@ -17,7 +17,10 @@
 namespace epochfs {
 
 struct ShardNodeOptions {
-  proto::ClusterMap cluster_map;
+  proto::ClusterMap cluster_map;  // The server's. It is committed.
+  proto::ClusterMap file_map;     // Of the cluster file.
+  // Receives each committed map that the node sees and that is newer than `cluster_map`.
+  std::function<void(const proto::ClusterMap&)> on_newer_map;
   ServerId server_id = 0;
   ShardId shard_id = 0;
   // What this server can store for all its shards together, after the reserve for logs and
@@ -37,7 +40,10 @@ class ShardNode {
   virtual ~ShardNode() = default;
 
   [[nodiscard]] virtual bool is_leader() const = 0;
+  // Has no effect unless `map` is newer.
+  virtual void set_cluster_map(const proto::ClusterMap& map) = 0;
   // See Replica.
+  [[nodiscard]] virtual bool is_removed() const = 0;
   virtual void begin_shutdown() = 0;
   [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
   // Includes the waiters and sessions. Absent unless this replica leads.

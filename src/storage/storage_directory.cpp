@@ -124,9 +124,12 @@ class LockedDirectory final : public StorageDirectory {
                                                  .is_sync_inline = options_.is_sync_inline,
                                                  .on_disk_full = options_.on_disk_full}));
     if (options_.has_store) {
-      const auto flag_damage = [flag_path] {
+      const auto flag_damage = [flag_path, on_damage = options_.on_damage] {
         if (const Result<void> result = storage::write_file_durably(flag_path, ""); !result) {
           spdlog::error("cannot flag damaged storage: {}", result.error().message);
+        } else if (on_damage) {
+          spdlog::error("found damaged data in path={:?}", flag_path.parent_path().string());
+          on_damage();
         }
       };
       ASSIGN_OR_RETURN(store_, open_rocksdb_store(current_path_ / kStoreName,

@@ -80,7 +80,7 @@ TEST_P(EdgeRecoveryTest, DiscardsTheEdgeLogsAfterwardsEvenOnAnEdgeThatWasAway) {
   writer_.prepare_creations();
   epochs_.push_back(writer_.make_creation("a", 1));
   append_epochs_to_all_edges();
-  ASSERT_GT(get_edge(2).find_service(0)->edge_node->get_stored_bytes(), kBlockBytes);
+  ASSERT_GT(get_edge(2).get_edge_node().get_stored_bytes(), kBlockBytes);
   get_edge(2).crash_host();
   EXPECT_EQ(wait_for_final_sequence(), 1);
   cluster_.run_for(std::chrono::hours(2));
@@ -90,7 +90,7 @@ TEST_P(EdgeRecoveryTest, DiscardsTheEdgeLogsAfterwardsEvenOnAnEdgeThatWasAway) {
   cluster_.run_for(seconds(30));
   for (const uint32_t edge_index : {0, 1, 2}) {
     // Only the fence remains.
-    EXPECT_LT(get_edge(edge_index).find_service(0)->edge_node->get_stored_bytes(), kKiB);
+    EXPECT_LT(get_edge(edge_index).get_edge_node().get_stored_bytes(), kKiB);
   }
 }
 

@@ -42,9 +42,7 @@ class Eviction : public testing::Test {
     return call_coordinator(request);
   }
 
-  uint64_t get_edge_bytes() {
-    return cluster_.get_edge(0, 0).find_service(0)->edge_node->get_stored_bytes();
-  }
+  uint64_t get_edge_bytes() { return cluster_.get_edge(0, 0).get_edge_node().get_stored_bytes(); }
 
   static constexpr uint64_t kContentBytes = 100 * kKiB;
   SimulatedCluster cluster_{{.site_count = 2}};

@@ -52,6 +52,8 @@ proto::Message WireSession::set_edge_attachment(bool is_attached, uint64_t chang
   request.mutable_set_edge_attachment()->set_session_id(session_id_);
   request.mutable_set_edge_attachment()->set_is_attached(is_attached);
   request.mutable_set_edge_attachment()->set_change_number(change_number);
+  *request.mutable_set_edge_attachment()->mutable_edge_addresses() =
+      cluster_.get_cluster_map().sites(0).edge_addresses();
   return link_.call_shard(request);
 }
 

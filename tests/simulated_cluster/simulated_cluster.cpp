@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "client/link/reply_error.h"
 
 namespace epochfs {
 namespace {
@@ -11,10 +12,16 @@ namespace {
 constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
 
+std::string get_server_address(size_t server_id) { return fmt::format("server-{}:1", server_id); }
+
+std::string get_edge_address(uint32_t site_index, size_t edge_index) {
+  return fmt::format("edge-{}-{}:1", site_index, edge_index);
+}
+
 proto::ClusterMap make_cluster_map(const SimulatedClusterOptions& options) {
   proto::ClusterMap map;
   for (ServerId server_id = 0; server_id < options.server_count; ++server_id) {
-    map.add_server_addresses(fmt::format("server-{}:1", server_id));
+    map.add_server_addresses(get_server_address(server_id));
   }
   for (ShardId shard_id = 0; shard_id < options.shard_count; ++shard_id) {
     proto::ShardPlacement& placement = *map.add_shards();
@@ -27,10 +34,11 @@ proto::ClusterMap make_cluster_map(const SimulatedClusterOptions& options) {
     proto::Site& site = *map.add_sites();
     site.set_name(fmt::format("site-{}", site_index));
     for (uint32_t edge_index = 0; edge_index < options.edge_count; ++edge_index) {
-      site.add_edge_addresses(fmt::format("edge-{}-{}:1", site_index, edge_index));
+      site.add_edge_addresses(get_edge_address(site_index, edge_index));
     }
   }
   map.set_lease_duration_ms(options.lease_duration / std::chrono::milliseconds(1));
+  map.set_rebuild_delay_ms(options.rebuild_delay / std::chrono::milliseconds(1));
   map.set_capacity_bytes(options.capacity_bytes);
   return map;
 }
@@ -41,14 +49,16 @@ SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options)
     : options_(options),
       cluster_map_(make_cluster_map(options)),
       world_(options.seed),
-      site_addresses_(options.site_count) {
+      site_addresses_(options.site_count),
+      edges_(options.site_count) {
   get_network().set_default_link(options.lan_link);
-  for (ServerId server_id = 0; server_id < options.server_count; ++server_id) {
-    add_server(server_id);
+  for (ServerId server_id = 0; server_id < options.server_count + options.spare_server_count;
+       ++server_id) {
+    add_server();
   }
   for (uint32_t site_index = 0; site_index < options.site_count; ++site_index) {
-    for (const std::string& address : cluster_map_.sites(site_index).edge_addresses()) {
-      add_edge(site_index, address);
+    for (uint32_t edge_index = 0; edge_index < get_edge_count(); ++edge_index) {
+      add_edge(site_index);
     }
   }
 }
@@ -60,8 +70,10 @@ TestClient& SimulatedCluster::add_client(TestClientOptions options) {
     process_options.credential = *options.credential;
   }
   add_to_site(options.site_index, name);
-  const auto& server_addresses = cluster_map_.server_addresses();
-  options.client.server_addresses = {server_addresses.begin(), server_addresses.end()};
+  options.client.server_addresses.clear();
+  for (const SimulatedHost& server : servers_) {
+    options.client.server_addresses.push_back(server.get_address());
+  }
   options.client.client_name = name;
   options.client.site_name = cluster_map_.sites(options.site_index).name();
   return clients_.emplace_back(world_, world_.add_process(std::move(process_options)),
@@ -74,13 +86,13 @@ SimulatedProcess& SimulatedCluster::add_raw_client() {
 }
 
 SimulatedHost& SimulatedCluster::get_edge(uint32_t site_index, uint32_t edge_index) {
-  return edges_.at(site_index * options_.edge_count + edge_index);
+  return edges_.at(site_index).at(edge_index);
 }
 
 std::optional<ServerId> SimulatedCluster::find_leader(ShardId shard_id) const {
   for (ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-    const HostedService* service = servers_[server_id].find_service(shard_id);
-    if (service != nullptr && service->shard_node->is_leader()) {
+    const ShardNode* replica = servers_[server_id].find_replica(shard_id);
+    if (replica != nullptr && replica->is_leader()) {
       return server_id;
     }
   }
@@ -99,13 +111,12 @@ Result<proto::Message> SimulatedCluster::send_request(ShardId shard_id, proto::M
     request_process_ = &add_raw_client();
   }
   request.set_request_id(1);
-  const auto& member_ids = cluster_map_.shards(shard_id).server_ids();
   const Duration deadline = world_.get_elapsed_time() + timeout;
   for (int attempt_count = 0; world_.get_elapsed_time() < deadline; ++attempt_count) {
     std::optional<proto::Message> reply;
     bool is_closed = false;
     const auto connection = request_process_->connect(
-        {.address = get_server(member_ids[attempt_count % member_ids.size()]).get_address(),
+        {.address = get_server((shard_id + attempt_count) % servers_.size()).get_address(),
          .service_id = shard_id});
     connection->set_handlers({[&](proto::Message message) { reply = std::move(message); },
                               [&](const Error&) { is_closed = true; }});
@@ -142,42 +153,60 @@ void SimulatedCluster::restart_all_servers() {
   }
 }
 
-void SimulatedCluster::add_server(ServerId server_id) {
-  std::vector<ShardId> shard_ids;
-  for (ShardId shard_id = 0; shard_id < options_.shard_count; ++shard_id) {
-    if (std::ranges::count(cluster_map_.shards(shard_id).server_ids(), server_id) > 0) {
-      shard_ids.push_back(shard_id);
-    }
-  }
-  const auto make_node = [this, server_id](SimulatedProcess& process, HostedService& service) {
-    service.shard_node =
-        make_shard_node(process, *service.log, *service.store,
-                        {.cluster_map = cluster_map_,
-                         .server_id = server_id,
-                         .shard_id = process.get_options().service_id,
-                         .server_capacity_bytes = options_.server_capacity_bytes,
-                         .get_disk_headroom_bytes = options_.disk_headroom_getters[server_id],
-                         .cache_bytes = options_.shard_cache_bytes,
-                         .replica = options_.replica_options});
-  };
+void SimulatedCluster::add_server() {
+  const ServerId server_id = servers_.size();
+  const std::string address = get_server_address(server_id);
+  const auto capacity = options_.server_capacity_overrides.find(server_id);
   servers_.emplace_back(
-      world_, make_process_options(cluster_map_.server_addresses(server_id), proto::ROLE_SERVER),
-      shard_ids, options_.log_options, make_node);
+      world_, make_process_options(address, proto::ROLE_SERVER), options_.log_options,
+      ShardNodeOptions{.file_map = cluster_map_,
+                       .server_id = server_id,
+                       .server_capacity_bytes = capacity == options_.server_capacity_overrides.end()
+                                                    ? options_.server_capacity_bytes
+                                                    : capacity->second,
+                       .get_disk_headroom_bytes = options_.disk_headroom_getters[server_id],
+                       .cache_bytes = options_.shard_cache_bytes,
+                       .replica = options_.replica_options});
 }
 
-void SimulatedCluster::add_edge(uint32_t site_index, const std::string& address) {
+void SimulatedCluster::add_edge(uint32_t site_index) {
+  const std::string address = get_edge_address(site_index, edges_.at(site_index).size());
   add_to_site(site_index, address);
-  const auto make_node = [this](SimulatedProcess& process, HostedService& service) {
-    service.edge_node = make_edge_node(process, *service.log, options_.edge_options);
-  };
-  edges_.emplace_back(world_, make_process_options(address, proto::ROLE_EDGE),
-                      std::vector<uint32_t>{0}, options_.log_options, make_node);
+  edges_[site_index].emplace_back(world_, make_process_options(address, proto::ROLE_EDGE),
+                                  options_.log_options, options_.edge_options);
+}
+
+Result<proto::MembershipStatus> SimulatedCluster::change_membership(
+    const proto::MembershipRequest& request) {
+  proto::Message message;
+  *message.mutable_membership_request() = request;
+  ASSIGN_OR_RETURN(const proto::Message reply, send_request(kRootShardId, std::move(message)));
+  if (!reply.has_membership_status()) {
+    return tl::unexpected(get_reply_error(reply));
+  }
+  return reply.membership_status();
+}
+
+Result<proto::MembershipStatus> SimulatedCluster::wait_until_settled(Duration timeout) {
+  const Duration deadline = world_.get_elapsed_time() + timeout;
+  while (true) {
+    // The controller must first have probed any new server.
+    run_for(std::chrono::seconds(2));
+    ASSIGN_OR_RETURN(const proto::MembershipStatus status, change_membership({}));
+    if (status.is_settled()) {
+      return status;
+    }
+    if (world_.get_elapsed_time() > deadline) {
+      return make_error(std::errc::timed_out, "the placement does not settle: {}",
+                        status.ShortDebugString());
+    }
+  }
 }
 
 void SimulatedCluster::add_to_site(uint32_t site_index, const std::string& address) {
   site_addresses_.at(site_index).push_back(address);
-  for (const std::string& server_address : cluster_map_.server_addresses()) {
-    get_network().set_link(address, server_address, options_.wan_link);
+  for (const SimulatedHost& server : servers_) {
+    get_network().set_link(address, server.get_address(), options_.wan_link);
   }
 }
 

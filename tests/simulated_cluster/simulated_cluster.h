@@ -24,9 +24,14 @@ struct SimulatedClusterOptions {
   uint32_t replica_count = 5;
   uint32_t site_count = 1;
   uint32_t edge_count = 3;  // Per site. May be 0.
+  // These run, but the founding map does not list them. They have the next ids and indexes.
+  uint32_t spare_server_count = 0;
+  uint32_t spare_edge_count = 0;  // Per site.
   Duration lease_duration = std::chrono::seconds(20);
+  Duration rebuild_delay = std::chrono::minutes(10);
   uint64_t capacity_bytes = 0;  // As in the cluster map.
   uint64_t server_capacity_bytes = 1024 * kGiB;
+  std::map<ServerId, uint64_t> server_capacity_overrides;
   // By server id, for the servers with a limit. See ShardNodeOptions.
   std::map<ServerId, std::function<uint64_t()>> disk_headroom_getters;
   uint64_t shard_cache_bytes = 16 * kMiB;
@@ -66,6 +71,16 @@ class SimulatedCluster {
   // Adds a process with a client's credential to the datacenter, for raw protocol messages.
   SimulatedProcess& add_raw_client();
 
+  // Runs the world until the root shard has answered. Returns a Failure as an error.
+  Result<proto::MembershipStatus> change_membership(const proto::MembershipRequest& request);
+  // Runs the world until the placement is settled.
+  Result<proto::MembershipStatus> wait_until_settled(Duration timeout = std::chrono::minutes(5));
+
+  // Both include the spare nodes.
+  [[nodiscard]] uint32_t get_server_count() const { return servers_.size(); }
+  [[nodiscard]] uint32_t get_edge_count() const {
+    return options_.edge_count + options_.spare_edge_count;
+  }
   [[nodiscard]] SimulatedHost& get_server(ServerId server_id) { return servers_.at(server_id); }
   [[nodiscard]] SimulatedHost& get_edge(uint32_t site_index, uint32_t edge_index);
   // Returns a running server that considers itself the leader. It may have been deposed.
@@ -90,11 +105,12 @@ class SimulatedCluster {
   [[nodiscard]] SimulatedWorld& get_world() { return world_; }
   [[nodiscard]] SimulatedNetwork& get_network() { return world_.get_network(); }
   [[nodiscard]] const SimulatedClusterOptions& get_options() const { return options_; }
+  // The founding one.
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
 
  private:
-  void add_server(ServerId server_id);
-  void add_edge(uint32_t site_index, const std::string& address);
+  void add_server();
+  void add_edge(uint32_t site_index);
   void add_to_site(uint32_t site_index, const std::string& address);
   ProcessOptions make_process_options(const std::string& address, proto::Role role);
 
@@ -103,7 +119,7 @@ class SimulatedCluster {
   SimulatedWorld world_;
   std::vector<std::vector<std::string>> site_addresses_;
   std::deque<SimulatedHost> servers_;
-  std::deque<SimulatedHost> edges_;
+  std::deque<std::deque<SimulatedHost>> edges_;  // By site.
   std::deque<TestClient> clients_;
   uint32_t raw_client_count_ = 0;
   SimulatedProcess* request_process_ = nullptr;

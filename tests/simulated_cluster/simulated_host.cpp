@@ -7,16 +7,11 @@
 namespace epochfs {
 
 SimulatedHost::SimulatedHost(SimulatedWorld& world, ProcessOptions options,
-                             const std::vector<uint32_t>& service_ids, MemoryLogOptions log_options,
-                             NodeFactory node_factory)
+                             MemoryLogOptions log_options, NodeOptions node_options)
     : world_(world),
-      address_(options.address),
+      options_(std::move(options)),
       log_options_(log_options),
-      node_factory_(std::move(node_factory)) {
-  for (const uint32_t service_id : service_ids) {
-    options.service_id = service_id;
-    processes_.push_back(&world.add_process(options));
-  }
+      node_options_(std::move(node_options)) {
   restart_host();
 }
 
@@ -26,11 +21,13 @@ void SimulatedHost::crash_host(CrashKind kind) {
   if (!std::exchange(is_running_, false)) {
     return;
   }
-  for (SimulatedProcess* process : processes_) {
+  for (const auto& [service_id, process] : processes_) {
     process->crash_process(kind);
   }
   // Whatever destructors write must not reach the disk.
   Disk disk = back_up_disk();
+  server_.reset();
+  edge_.reset();
   services_.clear();
   disk_ = std::move(disk);
 }
@@ -39,39 +36,43 @@ void SimulatedHost::restart_host() {
   if (std::exchange(is_running_, true)) {
     return;
   }
-  for (SimulatedProcess* process : processes_) {
+  for (const auto& [service_id, process] : processes_) {
     if (!process->is_running()) {
       process->restart_process();
     }
-    const uint32_t service_id = process->get_options().service_id;
-    HostedService& service = services_[service_id];
-    service.log = std::make_unique<MemoryAppendLog>(*process, disk_[service_id].log, log_options_);
-    service.store = std::make_unique<MemoryKeyValueStore>(disk_[service_id].store);
-    node_factory_(*process, service);
   }
+  if (const auto* edge_options = std::get_if<EdgeNodeOptions>(&node_options_)) {
+    AppendLog& log = *open_service(0).log;
+    edge_ = make_edge_node(get_process(0), log, *edge_options);
+    return;
+  }
+  ShardNodeOptions options = std::get<ShardNodeOptions>(node_options_);
+  options.cluster_map = disk_.cluster_map.value_or(options.file_map);
+  server_ = std::make_unique<ServerHost>(static_cast<ServerPlatform&>(*this), std::move(options));
+  CHECK(server_->start_nodes().has_value());
 }
 
 void SimulatedHost::pause_host() {
-  for (SimulatedProcess* process : processes_) {
+  for (const auto& [service_id, process] : processes_) {
     process->pause_process();
   }
 }
 
 void SimulatedHost::resume_host() {
-  for (SimulatedProcess* process : processes_) {
+  for (const auto& [service_id, process] : processes_) {
     process->resume_process();
   }
 }
 
 void SimulatedHost::step_wall_clock(Duration step) {
-  for (SimulatedProcess* process : processes_) {
+  for (const auto& [service_id, process] : processes_) {
     process->step_wall_clock(step);
   }
 }
 
 SimulatedHost::Disk SimulatedHost::back_up_disk() {
   Disk disk = disk_;
-  for (auto& [service_id, service_disk] : disk) {
+  for (auto& [service_id, service_disk] : disk.services) {
     service_disk.log.simulate_power_loss(world_.get_random().draw_number());
     service_disk.store.simulate_power_loss(world_.get_random().draw_number());
   }
@@ -79,13 +80,66 @@ SimulatedHost::Disk SimulatedHost::back_up_disk() {
 }
 
 void SimulatedHost::replace_disk(Disk disk) {
-  CHECK(!is_running_, "address={} must be down", address_);
+  CHECK(!is_running_, "address={} must be down", get_address());
   disk_ = std::move(disk);
 }
 
 const HostedService* SimulatedHost::find_service(uint32_t service_id) const {
   const auto service = services_.find(service_id);
   return service == services_.end() ? nullptr : &service->second;
+}
+
+ShardNode* SimulatedHost::find_replica(ShardId shard_id) const {
+  ShardNode* replica = nullptr;
+  if (server_ != nullptr) {
+    server_->visit_replicas(
+        [&](ShardId id, ShardNode& node) { replica = id == shard_id ? &node : replica; });
+  }
+  return replica;
+}
+
+void SimulatedHost::post_task(Task task, Duration delay) {
+  get_process(0).start_timer(delay, std::move(task));
+}
+
+void SimulatedHost::run_on_shard(ShardId shard_id, absl::FunctionRef<void(Runtime&)> function) {
+  function(get_process(shard_id));
+}
+
+Result<void> SimulatedHost::store_map(const proto::ClusterMap& map) {
+  disk_.cluster_map = map;
+  return {};
+}
+
+bool SimulatedHost::has_storage(ShardId shard_id) const {
+  return disk_.services.contains(shard_id);
+}
+
+Result<ServerPlatform::Storage> SimulatedHost::open_storage(ShardNodeOptions& options) {
+  const HostedService& service = open_service(options.shard_id);
+  return Storage{*service.log, *service.store};
+}
+
+Result<void> SimulatedHost::erase_storage(ShardId shard_id) {
+  services_.erase(shard_id);
+  disk_.services.erase(shard_id);
+  return {};
+}
+
+SimulatedProcess& SimulatedHost::get_process(uint32_t service_id) {
+  SimulatedProcess*& process = processes_[service_id];
+  if (process == nullptr) {
+    options_.service_id = service_id;
+    process = &world_.add_process(options_);
+  }
+  return *process;
+}
+
+HostedService& SimulatedHost::open_service(uint32_t service_id) {
+  ServiceDisk& disk = disk_.services[service_id];
+  return services_[service_id] = {
+             std::make_unique<MemoryAppendLog>(get_process(service_id), disk.log, log_options_),
+             std::make_unique<MemoryKeyValueStore>(disk.store)};
 }
 
 }  // namespace epochfs

@@ -4,43 +4,43 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
-#include <vector>
+#include <variant>
 
 #include "edge/edge_node.h"
-#include "server/shard_node.h"
+#include "server/host/server_host.h"
 #include "support/memory_append_log.h"
 #include "support/memory_key_value_store.h"
 #include "support/simulated_world.h"
 
 namespace epochfs {
 
-// What runs under one service id of a host: a shard replica or an edge.
+// The open storage of a shard replica or an edge.
 struct HostedService {
   std::unique_ptr<MemoryAppendLog> log;
   std::unique_ptr<MemoryKeyValueStore> store;
-  std::unique_ptr<ShardNode> shard_node;
-  std::unique_ptr<EdgeNode> edge_node;
 };
 
 // A server or an edge with its disk. Its services fail together.
-class SimulatedHost {
+class SimulatedHost final : private ServerPlatform {
  public:
   struct ServiceDisk {
     MemoryLogDisk log;
     MemoryStoreDisk store;
   };
-  using Disk = std::map<uint32_t, ServiceDisk>;  // By service id. A missing one is empty.
-  // Creates the node of `service`, whose log and store are open.
-  using NodeFactory = std::function<void(SimulatedProcess& process, HostedService& service)>;
+  struct Disk {
+    std::map<uint32_t, ServiceDisk> services;  // By service id.
+    std::optional<proto::ClusterMap> cluster_map;
+  };
+  using NodeOptions = std::variant<ShardNodeOptions, EdgeNodeOptions>;
 
-  // Starts one process per element of `service_ids`, which replace `options.service_id`.
-  SimulatedHost(SimulatedWorld& world, ProcessOptions options,
-                const std::vector<uint32_t>& service_ids, MemoryLogOptions log_options,
-                NodeFactory node_factory);
+  // Starts a server or an edge, with one process per service id.
+  SimulatedHost(SimulatedWorld& world, ProcessOptions options, MemoryLogOptions log_options,
+                NodeOptions node_options);
   SimulatedHost(const SimulatedHost&) = delete;
   SimulatedHost& operator=(const SimulatedHost&) = delete;
-  ~SimulatedHost();
+  ~SimulatedHost() override;
 
   // Each of these does nothing if the host is already in the resulting state. Both kinds of crash
   // lose a random suffix of the unsynced writes.
@@ -55,19 +55,35 @@ class SimulatedHost {
   // The host must be down. An empty `disk` wipes it.
   void replace_disk(Disk disk);
 
-  [[nodiscard]] const std::string& get_address() const { return address_; }
+  [[nodiscard]] const std::string& get_address() const { return options_.address; }
   [[nodiscard]] bool is_running() const { return is_running_; }
-  // Returns null if the host is down or does not run `service_id`.
+  // Returns null if the host is down or has no storage for `service_id`.
   [[nodiscard]] const HostedService* find_service(uint32_t service_id) const;
+  // Returns null unless this is a running server with a replica of the shard.
+  [[nodiscard]] ShardNode* find_replica(ShardId shard_id) const;
+  // This must be a running edge.
+  [[nodiscard]] const EdgeNode& get_edge_node() const { return *edge_; }
 
  private:
+  void post_task(Task task, Duration delay) override;
+  void run_on_shard(ShardId shard_id, absl::FunctionRef<void(Runtime&)> function) override;
+  Result<void> store_map(const proto::ClusterMap& map) override;
+  [[nodiscard]] bool has_storage(ShardId shard_id) const override;
+  Result<Storage> open_storage(ShardNodeOptions& options) override;
+  Result<void> erase_storage(ShardId shard_id) override;
+
+  SimulatedProcess& get_process(uint32_t service_id);
+  HostedService& open_service(uint32_t service_id);
+
   SimulatedWorld& world_;
-  std::string address_;
+  ProcessOptions options_;
   MemoryLogOptions log_options_;
-  NodeFactory node_factory_;
-  std::vector<SimulatedProcess*> processes_;
+  NodeOptions node_options_;
+  std::map<uint32_t, SimulatedProcess*> processes_;
   Disk disk_;
   std::map<uint32_t, HostedService> services_;
+  std::unique_ptr<ServerHost> server_;
+  std::unique_ptr<EdgeNode> edge_;
   bool is_running_ = false;
 };
 

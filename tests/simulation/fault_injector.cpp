@@ -47,6 +47,10 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario
 
 void FaultInjector::observe_message(const SimulatedProcess& sender,
                                     const SimulatedProcess& receiver, const Message& message) {
+  // The controller's periodic probes would use up the triggers that are meant for commits.
+  if (message.peer_request().has_shard_probe() || message.peer_reply().has_shard_report()) {
+    return;
+  }
   const auto trigger = triggers_.find(message.body_case());
   if (trigger != triggers_.end() && random_.draw_chance(50)) {
     triggers_.erase(trigger);
@@ -90,6 +94,16 @@ void FaultInjector::register_hosts() {
     hosts.push_back(&cluster_.get_server(server_id));
   }
   register_group(hosts, std::min(options.server_count, options.replica_count));
+  for (ServerId server_id = options.server_count; server_id < cluster_.get_server_count();
+       ++server_id) {
+    hosts_[cluster_.get_server(server_id).get_address()] = &cluster_.get_server(server_id);
+  }
+  for (uint32_t site_index = 0; site_index < options.site_count; ++site_index) {
+    for (uint32_t index = options.edge_count; index < cluster_.get_edge_count(); ++index) {
+      SimulatedHost& edge = cluster_.get_edge(site_index, index);
+      hosts_[edge.get_address()] = &edge;
+    }
+  }
   for (uint32_t site_index = 0; site_index < options.site_count && options.edge_count > 0;
        ++site_index) {
     hosts.clear();
@@ -157,8 +171,8 @@ void FaultInjector::inject_fault(const std::string& address) {
     case FaultKind::kSitePowerLoss:
       return cut_site_power(site_index, duration);
     case FaultKind::kClusterRestart:
-      for (const std::string& server_address : cluster_.get_cluster_map().server_addresses()) {
-        crash_node(server_address, CrashKind::kPowerLoss,
+      for (ServerId server_id = 0; server_id < cluster_.get_server_count(); ++server_id) {
+        crash_node(cluster_.get_server(server_id).get_address(), CrashKind::kPowerLoss,
                    random_.draw_duration(duration / 2, duration));
       }
   }
@@ -180,7 +194,8 @@ void FaultInjector::strike_site(const std::string& client_address) {
     }
   }
   crash_node(client_address, CrashKind::kPowerLoss, draw_fault_duration());
-  for (const std::string& address : cluster_.get_cluster_map().sites(site_index).edge_addresses()) {
+  for (uint32_t edge_index = 0; edge_index < cluster_.get_edge_count(); ++edge_index) {
+    const std::string& address = cluster_.get_edge(site_index, edge_index).get_address();
     if (random_.draw_chance(70)) {
       crash_node(address, CrashKind::kPowerLoss, draw_fault_duration());
     }

@@ -30,6 +30,7 @@ class FaultInjector {
   void observe_edge_save(const std::string& client_address);
   // Ends all faults, except the loss of servers, and injects no more.
   void stop_faults();
+  [[nodiscard]] bool has_lost_servers() const { return !lost_addresses_.empty(); }
 
  private:
   void register_hosts();

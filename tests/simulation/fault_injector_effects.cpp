@@ -98,7 +98,8 @@ void FaultInjector::cut_network(Task apply_cut, Duration duration) {
 }
 
 void FaultInjector::cut_site_power(uint32_t site_index, Duration duration) {
-  for (const std::string& address : cluster_.get_cluster_map().sites(site_index).edge_addresses()) {
+  for (uint32_t edge_index = 0; edge_index < cluster_.get_edge_count(); ++edge_index) {
+    const std::string& address = cluster_.get_edge(site_index, edge_index).get_address();
     crash_node(address, CrashKind::kPowerLoss, random_.draw_duration(duration / 2, duration));
   }
   for (WorkloadClient& client : clients_) {

@@ -160,7 +160,8 @@ Result<void> wait_until_space_is_free(SimulatedCluster& cluster, Space root_cost
       total += decode_space(shard.used()) + decode_space(shard.granted());
       answer_count += shard.has_leader_server_id() ? 1 : 0;
     }
-    if (total != root_cost || answer_count != cluster.get_options().shard_count) {
+    if (total != root_cost ||
+        std::cmp_not_equal(answer_count, reply.cluster_status_reply().shards_size())) {
       return make_violation("expected only the root's bytes={} to be used or granted, got {}",
                             root_cost.bytes, reply.ShortDebugString());
     }
@@ -170,9 +171,10 @@ Result<void> wait_until_space_is_free(SimulatedCluster& cluster, Space root_cost
 
 Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, Duration timeout) {
   return poll_until_success(cluster, timeout, [&]() -> Result<void> {
-    for (ShardId shard_id = 0; shard_id < cluster.get_options().shard_count; ++shard_id) {
+    ASSIGN_OR_RETURN(const proto::MembershipStatus status, cluster.change_membership({}));
+    for (int shard_id = 0; shard_id < status.cluster_map().shards_size(); ++shard_id) {
       std::set<std::map<std::string, std::string>> contents;
-      for (const ServerId server_id : cluster.get_cluster_map().shards(shard_id).server_ids()) {
+      for (ServerId server_id = 0; server_id < cluster.get_server_count(); ++server_id) {
         if (const HostedService* service = cluster.get_server(server_id).find_service(shard_id)) {
           contents.insert(read_replicated_records(*service->store));
         }

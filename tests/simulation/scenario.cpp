@@ -158,6 +158,14 @@ Scenario draw_scenario(uint64_t seed) {
   if (random.draw_chance(20)) {
     scenario.credential = make_restricted_credential();
   }
+  if (random.draw_chance(40)) {
+    scenario.membership_change_count = draw_one_of(random, {1, 3, 8});
+    scenario.cluster.spare_server_count = random.draw_between(1, 4);
+    scenario.cluster.spare_edge_count = 3;
+    scenario.cluster.rebuild_delay = seconds(draw_one_of(random, {3, 10, 600}));
+    scenario.cluster.replica_options.learner_bytes_per_second =
+        draw_one_of(random, {256 * kKiB, 64 * kMiB});
+  }
   return scenario;
 }
 
@@ -165,11 +173,12 @@ std::string describe_scenario(const Scenario& scenario) {
   const SimulatedClusterOptions& cluster = scenario.cluster;
   return fmt::format(
       "server_count={} replica_count={} shard_count={} site_count={} edge_count={} lease_s={} "
-      "capacity_bytes={} memory_limit_bytes={} client_count={} thread_count={} fault_count={}",
+      "capacity_bytes={} memory_limit_bytes={} client_count={} thread_count={} fault_count={} "
+      "membership_change_count={}",
       cluster.server_count, cluster.replica_count, cluster.shard_count, cluster.site_count,
       cluster.edge_count, cluster.lease_duration / seconds(1), cluster.capacity_bytes,
       scenario.client.memory_limit_bytes, scenario.workload.client_count,
-      scenario.workload.thread_count, scenario.fault_count);
+      scenario.workload.thread_count, scenario.fault_count, scenario.membership_change_count);
 }
 
 }  // namespace epochfs

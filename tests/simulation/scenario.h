@@ -71,6 +71,7 @@ struct Scenario {
   WorkloadOptions workload;
   std::vector<FaultKind> faults;  // Like `actions`. Empty for a run without faults.
   uint32_t fault_count = 0;
+  uint32_t membership_change_count = 0;
   // An old disk is safe only while no server is absent for longer than the replicas wait for it.
   // So a scenario either restores the disks of servers, or loses servers for good.
   bool may_restore_servers = false;

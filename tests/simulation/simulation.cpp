@@ -10,6 +10,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/final_audit.h"
 #include "simulation/history_checker.h"
+#include "simulation/membership_changer.h"
 #include "simulation/trace.h"
 #include "simulation/violation.h"
 
@@ -84,6 +85,7 @@ class Simulation {
     RETURN_IF_ERROR(result);
     RETURN_IF_ERROR(facts);
     RETURN_IF_ERROR(wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_));
+    RETURN_IF_ERROR(finish_membership_changes());
     RETURN_IF_ERROR(wait_until_replicas_agree(cluster_, liveness_timeout_));
     const EventScheduler& scheduler = world_.get_scheduler();
     return SimulationSummary{scheduler.get_trace_hash(), scheduler.get_event_count(),
@@ -136,6 +138,17 @@ class Simulation {
       }
     }
     return wait_until_clients_are_idle();
+  }
+
+  // A lost server can leave a drain without a destination, and a new shard without a founder.
+  Result<void> finish_membership_changes() {
+    if (!world_.run_until([&] { return !changer_.has_pending_request(); }, liveness_timeout_)) {
+      return make_violation("a membership request is stuck");
+    }
+    if (scenario_.membership_change_count != 0 && !injector_.has_lost_servers()) {
+      RETURN_IF_ERROR(cluster_.wait_until_settled(liveness_timeout_));
+    }
+    return {};
   }
 
   Result<void> wait_until_clients_are_idle() {
@@ -237,6 +250,7 @@ class Simulation {
   std::deque<WorkloadClient> clients_;
   std::optional<RecordingClient> auditor_;
   FaultInjector injector_;
+  MembershipChanger changer_{cluster_, scenario_};
   Result<void> running_check_;                          // The first violation that a task found.
   std::vector<proto::SessionState> reported_outcomes_;  // Of previous sessions.
   Space root_cost_;

@@ -69,6 +69,15 @@ void FileSystemCheck::start_round() {
 }
 
 void FileSystemCheck::finish_round() {
+  for (const auto& shard : shards_) {
+    if (shard->get_cluster_map().version() > cluster_map_.version()) {
+      cluster_map_ = shard->get_cluster_map();
+    }
+  }
+  if (std::cmp_greater(cluster_map_.shards_size(), shards_.size())) {
+    timer_.start_once(Duration::zero(), [this] { start_round(); });
+    return;
+  }
   CheckReport report;
   std::vector<proto::RemoteLink> links;
   std::set<InodeId> pending_ids;

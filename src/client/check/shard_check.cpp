@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "client/link/reply_error.h"
-#include "client/link/session_opener.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -20,6 +20,7 @@ constexpr int kMaxReplicaPollCount = 6;
 ShardCheck::ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
                        Task on_done)
     : runtime_(runtime),
+      cluster_map_(cluster_map),
       link_options_(make_link_options(cluster_map, shard_id)),
       on_done_(std::move(on_done)),
       timer_(runtime) {
@@ -31,8 +32,7 @@ ShardCheck::ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, S
                              [this](const proto::Message& reply) {
                                leader_.link.reset();
                                if (reply.has_replica_check_reply()) {
-                                 check_id_ = reply.replica_check_reply().check_id();
-                                 request_digests();
+                                 request_digests(reply.replica_check_reply());
                                } else {
                                  leader_.error = get_reply_error(reply).message;
                                  continue_check();
@@ -40,7 +40,14 @@ ShardCheck::ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, S
                              });
 }
 
-void ShardCheck::request_digests() {
+void ShardCheck::request_digests(const proto::ReplicaCheckReply& start_reply) {
+  check_id_ = start_reply.check_id();
+  if (const proto::ClusterMap& map = start_reply.cluster_map();
+      map.version() > cluster_map_.version() && is_valid_cluster_map(map) &&
+      map.shards_size() >= cluster_map_.shards_size()) {
+    cluster_map_ = map;
+    link_options_ = make_link_options(map, link_options_.shard_id);
+  }
   replicas_.resize(link_options_.member_ids.size());
   for (size_t index = 0; index < replicas_.size(); ++index) {
     replicas_[index].server_id = link_options_.member_ids[index];
@@ -51,6 +58,8 @@ void ShardCheck::request_digests() {
 void ShardCheck::send_request(Replica& replica, bool includes_records) {
   ShardLinkOptions options = link_options_;
   options.member_ids = {replica.server_id};
+  options.fallback_ids.clear();
+  options.map_version.reset();
   replica.link = std::make_unique<ShardLink>(runtime_, std::move(options));
   proto::Message message;
   proto::ReplicaCheckRequest& request = *message.mutable_replica_check_request();

@@ -19,6 +19,8 @@ class ShardCheck {
   ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
              Task on_done);
 
+  // The given map, or the leader's if that is newer.
+  [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
   // Adds the shard's findings to `report` and its remote links to `links`. Fails if no replica
   // could check the records.
   Result<void> collect_findings(CheckReport& report, std::vector<proto::RemoteLink>& links);
@@ -35,13 +37,14 @@ class ShardCheck {
     int unreachable_count = 0;
   };
 
-  void request_digests();
+  void request_digests(const proto::ReplicaCheckReply& start_reply);
   void send_request(Replica& replica, bool includes_records);
   void receive_reply(Replica& replica, bool includes_records, proto::Message reply);
   void abandon_unreachable_servers();
   void continue_check();
 
   Runtime& runtime_;
+  proto::ClusterMap cluster_map_;
   ShardLinkOptions link_options_;
   uint64_t check_id_ = 0;
   Task on_done_;

@@ -8,12 +8,14 @@
 
 #include "base/probe.h"
 #include "client/link/reply_error.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
 
 // While the session is attached, its recovery waits for the edges, so it leaves dead ones soon.
 constexpr Duration kDetachDelay = std::chrono::milliseconds(500);
+constexpr Duration kAttachRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -23,8 +25,20 @@ EdgeQuorum::EdgeQuorum(SessionContext& context, const Backlog& backlog,
       backlog_(backlog),
       handlers_(std::move(handlers)),
       detach_timer_(context.runtime) {
-  for (const std::string& address : addresses) {
-    streams_.push_back(std::make_unique<EdgeStream>(context, backlog, address, [this] {
+  site_addresses_ = addresses;
+  connect_to_edges();
+}
+
+void EdgeQuorum::follow_cluster_map(const proto::ClusterMap& cluster_map) {
+  site_addresses_ = list_edge_addresses(cluster_map, context_.options.site_name);
+  update_attachment();
+}
+
+void EdgeQuorum::connect_to_edges() {
+  addresses_ = site_addresses_;
+  streams_.clear();
+  for (const std::string& address : addresses_) {
+    streams_.push_back(std::make_unique<EdgeStream>(context_, backlog_, address, [this] {
       update_attachment();
       handlers_.on_change();
     }));
@@ -57,7 +71,15 @@ size_t EdgeQuorum::get_connected_edge_count() const {
 }
 
 void EdgeQuorum::update_attachment() {
-  if (has_majority()) {
+  const bool is_outdated = addresses_ != site_addresses_;
+  if (is_outdated && state_ == State::kDetached) {
+    // No stream is calling: this state is never left outdated.
+    PROBE("client.edges_changed");
+    connect_to_edges();
+  } else if (is_outdated && state_ == State::kAttached) {
+    detach_timer_.cancel();
+    start_draining();
+  } else if (!is_outdated && has_majority()) {
     detach_timer_.cancel();
     if (state_ == State::kDetached) {
       send_attachment(true);
@@ -68,7 +90,9 @@ void EdgeQuorum::update_attachment() {
     detach_timer_.start_once(kDetachDelay, [this] { start_draining(); });
   } else if (state_ == State::kDraining && backlog_.get_committed_sequence() >= drain_sequence_) {
     PROBE("client.detach_from_edges");
-    spdlog::warn("a majority of the edges is unreachable; saves wait for the datacenter");
+    spdlog::warn(
+        "{}; saves wait for the datacenter",
+        is_outdated ? "the site's edges change" : "a majority of the edges is unreachable");
     send_attachment(false);
   }
 }
@@ -87,17 +111,30 @@ void EdgeQuorum::send_attachment(bool is_attached) {
   request.set_session_id(context_.session_id);
   request.set_is_attached(is_attached);
   request.set_change_number(++change_number_);
+  request.mutable_edge_addresses()->Assign(addresses_.begin(), addresses_.end());
   context_.link.send_request(
-      std::move(message), Channel::kControl, [this, is_attached](const proto::Message& reply) {
-        if (!reply.has_session_state()) {
-          // The state stays transitional, so the edges save nothing.
-          spdlog::error("cannot change the edge attachment: {}", get_reply_error(reply).message);
-          return;
-        }
-        state_ = is_attached ? State::kAttached : State::kDetached;
-        update_attachment();
-        handlers_.on_change();
-      });
+      std::move(message), Channel::kControl,
+      std::bind_front(&EdgeQuorum::receive_attachment_reply, this, is_attached));
+}
+
+void EdgeQuorum::receive_attachment_reply(bool is_attached, const proto::Message& reply) {
+  if (reply.has_session_state()) {
+    state_ = is_attached ? State::kAttached : State::kDetached;
+    update_attachment();
+    handlers_.on_change();
+  } else if (reply.has_cluster_map()) {
+    // The coordinator knows other edges. If its map is the older one, it learns the newer one soon.
+    if (reply.cluster_map().version() >= context_.link.get_map_version()) {
+      follow_cluster_map(reply.cluster_map());
+    }
+    retry_timer_.start_once(kAttachRetryDelay, [this] {
+      state_ = State::kDetached;
+      update_attachment();
+    });
+  } else {
+    // The state stays transitional, so the edges save nothing.
+    spdlog::error("cannot change the edge attachment: {}", get_reply_error(reply).message);
+  }
 }
 
 }  // namespace epochfs

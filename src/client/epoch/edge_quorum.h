@@ -23,6 +23,10 @@ class EdgeQuorum {
   EdgeQuorum(SessionContext& context, const Backlog& backlog,
              const std::vector<std::string>& addresses, Handlers handlers);
 
+  // Moves to the edges that `cluster_map` lists for the site: it has what the present ones may have
+  // saved committed, detaches from them, and attaches to the new ones.
+  void follow_cluster_map(const proto::ClusterMap& cluster_map);
+
   // Call it when the backlog has changed.
   void send_epochs();
 
@@ -49,15 +53,20 @@ class EdgeQuorum {
   }
   void update_attachment();
   void start_draining();
+  void connect_to_edges();
+  void receive_attachment_reply(bool is_attached, const proto::Message& reply);
   void send_attachment(bool is_attached);
 
   SessionContext& context_;
   const Backlog& backlog_;
   Handlers handlers_;
   std::vector<std::unique_ptr<EdgeStream>> streams_;
+  std::vector<std::string> addresses_;       // Of `streams_`.
+  std::vector<std::string> site_addresses_;  // By the latest cluster map.
   State state_ = State::kDetached;
   Sequence drain_sequence_ = 0;
   uint64_t change_number_ = 0;
+  Timer retry_timer_{context_.runtime};
   Timer detach_timer_;
 };
 

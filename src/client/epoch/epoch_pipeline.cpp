@@ -51,7 +51,10 @@ OpenEpoch& EpochPipeline::begin_bookkeeping(bool is_edge_backed) {
 
 OpenEpoch& EpochPipeline::begin_sequence(bool is_edge_backed) {
   // Without edges no lease needs to survive expiry, and all epochs are held alike.
-  is_edge_backed = is_edge_backed || !has_edges();
+  if (!is_edge_backed && !has_edges()) {
+    is_edge_backed = true;
+    last_edgeless_sequence_ = get_accepted_sequence() + 1;
+  }
   if (is_edge_backed && !open_epoch_.is_edge_backed()) {
     seal_epoch();  // That epoch is sent at once. This mutation need not be.
   }
@@ -98,7 +101,7 @@ bool EpochPipeline::request_save(Sequence sequence) {
   if (sequence <= saved_sequence_) {
     return true;
   }
-  if (!edges_.is_available()) {
+  if (!edges_.is_available() || get_committed_sequence() < last_edgeless_sequence_) {
     return request_flush(sequence);
   }
   if (sequence > backlog_.get_sealed_sequence()) {
@@ -152,7 +155,7 @@ void EpochPipeline::handle_commit(Sequence sequence) {
 void EpochPipeline::update_saved_sequence() {
   saved_sequence_ = std::max(saved_sequence_, get_committed_sequence());
   // While the lease is valid, the recovery that must find the edges' epochs has not started.
-  if (lease_.is_valid()) {
+  if (lease_.is_valid() && get_committed_sequence() >= last_edgeless_sequence_) {
     const Sequence backed_sequence =
         unbacked_sequences_.empty() ? UINT64_MAX : unbacked_sequences_.front() - 1;
     saved_sequence_ =

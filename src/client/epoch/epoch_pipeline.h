@@ -47,6 +47,7 @@ class EpochPipeline {
   [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
   [[nodiscard]] bool has_edges() const { return edges_.get_edge_count() > 0; }
   [[nodiscard]] const EdgeQuorum& get_edges() const { return edges_; }
+  void follow_cluster_map(const proto::ClusterMap& map) { edges_.follow_cluster_map(map); }
 
  private:
   OpenEpoch& begin_sequence(bool is_edge_backed);
@@ -65,6 +66,9 @@ class EpochPipeline {
   std::deque<Sequence> unbacked_sequences_;  // The first of each such epoch in the backlog.
   Sequence last_user_sequence_ = 0;
   Sequence saved_sequence_ = 0;
+  // The last mutation that counted as edge-backed only because the site had no edges. Edges that
+  // are added later save nothing until it is committed.
+  Sequence last_edgeless_sequence_ = 0;
   Sequence requested_save_sequence_ = 0;
   Timer seal_timer_;
   Timer save_timer_;

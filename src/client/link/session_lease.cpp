@@ -27,6 +27,7 @@ void SessionLease::renew_session() {
   context_.link.abandon_request(request_id_);
   proto::Message request;
   request.mutable_renew_session()->set_session_id(context_.session_id);
+  request.mutable_renew_session()->set_map_version(context_.link.get_map_version());
   request_id_ = context_.link.send_request(
       std::move(request), Channel::kControl,
       [this, request_time = context_.runtime.get_time()](const proto::Message& reply) {

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "client/link/reply_error.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -15,35 +15,25 @@ namespace {
 constexpr size_t kBulkConnectionCount = 3;
 constexpr Duration kRefusalRetryDelay = std::chrono::seconds(2);
 
-bool is_valid(const proto::ClusterMap& cluster_map) {
-  const auto is_known_server = [&](ServerId server_id) {
-    return std::cmp_less(server_id, cluster_map.server_addresses_size());
-  };
-  return cluster_map.lease_duration_ms() > 0 && !cluster_map.shards().empty() &&
-         std::ranges::all_of(cluster_map.shards(), [&](const proto::ShardPlacement& shard) {
-           return !shard.server_ids().empty() &&
-                  std::ranges::all_of(shard.server_ids(), is_known_server);
-         });
-}
-
 }  // namespace
 
-ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map, ShardId shard_id) {
-  const auto& addresses = cluster_map.server_addresses();
-  const auto& member_ids = cluster_map.shards(static_cast<int>(shard_id)).server_ids();
-  return {.server_addresses = {addresses.begin(), addresses.end()},
-          .member_ids = {member_ids.begin(), member_ids.end()},
-          .shard_id = shard_id};
-}
-
 SessionOpener::SessionOpener(Runtime& runtime, const ClientOptions& options,
+                             const proto::ClusterMap& previous_map,
                              std::function<void(OpenedSession)> on_opened,
                              std::function<void(const Error&)> on_refused)
     : runtime_(runtime),
       options_(options),
       on_opened_(std::move(on_opened)),
       on_refused_(std::move(on_refused)),
+      server_addresses_(options.server_addresses),
       retry_timer_(runtime) {
+  for (int server_id = 0; server_id < previous_map.server_addresses_size(); ++server_id) {
+    const std::string& address = previous_map.server_addresses(server_id);
+    if (is_server_active(previous_map, server_id) &&
+        std::ranges::count(server_addresses_, address) == 0) {
+      server_addresses_.push_back(address);
+    }
+  }
   request_cluster_map();
 }
 
@@ -55,10 +45,7 @@ std::string SessionOpener::get_connection_error() const {
 }
 
 void SessionOpener::request_cluster_map() {
-  ShardLinkOptions link_options{.server_addresses = options_.server_addresses};
-  link_options.member_ids.resize(options_.server_addresses.size());
-  std::iota(link_options.member_ids.begin(), link_options.member_ids.end(), 0);
-  session_.link = std::make_unique<ShardLink>(runtime_, std::move(link_options));
+  session_.link = std::make_unique<ShardLink>(runtime_, make_bootstrap_options(server_addresses_));
 
   proto::Message request;
   request.mutable_cluster_map_request();
@@ -77,19 +64,18 @@ void SessionOpener::request_cluster_map() {
 }
 
 Result<void> SessionOpener::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
-  if (!is_valid(cluster_map)) {
+  if (!is_valid_cluster_map(cluster_map)) {
     return make_error(std::errc::protocol_error, "the server sent an invalid cluster map");
   }
   session_.cluster_map = cluster_map;
   if (options_.site_name.empty()) {
     return {};
   }
-  const auto site = std::ranges::find(cluster_map.sites(), options_.site_name, &proto::Site::name);
-  if (site == cluster_map.sites().end()) {
+  if (find_site(cluster_map, options_.site_name) == nullptr) {
     return make_error(std::errc::invalid_argument, "the cluster has no site named {:?}",
                       options_.site_name);
   }
-  session_.edge_addresses = {site->edge_addresses().begin(), site->edge_addresses().end()};
+  session_.edge_addresses = list_edge_addresses(cluster_map, options_.site_name);
   return {};
 }
 
@@ -97,7 +83,7 @@ void SessionOpener::request_home_shard() {
   session_.link =
       std::make_unique<ShardLink>(runtime_, make_link_options(session_.cluster_map, kRootShardId));
   proto::Message request;
-  request.mutable_home_shard_request();
+  request.mutable_home_shard_request()->set_shard_count(session_.cluster_map.shards_size());
   session_.link->send_request(std::move(request), Channel::kControl,
                               [this](const proto::Message& reply) {
                                 if (reply.has_home_shard_reply()) {
@@ -118,6 +104,10 @@ void SessionOpener::open_session(ShardId shard_id) {
   ShardLinkOptions link_options = make_link_options(session_.cluster_map, shard_id);
   link_options.bulk_connection_count = kBulkConnectionCount;
   session_.link = std::make_unique<ShardLink>(runtime_, std::move(link_options));
+  session_.link->set_handlers({.on_newer_map = [this](const proto::ClusterMap& cluster_map) {
+    session_.cluster_map = cluster_map;
+    session_.edge_addresses = list_edge_addresses(cluster_map, options_.site_name);
+  }});
   session_.request_time = runtime_.get_time();
 
   proto::Message request;

@@ -20,16 +20,12 @@ struct OpenedSession {
   std::unique_ptr<ShardLink> link;  // To the home shard.
 };
 
-// `shard_id` must be in `cluster_map`.
-[[nodiscard]] ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map,
-                                                 ShardId shard_id);
-
 // Fetches the cluster map, obtains a home shard and opens a session, retrying until it succeeds.
 class SessionOpener {
  public:
-  // `on_opened` may destroy the opener.
+  // It also asks the servers of `previous_map`, which may be empty. `on_opened` may destroy it.
   SessionOpener(Runtime& runtime, const ClientOptions& options,
-                std::function<void(OpenedSession)> on_opened,
+                const proto::ClusterMap& previous_map, std::function<void(OpenedSession)> on_opened,
                 std::function<void(const Error&)> on_refused);
 
   [[nodiscard]] std::string get_connection_error() const;
@@ -45,6 +41,7 @@ class SessionOpener {
   const ClientOptions& options_;
   std::function<void(OpenedSession)> on_opened_;
   std::function<void(const Error&)> on_refused_;
+  std::vector<std::string> server_addresses_;
   OpenedSession session_;
   std::string refusal_;
   Timer retry_timer_;

@@ -4,22 +4,49 @@
 
 #include <algorithm>
 #include <chrono>
+#include <numeric>
 #include <utility>
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
 
 constexpr Duration kReconnectDelayStep = std::chrono::milliseconds(10);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(300);
+// One attempt in this many goes to a server that is not a member, in case that all members changed.
+constexpr uint32_t kAttemptsPerFallback = 8;
 
 }  // namespace
+
+ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map, ShardId shard_id) {
+  const auto& addresses = cluster_map.server_addresses();
+  ShardLinkOptions options{.server_addresses = {addresses.begin(), addresses.end()},
+                           .member_ids = list_host_ids(get_placement(cluster_map, shard_id)),
+                           .shard_id = shard_id,
+                           .map_version = cluster_map.version()};
+  for (ServerId server_id = 0; server_id < options.server_addresses.size(); ++server_id) {
+    if (is_server_active(cluster_map, server_id) &&
+        !contains_server(options.member_ids, server_id)) {
+      options.fallback_ids.push_back(server_id);
+    }
+  }
+  return options;
+}
+
+ShardLinkOptions make_bootstrap_options(std::vector<std::string> server_addresses) {
+  ShardLinkOptions options{.server_addresses = std::move(server_addresses)};
+  options.member_ids.resize(options.server_addresses.size());
+  std::iota(options.member_ids.begin(), options.member_ids.end(), 0);
+  return options;
+}
 
 ShardLink::ShardLink(Runtime& runtime, ShardLinkOptions options)
     : runtime_(runtime), options_(std::move(options)), reconnect_timer_(runtime) {
   CHECK(!options_.member_ids.empty());
+  candidate_id_ = options_.member_ids.front();
   connect_to_candidate();
 }
 
@@ -40,7 +67,7 @@ void ShardLink::abandon_request(uint64_t request_id) { remove_request(request_id
 
 void ShardLink::reset_connections() {
   if (!lanes_.empty()) {
-    handle_failure("the connections were reset", options_.member_ids[candidate_index_]);
+    handle_failure("the connections were reset", candidate_id_);
   }
 }
 
@@ -64,7 +91,7 @@ void ShardLink::connect_to_candidate() {
   lanes_.resize(1 + options_.bulk_connection_count);
   for (Lane& lane : lanes_) {
     lane.connection = runtime_.connect({
-        .address = options_.server_addresses[options_.member_ids[candidate_index_]],
+        .address = options_.server_addresses[candidate_id_],
         .service_id = options_.shard_id,
         .peer_role = proto::ROLE_SERVER,
         .is_bulk = &lane != lanes_.data(),
@@ -94,7 +121,11 @@ void ShardLink::transmit_request(Request& request) {
 }
 
 void ShardLink::receive_message(proto::Message message) {
+  if (message.has_cluster_map()) {
+    adopt_cluster_map(message.cluster_map());
+  }
   if (message.has_not_leader()) {
+    adopt_cluster_map(message.not_leader().cluster_map());
     const proto::NotLeader& hint = message.not_leader();
     handle_failure(
         "the server does not lead the shard",
@@ -134,6 +165,39 @@ void ShardLink::confirm_leader() {
   }
 }
 
+void ShardLink::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
+  if (!options_.map_version || cluster_map.version() <= *options_.map_version ||
+      !is_valid_cluster_map(cluster_map) || options_.shard_id >= count_placements(cluster_map) ||
+      std::cmp_less(cluster_map.server_addresses_size(), options_.server_addresses.size())) {
+    return;
+  }
+  PROBE("client.newer_map");
+  const size_t bulk_connection_count = options_.bulk_connection_count;
+  options_ = make_link_options(cluster_map, options_.shard_id);
+  options_.bulk_connection_count = bulk_connection_count;
+  if (handlers_.on_newer_map) {
+    handlers_.on_newer_map(cluster_map);
+  }
+}
+
+ServerId ShardLink::choose_next_candidate() {
+  const std::vector<ServerId>& fallback_ids = options_.fallback_ids;
+  if (!fallback_ids.empty() && (failure_count_ + 1) % kAttemptsPerFallback == 0) {
+    return fallback_ids[runtime_.generate_random_number() % fallback_ids.size()];
+  }
+  const std::vector<ServerId>& member_ids = options_.member_ids;
+  const auto candidate = std::ranges::find(member_ids, candidate_id_);
+  if (candidate == member_ids.end()) {
+    return member_ids[failure_count_ % member_ids.size()];
+  }
+  // A fixed order could alternate for ever between a member and the dead leader that it names.
+  const uint64_t skipped_count =
+      failure_count_ == 0
+          ? 0
+          : runtime_.generate_random_number() % std::max<size_t>(member_ids.size() - 1, 1);
+  return member_ids[(candidate - member_ids.begin() + 1 + skipped_count) % member_ids.size()];
+}
+
 ShardLink::ReplyHandler ShardLink::remove_request(uint64_t request_id) {
   auto node = requests_.extract(request_id);
   if (node.empty()) {
@@ -147,9 +211,7 @@ ShardLink::ReplyHandler ShardLink::remove_request(uint64_t request_id) {
 }
 
 void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader_id) {
-  const std::vector<ServerId>& member_ids = options_.member_ids;
-  connection_error_ =
-      fmt::format("server {}: {}", options_.server_addresses[member_ids[candidate_index_]], error);
+  connection_error_ = fmt::format("server {}: {}", options_.server_addresses[candidate_id_], error);
   if (std::exchange(is_leader_confirmed_, false)) {
     PROBE("client.reconnect");
     spdlog::info("reconnecting to shard_id={}: {}", options_.shard_id, connection_error_);
@@ -161,17 +223,8 @@ void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader
     request.lane_index.reset();
   }
 
-  const auto leader = std::ranges::find(member_ids, leader_id);
-  if (leader != member_ids.end()) {
-    candidate_index_ = leader - member_ids.begin();
-  } else if (failure_count_ == 0) {
-    candidate_index_ = (candidate_index_ + 1) % member_ids.size();
-  } else {
-    // A fixed order could alternate for ever between a member and the dead leader that it names.
-    const uint64_t step =
-        1 + (runtime_.generate_random_number() % std::max<size_t>(member_ids.size() - 1, 1));
-    candidate_index_ = (candidate_index_ + step) % member_ids.size();
-  }
+  const bool is_hint_usable = leader_id && contains_server(options_.member_ids, *leader_id);
+  candidate_id_ = is_hint_usable ? *leader_id : choose_next_candidate();
   const Duration delay = std::min(kReconnectDelayStep * failure_count_++, kMaxReconnectDelay);
   reconnect_timer_.start_once(delay, [this] {
     connect_to_candidate();

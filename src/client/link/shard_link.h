@@ -20,9 +20,18 @@ enum class Channel : uint8_t { kControl, kBulk };
 struct ShardLinkOptions {
   std::vector<std::string> server_addresses;  // Indexed by server id.
   std::vector<ServerId> member_ids;           // Tried in this order.
+  std::vector<ServerId> fallback_ids;  // Asked for a newer map while no member is the leader.
   ShardId shard_id = 0;
   size_t bulk_connection_count = 0;
+  // Of the map that the servers come from. If it is set, the link follows newer maps.
+  std::optional<uint64_t> map_version;
 };
+
+// `shard_id` must be in `cluster_map`.
+[[nodiscard]] ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map,
+                                                 ShardId shard_id);
+// For a ClusterMapRequest, which any of the servers answers.
+[[nodiscard]] ShardLinkOptions make_bootstrap_options(std::vector<std::string> server_addresses);
 
 // Sends idempotent requests to the leader of one shard. On any failure it reconnects, to another
 // member if needed, and repeats the unanswered requests. A callback may destroy the link.
@@ -36,6 +45,7 @@ class ShardLink {
     Task on_reconnecting;
     // Receives the replies that report an inactive session, in place of the request's handler.
     std::function<void(const proto::SessionState&)> on_session_inactive;
+    std::function<void(const proto::ClusterMap&)> on_newer_map;
   };
 
   ShardLink(Runtime& runtime, ShardLinkOptions options);
@@ -50,6 +60,7 @@ class ShardLink {
   // Replaces the connections, which makes the leader drop the requests that it has buffered.
   void reset_connections();
 
+  [[nodiscard]] uint64_t get_map_version() const { return options_.map_version.value_or(0); }
   // Empty while the leader answers.
   [[nodiscard]] const std::string& get_connection_error() const { return connection_error_; }
   [[nodiscard]] uint64_t get_sent_bytes() const;
@@ -74,6 +85,8 @@ class ShardLink {
   void transmit_request(Request& request);
   void receive_message(proto::Message message);
   void confirm_leader();
+  void adopt_cluster_map(const proto::ClusterMap& cluster_map);
+  [[nodiscard]] ServerId choose_next_candidate();
   ReplyHandler remove_request(uint64_t request_id);
   void handle_failure(std::string error, std::optional<ServerId> leader_id);
 
@@ -84,7 +97,7 @@ class ShardLink {
   std::vector<Lane> lanes_;  // Empty between connection attempts.
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_id_ = 1;
-  size_t candidate_index_ = 0;
+  ServerId candidate_id_ = 0;
   uint32_t failure_count_ = 0;
   bool is_leader_confirmed_ = false;
   std::string connection_error_;

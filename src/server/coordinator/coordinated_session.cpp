@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 #include "server/coordinator/flow_control.h"
-#include "server/coordinator/session_edges.h"
 
 namespace epochfs {
 
@@ -39,12 +40,9 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
         active_->handle_shard_request(std::move(*message.mutable_shard_request()), requester);
         return;
       case proto::Message::kSetEdgeAttachment:
-        if (const Result<void> result = set_edge_attachment(message.set_edge_attachment());
-            !result) {
-          requester.send_failure(result.error());
-          return;
-        }
-        break;
+        send_reply_after_commit(session_.leader, requester,
+                                set_edge_attachment(message.set_edge_attachment()));
+        return;
       case proto::Message::kCloseSession:
         change_phase(proto::SESSION_PHASE_ENDED);
         break;
@@ -104,19 +102,28 @@ void CoordinatedSession::free_session_if_unused() {
   }
 }
 
-Result<void> CoordinatedSession::set_edge_attachment(
+proto::Message CoordinatedSession::set_edge_attachment(
     const proto::SetEdgeAttachmentRequest& request) {
-  if (request.is_attached() &&
-      list_edge_addresses(session_.leader.get_cluster_map(), session_.record).empty()) {
-    return make_error(std::errc::invalid_argument, "site={:?} has no edges",
-                      session_.record.site_name());
+  proto::SessionRecord& record = session_.record;
+  if (request.change_number() <= record.attachment_change_number()) {
+    return make_state_reply(record.state());
   }
-  if (request.change_number() > session_.record.attachment_change_number()) {
-    session_.record.set_attachment_change_number(request.change_number());
-    session_.record.set_is_attached(request.is_attached());
-    session_.store_record();
+  if (request.is_attached()) {
+    const proto::ClusterMap& map = session_.leader.get_cluster_map();
+    if (request.edge_addresses().empty() ||
+        !std::ranges::equal(request.edge_addresses(),
+                            list_edge_addresses(map, record.site_name()))) {
+      PROBE("coordinator.stale_edges_refused");
+      proto::Message reply;
+      *reply.mutable_cluster_map() = map;
+      return reply;
+    }
+    *record.mutable_edge_addresses() = request.edge_addresses();
   }
-  return {};
+  record.set_attachment_change_number(request.change_number());
+  record.set_is_attached(request.is_attached());
+  session_.store_record();
+  return make_state_reply(record.state());
 }
 
 void CoordinatedSession::expire_session() {

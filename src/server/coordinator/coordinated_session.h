@@ -33,7 +33,8 @@ class CoordinatedSession {
 
  private:
   void free_session_if_unused();
-  Result<void> set_edge_attachment(const proto::SetEdgeAttachmentRequest& request);
+  // Returns the reply.
+  proto::Message set_edge_attachment(const proto::SetEdgeAttachmentRequest& request);
   void change_phase(proto::SessionPhase phase);
   void start_phase();
 

@@ -104,6 +104,30 @@ std::vector<proto::SessionSummary> Coordinator::list_sessions() const {
   return summaries;
 }
 
+void Coordinator::add_session_counts(proto::ShardReport& report) const {
+  std::map<std::string_view, uint32_t> counts_by_edge;
+  for (const auto& [session_id, session] : sessions_) {
+    const proto::SessionRecord& record = session.get_record();
+    const bool is_ended = record.state().phase() == proto::SESSION_PHASE_ENDED;
+    report.set_session_count(report.session_count() + (is_ended ? 0 : 1));
+    if (is_ended ? record.keeps_edge_logs() : record.is_attached()) {
+      for (const std::string& address : record.edge_addresses()) {
+        ++counts_by_edge[address];
+      }
+    }
+  }
+  for (const auto& [address, session_count] : counts_by_edge) {
+    proto::EdgeUsage& usage = *report.add_edges();
+    usage.set_address(std::string(address));
+    usage.set_session_count(session_count);
+  }
+}
+
+void Coordinator::handle_map_change() {
+  edge_discarder_.resume_discards();
+  revocations_.handle_map_change();
+}
+
 Result<void> Coordinator::dispatch_message(proto::Message message,
                                            const proto::Credential& credential,
                                            const Requester& requester) {
@@ -117,10 +141,6 @@ Result<void> Coordinator::dispatch_message(proto::Message message,
   }
   if (message.has_open_session()) {
     return open_session(message.open_session(), credential, requester);
-  }
-  if (message.has_home_shard_request()) {
-    assign_home_shard(requester);
-    return {};
   }
   if (message.has_cluster_status_request()) {
     start_status_query(message.cluster_status_request(), credential, requester);
@@ -220,13 +240,6 @@ Result<void> Coordinator::handle_eviction_request(const proto::EvictionRequest& 
                                [this, query_id] { epoch_queries_.erase(query_id); });
   }
   return {};
-}
-
-void Coordinator::assign_home_shard(const Requester& requester) {
-  proto::Message reply;
-  reply.mutable_home_shard_reply()->set_shard_id(next_home_shard_id_);
-  next_home_shard_id_ = (next_home_shard_id_ + 1) % context_.get_cluster_map().shards_size();
-  requester.send_reply(std::move(reply));
 }
 
 void Coordinator::start_status_query(proto::ClusterStatusRequest request,

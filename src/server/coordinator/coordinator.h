@@ -30,6 +30,10 @@ class Coordinator {
       const proto::ShardNotification& notification);
   // Omits ended sessions, unless their evicted epochs are kept.
   [[nodiscard]] std::vector<proto::SessionSummary> list_sessions() const;
+  // Sets `session_count` and `edges`.
+  void add_session_counts(proto::ShardReport& report) const;
+  // Must follow each change of the cluster map.
+  void handle_map_change();
   [[nodiscard]] RevocationList& get_revocations() { return revocations_; }
 
  private:
@@ -42,7 +46,6 @@ class Coordinator {
   Result<void> handle_eviction_request(const proto::EvictionRequest& request,
                                        const proto::Credential& credential,
                                        const Requester& requester);
-  void assign_home_shard(const Requester& requester);
   void start_status_query(proto::ClusterStatusRequest request, const proto::Credential& credential,
                           const Requester& requester);
   void expire_revoked_sessions();
@@ -60,7 +63,6 @@ class Coordinator {
   std::map<uint64_t, StatusQuery> status_queries_;
   std::map<uint64_t, EvictedEpochQuery> epoch_queries_;
   uint64_t last_query_id_ = 0;
-  ShardId next_home_shard_id_ = 0;
 };
 
 }  // namespace epochfs

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/cluster_map.h"
 #include "server/coordinator/session_edges.h"
 #include "server/message_record.h"
 
@@ -17,9 +18,11 @@ std::string make_discard_key(const std::string& address, SessionId session_id) {
 
 }  // namespace
 
-EdgeDiscarder::EdgeDiscarder(ShardContext& context) : context_(context) {
-  for (const proto::Site& site : context.get_cluster_map().sites()) {
-    for (const std::string& address : site.edge_addresses()) {
+void EdgeDiscarder::resume_discards() {
+  const std::set<std::string> addresses = list_all_edge_addresses(context_.get_cluster_map());
+  std::erase_if(links_, [&](const auto& link) { return !addresses.contains(link.first); });
+  for (const std::string& address : addresses) {
+    if (!links_.contains(address)) {
       send_discards(address);
     }
   }
@@ -29,7 +32,8 @@ void EdgeDiscarder::discard_logs(const proto::SessionRecord& session) {
   proto::EdgeDiscardRequest request;
   request.set_session_id(session.state().session_id());
   request.set_credential_id(session.credential().credential_id());
-  for (const std::string& address : list_edge_addresses(context_.get_cluster_map(), session)) {
+  for (const std::string& address :
+       list_edge_addresses(context_.get_cluster_map(), session.site_name())) {
     context_.get_records().put_record(make_discard_key(address, request.session_id()),
                                       request.SerializeAsString());
     if (!links_.contains(address)) {

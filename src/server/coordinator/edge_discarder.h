@@ -13,9 +13,10 @@ namespace epochfs {
 // confirmed it, however long the edge is away.
 class EdgeDiscarder {
  public:
-  // Resumes the stored discards.
-  explicit EdgeDiscarder(ShardContext& context);
+  explicit EdgeDiscarder(ShardContext& context) : context_(context) { resume_discards(); }
 
+  // Sends the stored discards to the edges of the cluster map, and stops trying other edges.
+  void resume_discards();
   // The end of `session` must be committed.
   void discard_logs(const proto::SessionRecord& session);
 

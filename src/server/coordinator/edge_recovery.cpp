@@ -23,10 +23,8 @@ EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracke
       committer_(session, outbox),
       epochs_(session.get_committed_sequence()),
       unreachable_timer_(session.leader.get_runtime()) {
-  for (std::string& address :
-       list_edge_addresses(session.leader.get_cluster_map(), session.record)) {
-    edges_.push_back(
-        {std::make_unique<EdgeLink>(session.leader.get_runtime(), std::move(address))});
+  for (const std::string& address : session.record.edge_addresses()) {
+    edges_.push_back({std::make_unique<EdgeLink>(session.leader.get_runtime(), address)});
   }
   // A leader that has lost its term unknowingly must not fence a session that its successor renews.
   continue_after_commit();

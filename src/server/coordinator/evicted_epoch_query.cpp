@@ -16,7 +16,7 @@ EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const proto::Session
       timer_(context.get_runtime()) {
   const proto::Message request = make_edge_recover_request(
       session.state().session_id(), session.credential().credential_id(), after_sequence);
-  for (const std::string& address : list_edge_addresses(context.get_cluster_map(), session)) {
+  for (const std::string& address : session.edge_addresses()) {
     links_.emplace_back(context.get_runtime(), address)
         .send_request({request}, std::bind_front(&EvictedEpochQuery::handle_reply, this));
   }

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 #include "server/message_record.h"
 
 namespace epochfs {
@@ -21,15 +22,22 @@ RevocationList::RevocationList(ShardContext& context, Task on_revoked)
           context.get_records(), encode_record_key(RecordPrefix::kRevocations))) {
     credential_ids_.insert(stored->credential_ids().begin(), stored->credential_ids().end());
   }
-  if (context.get_shard_id() != kRootShardId) {
+  handle_map_change();
+}
+
+void RevocationList::handle_map_change() {
+  if (context_.get_shard_id() != kRootShardId) {
     return;
   }
-  for (const proto::Site& site : context.get_cluster_map().sites()) {
-    for (const std::string& address : site.edge_addresses()) {
-      edge_feeds_.emplace_back(context.get_runtime(), address);
-    }
+  const proto::ClusterMap& map = context_.get_cluster_map();
+  std::set<std::string> new_addresses = list_all_edge_addresses(map);
+  edge_feeds_.remove_if(
+      [&](const EdgeFeed& feed) { return new_addresses.erase(feed.address) == 0; });
+  for (const std::string& address : new_addresses) {
+    edge_feeds_.emplace_back(context_.get_runtime(), address);
   }
-  if (!credential_ids_.empty()) {
+  const bool has_new_shards = std::exchange(shard_count_, map.shards_size()) != map.shards_size();
+  if (!credential_ids_.empty() && (has_new_shards || !new_addresses.empty())) {
     distribute_list();
   }
 }

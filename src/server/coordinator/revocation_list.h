@@ -33,6 +33,10 @@ class RevocationList {
   [[nodiscard]] Result<void> handle_request(const proto::CredentialRevocations& request,
                                             const proto::Credential& sender,
                                             const Requester& requester);
+  // Sends the list to the shards and edges that the cluster map has gained.
+  void handle_map_change();
+  // On the root shard: whether every shard has stored the list.
+  [[nodiscard]] bool is_distributed() const { return calls_.empty(); }
 
  private:
   // An edge keeps the list in memory, so it gets the list on each new connection.
@@ -55,6 +59,7 @@ class RevocationList {
   std::map<ShardId, std::unique_ptr<PeerCall>> calls_;  // To shards that lack the current list.
   std::vector<Requester> requesters_;
   std::list<EdgeFeed> edge_feeds_;
+  int shard_count_ = 0;  // At the last change of the cluster map.
   Lifetime lifetime_;
 };
 

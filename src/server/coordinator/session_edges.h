@@ -2,25 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <string>
-#include <vector>
 
 #include "model/identifiers.h"
 #include "proto/coordinator_records.pb.h"
 #include "proto/message.pb.h"
 
 namespace epochfs {
-
-// Empty if the session's site is unknown or has no edges.
-inline std::vector<std::string> list_edge_addresses(const proto::ClusterMap& cluster_map,
-                                                    const proto::SessionRecord& session) {
-  for (const proto::Site& site : cluster_map.sites()) {
-    if (!site.name().empty() && site.name() == session.site_name()) {
-      return {site.edge_addresses().begin(), site.edge_addresses().end()};
-    }
-  }
-  return {};
-}
 
 inline proto::Message make_edge_recover_request(SessionId session_id, uint64_t credential_id,
                                                 Sequence after_sequence) {

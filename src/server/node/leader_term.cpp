@@ -3,7 +3,23 @@
 #include <cerrno>
 #include <utility>
 
+#include "model/cluster_map.h"
+#include "server/check/checked_store.h"
+#include "server/coordinator/session_context.h"
+#include "server/message_record.h"
+#include "server/node/map_exchange.h"
+
 namespace epochfs {
+namespace {
+
+proto::ClusterMap load_cluster_map(const RecordStore& records, const proto::ClusterMap& file_map) {
+  return apply_cluster_file(
+      load_message_record<proto::ClusterMap>(records, encode_record_key(RecordPrefix::kClusterMap))
+          .value_or(file_map),
+      file_map);
+}
+
+}  // namespace
 
 LeaderTerm::LeaderTerm(Runtime& runtime, Replica& replica, const KeyValueReader& store,
                        const ShardNodeOptions& options, uint64_t term)
@@ -12,19 +28,81 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Replica& replica, const KeyValueReader&
       options_(options),
       term_(term),
       group_commit_(runtime, replica, make_record_store(store, options.cache_bytes)),
+      cluster_map_(load_cluster_map(group_commit_, options.file_map)),
       peer_caller_(*this, group_commit_, std::bind_front(&LeaderTerm::handle_peer_request, this)),
       peer_fence_(group_commit_),
       space_pool_(options.shard_id == kRootShardId
-                      ? std::make_unique<SpacePool>(group_commit_, options.cluster_map)
+                      ? std::make_unique<SpacePool>(group_commit_, cluster_map_)
                       : nullptr),
       ledger_(std::make_unique<ShardLedger>(*this)),
       participant_(make_participant(*this, *ledger_)),
-      coordinator_(std::make_unique<Coordinator>(*this, *participant_)) {}
+      coordinator_(std::make_unique<Coordinator>(*this, *participant_)) {
+  offer_cluster_map(options_, cluster_map_);
+  if (space_pool_ != nullptr) {
+    controller_ = std::make_unique<PlacementController>(PlacementController::Dependencies{
+        .context = *this,
+        .options = options_,
+        .pool = *space_pool_,
+        .revocations = coordinator_->get_revocations(),
+        .set_map = std::bind_front(&LeaderTerm::adopt_cluster_map, this)});
+  }
+}
+
+void LeaderTerm::adopt_cluster_map(const proto::ClusterMap& map) {
+  if (map.version() <= cluster_map_.version() || !is_valid_cluster_map(map)) {
+    return;
+  }
+  cluster_map_ = apply_cluster_file(map, options_.file_map);
+  group_commit_.put_record(encode_record_key(RecordPrefix::kClusterMap), map.SerializeAsString());
+  run_after_commit([this, map] { offer_cluster_map(options_, map); });
+  if (space_pool_ != nullptr) {
+    space_pool_->handle_map_change();
+  }
+  coordinator_->handle_map_change();
+}
+
+bool LeaderTerm::is_open() const { return options_.shard_id < count_open_shards(cluster_map_); }
+
+void LeaderTerm::start_check(const proto::Credential& credential, const Requester& requester) {
+  if (const Result<void> result = check_credential(credential); !result) {
+    requester.send_failure(result.error());
+    return;
+  }
+  // A repeated request must not repeat the id, or replicas could snapshot at different markers.
+  const uint64_t check_id = runtime_.generate_random_number();
+  replica_.propose_batch(CheckedStore::make_marker_batch(check_id), [this, requester, check_id] {
+    proto::Message message;
+    message.mutable_replica_check_reply()->set_check_id(check_id);
+    *message.mutable_replica_check_reply()->mutable_cluster_map() = cluster_map_;
+    send_reply_after_commit(*this, requester, std::move(message));
+  });
+}
 
 void LeaderTerm::handle_client_message(proto::Message message, const proto::Credential& credential,
                                        const Requester& requester) {
   allow_proposal_split(0);
+  if (controller_ != nullptr &&
+      (message.has_home_shard_request() || message.has_membership_request())) {
+    if (const Result<void> result = call_controller(message, credential, requester); !result) {
+      requester.send_failure(result.error());
+    }
+    return;
+  }
+  if (message.has_renew_session()) {
+    send_newer_map(options_, message.renew_session().map_version(), requester);
+  }
   coordinator_->handle_message(std::move(message), credential, requester);
+}
+
+Result<void> LeaderTerm::call_controller(const proto::Message& message,
+                                         const proto::Credential& credential,
+                                         const Requester& requester) {
+  RETURN_IF_ERROR(check_credential(credential));
+  if (message.has_membership_request()) {
+    return controller_->handle_request(message.membership_request(), credential, requester);
+  }
+  controller_->assign_home_shard(message.home_shard_request(), requester);
+  return {};
 }
 
 void LeaderTerm::handle_peer_message(proto::PeerRequest request, const Requester& requester) {
@@ -97,6 +175,9 @@ proto::PeerReply LeaderTerm::execute_peer_request(proto::PeerRequest request) {
     *reply.mutable_notify() = coordinator_->handle_notification(request.notify());
   } else if (request.has_status()) {
     *reply.mutable_status() = get_status(request.status());
+  } else if (request.has_shard_probe()) {
+    adopt_cluster_map(request.shard_probe().cluster_map());
+    *reply.mutable_shard_report() = make_report();
   } else if (request.has_allowance() && space_pool_ != nullptr) {
     reply = space_pool_->handle_request(request.allowance());
   } else {
@@ -106,6 +187,14 @@ proto::PeerReply LeaderTerm::execute_peer_request(proto::PeerRequest request) {
                     static_cast<int>(request.body_case())));
   }
   return reply;
+}
+
+proto::ShardReport LeaderTerm::make_report() const {
+  proto::ShardReport report = replica_.make_report();
+  report.set_map_version(cluster_map_.version());
+  report.set_used_bytes(ledger_->get_used_space().bytes);
+  coordinator_->add_session_counts(report);
+  return report;
 }
 
 proto::ShardStatus LeaderTerm::get_status(const proto::ClusterStatusRequest& request) const {

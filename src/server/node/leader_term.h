@@ -11,6 +11,7 @@
 #include "server/node/peer_caller.h"
 #include "server/node/peer_fence.h"
 #include "server/participant.h"
+#include "server/placement/placement_controller.h"
 #include "server/requester.h"
 #include "server/shard_node.h"
 #include "server/space/shard_ledger.h"
@@ -27,10 +28,11 @@ class LeaderTerm final : public LeaderContext {
 
   void handle_client_message(proto::Message message, const proto::Credential& credential,
                              const Requester& requester);
-  // Fails if the credential is revoked.
-  [[nodiscard]] Result<void> check_credential(const proto::Credential& credential) const {
-    return coordinator_->get_revocations().check_credential(credential.credential_id());
-  }
+  void start_check(const proto::Credential& credential, const Requester& requester);
+  // Has no effect unless `map` is newer. The shard stores it, so no later term uses an older one.
+  void adopt_cluster_map(const proto::ClusterMap& map);
+  // Whether the shard may be the home of sessions.
+  [[nodiscard]] bool is_open() const;
   void handle_peer_message(proto::PeerRequest request, const Requester& requester);
   // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
   void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
@@ -39,9 +41,7 @@ class LeaderTerm final : public LeaderContext {
 
   [[nodiscard]] Runtime& get_runtime() override { return runtime_; }
   [[nodiscard]] RecordStore& get_records() override { return group_commit_; }
-  [[nodiscard]] const proto::ClusterMap& get_cluster_map() const override {
-    return options_.cluster_map;
-  }
+  [[nodiscard]] const proto::ClusterMap& get_cluster_map() const override { return cluster_map_; }
   [[nodiscard]] ShardId get_shard_id() const override { return options_.shard_id; }
   [[nodiscard]] uint64_t get_term() const override { return term_; }
   void run_after_commit(Task task) override;
@@ -51,6 +51,13 @@ class LeaderTerm final : public LeaderContext {
       std::function<void(proto::PeerReply)> on_reply) override;
 
  private:
+  // Fails if the credential is revoked.
+  [[nodiscard]] Result<void> check_credential(const proto::Credential& credential) const {
+    return coordinator_->get_revocations().check_credential(credential.credential_id());
+  }
+  Result<void> call_controller(const proto::Message& message, const proto::Credential& credential,
+                               const Requester& requester);
+  [[nodiscard]] proto::ShardReport make_report() const;
   void handle_peer_request(proto::PeerRequest request, PeerResponder responder);
   // Handles a request that never waits.
   proto::PeerReply execute_peer_request(proto::PeerRequest request);
@@ -61,12 +68,14 @@ class LeaderTerm final : public LeaderContext {
   const uint64_t term_;
   bool is_disk_full_ = false;
   GroupCommit group_commit_;
+  proto::ClusterMap cluster_map_;
   PeerCaller peer_caller_;
   PeerFence peer_fence_;
   std::unique_ptr<SpacePool> space_pool_;  // Only on the root shard.
   std::unique_ptr<ShardLedger> ledger_;
   std::unique_ptr<Participant> participant_;
   std::unique_ptr<Coordinator> coordinator_;
+  std::unique_ptr<PlacementController> controller_;  // Only on the root shard.
 };
 
 }  // namespace epochfs

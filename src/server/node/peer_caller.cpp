@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 
@@ -22,7 +23,7 @@ class PeerCaller::Call final : public PeerCall {
 
 std::unique_ptr<PeerCall> PeerCaller::call_shard(ShardId shard_id, proto::PeerRequest request,
                                                  std::function<void(proto::PeerReply)> on_reply) {
-  CHECK(std::cmp_less(shard_id, context_.get_cluster_map().shards_size()), "shard_id={}", shard_id);
+  CHECK(shard_id < count_placements(context_.get_cluster_map()), "shard_id={}", shard_id);
   const uint64_t call_id = ++last_call_id_;
   callbacks_.emplace(call_id, std::move(on_reply));
   // The receiver fences earlier terms, so a request needs no confirmation of this one.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "raft/replica.h"
+#include "server/node/map_exchange.h"
 
 namespace epochfs {
 
@@ -18,6 +19,10 @@ void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_m
 
 void RaftTransport::announce_disk_headroom(uint64_t headroom_bytes) {
   disk_headroom_bytes_ = headroom_bytes;
+  announce_cluster_map();
+}
+
+void RaftTransport::announce_cluster_map() {
   for (const auto& [key, connection] : connections_) {
     if (connection != nullptr) {
       send_hello(*connection);
@@ -30,6 +35,9 @@ void RaftTransport::send_hello(Connection& connection) const {
   proto::ReplicaHello& hello = *message.mutable_replica_hello();
   hello.set_server_id(options_.server_id);
   hello.set_server_capacity_bytes(options_.server_capacity_bytes);
+  if (options_.cluster_map.version() != 0) {
+    *hello.mutable_cluster_map() = options_.cluster_map;
+  }
   if (disk_headroom_bytes_) {
     hello.set_disk_headroom_bytes(*disk_headroom_bytes_);
   }
@@ -45,7 +53,10 @@ Connection& RaftTransport::get_connection(ConnectionKey key) {
          .service_id = options_.shard_id,
          .is_bulk = is_bulk});
     connection->set_handlers(
-        {.on_message = [](const proto::Message&) {},
+        {.on_message =
+             [this](const proto::Message& message) {
+               offer_cluster_map(options_, message.cluster_map());
+             },
          .on_closed = [this, key](const Error&) { connections_[key].reset(); }});
     send_hello(*connection);
   }

@@ -21,8 +21,9 @@ class RaftTransport {
       : runtime_(runtime), options_(options) {}
 
   void send_message(ServerId destination, proto::RaftMessage raft_message);
-  // Tells the other replicas, now and on each new connection.
+  // Each tells the other replicas, now and on each new connection.
   void announce_disk_headroom(uint64_t headroom_bytes);
+  void announce_cluster_map();
 
  private:
   using ConnectionKey = std::pair<ServerId, bool>;  // The destination, and whether it is bulk.

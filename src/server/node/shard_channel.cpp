@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -21,7 +23,7 @@ ShardChannel::ShardChannel(Runtime& runtime, const proto::ClusterMap& cluster_ma
       shard_id_(shard_id),
       hello_(std::move(hello)),
       on_reply_(std::move(on_reply)),
-      server_id_(cluster_map.shards(static_cast<int>(shard_id)).server_ids(0)),
+      server_id_(get_placement(cluster_map, shard_id).server_ids(0)),
       timer_(runtime) {}
 
 void ShardChannel::send_request(uint64_t request_id, proto::PeerRequest request) {
@@ -72,8 +74,8 @@ void ShardChannel::schedule_reconnection(std::optional<ServerId> leader_id) {
   PROBE("node.peer_reconnection");
   connection_.reset();
   is_leader_confirmed_ = false;
-  const auto& member_ids = cluster_map_.shards(static_cast<int>(shard_id_)).server_ids();
-  if (leader_id && std::ranges::count(member_ids, *leader_id) != 0) {
+  const std::vector<ServerId> member_ids = list_host_ids(get_placement(cluster_map_, shard_id_));
+  if (leader_id && contains_server(member_ids, *leader_id)) {
     server_id_ = *leader_id;
   } else {
     member_index_ = (member_index_ + 1) % member_ids.size();

@@ -42,10 +42,10 @@ class ShardChannel {
   std::map<uint64_t, std::shared_ptr<const proto::Message>> requests_;  // Unanswered, by id.
   std::unique_ptr<Connection> connection_;
   bool is_leader_confirmed_ = false;
-  ServerId server_id_ = 0;  // Of the current or next connection.
-  int member_index_ = 0;    // Of the server that was last tried without a hint.
-  int failure_count_ = 0;   // Since the last answered request.
-  Timer timer_;             // The timeout of the hello, or the delay before the next connection.
+  ServerId server_id_ = 0;   // Of the current or next connection.
+  size_t member_index_ = 0;  // Of the server that was last tried without a hint.
+  int failure_count_ = 0;    // Since the last answered request.
+  Timer timer_;              // The timeout of the hello, or the delay before the next connection.
 };
 
 }  // namespace epochfs

@@ -12,6 +12,7 @@
 #include "runtime/timer.h"
 #include "server/check/checked_store.h"
 #include "server/node/leader_term.h"
+#include "server/node/map_exchange.h"
 #include "server/node/raft_transport.h"
 #include "server/requester.h"
 
@@ -42,10 +43,12 @@ class RoutingShardNode final : public ShardNode {
       : runtime_(runtime),
         store_(runtime, store, options.shard_id),
         options_(std::move(options)),
-        server_capacity_bytes_(options_.cluster_map.server_addresses_size()),
         transport_(runtime, options_),
         disk_timer_(runtime) {
-    server_capacity_bytes_.at(options_.server_id) = options_.server_capacity_bytes;
+    server_capacity_bytes_.resize(options_.cluster_map.server_addresses_size());
+    if (options_.server_id < server_capacity_bytes_.size()) {
+      server_capacity_bytes_[options_.server_id] = options_.server_capacity_bytes;
+    }
     replica_ =
         make_replica(runtime, log, store_, make_replica_options(options_),
                      {.send_message = std::bind_front(&RaftTransport::send_message, &transport_),
@@ -60,6 +63,27 @@ class RoutingShardNode final : public ShardNode {
   }
 
   [[nodiscard]] bool is_leader() const override { return term_ != nullptr; }
+
+  void set_cluster_map(const proto::ClusterMap& map) override {
+    const uint64_t previous_version = options_.cluster_map.version();
+    if (map.version() <= previous_version) {
+      return;
+    }
+    options_.cluster_map = map;
+    server_capacity_bytes_.resize(map.server_addresses_size());
+    replica_->set_placement(get_placement(map, options_.shard_id));
+    transport_.announce_cluster_map();
+    for (const auto& [connection_id, inbound] : connections_) {
+      if (inbound->replica_server_id) {
+        send_newer_map(options_, previous_version, Requester(inbound, 0));
+      }
+    }
+    if (term_ != nullptr) {
+      term_->adopt_cluster_map(map);
+    }
+  }
+
+  [[nodiscard]] bool is_removed() const override { return replica_->is_removed(); }
   void begin_shutdown() override { replica_->begin_shutdown(); }
   [[nodiscard]] bool is_transferring_leadership() const override {
     return replica_->is_transferring_leadership();
@@ -80,6 +104,7 @@ class RoutingShardNode final : public ShardNode {
 
   void start_term(uint64_t term) {
     term_ = std::make_unique<LeaderTerm>(runtime_, *replica_, store_, options_, term);
+    term_->adopt_cluster_map(options_.cluster_map);
     report_server_limits();
   }
 
@@ -134,11 +159,10 @@ class RoutingShardNode final : public ShardNode {
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
     const proto::Credential& credential = inbound->connection->get_peer_credential();
     const Requester requester(inbound, message.request_id());
-    if (message.has_cluster_map_request()) {
-      proto::Message reply;
-      *reply.mutable_cluster_map() = options_.cluster_map;
-      requester.send_reply(std::move(reply));
-    } else if (credential.role() != get_required_role(message)) {
+    if (exchange_cluster_map(options_, message, credential, requester)) {
+      return;
+    }
+    if (credential.role() != get_required_role(message)) {
       PROBE("node.role_refused");
       requester.send_failure(
           {std::errc::operation_not_permitted,
@@ -156,39 +180,27 @@ class RoutingShardNode final : public ShardNode {
           {std::errc::operation_not_permitted, "a check needs a credential that may act as root"});
     } else if (message.has_replica_check_request()) {
       store_.handle_check_request(message.replica_check_request(), requester);
-    } else if (term_ == nullptr) {
-      send_leader_hint(requester);
+    } else if (term_ == nullptr || (message.has_open_session() && !term_->is_open())) {
+      send_not_leader(options_, replica_->get_leader_id(), requester);
     } else {
       inbound->has_used_term = true;
       if (message.has_peer_request()) {
         term_->handle_peer_message(std::move(*message.mutable_peer_request()), requester);
       } else if (message.has_start_check()) {
-        start_check(credential, requester);
+        term_->start_check(credential, requester);
       } else {
         term_->handle_client_message(std::move(message), credential, requester);
       }
     }
   }
 
-  void start_check(const proto::Credential& credential, const Requester& requester) {
-    if (const Result<void> result = term_->check_credential(credential); !result) {
-      requester.send_failure(result.error());
-      return;
-    }
-    // A repeated request must not repeat the id, or replicas could snapshot at different markers.
-    const uint64_t check_id = runtime_.generate_random_number();
-    replica_->propose_batch(CheckedStore::make_marker_batch(check_id), [requester, check_id] {
-      proto::Message reply;
-      reply.mutable_replica_check_reply()->set_check_id(check_id);
-      requester.send_reply(std::move(reply));
-    });
-  }
-
   void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello) {
-    if (hello.server_id() >= server_capacity_bytes_.size()) {
+    if (hello.server_id() >= kMaxServerCount) {
       return;
     }
-    server_capacity_bytes_[hello.server_id()] = hello.server_capacity_bytes();
+    if (hello.server_id() < server_capacity_bytes_.size()) {
+      server_capacity_bytes_[hello.server_id()] = hello.server_capacity_bytes();
+    }
     inbound.replica_server_id = hello.server_id();
     if (hello.has_disk_headroom_bytes()) {
       inbound.disk_headroom_bytes = hello.disk_headroom_bytes();
@@ -196,18 +208,9 @@ class RoutingShardNode final : public ShardNode {
     report_server_limits();
   }
 
-  void send_leader_hint(const Requester& requester) const {
-    proto::Message reply;
-    proto::NotLeader& hint = *reply.mutable_not_leader();
-    if (const std::optional<ServerId> leader_id = replica_->get_leader_id()) {
-      hint.set_leader_server_id(*leader_id);
-    }
-    requester.send_reply(std::move(reply));
-  }
-
   Runtime& runtime_;
   CheckedStore store_;
-  const ShardNodeOptions options_;
+  ShardNodeOptions options_;
   std::vector<uint64_t> server_capacity_bytes_;  // Indexed by server_id. 0 if unknown.
   uint64_t disk_headroom_bytes_ = UINT64_MAX;
   RaftTransport transport_;

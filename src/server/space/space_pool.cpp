@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "model/cluster_map.h"
 #include "server/message_record.h"
 
 namespace epochfs {
@@ -20,10 +21,27 @@ SpacePool::SpacePool(RecordStore& records, const proto::ClusterMap& cluster_map)
       record_(load_message_record<proto::SpacePoolRecord>(
                   records, encode_record_key(RecordPrefix::kSpacePool))
                   .value_or(proto::SpacePoolRecord())) {
-  while (record_.loans_size() < cluster_map.shards_size()) {
+  handle_map_change();
+}
+
+void SpacePool::handle_map_change() {
+  while (record_.loans_size() < cluster_map_.shards_size()) {
     record_.add_loans();
   }
-  record_.mutable_server_capacity_bytes()->Resize(cluster_map.server_addresses_size(), 0);
+  record_.mutable_server_capacity_bytes()->Resize(cluster_map_.server_addresses_size(), 0);
+}
+
+void SpacePool::set_server_capacity(int server_id, uint64_t capacity_bytes) {
+  if (capacity_bytes != 0 && capacity_bytes != record_.server_capacity_bytes(server_id)) {
+    record_.set_server_capacity_bytes(server_id, capacity_bytes);
+    records_.put_record(encode_record_key(RecordPrefix::kSpacePool), record_.SerializeAsString());
+  }
+}
+
+bool SpacePool::has_capacity(ServerId server_id, ShardId shard_id) const {
+  // A shard that joins the map in the same step has no allowance yet.
+  return std::cmp_greater_equal(shard_id, record_.loans_size()) ||
+         get_unlent_space(server_id).covers(get_allowance(static_cast<int>(shard_id)));
 }
 
 proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& request) {
@@ -37,9 +55,7 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
     return reply;
   }
   for (int server_id = 0; server_id < request.server_capacity_bytes_size(); ++server_id) {
-    if (const uint64_t capacity_bytes = request.server_capacity_bytes(server_id)) {
-      record_.set_server_capacity_bytes(server_id, capacity_bytes);
-    }
+    set_server_capacity(server_id, request.server_capacity_bytes(server_id));
   }
   const int shard_id = static_cast<int>(request.shard_id());
   proto::Loan& loan = *record_.mutable_loans(shard_id);
@@ -69,7 +85,8 @@ Space SpacePool::get_capacity() const {
   for (int server_id = 0; server_id < record_.server_capacity_bytes_size(); ++server_id) {
     uint64_t hosted_shard_count = 0;
     for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
-      hosted_shard_count += is_hosted(shard_id, server_id) ? 1 : 0;
+      hosted_shard_count +=
+          contains_server(cluster_map_.shards(shard_id).server_ids(), server_id) ? 1 : 0;
     }
     const uint64_t server_bytes =
         std::min(record_.server_capacity_bytes(server_id), kUnlimitedCapacityBytes);
@@ -97,24 +114,21 @@ Space SpacePool::get_available_space(int shard_id) const {
   for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
     available = available - get_allowance(other_id);
   }
-  for (const ServerId server_id : cluster_map_.shards(shard_id).server_ids()) {
-    const uint64_t server_bytes = record_.server_capacity_bytes(static_cast<int>(server_id));
-    if (server_bytes == 0) {
-      continue;
-    }
-    Space server_available = make_capacity(server_bytes);
-    for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
-      if (is_hosted(other_id, server_id)) {
-        server_available = server_available - get_allowance(other_id);
-      }
-    }
-    available = get_minimum(available, server_available);
+  for (const ServerId server_id : list_host_ids(cluster_map_.shards(shard_id))) {
+    available = get_minimum(available, get_unlent_space(server_id));
   }
   return available;
 }
 
-bool SpacePool::is_hosted(int shard_id, ServerId server_id) const {
-  return std::ranges::count(cluster_map_.shards(shard_id).server_ids(), server_id) != 0;
+Space SpacePool::get_unlent_space(ServerId server_id) const {
+  const uint64_t capacity_bytes = record_.server_capacity_bytes(static_cast<int>(server_id));
+  Space unlent = make_capacity(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes);
+  for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
+    if (is_hosted_on(cluster_map_.shards(shard_id), server_id)) {
+      unlent = unlent - get_allowance(shard_id);
+    }
+  }
+  return unlent;
 }
 
 }  // namespace epochfs

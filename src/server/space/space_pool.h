@@ -24,21 +24,28 @@ constexpr Space get_speculative_share(const Space& available) {
 }
 
 // Lends allowances to shards. Their sum never exceeds the cluster's capacity, nor on any server the
-// capacity that the server has reported.
+// capacity that the server has reported. A moving shard counts on its old and its new servers.
 class SpacePool {
  public:
   // Both references must outlive this object.
   SpacePool(RecordStore& records, const proto::ClusterMap& cluster_map);
 
   [[nodiscard]] proto::PeerReply handle_request(const proto::AllowanceRequest& request);
+  // Must follow each change of the cluster map.
+  void handle_map_change();
+  // 0 leaves the known capacity as it is.
+  void set_server_capacity(int server_id, uint64_t capacity_bytes);
+  // Whether the server could hold the shard's allowance beside those of the shards that it hosts.
+  [[nodiscard]] bool has_capacity(ServerId server_id, ShardId shard_id) const;
+  // What the pool could still lend to the shard.
+  [[nodiscard]] Space get_available_space(int shard_id) const;
   // The usable size if all shards fill evenly.
   [[nodiscard]] Space get_capacity() const;
 
  private:
   [[nodiscard]] uint64_t get_configured_capacity_bytes() const;
   [[nodiscard]] Space get_allowance(int shard_id) const;
-  [[nodiscard]] Space get_available_space(int shard_id) const;
-  [[nodiscard]] bool is_hosted(int shard_id, ServerId server_id) const;
+  [[nodiscard]] Space get_unlent_space(ServerId server_id) const;
 
   RecordStore& records_;
   const proto::ClusterMap& cluster_map_;

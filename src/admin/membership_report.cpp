@@ -1,0 +1,171 @@
+#include "admin/membership_report.h"
+
+#include <fmt/ranges.h>
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "config/quantity.h"
+#include "model/cluster_map.h"
+
+namespace epochfs {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string_view get_server_state(const proto::MembershipStatus& status, int server_id) {
+  if (contains_server(status.cluster_map().removed_server_ids(), server_id)) {
+    return "removed";
+  }
+  if (!is_server_active(status.cluster_map(), server_id)) {
+    return "draining";
+  }
+  if (status.servers(server_id).is_lost()) {
+    return "lost";
+  }
+  return status.servers(server_id).is_reachable() ? "up" : "down";
+}
+
+Json describe_server(const proto::MembershipStatus& status, int server_id) {
+  const proto::ClusterMap& map = status.cluster_map();
+  uint64_t leader_count = 0;
+  uint64_t used_bytes = 0;
+  for (int shard_id = 0; shard_id < status.shards_size(); ++shard_id) {
+    const proto::ShardReport& report = status.shards(shard_id);
+    const bool is_leader =
+        report.has_leader_server_id() && std::cmp_equal(report.leader_server_id(), server_id);
+    leader_count += is_leader ? 1 : 0;
+    used_bytes += is_hosted_on(get_placement(map, shard_id), server_id) ? report.used_bytes() : 0;
+  }
+  return {{"id", server_id},
+          {"address", map.server_addresses(server_id)},
+          {"state", get_server_state(status, server_id)},
+          {"replica_count", count_hosted_replicas(map, server_id)},
+          {"leader_count", leader_count},
+          {"used_bytes", used_bytes},
+          {"capacity_bytes", status.servers(server_id).capacity_bytes()}};
+}
+
+std::string_view get_shard_state(const proto::MembershipStatus& status, ShardId shard_id) {
+  const proto::ShardPlacement& placement = get_placement(status.cluster_map(), shard_id);
+  const proto::ShardReport& report = status.shards(static_cast<int>(shard_id));
+  if (shard_id >= count_open_shards(status.cluster_map())) {
+    return "forming";
+  }
+  if (!report.has_leader_server_id()) {
+    return "leaderless";
+  }
+  if (is_moving(placement)) {
+    return "moving";
+  }
+  return report.healthy_server_ids_size() < placement.server_ids_size() ? "degraded" : "healthy";
+}
+
+Json describe_shard(const proto::MembershipStatus& status, ShardId shard_id) {
+  const proto::ShardPlacement& placement = get_placement(status.cluster_map(), shard_id);
+  const proto::ShardReport& report = status.shards(static_cast<int>(shard_id));
+  return {{"id", shard_id},
+          {"state", get_shard_state(status, shard_id)},
+          {"leader", report.has_leader_server_id() ? Json(report.leader_server_id()) : Json()},
+          {"servers", placement.server_ids()},
+          {"leaving_servers", placement.leaving_server_ids()},
+          {"healthy_servers", report.healthy_server_ids()},
+          {"session_count", report.session_count()},
+          {"used_bytes", report.used_bytes()},
+          {"copied_bytes", report.copied_bytes()}};
+}
+
+// An edge that has left its site is retiring while sessions still depend on it.
+Json describe_edges(const proto::MembershipStatus& status) {
+  std::map<std::string, uint64_t> session_counts;
+  for (const proto::ShardReport& report : status.shards()) {
+    for (const proto::EdgeUsage& usage : report.edges()) {
+      session_counts[usage.address()] += usage.session_count();
+    }
+  }
+  Json edges = Json::array();
+  const auto add_edge = [&](const std::string& address, const Json& site, uint64_t session_count) {
+    edges.push_back({{"address", address},
+                     {"site", site},
+                     {"state", site.is_null() ? "retiring" : "member"},
+                     {"session_count", session_count}});
+  };
+  for (const proto::Site& site : status.cluster_map().sites()) {
+    for (const std::string& address : site.edge_addresses()) {
+      add_edge(address, site.name(), session_counts[address]);
+      session_counts.erase(address);
+    }
+  }
+  for (const auto& [address, session_count] : session_counts) {
+    add_edge(address, nullptr, session_count);
+  }
+  return edges;
+}
+
+std::string format_value(const Json& value) {
+  if (value.is_array()) {
+    return fmt::to_string(fmt::join(value.get<std::vector<ServerId>>(), ","));
+  }
+  if (value.is_string()) {
+    return value.get<std::string>();
+  }
+  return value.is_null() ? "-" : value.dump();
+}
+
+std::string format_shard(const Json& shard) {
+  std::string replicas = format_value(shard["servers"]);
+  if (!shard["leaving_servers"].empty()) {
+    replicas += "; leaving " + format_value(shard["leaving_servers"]);
+  }
+  if (shard["copied_bytes"] != 0) {
+    replicas += "; copied " + format_size_bytes(shard["copied_bytes"]);
+  }
+  return fmt::format("{:<7}{:<12}{:<8}{:<10}{:<12}{:<18}{}\n", format_value(shard["id"]),
+                     format_value(shard["state"]), format_value(shard["leader"]),
+                     format_value(shard["session_count"]), format_size_bytes(shard["used_bytes"]),
+                     format_value(shard["healthy_servers"]), replicas);
+}
+
+}  // namespace
+
+Json make_membership_report(const proto::MembershipStatus& status) {
+  Json report = {{"map_version", status.cluster_map().version()},
+                 {"settled", status.is_settled()},
+                 {"edges", describe_edges(status)}};
+  for (const Json& edge : report["edges"]) {
+    report["settled"] = report["settled"] && !edge["site"].is_null();
+  }
+  for (int server_id = 0; server_id < status.servers_size(); ++server_id) {
+    report["servers"].push_back(describe_server(status, server_id));
+  }
+  for (int shard_id = 0; shard_id < status.shards_size(); ++shard_id) {
+    report["shards"].push_back(describe_shard(status, shard_id));
+  }
+  return report;
+}
+
+std::string format_membership_report(const Json& report) {
+  std::string text = "SERVER STATE     REPLICAS LEADERS USED        CAPACITY    ADDRESS\n";
+  for (const Json& server : report["servers"]) {
+    text +=
+        fmt::format("{:<7}{:<10}{:<9}{:<8}{:<12}{:<12}{}\n", format_value(server["id"]),
+                    format_value(server["state"]), format_value(server["replica_count"]),
+                    format_value(server["leader_count"]), format_size_bytes(server["used_bytes"]),
+                    format_size_bytes(server["capacity_bytes"]), format_value(server["address"]));
+  }
+  text += "\nSHARD  STATE       LEADER  SESSIONS  USED        HEALTHY           REPLICAS\n";
+  for (const Json& shard : report["shards"]) {
+    text += format_shard(shard);
+  }
+  text += report["edges"].empty() ? "" : "\nSITE            STATE     SESSIONS  EDGE\n";
+  for (const Json& edge : report["edges"]) {
+    text += fmt::format("{:<15} {:<10}{:<10}{}\n", format_value(edge["site"]),
+                        format_value(edge["state"]), format_value(edge["session_count"]),
+                        format_value(edge["address"]));
+  }
+  return text + fmt::format("\nMap version {}: {}\n", format_value(report["map_version"]),
+                            report["settled"] ? "settled" : "changes are in progress");
+}
+
+}  // namespace epochfs

@@ -1,0 +1,71 @@
+#include "admin/node_bundle.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/whole_file.h"
+#include "net/node_credentials.h"
+
+namespace epochfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Debian resolves a machine's own name to 127.0.1.1, so a node with a host name listens on all
+// interfaces.
+std::string format_listen_option(const std::string& address, bool is_required) {
+  const size_t separator_index = address.rfind(':');
+  const std::string host = address.substr(0, separator_index);
+  if (!host.starts_with('[') && host != "localhost" &&
+      host.find_first_not_of("0123456789.") != std::string::npos) {
+    return " --listen 0.0.0.0" + address.substr(separator_index);
+  }
+  return is_required ? " --listen " + address : "";
+}
+
+}  // namespace
+
+NodeBundle make_server_bundle(ServerId server_id, const std::string& address, bool is_added) {
+  return {fmt::format("server-{}", server_id), proto::ROLE_SERVER, address,
+          fmt::format("--id {}{}", server_id, format_listen_option(address, is_added))};
+}
+
+NodeBundle make_edge_bundle(const std::string& site_name, uint32_t edge_id,
+                            const std::string& address, bool is_added) {
+  // Indexes change as edges come and go, and scp takes a colon for the end of a host name.
+  std::string suffix = is_added ? address : std::to_string(edge_id);
+  std::ranges::replace(suffix, ':', '-');
+  return {fmt::format("edge-{}-{}", site_name, suffix), proto::ROLE_EDGE, address,
+          fmt::format("--site {} --id {}{}", site_name, edge_id,
+                      format_listen_option(address, is_added))};
+}
+
+Result<void> write_node_bundles(const fs::path& directory, const fs::path& config_path,
+                                std::span<const NodeBundle> bundles) {
+  ASSIGN_OR_RETURN(const std::string config_text, read_whole_file(config_path));
+  std::vector<NodeCredentialFile> credentials = {
+      {"admin", proto::ROLE_CLIENT, directory / "admin.pem"}};
+  for (const NodeBundle& bundle : bundles) {
+    credentials.push_back({bundle.name, bundle.role, directory / bundle.name / "credential.pem"});
+  }
+  RETURN_IF_ERROR(issue_missing_credentials(directory / "authority", credentials));
+
+  for (const NodeBundle& bundle : bundles) {
+    const fs::path path = directory / bundle.name;
+    // The service user reads the cluster file, whatever the umask is here.
+    fs::permissions(path, fs::perms::others_read | fs::perms::others_exec, fs::perm_options::add);
+    RETURN_IF_ERROR(replace_file(path / "cluster.toml", config_text));
+    if (!fs::exists(path / "options")) {
+      RETURN_IF_ERROR(
+          replace_file(path / "options",
+                       fmt::format("# Further options of {}; see `man epochfs`.\nOPTIONS=\"{}\"\n",
+                                   bundle.name, bundle.arguments)));
+    }
+    fmt::print("Copy {}/ to /etc/epochfs/{}/ on {}\n", path.string(),
+               bundle.role == proto::ROLE_SERVER ? "server" : "edge",
+               bundle.address.substr(0, bundle.address.rfind(':')));
+  }
+  return {};
+}
+
+}  // namespace epochfs

@@ -1,0 +1,56 @@
+#include "config/stored_cluster_map.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/whole_file.h"
+#include "model/cluster_map.h"
+
+namespace epochfs {
+namespace {
+
+constexpr std::string_view kFileName = "cluster-map";
+constexpr std::string_view kFormatLine = "epochfs cluster map version 1\n";
+constexpr size_t kChecksumLineBytes = 17;
+
+// Every format version starts with this line.
+std::string prepend_checksum(std::string_view body) {
+  return fmt::format("{:016x}\n{}", XXH3_64bits(body.data(), body.size()), body);
+}
+
+}  // namespace
+
+Result<void> store_cluster_map(const std::filesystem::path& data_directory,
+                               const proto::ClusterMap& map) {
+  return replace_file(data_directory / kFileName,
+                      prepend_checksum(std::string(kFormatLine) + map.SerializeAsString()));
+}
+
+Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
+    const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = data_directory / kFileName;
+  const Result<std::string> content = read_whole_file(path);
+  if (!content) {
+    if (content.error().code == std::errc::no_such_file_or_directory) {
+      return std::nullopt;
+    }
+    return tl::unexpected(content.error());
+  }
+  const std::string body = content->substr(std::min(kChecksumLineBytes, content->size()));
+  if (*content != prepend_checksum(body)) {
+    spdlog::warn("path={:?} fails its checksum and is ignored", path.string());
+    return std::nullopt;
+  }
+  proto::ClusterMap map;
+  if (!body.starts_with(kFormatLine) || !map.ParseFromString(body.substr(kFormatLine.size())) ||
+      !is_valid_cluster_map(map)) {
+    return make_error(std::errc::not_supported, "path={:?} has format={:?}, expected format={:?}",
+                      path.string(), body.substr(0, body.find('\n') + 1), kFormatLine);
+  }
+  return map;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,123 @@
+#include "server/host/server_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/probe.h"
+#include "model/cluster_map.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::seconds(5);
+
+}  // namespace
+
+ServerHost::ServerHost(ServerPlatform& platform, ShardNodeOptions options)
+    : platform_(platform), options_(std::move(options)) {
+  options_.cluster_map = apply_cluster_file(std::move(options_.cluster_map), options_.file_map);
+  options_.on_newer_map = [this](const proto::ClusterMap& map) {
+    platform_.post_task([this, map] { adopt_map(map); }, Duration::zero());
+  };
+}
+
+Result<void> ServerHost::start_nodes() {
+  const std::scoped_lock lock(mutex_);
+  return update_nodes();
+}
+
+void ServerHost::visit_replicas(absl::FunctionRef<void(ShardId, ShardNode&)> visitor) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& element : slots_) {
+    if (ShardNode* replica = element.second.replica.get()) {
+      platform_.run_on_shard(element.first, [&](Runtime&) { visitor(element.first, *replica); });
+    }
+  }
+}
+
+// A restart must find the addresses of every replica's peers, so the map is stored before its use.
+// The sender repeats a map that could not be stored.
+void ServerHost::adopt_map(proto::ClusterMap map) {
+  const std::scoped_lock lock(mutex_);
+  if (map.version() <= options_.cluster_map.version() || !is_valid_cluster_map(map)) {
+    return;
+  }
+  map = apply_cluster_file(std::move(map), options_.file_map);
+  if (const Result<void> result = platform_.store_map(map); !result) {
+    spdlog::error("cannot store map_version={}: {}", map.version(), result.error().message);
+    return;
+  }
+  if (contains_server(map.removed_server_ids(), options_.server_id)) {
+    spdlog::info("server_id={} is removed from the cluster and can be stopped", options_.server_id);
+  }
+  options_.cluster_map = std::move(map);
+  update_nodes_until_success();
+}
+
+void ServerHost::update_nodes_until_success() {
+  const Result<void> result = update_nodes();
+  if (result || std::exchange(is_retry_scheduled_, true)) {
+    return;
+  }
+  spdlog::error("cannot apply map_version={}: {}", options_.cluster_map.version(),
+                result.error().message);
+  platform_.post_task(
+      [this] {
+        const std::scoped_lock lock(mutex_);
+        is_retry_scheduled_ = false;
+        update_nodes_until_success();
+      },
+      kRetryDelay);
+}
+
+Result<void> ServerHost::update_nodes() {
+  Result<void> result;
+  ShardNodeOptions options = options_;
+  for (; options.shard_id < count_placements(options.cluster_map); ++options.shard_id) {
+    const Result<void> node_result = update_node(options, slots_[options.shard_id]);
+    result = result ? node_result : result;
+  }
+  return result;
+}
+
+// Only a replica knows whether its group still needs it, so existing storage is always opened.
+Result<void> ServerHost::update_node(const ShardNodeOptions& options, Slot& slot) {
+  const ShardId shard_id = options.shard_id;
+  Result<void> result;
+  if (slot.replica == nullptr &&
+      (is_hosted_on(get_placement(options.cluster_map, shard_id), options.server_id) ||
+       platform_.has_storage(shard_id))) {
+    result = start_replica(options, slot);
+  }
+  bool is_removed = false;
+  platform_.run_on_shard(shard_id, [&](Runtime& runtime) {
+    if (slot.replica != nullptr) {
+      slot.replica->set_cluster_map(options.cluster_map);
+      is_removed = slot.replica->is_removed();
+    }
+    if (slot.vacant != nullptr) {
+      slot.vacant->set_cluster_map(options.cluster_map);
+    } else if (slot.replica == nullptr || is_removed) {
+      slot.replica.reset();
+      slot.vacant = std::make_unique<VacantNode>(runtime, options);
+    }
+  });
+  if (!is_removed) {
+    return result;
+  }
+  PROBE("server.replica_erased");
+  spdlog::info("shard_id={} server_id={}: erasing the replica", shard_id, options.server_id);
+  return platform_.erase_storage(shard_id);
+}
+
+Result<void> ServerHost::start_replica(ShardNodeOptions options, Slot& slot) {
+  ASSIGN_OR_RETURN(const ServerPlatform::Storage storage, platform_.open_storage(options));
+  platform_.run_on_shard(options.shard_id, [&](Runtime& runtime) {
+    slot.vacant.reset();
+    slot.replica = make_shard_node(runtime, storage.log, storage.store, std::move(options));
+  });
+  return {};
+}
+
+}  // namespace epochfs

@@ -1,0 +1,58 @@
+#include "server/node/map_exchange.h"
+
+#include <utility>
+
+namespace epochfs {
+
+void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map) {
+  if (map.version() > options.cluster_map.version()) {
+    options.on_newer_map(map);
+  }
+}
+
+void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
+                    const Requester& requester) {
+  if (options.cluster_map.version() > known_version) {
+    proto::Message message;
+    *message.mutable_cluster_map() = options.cluster_map;
+    requester.send_notification(std::move(message));
+  }
+}
+
+bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message& message,
+                          const proto::Credential& credential, const Requester& requester) {
+  const bool is_from_server = credential.role() == proto::ROLE_SERVER;
+  proto::Message reply;
+  if (message.has_cluster_map_request()) {
+    *reply.mutable_cluster_map() = options.cluster_map;
+  } else if (is_from_server && message.has_server_probe()) {
+    offer_cluster_map(options, message.server_probe().cluster_map());
+    proto::ServerReport& report = *reply.mutable_server_report();
+    report.set_server_id(options.server_id);
+    report.set_map_version(options.cluster_map.version());
+    report.set_capacity_bytes(options.server_capacity_bytes);
+  } else {
+    if (is_from_server && message.has_replica_hello()) {
+      offer_cluster_map(options, message.replica_hello().cluster_map());
+      send_newer_map(options, message.replica_hello().cluster_map().version(), requester);
+    }
+    return false;
+  }
+  requester.send_reply(std::move(reply));
+  return true;
+}
+
+void send_not_leader(const ShardNodeOptions& options, std::optional<ServerId> leader_id,
+                     const Requester& requester) {
+  proto::Message reply;
+  proto::NotLeader& hint = *reply.mutable_not_leader();
+  if (leader_id) {
+    hint.set_leader_server_id(*leader_id);
+  }
+  if (options.cluster_map.version() != 0) {
+    *hint.mutable_cluster_map() = options.cluster_map;
+  }
+  requester.send_reply(std::move(reply));
+}
+
+}  // namespace epochfs

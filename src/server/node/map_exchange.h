@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "server/requester.h"
+#include "server/shard_node.h"
+
+// How the cluster map spreads. Every node of every shard takes part, with or without a replica, so
+// the map reaches a restarted server through its Raft connections even while no shard has a leader.
+namespace epochfs {
+
+// Passes `map` to the server if it is newer than the node's.
+void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map);
+// Sends the node's map as a notification if it is newer than `known_version`.
+void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
+                    const Requester& requester);
+
+// Handles ClusterMapRequest, ServerProbe and the map in a ReplicaHello. Returns whether `message`
+// needs no further handling.
+bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message& message,
+                          const proto::Credential& credential, const Requester& requester);
+
+void send_not_leader(const ShardNodeOptions& options, std::optional<ServerId> leader_id,
+                     const Requester& requester);
+
+}  // namespace epochfs

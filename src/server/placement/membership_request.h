@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/result.h"
+#include "proto/placement.pb.h"
+
+namespace epochfs {
+
+// Returns `map` with the servers and edges that `request` asks for, and with the same version. It
+// moves no replica. Repeating a request changes nothing.
+[[nodiscard]] Result<proto::ClusterMap> apply_membership_request(
+    proto::ClusterMap map, const proto::MembershipRequest& request);
+
+}  // namespace epochfs

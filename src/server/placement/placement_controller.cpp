@@ -1,0 +1,125 @@
+#include "server/placement/placement_controller.h"
+
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "model/cluster_map.h"
+#include "server/placement/membership_request.h"
+#include "server/placement/placement_planner.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kIdleInterval = std::chrono::seconds(1);
+constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
+
+bool has_running_steps(const proto::ClusterMap& map) {
+  return std::ranges::any_of(map.shards(), is_moving) || !map.forming_shards().empty() ||
+         map.unopened_shard_count() != 0;
+}
+
+// A preferred leader that is down is not waited for.
+bool have_preferred_leaders(const proto::MembershipStatus& status) {
+  for (int shard_id = 0; shard_id < status.cluster_map().shards_size(); ++shard_id) {
+    const ServerId preferred_id = status.cluster_map().shards(shard_id).server_ids(0);
+    const proto::ShardReport& report = status.shards(shard_id);
+    if (!report.has_leader_server_id() ||
+        (report.leader_server_id() != preferred_id &&
+         status.servers(static_cast<int>(preferred_id)).is_reachable())) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+PlacementController::PlacementController(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      map_(dependencies_.context.get_cluster_map()),
+      servers_(dependencies_.context.get_runtime(), dependencies_.options.cluster_map),
+      shards_(dependencies_.context),
+      timer_(dependencies_.context.get_runtime()) {
+  schedule_round(Duration::zero());
+}
+
+Result<void> PlacementController::handle_request(const proto::MembershipRequest& request,
+                                                 const proto::Credential& credential,
+                                                 const Requester& requester) {
+  if (!credential.may_act_as_root()) {
+    return make_error(std::errc::operation_not_permitted,
+                      "credential name={:?} may not act as root", credential.name());
+  }
+  ASSIGN_OR_RETURN(proto::ClusterMap map, apply_membership_request(map_, request));
+  if (!google::protobuf::util::MessageDifferencer::Equals(map, map_)) {
+    spdlog::info("credential name={:?} changes the membership: {}", credential.name(),
+                 request.ShortDebugString());
+    map.set_version(map.version() + 1);
+    dependencies_.set_map(std::move(map));
+    schedule_round(kBusyInterval);
+  }
+  proto::Message reply;
+  proto::MembershipStatus& status = *reply.mutable_membership_status() = collect_status();
+  status.set_is_settled(!has_running_steps(map_) && map_.draining_server_ids().empty() &&
+                        have_preferred_leaders(status) && !plan_step(status));
+  dependencies_.context.run_after_commit(
+      [requester, reply = std::move(reply)]() mutable { requester.send_reply(std::move(reply)); });
+  return {};
+}
+
+void PlacementController::assign_home_shard(const proto::HomeShardRequest& request,
+                                            const Requester& requester) {
+  const uint32_t limit = request.shard_count() == 0 ? kMaxShardCount : request.shard_count();
+  proto::Message reply;
+  reply.mutable_home_shard_reply()->set_shard_id(
+      shards_.assign_home_shard(std::min(limit, count_open_shards(map_)), [this](ShardId shard_id) {
+        return dependencies_.pool.get_available_space(static_cast<int>(shard_id)).bytes;
+      }));
+  requester.send_reply(std::move(reply));
+}
+
+void PlacementController::schedule_round(Duration interval) {
+  timer_.start_once(interval, [this, interval] { run_round(interval); });
+}
+
+void PlacementController::run_round(Duration interval) {
+  const proto::MembershipStatus status = collect_status();
+  for (int server_id = 0; server_id < status.servers_size(); ++server_id) {
+    dependencies_.pool.set_server_capacity(server_id, status.servers(server_id).capacity_bytes());
+  }
+  std::optional<proto::ClusterMap> map = plan_step(status);
+  const bool is_busy = map || has_running_steps(map_);
+  if (map) {
+    dependencies_.set_map(*std::move(map));
+  }
+  servers_.send_probes(interval);
+  shards_.send_probes(interval);
+  schedule_round(is_busy ? kBusyInterval : kIdleInterval);
+}
+
+proto::MembershipStatus PlacementController::collect_status() const {
+  proto::MembershipStatus status;
+  *status.mutable_cluster_map() = map_;
+  for (int server_id = 0; server_id < map_.server_addresses_size(); ++server_id) {
+    *status.add_servers() = servers_.get_status(server_id);
+  }
+  for (ShardId shard_id = 0; shard_id < count_placements(map_); ++shard_id) {
+    *status.add_shards() = shards_.get_report(shard_id);
+  }
+  return status;
+}
+
+std::optional<proto::ClusterMap> PlacementController::plan_step(
+    const proto::MembershipStatus& status) const {
+  const proto::ClusterMap& file_map = dependencies_.options.file_map;
+  return plan_next_map(
+      status, {.founding_shard_count = static_cast<uint32_t>(file_map.shards_size()),
+               .founding_server_count = static_cast<uint32_t>(file_map.server_addresses_size()),
+               .may_open_shards = dependencies_.revocations.is_distributed(),
+               .has_capacity = std::bind_front(&SpacePool::has_capacity, &dependencies_.pool)});
+}
+
+}  // namespace epochfs

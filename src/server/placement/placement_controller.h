@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/result.h"
+#include "runtime/timer.h"
+#include "server/coordinator/revocation_list.h"
+#include "server/placement/server_monitor.h"
+#include "server/placement/shard_monitor.h"
+#include "server/requester.h"
+#include "server/shard_node.h"
+#include "server/space/space_pool.h"
+
+namespace epochfs {
+
+// The service of the root shard that creates every version of the cluster map. Its decisions are
+// all in the map, so a new leader continues them from the reports of servers and shards.
+class PlacementController {
+ public:
+  struct Dependencies {
+    ShardContext& context;
+    const ShardNodeOptions& options;
+    SpacePool& pool;
+    const RevocationList& revocations;
+    // Makes the argument the map of `context`, and publishes it once that is committed.
+    std::function<void(proto::ClusterMap)> set_map;
+  };
+
+  explicit PlacementController(Dependencies dependencies);
+
+  [[nodiscard]] Result<void> handle_request(const proto::MembershipRequest& request,
+                                            const proto::Credential& credential,
+                                            const Requester& requester);
+  void assign_home_shard(const proto::HomeShardRequest& request, const Requester& requester);
+
+ private:
+  void schedule_round(Duration interval);
+  void run_round(Duration interval);
+  // Without `is_settled`.
+  [[nodiscard]] proto::MembershipStatus collect_status() const;
+  [[nodiscard]] std::optional<proto::ClusterMap> plan_step(
+      const proto::MembershipStatus& status) const;
+
+  Dependencies dependencies_;
+  const proto::ClusterMap& map_;
+  ServerMonitor servers_;
+  ShardMonitor shards_;
+  Timer timer_;
+};
+
+}  // namespace epochfs

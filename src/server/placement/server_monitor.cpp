@@ -1,0 +1,64 @@
+#include "server/placement/server_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "model/cluster_map.h"
+
+namespace epochfs {
+namespace {
+
+constexpr Duration kUnreachableTimeout = std::chrono::seconds(3);
+
+}  // namespace
+
+void ServerMonitor::send_probes(Duration interval) {
+  servers_.resize(map_.server_addresses_size());
+  for (ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
+    MonitoredServer& server = servers_[server_id];
+    if (contains_server(map_.removed_server_ids(), server_id)) {
+      server = {};
+      continue;
+    }
+    server.silence += interval;
+    if (server.connection == nullptr) {
+      connect_to_server(server_id);
+    }
+    proto::Message message;
+    proto::ServerProbe& probe = *message.mutable_server_probe();
+    if (!server.report || server.report->map_version() < map_.version()) {
+      *probe.mutable_cluster_map() = map_;
+    }
+    server.connection->send_message(std::move(message));
+  }
+}
+
+proto::ServerStatus ServerMonitor::get_status(ServerId server_id) const {
+  proto::ServerStatus status;
+  if (server_id >= servers_.size()) {
+    return status;
+  }
+  const MonitoredServer& server = servers_[server_id];
+  const Duration rebuild_delay = std::chrono::milliseconds(map_.rebuild_delay_ms());
+  status.set_is_reachable(server.report && server.silence < kUnreachableTimeout);
+  status.set_is_lost(server.silence >= std::max(rebuild_delay, kUnreachableTimeout));
+  status.set_capacity_bytes(server.report ? server.report->capacity_bytes() : 0);
+  return status;
+}
+
+void ServerMonitor::connect_to_server(ServerId server_id) {
+  MonitoredServer& server = servers_[server_id];
+  server.connection = runtime_.connect(
+      {.address = map_.server_addresses(static_cast<int>(server_id)), .service_id = kRootShardId});
+  server.connection->set_handlers(
+      {.on_message =
+           [&server, server_id](const proto::Message& message) {
+             if (message.has_server_report() && message.server_report().server_id() == server_id) {
+               server.report = message.server_report();
+               server.silence = {};
+             }
+           },
+       .on_closed = [&server](const Error&) { server.connection.reset(); }});
+}
+
+}  // namespace epochfs

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "model/identifiers.h"
+#include "proto/placement.pb.h"
+#include "runtime/runtime.h"
+
+namespace epochfs {
+
+// Probes every server that is not removed, and brings it the current map.
+class ServerMonitor {
+ public:
+  // `map` is committed at all times, and must outlive this object.
+  ServerMonitor(Runtime& runtime, const proto::ClusterMap& map) : runtime_(runtime), map_(map) {}
+
+  // `interval` is the nominal time since the previous call, so that a pause of this process does
+  // not count as the silence of others.
+  void send_probes(Duration interval);
+  // A server that has not answered yet is neither reachable nor lost.
+  [[nodiscard]] proto::ServerStatus get_status(ServerId server_id) const;
+
+ private:
+  struct MonitoredServer {
+    std::unique_ptr<Connection> connection;
+    std::optional<proto::ServerReport> report;
+    Duration silence{0};
+  };
+
+  void connect_to_server(ServerId server_id);
+
+  Runtime& runtime_;
+  const proto::ClusterMap& map_;
+  std::deque<MonitoredServer> servers_;  // By server_id.
+};
+
+}  // namespace epochfs

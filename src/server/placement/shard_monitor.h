@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "proto/placement.pb.h"
+#include "server/shard_context.h"
+
+namespace epochfs {
+
+// Probes the leader of every shard, brings it the current map, and spreads new sessions by the
+// reports.
+class ShardMonitor {
+ public:
+  explicit ShardMonitor(ShardContext& context) : context_(context) {}
+
+  // `interval` is the nominal time since the previous call.
+  void send_probes(Duration interval);
+  // Empty if the shard has not answered for some seconds.
+  [[nodiscard]] proto::ShardReport get_report(ShardId shard_id) const;
+
+  // Returns the least loaded of the shards below `shard_count`. It avoids those that do not answer,
+  // and those that could take less than half as much further data as another one.
+  [[nodiscard]] ShardId assign_home_shard(uint32_t shard_count,
+                                          const std::function<uint64_t(ShardId)>& get_free_bytes);
+
+ private:
+  struct MonitoredShard {
+    std::unique_ptr<PeerCall> call;
+    proto::ShardReport report;
+    Duration silence{0};
+    uint64_t log_bytes_per_second = 0;
+    uint64_t assigned_count = 0;  // Since the report.
+  };
+
+  static void record_report(MonitoredShard& shard, proto::ShardReport report);
+
+  ShardContext& context_;
+  std::deque<MonitoredShard> shards_;  // By shard_id.
+  ShardId next_home_shard_id_ = 0;     // Wins a tie.
+};
+
+}  // namespace epochfs

@@ -1,0 +1,119 @@
+"""Servers and edges change while a mount writes."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from random import Random
+
+from harness import run_epochfs, wait_until
+
+
+def run_admin(cluster, *arguments, check=True):
+    return run_epochfs(
+        "admin",
+        *arguments,
+        *("--config", cluster.directory / "cluster.toml"),
+        *("--credential", cluster.directory / "credentials" / "admin.pem"),
+        check=check,
+    )
+
+
+def get_membership(cluster, *options):
+    return json.loads(run_admin(cluster, "status", "--json", *options).stdout)
+
+
+def get_address(cluster, name):
+    status = json.loads(run_epochfs("cluster", "status", cluster.directory, "--json").stdout)
+    return status["nodes"][name]["address"]
+
+
+def make_content(index):
+    return Random(index).randbytes(100_000 if index % 10 == 0 else 100)
+
+
+@contextmanager
+def write_and_verify_files(cluster):
+    """Writes on mount 0 during the block, then reads every file on mount 1 and runs fsck."""
+    is_stopped = threading.Event()
+    (cluster.mounts[0] / "load").mkdir()
+
+    def write_files():
+        file_count = 0
+        while not is_stopped.wait(0.02):
+            (cluster.mounts[0] / "load" / str(file_count)).write_bytes(make_content(file_count))
+            file_count += 1
+        return file_count
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_files)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+    for index in range(writer.result()):
+        assert (cluster.mounts[1] / "load" / str(index)).read_bytes() == make_content(index)
+    cluster.check_file_system(1)
+
+
+def test_cluster_grows_and_replaces_nodes_under_load(start_cluster):
+    cluster = start_cluster(
+        servers=3, shards=3, replicas=3, rtt="2ms", **{"spare-servers": 2, "spare-edges": 1}
+    )
+    old_edge, new_edge = get_address(cluster, "edge-0"), get_address(cluster, "edge-3")
+    with write_and_verify_files(cluster):
+        cluster.kill_node("server-0")
+        run_admin(cluster, "replace-server", 0, get_address(cluster, "server-3"))
+        run_admin(cluster, "add-server", get_address(cluster, "server-4"))
+        run_admin(cluster, "replace-edge", "--site", "site-0", old_edge, new_edge)
+        membership = get_membership(cluster, "--wait", "2min")
+        cluster.kill_node("edge-0")
+
+    servers = [(s["state"], s["replica_count"], s["leader_count"]) for s in membership["servers"]]
+    assert servers == [("removed", 0, 0)] + 4 * [("up", 3, 1)]
+    assert [shard["state"] for shard in membership["shards"]] == 4 * ["healthy"]
+    edges = {edge["address"]: edge["session_count"] for edge in membership["edges"]}
+    assert old_edge not in edges
+    assert edges[new_edge] == 2
+
+    cluster.down()
+    cluster.up()
+    assert (cluster.mounts[0] / "load" / "0").read_bytes() == make_content(0)
+    wait_until(lambda: not list(cluster.directory.glob("data/server-0/shard-*")))
+
+
+def test_admin_writes_the_files_of_new_nodes(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, edges=0, mounts=0)
+    run_epochfs("init", cluster.directory / "cluster.toml", tmp_path)
+    host = get_address(cluster, "server-0").split(":")[0]
+    run_admin(cluster, "add-server", f"{host}:1", "--setup", tmp_path)
+    run_admin(cluster, "add-edge", "--site", "paris", f"{host}:2", "--setup", tmp_path)
+
+    assert f'"--id 1 --listen {host}:1"' in (tmp_path / "server-1" / "options").read_text()
+    assert (tmp_path / f"edge-paris-{host}-2" / "credential.pem").exists()
+    status_text = run_admin(cluster, "status").stdout
+    assert "1      down" in status_text
+    assert "paris" in status_text
+    result = run_admin(cluster, "remove-edge", "--site", "paris", f"{host}:3", check=False)
+    assert 'is not an edge of site "paris"' in result.stderr
+
+
+def test_replica_with_a_corrupt_table_block_is_rebuilt_without_an_operator(start_cluster):
+    cluster = start_cluster(servers=3, shards=1, edges=0, rtt="2ms")
+    for index in range(200):
+        (cluster.mounts[0] / str(index)).write_bytes(Random(index).randbytes(900))
+    cluster.down()
+    shard_directory = cluster.directory / "data" / "server-2" / "shard-0"
+    table = max(shard_directory.glob("current/store/*.sst"), key=lambda path: path.stat().st_size)
+    with table.open("r+b") as file:
+        file.seek(table.stat().st_size // 2)
+        file.write(b"corruption")
+    cluster.up()
+    pid = cluster.get_pid("server-2")
+    assert not (shard_directory / "damaged").exists()
+
+    run_epochfs("fsck", cluster.mounts[0], check=False)
+    wait_until((shard_directory / "damaged").exists)
+    wait_until(lambda: "not compared" not in str(run_epochfs("fsck", cluster.mounts[0])))
+    assert "server-2" in cluster.list_running_nodes()
+    assert cluster.get_pid("server-2") == pid

@@ -1,0 +1,1 @@
+epochfs_add_test(placement epochfs_simulated_cluster)

@@ -1,0 +1,217 @@
+#include <cerrno>
+#include <numeric>
+
+#include "placement/placement_fixture.h"
+
+namespace epochfs {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(ServerChange, GrowthFromFiveToTwentyServersSpreadsReplicasLeadersAndSessions) {
+  SimulatedCluster cluster({.server_count = 5, .shard_count = 5, .spare_server_count = 15});
+  TestClient& client = cluster.add_client();
+  ASSERT_TRUE(client.create_file("/old", "content"));
+  ASSERT_TRUE(client.flush_mutations());
+  const SessionId session_id = client.get_status().session_id;
+  std::vector<ServerId> added_ids(15);
+  std::iota(added_ids.begin(), added_ids.end(), 5);
+  change_servers(cluster, added_ids);
+
+  const proto::ClusterMap map = wait_for_settled_map(cluster);
+  ASSERT_EQ(count_open_shards(map), 20);
+  EXPECT_THAT(count_replicas(cluster, map), Each(5));
+  std::set<ServerId> leader_ids;
+  std::set<ShardId> home_shard_ids = {get_shard_id(session_id)};
+  for (ShardId shard_id = 0; shard_id < 20; ++shard_id) {
+    leader_ids.insert(cluster.find_leader(shard_id).value());
+  }
+  for (int index = 1; index < 20; ++index) {
+    TestClient& writer = cluster.add_client();
+    ASSERT_TRUE(writer.create_file(fmt::format("/{}", index), "new"));
+    ASSERT_TRUE(writer.flush_mutations());
+    home_shard_ids.insert(get_shard_id(writer.get_status().session_id));
+  }
+  EXPECT_EQ(leader_ids.size(), 20);
+  EXPECT_EQ(home_shard_ids.size(), 20);
+  EXPECT_EQ(client.read_file("/19"), "new");
+  EXPECT_EQ(client.get_status().session_id, session_id);
+  expect_clean_check(client, 100);
+}
+
+TEST(ServerChange, SessionSurvivesReplacementOfEveryServer) {
+  SimulatedCluster cluster({.spare_server_count = 3});
+  TestClient& client = cluster.add_client();
+  ASSERT_TRUE(client.create_file("/old", "content"));
+  const SessionId session_id = client.get_status().session_id;
+  change_servers(cluster, {3, 4, 5}, {0, 1, 2});
+  const proto::ClusterMap map = wait_for_settled_map(cluster);
+  EXPECT_THAT(count_replicas(cluster, map), ElementsAre(0, 0, 0, 2, 2, 2));
+  EXPECT_THAT(map.removed_server_ids(), testing::UnorderedElementsAre(0, 1, 2));
+
+  cluster.crash_all_servers();
+  for (const ServerId server_id : {3, 4, 5}) {
+    cluster.get_server(server_id).restart_host();
+  }
+  ASSERT_TRUE(client.create_file("/new", "content"));
+  ASSERT_TRUE(client.flush_mutations());
+  EXPECT_EQ(client.get_status().session_id, session_id);
+  EXPECT_EQ(cluster.add_client().read_file("/old"), "content");
+}
+
+TEST(ServerChange, ReplicasOfLostServerAreRebuiltOnlyAfterRebuildDelay) {
+  SimulatedCluster cluster(
+      {.server_count = 4, .shard_count = 4, .replica_count = 3, .rebuild_delay = 60s});
+  TestClient& client = cluster.add_client();
+  ASSERT_TRUE(client.create_file("/file", "content"));
+  ASSERT_TRUE(client.flush_mutations());
+  cluster.get_server(0).crash_host(CrashKind::kPowerLoss);
+  cluster.run_for(50s);
+  EXPECT_EQ(cluster.change_membership({})->cluster_map().version(), 0);
+  cluster.run_for(20s);
+  EXPECT_THAT(count_replicas(cluster, wait_for_settled_map(cluster)), ElementsAre(0, 4, 4, 4));
+
+  cluster.get_server(1).crash_host();
+  EXPECT_EQ(cluster.add_client().read_file("/file"), "content");
+  cluster.get_server(0).restart_host();
+  cluster.get_server(1).restart_host();
+  EXPECT_THAT(count_replicas(cluster, wait_for_settled_map(cluster)), Each(3));
+}
+
+TEST(ServerChange, WipedFounderDoesNotRecreateShardsThatMovedAway) {
+  SimulatedCluster cluster({.spare_server_count = 1});
+  change_servers(cluster, {3}, {0});
+  const proto::ClusterMap map = wait_for_settled_map(cluster);
+  cluster.get_server(0).crash_host();
+  cluster.get_server(0).replace_disk({});
+  cluster.get_server(0).restart_host();
+  cluster.run_for(1s);
+  EXPECT_THAT(count_replicas(cluster, map), ElementsAre(0, 2, 2, 2));
+}
+
+TEST(ServerChange, ReplicaDoesNotMoveToServerThatLacksCapacity) {
+  SimulatedCluster cluster(
+      {.shard_count = 1, .spare_server_count = 2, .server_capacity_overrides = {{3, kMiB}}});
+  TestClient& client = cluster.add_client();
+  ASSERT_TRUE(client.create_file("/large", std::string(2 * kMiB, 'x')));
+  ASSERT_TRUE(client.flush_mutations());
+  change_servers(cluster, {3}, {0});
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_server(3).find_service(0), nullptr);
+  EXPECT_THAT(cluster.change_membership({})->cluster_map().draining_server_ids(), ElementsAre(0));
+
+  change_servers(cluster, {4});
+  EXPECT_THAT(wait_for_settled_map(cluster).shards(0).server_ids(), ElementsAre(4, 1, 2));
+}
+
+TEST(ServerChange, AllowancesStayWithinCapacityOfNewServer) {
+  SimulatedCluster cluster(
+      {.shard_count = 1, .spare_server_count = 1, .server_capacity_overrides = {{3, 4 * kMiB}}});
+  change_servers(cluster, {3}, {0});
+  wait_for_settled_map(cluster);
+  TestClient& client = cluster.add_client();
+  ASSERT_TRUE(client.create_file("/fits", std::string(3 * kMiB, 'x')));
+  EXPECT_EQ(client.create_file("/exceeds", std::string(2 * kMiB, 'x')).error().code,
+            std::errc::no_space_on_device);
+  EXPECT_TRUE(client.flush_mutations());
+}
+
+TEST(ServerChange, NewShardRefusesCredentialThatWasRevokedBefore) {
+  SimulatedCluster cluster({.shard_count = 3, .spare_server_count = 1});
+  proto::Message request;
+  request.mutable_revocations()->add_credential_ids(77);
+  ASSERT_TRUE(cluster.send_request(kRootShardId, request)->has_revocations());
+  change_servers(cluster, {3});
+  ASSERT_EQ(count_open_shards(wait_for_settled_map(cluster)), 4);
+  proto::Credential credential;
+  credential.set_credential_id(77);
+  credential.set_role(proto::ROLE_CLIENT);
+  TestClient& client =
+      cluster.add_client({.client = {.home_shard_id = 3}, .credential = credential});
+  EXPECT_EQ(client.get_attributes("/").error().code, std::errc::permission_denied);
+}
+
+TEST(ServerChange, RepeatedRequestChangesNothing) {
+  SimulatedCluster cluster({.spare_server_count = 1});
+  change_servers(cluster, {3}, {0});
+  const uint64_t version = wait_for_settled_map(cluster).version();
+  change_servers(cluster, {3}, {0});
+  EXPECT_EQ(wait_for_settled_map(cluster).version(), version);
+}
+
+TEST(ServerChange, InvalidRequestNamesItsCauseAndChangesNothing) {
+  SimulatedCluster cluster;
+  const auto get_error = [&](const auto& fill_request) {
+    proto::MembershipRequest request;
+    fill_request(request);
+    return cluster.change_membership(request).error().message;
+  };
+  EXPECT_THAT(get_error([](auto& request) { request.add_drained_server_ids(1); }),
+              HasSubstr("2 servers would remain for replica_count=3"));
+  EXPECT_THAT(get_error([](auto& request) { request.add_drained_server_ids(3); }),
+              HasSubstr("server_id=3 is not below server_count=3"));
+  EXPECT_THAT(get_error([](auto& request) { request.add_added_server_addresses("host"); }),
+              HasSubstr("is not HOST:PORT"));
+  EXPECT_THAT(get_error([](auto& request) { request.add_added_server_addresses("edge-0-0:1"); }),
+              HasSubstr("belongs to an edge"));
+  EXPECT_THAT(get_error([](auto& request) {
+                request.add_added_server_addresses("new:1");
+                request.set_site_name("two words");
+              }),
+              HasSubstr("site_name=\"two words\""));
+  EXPECT_EQ(cluster.change_membership({})->cluster_map().version(), 0);
+}
+
+TEST(ServerChange, OnlyRootCredentialMayChangeMembershipAndOnlyServersSpreadMaps) {
+  SimulatedCluster cluster;
+  ProcessOptions options{.address = "workstation"};
+  options.credential.set_role(proto::ROLE_CLIENT);
+  const auto connection = cluster.get_world().add_process(options).connect(
+      {.address = cluster.wait_for_leader(kRootShardId).get_address()});
+  std::vector<int> error_numbers;
+  connection->set_handlers({.on_message = [&](const proto::Message& reply) {
+    error_numbers.push_back(reply.failure().error_number());
+  }});
+  proto::ClusterMap map = cluster.get_cluster_map();
+  map.set_version(9);
+  std::vector<proto::Message> requests(3);
+  requests[0].mutable_membership_request()->add_added_server_addresses("new:1");
+  *requests[1].mutable_server_probe()->mutable_cluster_map() = map;
+  *requests[2].mutable_replica_hello()->mutable_cluster_map() = map;
+  for (const proto::Message& request : requests) {
+    connection->send_message(request);
+  }
+  cluster.run_for(1s);
+  EXPECT_THAT(error_numbers, ElementsAre(EPERM, EINVAL, EPERM));
+  EXPECT_EQ(cluster.change_membership({})->cluster_map().version(), 0);
+}
+
+TEST(HomeShard, NewSessionsGoToShardWithFewestSessions) {
+  SimulatedCluster cluster;
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(cluster.add_client({.client = {.home_shard_id = 0}}).get_attributes("/"));
+  }
+  cluster.run_for(2s);
+  for (int index = 0; index < 3; ++index) {
+    TestClient& client = cluster.add_client();
+    ASSERT_TRUE(client.get_attributes("/"));
+    EXPECT_EQ(get_shard_id(client.get_status().session_id), 1);
+  }
+}
+
+TEST(HomeShard, NewSessionsAvoidShardOnFullServer) {
+  SimulatedCluster cluster(
+      {.server_count = 2, .replica_count = 1, .server_capacity_overrides = {{0, 16 * kMiB}}});
+  cluster.run_for(3s);
+  for (int index = 0; index < 3; ++index) {
+    TestClient& client = cluster.add_client();
+    ASSERT_TRUE(client.get_attributes("/"));
+    EXPECT_EQ(get_shard_id(client.get_status().session_id), 1);
+  }
+}
+
+}  // namespace
+}  // namespace epochfs
