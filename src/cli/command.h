@@ -28,6 +28,7 @@ void add_recover_command(CLI::App& parent);
 void add_server_command(CLI::App& parent);
 void add_stats_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
+void add_warmup_command(CLI::App& parent);
 
 // Runs `action` if `command` is selected, once the whole command line is parsed. If it fails, the
 // program prints the error message as one line and exits with status 1.

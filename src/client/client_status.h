@@ -24,6 +24,14 @@ struct DiscardedEpochs {
   uint64_t omitted_path_count = 0;
 };
 
+// Estimates of what the caches can hold.
+struct CacheCapacity {
+  uint64_t object_count = 0;
+  uint64_t block_count = 0;
+  uint64_t data_bytes = 0;
+  uint64_t prefetch_bytes = 0;  // The limit on prefetched data in flight.
+};
+
 struct ClientStatus {
   SessionId session_id = 0;  // 0 between sessions.
   bool is_lease_valid = false;

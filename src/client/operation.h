@@ -3,12 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
+#include "client/client_status.h"
 #include "client/locks/file_lock.h"
 #include "model/identifiers.h"
 #include "model/space.h"
@@ -86,6 +88,14 @@ struct AllocationOptions {
   uint32_t mode_bits_to_clear = 0;  // As in WriteOptions.
 };
 
+struct DataRange {
+  InodeId inode_id = 0;
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+};
+
+inline constexpr size_t kMaxPrefetchRangeCount = 512;
+
 struct SpaceUsage {
   Space capacity;
   Space used;
@@ -121,6 +131,10 @@ class Operation {
   virtual std::optional<InodeView> peek_attributes(InodeId inode_id) = 0;
   // Returns fewer than `size_bytes` only at the end of the file.
   virtual Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) = 0;
+  // Fetches the ranges into the cache once, without those that are not part of a readable file.
+  // Together they may cover the `prefetch_bytes` of the result, which a call without ranges
+  // returns.
+  virtual Result<CacheCapacity> prefetch_data(std::span<const DataRange> ranges) = 0;
   virtual Result<SpaceUsage> get_space_usage() = 0;
 
   // Each mutation is atomic. An attempt must not make another call that can wait after one. A

@@ -8,6 +8,7 @@
 #include "client/cache/block_cache.h"
 #include "client/cache/block_fetcher.h"
 #include "client/cache/object_cache.h"
+#include "client/cache/read_ahead.h"
 #include "client/epoch/epoch_pipeline.h"
 #include "client/lease/inode_allocator.h"
 #include "client/lease/lease_acquirer.h"
@@ -65,6 +66,7 @@ struct Session {
   RecallHandler recalls;
   SpaceGrants grants;
   BlockFetcher fetcher;
+  ReadAhead read_ahead;
   MemoryGovernor memory;
   UsageCache usage;
   LockTable locks;

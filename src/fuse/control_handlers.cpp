@@ -4,6 +4,10 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <functional>
+#include <vector>
+
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "fuse/status_report.h"
@@ -91,6 +95,50 @@ void handle_fsck(FuseAdapter& adapter, const ControlRequest& request,
 }
 
 // Replies with the sum over the labels of each metric. Runs outside a task, because it starts one.
+// `arguments` is {"ranges": [[INODE_ID, OFFSET, SIZE_BYTES], ...]}.
+Result<std::vector<DataRange>> decode_ranges(const json& arguments) {
+  const auto is_range = [](const json& range) {
+    return range.is_array() && range.size() == 3 &&
+           std::all_of(range.begin(), range.end(), std::mem_fn(&json::is_number_unsigned));
+  };
+  const auto list = arguments.find("ranges");
+  if (list == arguments.end() || !list->is_array() ||
+      !std::all_of(list->begin(), list->end(), is_range)) {
+    return make_error(std::errc::invalid_argument,
+                      "ranges is not a list of [inode_id, offset, size_bytes]");
+  }
+  std::vector<DataRange> ranges;
+  for (const json& range : *list) {
+    ranges.push_back({range[0], range[1], range[2]});
+  }
+  return ranges;
+}
+
+void handle_warmup(FuseAdapter& adapter, const ControlRequest& request,
+                   ControlReplyCallback on_reply) {
+  Result<std::vector<DataRange>> ranges = decode_ranges(request.arguments);
+  if (!ranges) {
+    on_reply(tl::unexpected(std::move(ranges.error())));
+    return;
+  }
+  // Other users cannot cause the recall of an object that no path lookup on this host has reached.
+  std::erase_if(*ranges, [&](const DataRange& range) {
+    return !request.is_from_owner && adapter.get_cache().find_inode(range.inode_id) == nullptr;
+  });
+  adapter.get_client().run_operation(
+      [ranges = *std::move(ranges), on_reply = std::move(on_reply)](Operation& operation) {
+        const Result<CacheCapacity> result = operation.prefetch_data(ranges);
+        if (result || result.error().code != kWouldBlock) {
+          on_reply(result.map([](const CacheCapacity& capacity) {
+            return json{{"object_count", capacity.object_count},
+                        {"block_count", capacity.block_count},
+                        {"data_bytes", capacity.data_bytes},
+                        {"prefetch_bytes", capacity.prefetch_bytes}};
+          }));
+        }
+      });
+}
+
 void handle_metrics(const ControlRequest& /*request*/, const ControlReplyCallback& on_reply) {
   std::map<std::string, double> sums;
   for (const Metric& metric : collect_metrics()) {
@@ -125,6 +173,7 @@ ControlHandlers make_control_handlers(ThreadedRuntime& runtime, FuseAdapter& ada
       {"metrics", handle_metrics},
       {"recover", make_handler(handle_recover)},
       {"status", make_handler(handle_status)},
+      {"warmup", make_handler(handle_warmup)},
   };
 }
 

@@ -143,13 +143,17 @@ void BlockCache::punch_blocks(Inode& inode, const BlockRun& run) {
 void BlockCache::reset_file(Inode& inode) {
   erase_blocks(inode, {0, UINT64_MAX});
   inode.fetchable_bytes = inode.status.size_bytes();
+  inode.read_pass = 0;
   inode.data_generation = ++last_data_generation_;
 }
 
+uint64_t BlockCache::get_max_spilled_count(uint64_t limit_bytes) {
+  return limit_bytes / 2 / kBlockOverheadBytes;
+}
+
 void BlockCache::evict_blocks(uint64_t limit_bytes) {
-  // The index of the disk cache may take half of the memory.
   while (!spilled_blocks_.empty() &&
-         (spilled_blocks_.size() * kBlockOverheadBytes > limit_bytes / 2 ||
+         (spilled_blocks_.size() > get_max_spilled_count(limit_bytes) ||
           disk_cache_->is_overwritten(
               spilled_blocks_.front().location.value_or(DiskCache::Location{})))) {
     const Block& block = spilled_blocks_.front();

@@ -51,6 +51,8 @@ class BlockCache {
   void reset_file(Inode& inode);
 
   void evict_blocks(uint64_t limit_bytes);
+  // Returns how many blocks on disk a cache of `limit_bytes` can index.
+  [[nodiscard]] static uint64_t get_max_spilled_count(uint64_t limit_bytes);
   [[nodiscard]] uint64_t get_memory_bytes() const { return memory_bytes_; }
 
  private:

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "client/cache/block_cache.h"
-#include "client/cache/miss_tracker.h"
 #include "client/cache/object_cache.h"
 #include "client/link/shard_requester.h"
 #include "model/block_set.h"
@@ -13,27 +14,26 @@
 
 namespace epochfs {
 
-// Fetches file data, with read-ahead within a file and across the files of a subtree.
+// Fetches file data into the block cache.
 class BlockFetcher {
  public:
+  class RequestBuilder;
+
   BlockFetcher(SessionContext& context, ShardRequester& requester, ObjectCache& cache,
                BlockCache& blocks)
-      : context_(context),
-        requester_(requester),
-        cache_(cache),
-        blocks_(blocks),
-        misses_(cache, context.options.prefetches_trees) {}
+      : context_(context), requester_(requester), cache_(cache), blocks_(blocks) {}
 
   // Requests the blocks in `runs` that are neither cached nor in flight. With `includes_cached`,
   // one reply delivers all of them, so that eviction cannot starve the caller. Returns the requests
   // to wait for.
   std::vector<SharedOutcome> fetch_blocks(Inode& inode, std::span<const BlockRun> runs,
                                           bool includes_cached);
+  // Appends the requests in flight for the blocks in `run`.
+  void collect_requests(InodeId inode_id, const BlockRun& run,
+                        std::vector<SharedOutcome>& outcomes) const;
 
-  // Reports a read that had to wait.
-  void record_read_miss(Inode& inode, uint64_t offset, uint64_t size_bytes);
-  // Reports a completed read.
-  void record_read(Inode& inode, uint64_t offset, uint64_t size_bytes);
+  // Returns how much a prefetch may add to the data in flight.
+  [[nodiscard]] uint64_t get_unused_budget_bytes() const;
 
  private:
   struct Span {
@@ -46,25 +46,13 @@ class BlockFetcher {
   struct Request {
     std::vector<Span> spans;
     Sequence after_sequence = 0;
+    uint64_t block_count = 0;
     uint64_t size_bytes = 0;
-    bool is_read_ahead = false;
+    bool is_prefetch = false;
   };
-  // How much of the read-ahead across files has been useful.
-  struct ScanState {
-    uint64_t fetched_bytes = 0;
-    uint64_t used_bytes = 0;
-    uint64_t window_bytes = 0;  // Of the last read-ahead.
-    uint64_t used_bytes_in_window = 0;
-  };
-  class RequestBuilder;
 
-  void record_first_read(const Inode& inode);
-  [[nodiscard]] bool is_scanning() const;
-  void read_ahead_in_file(Inode& inode, uint64_t offset, uint64_t size_bytes);
-  void read_ahead_in_subtree(const Inode& inode);
-  [[nodiscard]] uint64_t get_read_ahead_budget_bytes() const;
   [[nodiscard]] bool is_in_flight(InodeId inode_id, uint64_t block_index) const;
-  SharedOutcome send_request(Request request);
+  void send_request(Request request);
   // `reply` is null if the request failed.
   void receive_reply(const Request& request, proto::ReadBlocksReply* reply);
 
@@ -72,10 +60,30 @@ class BlockFetcher {
   ShardRequester& requester_;
   ObjectCache& cache_;
   BlockCache& blocks_;
-  MissTracker misses_;
   RangeMap<SharedOutcome> requests_;  // By (inode id, block index).
   uint64_t in_flight_bytes_ = 0;
-  ScanState scan_;
+  uint64_t control_bytes_ = 0;  // In flight on the control connection.
+};
+
+// Groups blocks into requests, by shard and size.
+class BlockFetcher::RequestBuilder {
+ public:
+  RequestBuilder(BlockFetcher& fetcher, bool is_prefetch)
+      : fetcher_(fetcher), is_prefetch_(is_prefetch) {}
+
+  void add_block(const Inode& inode, uint64_t block_index);
+  // Adds the blocks before `end_offset` that are neither cached nor in flight.
+  void add_missing_blocks(const Inode& inode, uint64_t first_block_index, uint64_t end_offset);
+  // Sends the requests that are not full yet. Call it once.
+  void send_requests();
+
+  [[nodiscard]] uint64_t get_total_bytes() const { return total_bytes_; }
+
+ private:
+  BlockFetcher& fetcher_;
+  bool is_prefetch_;
+  absl::btree_map<ShardId, Request> requests_;
+  uint64_t total_bytes_ = 0;
 };
 
 }  // namespace epochfs

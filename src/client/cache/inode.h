@@ -60,6 +60,9 @@ struct Inode {
   Sequence refetch_sequence = 0;
   // Changes when any block that is being fetched may be outdated.
   uint64_t data_generation = 0;
+  // The pass of ReadAhead in which the file, or a file beneath the directory, was last read, or 0.
+  // A pass ends when a file that was read in it has to be fetched again.
+  uint32_t read_pass = 0;
   uint64_t sequential_read_offset = 0;  // The end of the last read.
   uint64_t sequential_read_bytes = 0;   // The length of the run of reads that ends there.
 

@@ -47,6 +47,7 @@ class OperationAttempt final : public Operation {
                             const EntryVisitor& visitor) override;
   std::optional<InodeView> peek_attributes(InodeId inode_id) override;
   Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) override;
+  Result<CacheCapacity> prefetch_data(std::span<const DataRange> ranges) override;
   Result<SpaceUsage> get_space_usage() override;
   Result<InodeView> create_object(InodeId parent_id, std::string_view name,
                                   const CreateOptions& options) override;
@@ -86,6 +87,8 @@ class OperationAttempt final : public Operation {
   // Succeeds once the blocks in `runs` are in memory. A call must name all its blocks at once, or
   // they could keep evicting each other.
   Result<void> wait_for_blocks(Inode& inode, std::span<const BlockRun> runs);
+  // Prefetches `ranges`, whose attributes are leased, and keeps the requests in the state.
+  void request_ranges(std::span<const DataRange> ranges);
   Result<void> wait_for_sequence(bool (EpochPipeline::*request_sequence)(Sequence));
 
   // The caller has checked the leases on the records that it will use.

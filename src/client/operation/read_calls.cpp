@@ -2,11 +2,32 @@
 #include <string>
 
 #include "base/probe.h"
+#include "client/cache/cache_capacity.h"
 #include "client/operation/operation_attempt.h"
 #include "model/limits.h"
 #include "model/name.h"
 
 namespace epochfs {
+namespace {
+
+Result<void> check_prefetch_size(std::span<const DataRange> ranges, uint64_t limit_bytes) {
+  if (ranges.size() > kMaxPrefetchRangeCount) {
+    return make_error(std::errc::invalid_argument, "range_count={} exceeds the limit of {}",
+                      ranges.size(), kMaxPrefetchRangeCount);
+  }
+  uint64_t total_bytes = 0;
+  for (const DataRange& range : ranges) {
+    RETURN_IF_ERROR(check_file_range(range.offset, range.size_bytes));
+    total_bytes += range.size_bytes;
+    if (total_bytes > limit_bytes) {
+      return make_error(std::errc::invalid_argument, "the ranges cover more than {} bytes",
+                        limit_bytes);
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 uint64_t InodeView::get_link_count() const {
   if (access->type() != proto::FILE_TYPE_DIRECTORY || access->parent_ids().empty()) {
@@ -152,7 +173,7 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
   const BlockRun run{offset / kBlockBytes, get_block_count(end_offset)};
   if (auto loaded = wait_for_blocks(*inode, {&run, 1}); !loaded) {
     if (is_first_round) {
-      session_->fetcher.record_read_miss(*inode, offset, size_bytes);
+      session_->read_ahead.record_miss(*inode, offset, size_bytes);
     }
     return tl::unexpected(std::move(loaded.error()));
   }
@@ -167,8 +188,47 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
     data.resize(position - offset + length_bytes);
   }
   session_->activity.record_read(*inode);
-  session_->fetcher.record_read(*inode, offset, size_bytes);
+  session_->read_ahead.record_read(*inode, offset, size_bytes);
   return data;
+}
+
+Result<CacheCapacity> OperationAttempt::prefetch_data(std::span<const DataRange> ranges) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  const CacheCapacity capacity = get_cache_capacity(session_->context);
+  if (state_.block_round_count == 0 && !ranges.empty()) {
+    RETURN_IF_ERROR(check_prefetch_size(ranges, capacity.prefetch_bytes));
+    if (session_->fetcher.get_unused_budget_bytes() == 0) {
+      return wait_for_retry();
+    }
+    for (const DataRange& range : ranges) {
+      check.require_attributes(range.inode_id);
+    }
+    RETURN_IF_ERROR(wait_for_leases(check));
+    ++state_.block_round_count;
+    request_ranges(ranges);
+  }
+  if (request_error_ || !std::ranges::all_of(state_.block_requests, &RequestOutcome::is_finished)) {
+    return wait_for_retry();
+  }
+  return capacity;
+}
+
+void OperationAttempt::request_ranges(std::span<const DataRange> ranges) {
+  BlockFetcher::RequestBuilder builder(session_->fetcher, /*is_prefetch=*/true);
+  for (const DataRange& range : ranges) {
+    if (const Result<Inode*> file = get_regular_file(range.inode_id);
+        file && session_->rights.may_read((*file)->access)) {
+      builder.add_missing_blocks(**file, range.offset / kBlockBytes,
+                                 range.offset + range.size_bytes);
+    }
+  }
+  builder.send_requests();
+  for (const DataRange& range : ranges) {
+    session_->fetcher.collect_requests(
+        range.inode_id,
+        {range.offset / kBlockBytes, get_block_count(range.offset + range.size_bytes)},
+        state_.block_requests);
+  }
 }
 
 Result<SpaceUsage> OperationAttempt::get_space_usage() {

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "client/client_status.h"
+#include "client/session_context.h"
+
+namespace epochfs {
+
+[[nodiscard]] CacheCapacity get_cache_capacity(const SessionContext& context);
+
+}  // namespace epochfs

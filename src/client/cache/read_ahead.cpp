@@ -1,0 +1,214 @@
+#include "client/cache/read_ahead.h"
+
+#include <algorithm>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "base/probe.h"
+#include "client/cache/tree_walk.h"
+#include "model/limits.h"
+
+namespace epochfs {
+namespace {
+
+// Within a file.
+constexpr uint64_t kMinFileWindowBytes = 256 * kKiB;
+constexpr uint64_t kFileWindowGrowthFactor = 4;
+constexpr uint64_t kFileStepBytes = 2 * kMiB;
+// The kernel issues its read-ahead concurrently, so sequential reads arrive slightly reordered.
+constexpr uint64_t kReorderBytes = 2 * kMiB;
+
+// Across files. The amount per miss doubles with each miss in the scope.
+constexpr uint64_t kBaseMissBytes = 64 * kKiB;
+constexpr uint64_t kMaxMissBytes = 4 * kMiB;
+constexpr uint32_t kMaxDoublingCount = 20;
+constexpr uint64_t kFilePrefixBytes = 512 * kKiB;
+
+// Misses on one stem in this many directories fetch its files throughout the scope.
+constexpr uint32_t kStemDirectoryCount = 3;
+constexpr uint64_t kBaseStemBytes = 256 * kKiB;
+constexpr size_t kMaxStemCount = 4096;
+
+// A scan reads at least this fraction of the recently prefetched bytes.
+constexpr uint64_t kScanUseDivisor = 2;
+constexpr uint64_t kMinScanBytes = 2 * kMiB;
+constexpr uint64_t kScanHistoryBytes = kGiB;
+constexpr uint64_t kScannedFilePrefixBytes = 8 * kMiB;
+constexpr uint64_t kRefillsPerBudget = 8;
+constexpr uint64_t kMaxScanWindowBytes = 256 * kMiB;
+
+// `Kconfig.debug` has the stem `Kconfig`.
+std::string_view get_stem(std::string_view name) { return name.substr(0, name.find('.', 1)); }
+
+}  // namespace
+
+void ReadAhead::record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) {
+  if (offset != 0) {
+    return;
+  }
+  fetch_within_file(inode, size_bytes, kMinFileWindowBytes);
+  if (inode.read_pass == read_pass_ && inode.cached_block_count == 0) {
+    PROBE("client.read_pass_repeated");
+    ++read_pass_;
+  }
+  const std::optional<MissScope> scope =
+      misses_.record_miss(inode.get_parent_id(), inode.inode_id, context_.runtime.get_time());
+  if (!scope) {
+    return;
+  }
+  scan_.scope_id = scope->directory_id;
+  if (is_scanning()) {
+    // The program's order differs from that of the walk, so more must be ready for it.
+    const uint64_t max_bytes = std::min(kMaxScanWindowBytes, capacity_.data_bytes / 3);
+    scan_.window_bytes =
+        std::min(2 * std::max(scan_.window_bytes, capacity_.prefetch_bytes / 2), max_bytes);
+    fetch_neighbors(inode, {.fetch_limit_bytes = capacity_.prefetch_bytes});
+  } else if (!fetch_files_with_same_stem(inode, scope->directory_id)) {
+    scan_.window_bytes = 0;
+    fetch_neighbors(inode, {.fetch_limit_bytes = std::min(
+                                kBaseMissBytes << std::min(scope->miss_count, kMaxDoublingCount),
+                                kMaxMissBytes)});
+  }
+}
+
+void ReadAhead::record_read(Inode& inode, uint64_t offset, uint64_t size_bytes) {
+  if (inode.read_pass != read_pass_) {
+    record_first_read(inode);
+  }
+  const uint64_t previous_offset = inode.sequential_read_offset;
+  if (offset > previous_offset + kReorderBytes || offset + kReorderBytes < previous_offset) {
+    inode.sequential_read_offset = offset + size_bytes;
+    inode.sequential_read_bytes = 0;
+    return;
+  }
+  inode.sequential_read_offset = std::max(previous_offset, offset + size_bytes);
+  const uint64_t previous_bytes = inode.sequential_read_bytes;
+  inode.sequential_read_bytes += size_bytes;
+  // Extend the window in steps, so that requests are large and the scan for gaps is rare.
+  const uint64_t step_bytes =
+      previous_bytes < kFileStepBytes ? kMinFileWindowBytes : kFileStepBytes;
+  if (previous_bytes / step_bytes != inode.sequential_read_bytes / step_bytes) {
+    fetch_within_file(inode, inode.sequential_read_offset,
+                      inode.sequential_read_bytes * kFileWindowGrowthFactor);
+  }
+}
+
+void ReadAhead::record_first_read(Inode& inode) {
+  bool is_in_scope = false;
+  for (Inode* current = &inode; current != nullptr && !is_in_scope;
+       current = cache_.find_inode(current->get_parent_id())) {
+    current->read_pass = read_pass_;
+    is_in_scope = current->inode_id == scan_.scope_id;
+  }
+  if (!is_in_scope || inode.last_change_sequence != 0) {
+    return;
+  }
+  const uint64_t size_bytes = std::min(inode.fetchable_bytes, kScannedFilePrefixBytes);
+  scan_.used_bytes = std::min(scan_.used_bytes + size_bytes, scan_.fetched_bytes);
+  scan_.bytes_since_refill += size_bytes;
+  if (is_scanning() && scan_.bytes_since_refill >= capacity_.prefetch_bytes / kRefillsPerBudget) {
+    fetch_neighbors(inode,
+                    {.fetch_limit_bytes = capacity_.prefetch_bytes, .is_continuation = true});
+  }
+}
+
+void ReadAhead::fetch_within_file(Inode& inode, uint64_t offset, uint64_t size_bytes) {
+  if (fetcher_.get_unused_budget_bytes() == 0) {
+    return;
+  }
+  BlockFetcher::RequestBuilder builder(fetcher_, /*is_prefetch=*/true);
+  builder.add_missing_blocks(inode, offset / kBlockBytes,
+                             offset + std::min(size_bytes, capacity_.prefetch_bytes));
+  builder.send_requests();
+}
+
+// Build systems read one file per directory, one after another: Makefile, Kconfig, package.json.
+bool ReadAhead::fetch_files_with_same_stem(const Inode& inode, InodeId scope_id) {
+  const InodeId directory_id = inode.get_parent_id();
+  const Inode* directory = cache_.find_inode(directory_id);
+  const EntryTable::Entry* missed =
+      directory == nullptr ? nullptr : directory->entries.find_child(inode.inode_id);
+  if (missed == nullptr) {
+    return false;
+  }
+  if (stems_.size() > kMaxStemCount) {
+    stems_.clear();
+  }
+  const std::string_view stem = get_stem(missed->name);
+  StemHistory& history = stems_[std::string(stem)];
+  history.directory_count +=
+      std::exchange(history.last_directory_id, directory_id) != directory_id ? 1 : 0;
+  if (history.directory_count < kStemDirectoryCount) {
+    return false;
+  }
+  const uint64_t limit_bytes =
+      std::min(kBaseStemBytes << std::min(history.directory_count, kMaxDoublingCount),
+               fetcher_.get_unused_budget_bytes());
+  BlockFetcher::RequestBuilder builder(fetcher_, /*is_prefetch=*/true);
+  walk_outward(cache_, {directory_id, scope_id}, [&](const EntryTable::Entry& entry) {
+    if (builder.get_total_bytes() >= limit_bytes) {
+      return WalkAction::kStop;
+    }
+    if (entry.name.starts_with(stem) && get_stem(entry.name).size() == stem.size()) {
+      if (const Inode* file = find_unread_file(entry.target)) {
+        builder.add_missing_blocks(*file, 0, kFilePrefixBytes);
+      }
+    }
+    return WalkAction::kDescend;
+  });
+  builder.send_requests();
+  return builder.get_total_bytes() > 0;
+}
+
+void ReadAhead::fetch_neighbors(const Inode& inode, const NeighborOptions& options) {
+  const uint64_t budget_bytes = capacity_.prefetch_bytes;
+  const uint64_t limit_bytes =
+      std::min(options.fetch_limit_bytes, fetcher_.get_unused_budget_bytes());
+  const uint64_t prefix_bytes =
+      std::min(is_scanning() ? kScannedFilePrefixBytes : kFilePrefixBytes, budget_bytes / 2);
+  const uint64_t window_bytes =
+      options.is_continuation ? std::max(scan_.window_bytes, budget_bytes) : UINT64_MAX;
+  uint64_t unread_bytes = 0;
+  BlockFetcher::RequestBuilder builder(fetcher_, /*is_prefetch=*/true);
+  walk_outward(cache_, {inode.get_parent_id(), scan_.scope_id},
+               [&](const EntryTable::Entry& entry) {
+                 if (builder.get_total_bytes() >= limit_bytes || unread_bytes >= window_bytes) {
+                   return WalkAction::kStop;
+                 }
+                 if (const Inode* file = find_unread_file(entry.target)) {
+                   builder.add_missing_blocks(*file, 0, prefix_bytes);
+                   unread_bytes += std::min(file->fetchable_bytes, prefix_bytes);
+                 } else if (options.is_continuation &&
+                            entry.target.child_type == proto::FILE_TYPE_DIRECTORY) {
+                   const Inode* directory = cache_.find_inode(entry.target.child_id);
+                   if (directory != nullptr && directory->read_pass == read_pass_) {
+                     return WalkAction::kSkip;
+                   }
+                 }
+                 return WalkAction::kDescend;
+               });
+  builder.send_requests();
+
+  scan_.bytes_since_refill = 0;
+  scan_.fetched_bytes += builder.get_total_bytes();
+  if (scan_.fetched_bytes > kScanHistoryBytes) {
+    scan_.fetched_bytes /= 2;
+    scan_.used_bytes /= 2;
+  }
+}
+
+bool ReadAhead::is_scanning() const {
+  return scan_.used_bytes >= kMinScanBytes &&
+         scan_.used_bytes * kScanUseDivisor >= scan_.fetched_bytes;
+}
+
+const Inode* ReadAhead::find_unread_file(const EntryTarget& target) const {
+  const Inode* file =
+      target.child_type == proto::FILE_TYPE_REGULAR ? cache_.find_inode(target.child_id) : nullptr;
+  const bool is_unread = file != nullptr && file->has_status && file->read_pass != read_pass_ &&
+                         file->last_change_sequence == 0;
+  return is_unread ? file : nullptr;
+}
+
+}  // namespace epochfs

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <string>
+
+#include "client/cache/block_fetcher.h"
+#include "client/cache/cache_capacity.h"
+#include "client/cache/miss_tracker.h"
+#include "client/cache/object_cache.h"
+
+namespace epochfs {
+
+// Predicts which file data will be read, and prefetches it: the continuation of a sequential read,
+// the files near those that missed, and the files of the same name in other directories.
+// journal/prefetch.md has the measurements behind its limits.
+class ReadAhead {
+ public:
+  ReadAhead(SessionContext& context, ObjectCache& cache, BlockFetcher& fetcher)
+      : context_(context),
+        cache_(cache),
+        fetcher_(fetcher),
+        misses_(cache, context.options.prefetches_trees) {}
+
+  // Reports a read that had to wait.
+  void record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes);
+  // Reports a completed read.
+  void record_read(Inode& inode, uint64_t offset, uint64_t size_bytes);
+
+ private:
+  struct StemHistory {
+    InodeId last_directory_id = 0;
+    uint32_t directory_count = 0;  // With a miss on a name with this stem.
+  };
+  // While a program reads most of the files that are prefetched for it, it scans the scope, and the
+  // read-ahead continues without misses.
+  struct ScanState {
+    InodeId scope_id = 0;
+    uint64_t fetched_bytes = 0;
+    uint64_t used_bytes = 0;
+    uint64_t window_bytes = 0;  // The unread data to keep ahead of the program.
+    uint64_t bytes_since_refill = 0;
+  };
+  struct NeighborOptions {
+    uint64_t fetch_limit_bytes = 0;
+    // Skips the directories that the program has read, and stops at the window of the scan.
+    bool is_continuation = false;
+  };
+
+  void record_first_read(Inode& inode);
+  void fetch_within_file(Inode& inode, uint64_t offset, uint64_t size_bytes);
+  // Returns whether it requested anything.
+  bool fetch_files_with_same_stem(const Inode& inode, InodeId scope_id);
+  void fetch_neighbors(const Inode& inode, const NeighborOptions& options);
+
+  [[nodiscard]] bool is_scanning() const;
+  // Returns null unless `target` is a cached file whose data the kernel is unlikely to have.
+  [[nodiscard]] const Inode* find_unread_file(const EntryTarget& target) const;
+
+  SessionContext& context_;
+  ObjectCache& cache_;
+  BlockFetcher& fetcher_;
+  CacheCapacity capacity_ = get_cache_capacity(context_);
+  MissTracker misses_;
+  absl::flat_hash_map<std::string, StemHistory> stems_;
+  ScanState scan_;
+  uint32_t read_pass_ = 1;  // See Inode::read_pass.
+};
+
+}  // namespace epochfs
