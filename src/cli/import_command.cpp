@@ -6,6 +6,7 @@
 #include <csignal>
 #include <memory>
 
+#include "admin/admin_connection.h"
 #include "base/check.h"
 #include "cli/command.h"
 #include "config/cluster_config.h"
@@ -65,10 +66,18 @@ class ProgressDisplay {
   uint64_t update_count_ = 0;
 };
 
+// The cluster may have more shards than its file describes.
+Result<proto::ClusterMap> fetch_cluster_map(const ImportArguments& arguments) {
+  ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(arguments.config_path));
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<AdminConnection> connection,
+      AdminConnection::create(std::move(config.cluster_map), arguments.options.credential_path));
+  return connection->get_cluster_map();
+}
+
 Result<void> run_import(ImportArguments& arguments) {
   ImportOptions& options = arguments.options;
-  ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(arguments.config_path));
-  options.cluster_map = std::move(config.cluster_map);
+  ASSIGN_OR_RETURN(options.cluster_map, fetch_cluster_map(arguments));
   if (spdlog::get_level() == spdlog::level::info) {
     spdlog::set_level(spdlog::level::warn);  // Each session would log its start.
   }

@@ -7,6 +7,7 @@
 
 #include "base/descriptor_limit.h"
 #include "import/import_worker.h"
+#include "model/cluster_map.h"
 #include "net/network_node.h"
 
 namespace epochfs {
@@ -27,7 +28,7 @@ struct ImportSession {
 };
 
 uint32_t get_session_count(const ImportOptions& options) {
-  const uint32_t shard_count = options.cluster_map.shards_size();
+  const uint32_t shard_count = count_open_shards(options.cluster_map);
   return options.session_count != 0
              ? options.session_count
              : (kMinDefaultSessionCount + shard_count - 1) / shard_count * shard_count;
@@ -88,7 +89,7 @@ class TreeImport {
           BlockingClient::create(network_.create_runtime(index),
                                  {.server_addresses = {addresses.begin(), addresses.end()},
                                   .client_name = fmt::format("import-{}", index),
-                                  .home_shard_id = index % options_.cluster_map.shards_size(),
+                                  .home_shard_id = index % count_open_shards(options_.cluster_map),
                                   .memory_limit_bytes = kSessionMemoryBytes,
                                   .prefetches_trees = false,
                                   .fold_duration = Duration::zero()}));
