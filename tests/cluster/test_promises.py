@@ -33,6 +33,30 @@ def test_promises_hold_under_random_faults(tmp_path):
     assert [report.violations for report in reports] == [{}, {}]
 
 
+def test_other_office_works_while_one_is_cut_off(start_cluster):
+    """It may change what the cut office has only read, and use siblings of what that changes."""
+    cluster = start_cluster(servers=3, sites=2, rtt="10ms", lease="3s")
+    cut, connected = cluster.mounts
+    for name in ("sources", "connected-output"):
+        (connected / name).mkdir()
+    (connected / "sources" / "header").write_text("old")
+    (cut / "cut-output").mkdir()
+    cluster.flush(0)
+    assert sorted(os.listdir(connected)) == ["connected-output", "cut-output", "sources"]
+    assert (cut / "sources" / "header").read_text() == "old"
+    (cut / "cut-output" / "object").write_text("saved on the edges")
+
+    cluster.partition("site-0")
+    (connected / "sources" / "header").write_text("new")
+    (connected / "connected-output" / "object").write_text("committed")
+    cluster.flush(1)
+    cluster.heal()
+
+    assert (cut / "sources" / "header").read_text() == "new"
+    assert (cut / "connected-output" / "object").read_text() == "committed"
+    assert (connected / "cut-output" / "object").read_text() == "saved on the edges"
+
+
 def save_and_lose_mount(cluster, workload, method, history):
     """Returns the name of a stream that has one unsaved mutation after its save."""
     name = format_stream_name("private", workload.mount_index, 0, 0)

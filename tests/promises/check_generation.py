@@ -74,8 +74,8 @@ def check_errors(
     failure_ns = min((c.end_ns for c in calls if c.error == "EIO"), default=generation.end_ns)
     is_refusing &= all(call.error for call in calls if call.start_ns > failure_ns)
     report.judge_case("P4 mutations and saves fail with EIO until recover", is_refusing, generation)
-    # A path to a discarded object fails in the lookup, before the mutation.
-    report.evidence[f"first error after a discard: {generation.error}"] += 1
+    errors = {call.error for call in calls} - {"", "ENOSPC"} | {generation.error}
+    report.judge_case("P4 every error after a discard is EIO", errors == {"EIO"}, generation)
     may_have_loss = any(
         outcome.final_prefixes[0] < outcome.timeline.accepted_count
         or any(m.error and m.name == "O_SYNC" for m in outcome.timeline.mutations)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from promises import check_generation
 from promises.check_prefixes import StreamOutcome, check_observations, find_final_prefixes
+from promises.check_capacity import check_usable_capacity
 from promises.history import (
     DISCONNECTION_ERRORS,
     Audit,
@@ -18,7 +19,6 @@ from promises.history import (
     Retirement,
     Save,
     SecretRead,
-    SpaceUsage,
     select_records,
 )
 from promises.report import Report
@@ -40,6 +40,8 @@ REQUIRED_EVIDENCE = [
 def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
     """`clock_error_ns` bounds the difference between the clocks of any two mounts."""
     report = Report()
+    records = list(records)
+    check_usable_capacity(records, clock_error_ns, report)
     records_by_stream: dict[str, list[Record]] = defaultdict(list)
     for record in records:
         records_by_stream[record.stream].append(record)
@@ -90,8 +92,6 @@ def check_streams(
         check_generation.check_harmless_faults(generation, outcomes, faults, report)
     for read in select_records(records, SecretRead):
         check_secret_read(read, report)
-    for usage in select_records(records, SpaceUsage):
-        report.evidence[f"P5 ENOSPC with {int(usage.used_fraction * 10) * 10}% or more used"] += 1
 
 
 def check_stream(

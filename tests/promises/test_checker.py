@@ -17,6 +17,7 @@ from promises.history import (
     Retirement,
     Save,
     SecretRead,
+    SpaceUsage,
 )
 from promises.stream import SAVE_METHODS
 
@@ -177,6 +178,21 @@ def test_enospc_must_come_from_a_write_or_a_create():
     assert list_violations(Mutation(40, 41, 0, STREAM, "ENOSPC", "write")) == []
     assert list_violations(Mutation(40, 41, 0, STREAM, "ENOSPC", "unlink")) == expected
     assert list_violations(Save(40, 41, 0, STREAM, "ENOSPC", "close", 3)) == expected
+
+
+def test_space_must_not_run_out_early():
+    failure = Mutation(40, 41, 0, STREAM, "ENOSPC", "write")
+    usage = SpaceUsage(45, 45, 0, STREAM, "", 0.79)
+    assert list_violations(failure, usage) == ["P5 ENOSPC comes only above 80% of the capacity"]
+    assert list_violations(failure, replace(usage, used_fraction=0.8)) == []
+    assert list_violations(failure, usage, Fault(42, 43)) == []
+
+
+def test_discard_must_give_eio():
+    generation = replace(DISCARDED, error="ENOENT")
+    assert list_violations(generation=generation, prefix=2) == [
+        "P4 every error after a discard is EIO"
+    ]
 
 
 def test_replay_must_not_be_rejected():
