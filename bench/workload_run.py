@@ -1,0 +1,33 @@
+"""One run of a workload on one file system."""
+
+import argparse
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from file_systems import FileSystem, Metrics
+from source_tree import LinuxSource
+
+
+@dataclass
+class Run:
+    options: argparse.Namespace
+    source: LinuxSource
+    file_system: FileSystem
+    record_step: Callable[[str, Metrics], None]
+
+    @contextmanager
+    def measure_step(self, name: str, mount: Path, flushes: bool = False) -> Iterator[Metrics]:
+        """Yields the step's metrics, which are complete afterwards."""
+        initial_counters = self.file_system.read_counters(mount)
+        metrics: Metrics = {}
+        start_time = time.monotonic()
+        yield metrics
+        if flushes:
+            self.file_system.flush_mount(mount)
+        metrics["seconds"] = time.monotonic() - start_time
+        for counter, value in self.file_system.read_counters(mount).items():
+            metrics[counter] = value - initial_counters[counter]
+        self.record_step(name, metrics)
