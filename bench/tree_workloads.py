@@ -50,8 +50,8 @@ def measure_cold_steps(run: Run, source: SourceTree, copy_count: int = 1) -> Non
 def measure_tree(run: Run, subtree: str = "") -> None:
     source, writer = run.source.get_tree(subtree), run.file_system.mounts[0]
     archive = source.archive
+    (writer / "trees" / "0").mkdir(parents=True)
     with run.measure_step("tar xf", writer, flushes=True):
-        (writer / "trees" / "0").mkdir(parents=True)
         run_command("tar", "-xf", archive, "-C", writer / "trees" / "0")
     measure_cold_steps(run, source)
 

@@ -8,8 +8,7 @@ the client or the FUSE adapter, or their command line does not start.
 
 ```sh
 git worktree add ../baseline 237de29 && ../baseline/scripts/build.sh
-bench/linux_build.py --epochfs ../baseline/build/epochfs    # from the current checkout
-bench/linux_build.py                                        # the current commit
+bench/suite.py build tree -v disk -v baseline=../baseline/build/epochfs -v epochfs
 ```
 
 ## Figures
