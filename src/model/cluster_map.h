@@ -59,6 +59,8 @@ inline constexpr size_t kMaxClusterNameLength = 63;
                                                            std::string_view site_name);
 [[nodiscard]] std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map);
 
+// Whether both stem from cluster files with the same placement.
+[[nodiscard]] bool have_same_founding(const proto::ClusterMap& map, const proto::ClusterMap& other);
 // Returns `map` with everything that the cluster file still decides taken from `file_map`: the
 // settings, the addresses of the founding servers, and the sites that were never administered.
 [[nodiscard]] proto::ClusterMap apply_cluster_file(proto::ClusterMap map,

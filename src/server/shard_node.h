@@ -19,7 +19,7 @@ namespace epochfs {
 struct ShardNodeOptions {
   proto::ClusterMap cluster_map;  // The server's. It is committed.
   proto::ClusterMap file_map;     // Of the cluster file.
-  // Receives each committed map that the node sees and that is newer than `cluster_map`.
+  // Receives each valid, committed map that the node sees and that is newer than `cluster_map`.
   std::function<void(const proto::ClusterMap&)> on_newer_map;
   ServerId server_id = 0;
   ShardId shard_id = 0;

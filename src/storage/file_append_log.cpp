@@ -195,6 +195,9 @@ class FileAppendLog final : public AppendLog {
     std::string bytes = get_or_abort(file.read_range(offset, frame_bytes));
     const std::optional<Frame> frame = decode_frame(segment, position, bytes);
     if (!frame || frame->type != FrameType::kRecord) {
+      if (options_.on_damage) {
+        options_.on_damage();
+      }
       return make_error(kDamageErrorCode, "checksum mismatch at position={} in directory={:?}",
                         position, directory_.string());
     }

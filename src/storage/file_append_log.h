@@ -18,6 +18,7 @@ struct FileAppendLogOptions {
   // See StorageDirectoryOptions::is_sync_inline.
   bool is_sync_inline = false;
   std::function<void()> on_disk_full;  // See StorageDirectoryOptions.
+  std::function<void()> on_damage;     // Runs before read_record reports a checksum mismatch.
 };
 
 // Creates an empty log in `directory`, an absolute path that does not exist.

@@ -122,7 +122,8 @@ class LockedDirectory final : public StorageDirectory {
     ASSIGN_OR_RETURN(log_, open_file_append_log(runtime_, current_path_ / kLogName,
                                                 {.segment_bytes = options_.segment_bytes,
                                                  .is_sync_inline = options_.is_sync_inline,
-                                                 .on_disk_full = options_.on_disk_full}));
+                                                 .on_disk_full = options_.on_disk_full,
+                                                 .on_damage = options_.on_damage}));
     if (options_.has_store) {
       const auto flag_damage = [flag_path, on_damage = options_.on_damage] {
         if (const Result<void> result = storage::write_file_durably(flag_path, ""); !result) {

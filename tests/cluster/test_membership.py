@@ -1,12 +1,13 @@
 """Servers and edges change while a mount writes."""
 
 import json
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from random import Random
 
-from harness import run_epochfs, wait_until
+from harness import EPOCHFS, run_epochfs, wait_until
 
 
 def run_admin(cluster, *arguments, check=True):
@@ -96,6 +97,28 @@ def test_admin_writes_the_files_of_new_nodes(start_cluster, tmp_path):
     assert "paris" in status_text
     result = run_admin(cluster, "remove-edge", "--site", "paris", f"{host}:3", check=False)
     assert 'is not an edge of site "paris"' in result.stderr
+
+
+def test_server_with_an_extended_cluster_file_gets_no_replica(start_cluster):
+    cluster = start_cluster(servers=1, edges=0, mounts=0, **{"spare-servers": 1})
+    old_address, new_address = get_address(cluster, "server-0"), get_address(cluster, "server-1")
+    cluster.kill_node("server-1")
+    cluster.delete_node_state("server-1")
+    config_path = cluster.directory / "extended.toml"
+    config_path.write_text(f'name = "x"\nservers = ["{old_address}", "{new_address}"]\n')
+    arguments = [
+        *("server", "--config", config_path, "--id", "1"),
+        *("--credential", cluster.directory / "credentials" / "server-1.pem"),
+        *("--data-directory", cluster.directory / "data" / "server-1"),
+    ]
+    with subprocess.Popen([EPOCHFS, *arguments], stderr=subprocess.PIPE, text=True) as server:
+        try:
+            run_admin(cluster, "add-server", new_address)
+            assert any("was founded with server_count=1" in line for line in server.stderr)
+            added = get_membership(cluster, "--wait", "1min")["servers"][1]
+        finally:
+            server.kill()
+    assert (added["state"], added["replica_count"]) == ("down", 0)
 
 
 def test_replica_with_a_corrupt_table_block_is_rebuilt_without_an_operator(start_cluster):

@@ -40,7 +40,7 @@ void ServerHost::visit_replicas(absl::FunctionRef<void(ShardId, ShardNode&)> vis
 // The sender repeats a map that could not be stored.
 void ServerHost::adopt_map(proto::ClusterMap map) {
   const std::scoped_lock lock(mutex_);
-  if (map.version() <= options_.cluster_map.version() || !is_valid_cluster_map(map)) {
+  if (map.version() <= options_.cluster_map.version()) {
     return;
   }
   map = apply_cluster_file(std::move(map), options_.file_map);

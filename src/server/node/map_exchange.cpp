@@ -1,13 +1,22 @@
 #include "server/node/map_exchange.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
+
+#include "model/cluster_map.h"
 
 namespace epochfs {
 
-void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map) {
-  if (map.version() > options.cluster_map.version()) {
-    options.on_newer_map(map);
+bool offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map) {
+  if (map.version() <= options.cluster_map.version()) {
+    return true;
   }
+  if (!is_valid_cluster_map(map) || !have_same_founding(map, options.file_map)) {
+    return false;
+  }
+  options.on_newer_map(map);
+  return true;
 }
 
 void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
@@ -26,7 +35,14 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
   if (message.has_cluster_map_request()) {
     *reply.mutable_cluster_map() = options.cluster_map;
   } else if (is_from_server && message.has_server_probe()) {
-    offer_cluster_map(options, message.server_probe().cluster_map());
+    // Such a server has founded groups of its own, so it must stay down and get no replica.
+    if (const auto& map = message.server_probe().cluster_map(); !offer_cluster_map(options, map)) {
+      spdlog::error(
+          "the cluster was founded with server_count={} shard_count={}, but the cluster file here "
+          "has another placement. Restore the founding file, and empty the data directory",
+          map.founding_server_count(), map.founding_shard_count());
+      return true;
+    }
     proto::ServerReport& report = *reply.mutable_server_report();
     report.set_server_id(options.server_id);
     report.set_map_version(options.cluster_map.version());

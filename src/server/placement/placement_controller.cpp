@@ -114,11 +114,8 @@ proto::MembershipStatus PlacementController::collect_status() const {
 
 std::optional<proto::ClusterMap> PlacementController::plan_step(
     const proto::MembershipStatus& status) const {
-  const proto::ClusterMap& file_map = dependencies_.options.file_map;
   return plan_next_map(
-      status, {.founding_shard_count = static_cast<uint32_t>(file_map.shards_size()),
-               .founding_server_count = static_cast<uint32_t>(file_map.server_addresses_size()),
-               .may_open_shards = dependencies_.revocations.is_distributed(),
+      status, {.may_open_shards = dependencies_.revocations.is_distributed(),
                .has_capacity = std::bind_front(&SpacePool::has_capacity, &dependencies_.pool)});
 }
 

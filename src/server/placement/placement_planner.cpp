@@ -151,8 +151,8 @@ class PlacementPlanner {
 
   void add_shards() {
     const uint64_t shard_count =
-        std::min<uint64_t>(kMaxShardCount, available_ids_.size() * limits_.founding_shard_count /
-                                               limits_.founding_server_count);
+        std::min<uint64_t>(kMaxShardCount, available_ids_.size() * map_.founding_shard_count() /
+                                               map_.founding_server_count());
     const int replica_count = map_.shards(0).server_ids_size();
     std::vector<ServerId> server_ids = available_ids_;
     while (count_placements(map_) < shard_count && std::ssize(server_ids) >= replica_count) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <functional>
 #include <optional>
 
@@ -10,9 +9,6 @@
 namespace epochfs {
 
 struct PlacementLimits {
-  // The cluster keeps this ratio of shards to servers as it grows.
-  uint32_t founding_shard_count = 1;
-  uint32_t founding_server_count = 1;
   bool may_open_shards = true;
   // Whether the server has the capacity for a new replica of the shard.
   std::function<bool(ServerId, ShardId)> has_capacity;
