@@ -17,9 +17,10 @@ constexpr Duration kActivityResolution = std::chrono::milliseconds(100);
 // Longer than the pauses of a build.
 constexpr Duration kActivityTimeout = std::chrono::seconds(30);
 // Once other sessions have required this many objects in the active subtrees of a directory, while
-// this one did nothing there, they are taking over finished work, and a short timeout applies.
+// this one did nothing there, they are taking over finished work, and a shorter timeout applies.
 constexpr uint32_t kHandoverRecallCount = 3;
-constexpr Duration kHandoverTimeout = std::chrono::seconds(1);
+constexpr Duration kChangeHandoverTimeout = std::chrono::seconds(1);
+constexpr Duration kUseHandoverTimeout = kActivityResolution;
 
 bool is_recent(const SubtreeActivity& activity, TimePoint now, Duration timeout) {
   return activity.time > now - timeout;
@@ -42,18 +43,19 @@ class ActivityTracker::ActiveSubtrees {
   // Whether the session needs a lease above `limit` on the object.
   bool contains_object(const Inode& inode, LeaseMode limit) {
     const Inode& top = find_subtree_top(inode);
-    return is_active(top, &Inode::change_activity) ||
-           (!is_readable(limit) && is_active(top, &Inode::use_activity));
+    return is_active(top, &Inode::change_activity, kChangeHandoverTimeout) ||
+           (!is_readable(limit) && is_active(top, &Inode::use_activity, kUseHandoverTimeout));
   }
 
  private:
-  [[nodiscard]] bool is_active(const Inode& top, ActivityField field) const {
+  [[nodiscard]] bool is_active(const Inode& top, ActivityField field,
+                               Duration handover_timeout) const {
     const Inode* directory =
         traversed_ids_.contains(top.inode_id) ? &top : cache_.find_inode(top.get_parent_id());
     // A session that has lost the directory has not changed anything beneath it since.
     const bool is_handed_over = directory == nullptr || !directory->has_access ||
                                 (directory->*field).required_recall_count >= kHandoverRecallCount;
-    return is_recent(top.*field, now_, is_handed_over ? kHandoverTimeout : kActivityTimeout);
+    return is_recent(top.*field, now_, is_handed_over ? handover_timeout : kActivityTimeout);
   }
 
   const Inode& find_subtree_top(const Inode& inode) {

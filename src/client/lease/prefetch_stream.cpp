@@ -12,9 +12,12 @@ namespace epochfs {
 namespace {
 
 // The window doubles with each miss in the scope, and grows by a multiple of the used objects.
-constexpr uint64_t kBaseWindow = 64;
+constexpr uint64_t kBaseReadWindow = 256;
+constexpr uint64_t kBaseWriteWindow = 128;
 constexpr uint32_t kMaxDoublingCount = 20;
 constexpr uint64_t kWindowGrowthPerUse = 8;
+// The window of a round that covers only the directory of a miss.
+constexpr uint64_t kLocalWindow = 512;
 // The next round starts when this fraction of the window is used.
 constexpr uint64_t kRefillDivisor = 16;
 // A round passes this many used objects per object of the window.
@@ -62,6 +65,9 @@ void PrefetchStream::record_miss(const LeaseMiss& miss, uint64_t window_limit) {
   // The program has entered the object, so its holder may now release the rest of it.
   refusals_.erase(miss.inode_id);
   start_rounds();
+  if (!request_times_.empty()) {
+    session_.context.runtime.post_task(lifetime_.guard_callback([this] { run_local_round(); }));
+  }
 }
 
 void PrefetchStream::follow_cursor() {
@@ -108,22 +114,39 @@ void PrefetchStream::run_round() {
   });
   const uint64_t window = get_window();
   next_round_use_count_ = use_count_ + 1 + (window / kRefillDivisor);
-  RoundPlan plan = plan_round(window);
+  RoundPlan plan = plan_round(scope_->directory_id, window);
   const uint64_t free_count = window - std::min(window, plan.ready_object_count);
   if (free_count < window / kRefillDivisor) {
     return;
   }
   for (auto& [shard_id, shard] : plan.shards) {
-    if (!request_times_.contains(shard_id)) {
-      send_request(
-          shard_id, std::move(shard.roots),
-          std::max(shard.estimated_object_count,
-                   free_count * shard.estimated_object_count / plan.estimated_object_count));
+    if (request_times_.try_emplace(shard_id, now).second) {
+      const uint64_t share =
+          free_count * shard.estimated_object_count / plan.estimated_object_count;
+      proto::Prefetch prefetch =
+          make_prefetch(shard.roots, std::max(shard.estimated_object_count, share));
+      session_.sender(shard_id, std::move(prefetch),
+                      [this, shard_id = shard_id, roots = std::move(shard.roots)] {
+                        finish_request(shard_id, roots);
+                      });
     }
   }
 }
 
-PrefetchStream::RoundPlan PrefetchStream::plan_round(uint64_t window) {
+// The round in flight was planned before the miss, and may take many round trips to arrive.
+void PrefetchStream::run_local_round() {
+  if (local_request_count_ > 0) {
+    return;
+  }
+  const uint64_t window = std::min(kLocalWindow, get_window());
+  for (const auto& [shard_id, shard] : plan_round(cursor_.get_directory_id(), window).shards) {
+    ++local_request_count_;
+    session_.sender(shard_id, make_prefetch(shard.roots, window),
+                    [this] { --local_request_count_; });
+  }
+}
+
+PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t window) {
   ObjectCache& cache = session_.cache;
   const InodeId directory_id = cursor_.get_directory_id();
   // The kernel resolves the path without a request, but the walk needs it.
@@ -134,7 +157,7 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(uint64_t window) {
   const Inode* directory = cache.find_inode(directory_id);
   const bool is_large = directory != nullptr && directory->entries.get_entry_count() > window;
   const WalkOptions options{.directory_id = directory_id,
-                            .scope_id = scope_->directory_id,
+                            .scope_id = scope_id,
                             .cursor = is_large ? &cursor_ : nullptr,
                             .max_visit_count = kVisitsPerWindowObject * window};
   RoundPlan plan;
@@ -169,15 +192,15 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(uint64_t window) {
   return plan;
 }
 
-void PrefetchStream::send_request(ShardId shard_id, std::vector<EntryTarget> roots,
-                                  uint64_t object_count) {
+proto::Prefetch PrefetchStream::make_prefetch(std::span<const EntryTarget> roots,
+                                              uint64_t object_count) const {
   proto::Prefetch prefetch;
   prefetch.set_mode(last_miss_.mode);
   prefetch.set_is_directories_only(last_miss_.is_adding_entry);
   prefetch.set_record_limit(
       static_cast<uint32_t>(std::min(kRecordsPerObject * object_count, kMaxRequestRecordCount)));
-  roots.resize(std::min<size_t>(roots.size(), prefetch.record_limit()));
-  for (const EntryTarget& root : roots) {
+  for (const EntryTarget& root :
+       roots.first(std::min<size_t>(roots.size(), prefetch.record_limit()))) {
     prefetch.add_root_inode_ids(root.child_id);
   }
   proto::Speculation& speculation = *prefetch.mutable_speculation();
@@ -185,9 +208,7 @@ void PrefetchStream::send_request(ShardId shard_id, std::vector<EntryTarget> roo
     speculation.add_traversed_directory_ids(directory.inode_id);
     return speculation.traversed_directory_ids_size() < kMaxTraversedDirectoryCount;
   });
-  request_times_[shard_id] = session_.context.runtime.get_time();
-  session_.sender(shard_id, std::move(prefetch),
-                  [this, shard_id, roots = std::move(roots)] { finish_request(shard_id, roots); });
+  return prefetch;
 }
 
 void PrefetchStream::finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots) {
@@ -214,7 +235,8 @@ void PrefetchStream::finish_request(ShardId shard_id, const std::vector<EntryTar
 }
 
 uint64_t PrefetchStream::get_window() const {
-  return std::min(window_limit_, (kBaseWindow << std::min(scope_->miss_count, kMaxDoublingCount)) +
+  const uint64_t base_window = is_exclusive(last_miss_.mode) ? kBaseWriteWindow : kBaseReadWindow;
+  return std::min(window_limit_, (base_window << std::min(scope_->miss_count, kMaxDoublingCount)) +
                                      (kWindowGrowthPerUse * (use_count_ - scope_start_use_count_)));
 }
 

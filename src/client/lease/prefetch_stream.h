@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -69,8 +70,10 @@ class PrefetchStream {
   void start_rounds();
   void schedule_round();
   void run_round();
-  [[nodiscard]] RoundPlan plan_round(uint64_t window);
-  void send_request(ShardId shard_id, std::vector<EntryTarget> roots, uint64_t object_count);
+  void run_local_round();
+  [[nodiscard]] RoundPlan plan_round(InodeId scope_id, uint64_t window);
+  [[nodiscard]] proto::Prefetch make_prefetch(std::span<const EntryTarget> roots,
+                                              uint64_t object_count) const;
   void finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots);
 
   [[nodiscard]] uint64_t get_window() const;
@@ -94,6 +97,7 @@ class PrefetchStream {
   bool is_round_due_ = false;
   bool is_round_scheduled_ = false;
   absl::btree_map<ShardId, TimePoint> request_times_;  // Of the requests in flight.
+  size_t local_request_count_ = 0;
   // Roots that a shard did not grant, mostly because their holder declined the recall.
   absl::flat_hash_map<InodeId, Refusal> refusals_;
   Lifetime lifetime_;

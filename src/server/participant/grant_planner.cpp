@@ -157,11 +157,11 @@ void GrantPlanner::visit_object(PrefetchWalk& walk, InodeId inode_id) {
   }
   const uint64_t entry_limit = get_remaining_count(walk.record_limit) - 1;
   const uint64_t entry_count = object->status().entry_count();
-  if (walk.visited_ids.size() > 1 && entry_count > entry_limit &&
-      entry_count <= GrantDraft::kSmallDirectoryEntryCount) {
-    walk.is_full = true;
-  } else if (add_prefetched_object(walk.prefetch, inode_id, *object, entry_limit) &&
-             !object->entries().empty() && inputs_.rights.may_search(object->access())) {
+  const bool would_split_small_directory =
+      entry_count > entry_limit && entry_count <= GrantDraft::kSmallDirectoryEntryCount;
+  if ((walk.visited_ids.size() == 1 || !would_split_small_directory) &&
+      add_prefetched_object(walk.prefetch, inode_id, *object, entry_limit) &&
+      !object->entries().empty() && inputs_.rights.may_search(object->access())) {
     walk.directories.push_back(object);
   }
 }
