@@ -196,6 +196,21 @@ TEST(Prefetch, ATreeThatExceedsTheCacheIsFetchedAboutOnce) {
   EXPECT_LE(count_waited_round_trips(reader), 80);
 }
 
+TEST(Prefetch, DirectoriesThatAreVisitedOutOfReaddirOrderAreFetchedAlthoughTheWindowIsFull) {
+  SimulatedCluster cluster;
+  TestClient& writer = cluster.add_client();
+  const std::vector<std::string> paths =
+      create_tree(writer, "/tree", {.depth = 1, .subdirectory_count = 200, .file_count = 64});
+  ASSERT_OK(writer.shut_down());
+  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = 56 * kMiB}});
+
+  for (const std::string& path : paths) {
+    ASSERT_OK(reader.get_attributes(path));
+  }
+
+  EXPECT_LT(reader.get_status().cache_miss_count, 50);
+}
+
 TEST(Prefetch, StaysWithinTheDirectoryOfAMissIfTreesAreDisabled) {
   SimulatedCluster cluster;
   TestClient& writer = cluster.add_client();

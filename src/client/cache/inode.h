@@ -45,7 +45,8 @@ struct Inode {
   TimePoint creation_time;
 
   SubtreeActivity change_activity;
-  SubtreeActivity use_activity;  // Reads and changes.
+  SubtreeActivity use_activity;               // Reads and changes.
+  TimePoint listing_time = TimePoint::min();  // Of the latest listing that reached the client.
 
   // Equals ObjectCache::get_pin_generation() while this directory and its ancestors are known to
   // be held in modes that survive expiry.

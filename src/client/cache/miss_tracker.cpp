@@ -7,10 +7,12 @@ namespace {
 
 // Longer than a program takes to use a full prefetch, or the next one would start small again.
 constexpr Duration kHistoryTimeout = std::chrono::seconds(60);
+constexpr Duration kListingTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxHistoryCount = 16384;
-// The children with misses that make the directory of a miss traversed, and one of its ancestors.
-constexpr size_t kDirectoryChildCount = 2;
-constexpr size_t kAncestorChildCount = 3;
+// The children with misses that make a directory traversed. More are needed for an ancestor that
+// the program has not listed, because independent paths may share it.
+constexpr size_t kChildCount = 2;
+constexpr size_t kUnlistedAncestorChildCount = 3;
 constexpr int kMaxAncestorCount = 64;
 
 }  // namespace
@@ -22,6 +24,7 @@ std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId 
   }
   std::optional<MissScope> scope;
   for (int depth = 0; directory_id != 0 && depth < kMaxAncestorCount; ++depth) {
+    const Inode* directory = cache_.find_inode(directory_id);
     History& history = histories_[directory_id];
     if (history.miss_count > 0 && now - history.last_miss_time > kHistoryTimeout) {
       history = {};
@@ -31,13 +34,14 @@ std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId 
     if (!history.is_traversed && child_id != 0 &&
         std::ranges::find(history.child_ids, child_id) == history.child_ids.end()) {
       history.child_ids.push_back(child_id);
-      history.is_traversed =
-          history.child_ids.size() >= (depth == 0 ? kDirectoryChildCount : kAncestorChildCount);
+      const bool is_listed =
+          directory != nullptr && directory->listing_time > now - kListingTimeout;
+      history.is_traversed = history.child_ids.size() >=
+                             (depth == 0 || is_listed ? kChildCount : kUnlistedAncestorChildCount);
     }
     if (history.is_traversed) {
       scope = {directory_id, scope ? scope->lowest_directory_id : directory_id, history.miss_count};
     }
-    const Inode* directory = cache_.find_inode(directory_id);
     child_id = directory_id;
     directory_id = directory == nullptr || !includes_ancestors_ ? 0 : directory->get_parent_id();
   }

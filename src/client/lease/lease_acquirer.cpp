@@ -79,7 +79,8 @@ SharedOutcome LeaseAcquirer::acquire_fresh_ids(ShardId shard_id, uint32_t id_cou
   return send_request(shard_id, std::move(request), std::move(on_grant));
 }
 
-void LeaseAcquirer::send_prefetch(ShardId shard_id, proto::Prefetch prefetch, Task on_done) {
+void LeaseAcquirer::send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
+                                  PrefetchStream::Completion on_done) {
   proto::AcquireRequest request;
   request.set_priority(UINT64_MAX);  // Behind every operation.
   *request.mutable_prefetch() = std::move(prefetch);
@@ -162,7 +163,8 @@ void LeaseAcquirer::widen_request(const LeaseMiss& miss, Extent extent,
 }
 
 SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireRequest message,
-                                          GrantHandler on_grant, Task on_done) {
+                                          GrantHandler on_grant,
+                                          PrefetchStream::Completion on_done) {
   ++context_.counters.lease_request_count;
   const Sequence committed_sequence = pipeline_.get_committed_sequence();
   std::erase_if(uncommitted_barriers_, [&](const LeaseBarrier& barrier) {
@@ -198,7 +200,7 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
         }
         requests_.erase(request);
         if (on_done) {
-          on_done();
+          on_done(reply ? static_cast<uint64_t>(reply->acquire().objects_size()) : 0);
         }
       });
   return request->outcome;

@@ -71,8 +71,9 @@ class LeaseAcquirer {
   void widen_request(const LeaseMiss& miss, PrefetchPlanner::Plan::Extent extent,
                      proto::AcquireRequest& request) const;
   SharedOutcome send_request(ShardId shard_id, proto::AcquireRequest message,
-                             GrantHandler on_grant = {}, Task on_done = {});
-  void send_prefetch(ShardId shard_id, proto::Prefetch prefetch, Task on_done);
+                             GrantHandler on_grant = {}, PrefetchStream::Completion on_done = {});
+  void send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
+                     PrefetchStream::Completion on_done);
   void install_grant(const Request& request, proto::AcquireReply& reply);
   SharedOutcome request_snapshot(InodeId directory_id);
   void install_snapshots(const Request& request, const proto::AcquireReply& reply);

@@ -20,8 +20,10 @@ constexpr uint64_t kWindowGrowthPerUse = 8;
 constexpr uint64_t kLocalWindow = 512;
 // The next round starts when this fraction of the window is used.
 constexpr uint64_t kRefillDivisor = 16;
-// A round passes this many used objects per object of the window.
-constexpr uint64_t kVisitsPerWindowObject = 4;
+// A walk passes cached objects, so it may visit only as many entries as the work has earned.
+constexpr uint64_t kVisitsPerMiss = 2048;
+constexpr uint64_t kVisitsPerObject = 32;  // Used or received.
+constexpr uint64_t kMaxVisitsPerWindowObject = 4;
 constexpr uint64_t kEstimatedSubtreeObjectCount = 16;
 // A larger reply would occupy the shard and the client for more than a round trip.
 constexpr uint64_t kMaxRequestRecordCount = 32768;
@@ -64,6 +66,8 @@ void PrefetchStream::record_miss(const LeaseMiss& miss, uint64_t window_limit) {
   window_limit_ = window_limit;
   // The program has entered the object, so its holder may now release the rest of it.
   refusals_.erase(miss.inode_id);
+  earned_visit_count_ += kVisitsPerMiss;
+  has_missed_ = true;
   start_rounds();
   if (!request_times_.empty()) {
     session_.context.runtime.post_task(lifetime_.guard_callback([this] { run_local_round(); }));
@@ -114,9 +118,13 @@ void PrefetchStream::run_round() {
   });
   const uint64_t window = get_window();
   next_round_use_count_ = use_count_ + 1 + (window / kRefillDivisor);
-  RoundPlan plan = plan_round(scope_->directory_id, window);
+  earned_visit_count_ +=
+      kVisitsPerObject * (use_count_ - std::exchange(round_use_count_, use_count_));
+  earned_visit_count_ = std::min(earned_visit_count_, kMaxVisitsPerWindowObject * window);
+  RoundPlan plan = plan_round(scope_->directory_id, window, earned_visit_count_);
+  earned_visit_count_ -= std::min(earned_visit_count_, plan.visit_count);
   const uint64_t free_count = window - std::min(window, plan.ready_object_count);
-  if (free_count < window / kRefillDivisor) {
+  if (!std::exchange(has_missed_, false) && free_count < window / kRefillDivisor) {
     return;
   }
   for (auto& [shard_id, shard] : plan.shards) {
@@ -125,10 +133,12 @@ void PrefetchStream::run_round() {
           free_count * shard.estimated_object_count / plan.estimated_object_count;
       proto::Prefetch prefetch =
           make_prefetch(shard.roots, std::max(shard.estimated_object_count, share));
-      session_.sender(shard_id, std::move(prefetch),
-                      [this, shard_id = shard_id, roots = std::move(shard.roots)] {
-                        finish_request(shard_id, roots);
-                      });
+      session_.sender(
+          shard_id, std::move(prefetch),
+          [this, shard_id = shard_id, roots = std::move(shard.roots)](uint64_t object_count) {
+            earned_visit_count_ += kVisitsPerObject * object_count;
+            finish_request(shard_id, roots);
+          });
     }
   }
 }
@@ -139,14 +149,16 @@ void PrefetchStream::run_local_round() {
     return;
   }
   const uint64_t window = std::min(kLocalWindow, get_window());
-  for (const auto& [shard_id, shard] : plan_round(cursor_.get_directory_id(), window).shards) {
+  const RoundPlan plan = plan_round(cursor_.get_directory_id(), window, kVisitsPerMiss);
+  for (const auto& [shard_id, shard] : plan.shards) {
     ++local_request_count_;
     session_.sender(shard_id, make_prefetch(shard.roots, window),
-                    [this] { --local_request_count_; });
+                    [this](uint64_t) { --local_request_count_; });
   }
 }
 
-PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t window) {
+PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t window,
+                                                     uint64_t max_visit_count) {
   ObjectCache& cache = session_.cache;
   const InodeId directory_id = cursor_.get_directory_id();
   // The kernel resolves the path without a request, but the walk needs it.
@@ -159,7 +171,7 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t 
   const WalkOptions options{.directory_id = directory_id,
                             .scope_id = scope_id,
                             .cursor = is_large ? &cursor_ : nullptr,
-                            .max_visit_count = kVisitsPerWindowObject * window};
+                            .max_visit_count = max_visit_count};
   RoundPlan plan;
   const auto visit_target = [&](const EntryTarget& target) {
     if (is_leased(target)) {
@@ -184,6 +196,7 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t 
     visit_target({directory_id, proto::FILE_TYPE_DIRECTORY});
   }
   walk_outward(cache, options, [&](const EntryTable::Entry& entry) {
+    ++plan.visit_count;
     if (plan.ready_object_count + plan.estimated_object_count >= window) {
       return WalkAction::kStop;
     }

@@ -27,8 +27,9 @@ namespace epochfs {
 // is full or nothing more arrives.
 class PrefetchStream {
  public:
-  // Requests a prefetch, and runs the task once its grant is installed or it has failed.
-  using Sender = std::function<void(ShardId, proto::Prefetch, Task)>;
+  // Runs once a grant is installed, or its request has failed.
+  using Completion = std::function<void(uint64_t object_count)>;
+  using Sender = std::function<void(ShardId, proto::Prefetch, Completion)>;
 
   struct Dependencies {
     SessionContext& context;
@@ -64,6 +65,7 @@ class PrefetchStream {
     absl::btree_map<ShardId, ShardPlan> shards;
     uint64_t ready_object_count = 0;      // Leased and unused.
     uint64_t estimated_object_count = 0;  // Beneath the roots of all shards.
+    uint64_t visit_count = 0;
   };
 
   void follow_cursor();
@@ -71,7 +73,7 @@ class PrefetchStream {
   void schedule_round();
   void run_round();
   void run_local_round();
-  [[nodiscard]] RoundPlan plan_round(InodeId scope_id, uint64_t window);
+  [[nodiscard]] RoundPlan plan_round(InodeId scope_id, uint64_t window, uint64_t max_visit_count);
   [[nodiscard]] proto::Prefetch make_prefetch(std::span<const EntryTarget> roots,
                                               uint64_t object_count) const;
   void finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots);
@@ -91,9 +93,12 @@ class PrefetchStream {
 
   uint64_t use_count_ = 0;
   uint64_t scope_start_use_count_ = 0;
+  uint64_t round_use_count_ = 0;  // At the latest round.
   uint64_t next_round_use_count_ = UINT64_MAX;
+  uint64_t earned_visit_count_ = 0;
 
   int remaining_round_count_ = 0;
+  bool has_missed_ = false;  // Since the latest round.
   bool is_round_due_ = false;
   bool is_round_scheduled_ = false;
   absl::btree_map<ShardId, TimePoint> request_times_;  // Of the requests in flight.

@@ -39,8 +39,9 @@ void TreePrefetcher::record_lookup(InodeId directory_id, const EntryName& name, 
   reads_.record_use_count(context_.counters.prefetch.used_object_count);
 }
 
-void TreePrefetcher::record_listing(InodeId directory_id, uint64_t first_position) {
-  cursor_.move_to_position(directory_id, first_position);
+void TreePrefetcher::record_listing(Inode& directory, uint64_t first_position) {
+  directory.listing_time = context_.runtime.get_time();
+  cursor_.move_to_position(directory.inode_id, first_position);
   reads_.record_use_count(context_.counters.prefetch.used_object_count);
 }
 

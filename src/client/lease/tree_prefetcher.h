@@ -25,7 +25,7 @@ class TreePrefetcher {
   void record_miss(const LeaseMiss& miss);
   // Reports a name that exists, before its object is read.
   void record_lookup(InodeId directory_id, const EntryName& name, InodeId child_id);
-  void record_listing(InodeId directory_id, uint64_t first_position);
+  void record_listing(Inode& directory, uint64_t first_position);
   // Reports the first change to an object since it was cached.
   void record_first_change();
 

@@ -140,7 +140,7 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
                : tl::unexpected(directory.error());
   }
   session_->activity.record_read(*cached);
-  session_->acquirer.get_prefetcher().record_listing(directory_id, remainder.begin.position);
+  session_->acquirer.get_prefetcher().record_listing(*cached, remainder.begin.position);
   cached->entries.visit_entries(remainder.begin.position, [&](const EntryTable::Entry& entry) {
     return is_listable(entry) &&
            visitor({entry.name, entry.target.child_id, entry.target.child_type, entry.position});
