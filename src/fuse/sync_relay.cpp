@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -120,7 +121,9 @@ Result<FileDescriptor> SyncRelay::open_image(ThreadedRuntime& runtime) {
       channel_->mount_at(fmt::format("/dev/fd/{}", fcntl(device.get(), F_DUPFD_CLOEXEC, 0)), this));
   FileDescriptor image(
       open(fmt::format("/proc/self/fd/{}", mount.get()).c_str(), O_RDWR | O_CLOEXEC));
-  if (!image.is_valid()) {
+  // Linux 6.1 gives a loop device the size that it has cached, which is 0 before the first stat.
+  struct stat attributes{};
+  if (!image.is_valid() || fstat(image.get(), &attributes) != 0) {
     return make_system_error("cannot open the image of the sync relay");
   }
   return image;
