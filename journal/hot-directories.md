@@ -62,7 +62,9 @@ machine above, a write takes 2.3 to 2.4 round trips, of a possible 2.
 
 ## Checks
 
-In 3,000 simulation seeds a directory became hot in 1,655 and cooled in 1,417, without a violation. The
+In 3,000 simulation seeds a directory became hot in 1,655 and cooled in 1,417, without a violation.
+One of 8,000 further seeds found a livelock: an operation on two shards counted the shared status of a
+hot directory as missing, so it never defended its other leases there against younger operations. The
 reference model does not compare the times and counts of an answer that the client marks as a snapshot.
 A model that did not write the change reviewed that, and noted that the simulation therefore cannot
 notice a directory that is wrongly hot. `tests/client/hot_directory_test.cpp` checks when a directory

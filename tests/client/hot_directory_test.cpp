@@ -97,6 +97,40 @@ TEST_F(HotDirectory, OnlyOneWriterCreatesAName) {
             1);
 }
 
+TEST_F(HotDirectory, CompetingExchangesBetweenTwoShardsAllComplete) {
+  std::vector<InodeId> directory_ids;
+  std::vector<TestClient*> clients;
+  for (const ShardId shard_id : {0, 1}) {
+    const std::string path = fmt::format("/{}", shard_id);
+    TestClient& creator = add_writer(cluster_, path, {.client = {.home_shard_id = shard_id}});
+    ASSERT_OK(creator.create_file(path + "/x"));
+    directory_ids.push_back(creator.get_attributes(path)->inode_id);
+  }
+  clients.reserve(6);
+  for (int index = 0; index < 6; ++index) {
+    clients.push_back(&cluster_.add_client());
+  }
+  const auto exchange_files = [&](Operation& operation) -> Result<void> {
+    for (const InodeId directory_id : directory_ids) {
+      RETURN_IF_ERROR(operation.get_attributes(directory_id));
+      RETURN_IF_ERROR(operation.look_up_entry(directory_id, "x"));
+    }
+    return operation.rename_entry(directory_ids[0], "x", directory_ids[1], "x",
+                                  RenameMode::kExchange);
+  };
+  for (int round = 0; round < 10; ++round) {
+    std::vector<std::shared_ptr<std::optional<Result<void>>>> outcomes;
+    for (TestClient* client : clients) {
+      outcomes.push_back(client->start_attempt(exchange_files));
+      cluster_.run_for(round * 3ms);
+    }
+    for (const auto& outcome : outcomes) {
+      ASSERT_TRUE(cluster_.get_world().run_until([&] { return outcome->has_value(); }, 2s));
+      ASSERT_OK(**outcome);
+    }
+  }
+}
+
 TEST_F(HotDirectory, CreatesDoNotStallPathWalks) {
   const std::vector<TestClient*> writers = add_writers(4);
   ASSERT_THAT(owner_.list_directory("/hot").value(), SizeIs(4));

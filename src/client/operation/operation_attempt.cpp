@@ -23,9 +23,25 @@ bool is_continuation(const LeaseNeed& current, const LeaseNeed& earlier) {
          current.range.end == earlier.range.end && earlier.range.begin < current.range.begin;
 }
 
+// A hot directory grants less of its status than a need names. Such a need counts as held, or the
+// operation would never stop asking for it, and never defend its other leases on that shard.
+bool is_still_held(Session& session, LeaseNeed need) {
+  const InodeId inode_id = need.range.begin.inode_id;
+  const Inode* inode = session.cache.find_inode(inode_id);
+  if (need.is_for_entry_change && inode != nullptr && inode->is_hot) {
+    return true;
+  }
+  if (!is_exclusive(need.mode) && need.range.contains(Key{inode_id, kStatusPosition}) &&
+      session.acquirer.get_hot_directories().contains(inode_id)) {
+    need.range = make_key_range(inode_id, kAccessPosition);
+  }
+  return session.cache.get_weakest_mode(need.range) >=
+         std::min(need.mode, proto::LEASE_MODE_EXCLUSIVE);
+}
+
 // An attempt that lost an early lease stops before it names the later ones. Unless it still
 // requests and defends them, two operations can take turns at losing one lease each for ever.
-void merge_earlier_needs(const ObjectCache& cache, OperationState& state) {
+void merge_earlier_needs(Session& session, OperationState& state) {
   const auto contains_need = [](const auto& needs, const LeaseNeed& need) {
     return std::ranges::any_of(needs, [&](const LeaseNeed& other) {
       return other.range == need.range && other.mode >= need.mode;
@@ -45,8 +61,7 @@ void merge_earlier_needs(const ObjectCache& cache, OperationState& state) {
   }
   for (LeaseNeed need : state.earlier_needs) {
     if (!contains_need(needs, need)) {
-      need.is_held =
-          cache.get_weakest_mode(need.range) >= std::min(need.mode, proto::LEASE_MODE_EXCLUSIVE);
+      need.is_held = is_still_held(session, need);
       needs.push_back(need);
     }
   }
@@ -88,7 +103,7 @@ void OperationAttempt::take_lease_denial() {
 
 void OperationAttempt::request_leases(uint64_t priority) {
   if (session_ != nullptr) {
-    merge_earlier_needs(session_->cache, state_);
+    merge_earlier_needs(*session_, state_);
     for (SharedOutcome& request : session_->acquirer.acquire_leases(state_.lease_needs, priority)) {
       state_.requests.push_back(std::move(request));
     }
