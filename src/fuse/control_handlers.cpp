@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <functional>
@@ -51,6 +52,7 @@ void handle_status(FuseAdapter& adapter, const ControlRequest& request,
         report["kernel"] = {{"inode_count", adapter.get_cache().get_inode_count()},
                             {"name_count", adapter.get_cache().get_name_count()},
                             {"request_counts", adapter.get_channel().get_request_counts()}};
+        report["daemon_pid"] = getpid();
         report["probes"] = get_probe_counts();
         on_reply(std::move(report));
       });

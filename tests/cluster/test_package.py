@@ -163,7 +163,11 @@ def test_deployed_cluster_mounts_through_a_server_without_shard_0(prefix, tmp_pa
             (mount_point / "file").write_text("content")
             run_mount_helper("state-1")  # As a second `mount -a` does.
             assert list_mount_points(tmp_path) == [mount_point]
+            # systemd orders the unmount before the end of the network by this option.
+            options = subprocess.check_output(["findmnt", "--mtab", "-no", "OPTIONS", mount_point])
+            assert b"_netdev" in options
         assert list_mount_points(tmp_path) == []
+        assert list_daemons(tmp_path / "state") == []
 
         run_mount_helper("state-2")
         stack.callback(run_umount_helper)
