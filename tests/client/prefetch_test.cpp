@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -264,6 +265,30 @@ TEST_F(LargeDirectory, IsFetchedAboutOnceInTheOrderOfInodeIdsOrNames) {
     EXPECT_LE(count_waited_round_trips(reader), 50);
     std::ranges::sort(paths);
   }
+}
+
+// As `find` does, with batches that are smaller in proportion to the cache.
+TEST_F(LargeDirectory, WhoseEntriesExceedTheCacheIsListedAndVisitedInBatches) {
+  constexpr size_t kBatchCount = 500;
+  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = kMiB}});
+  const InodeId directory_id = reader.get_attributes("/d").value().inode_id;
+  uint64_t position = kFirstEntryPosition;
+  for (size_t visited_count = 0; visited_count < kFileCount; visited_count += kBatchCount) {
+    std::map<InodeId, std::string> names;
+    while (names.size() < kBatchCount) {
+      ASSERT_OK(reader.run_attempt([&](Operation& operation) {
+        return operation.list_entries(directory_id, position, [&](const EntryView& entry) {
+          position = entry.position + 1;
+          names.emplace(entry.child_id, entry.name);
+          return names.size() % 50 != 0;
+        });
+      }));
+    }
+    for (const auto& [inode_id, name] : names) {
+      ASSERT_EQ(reader.get_attributes("/d/" + name).value().inode_id, inode_id);
+    }
+  }
+  EXPECT_LT(count_waited_round_trips(reader), kFileCount / 4);
 }
 
 TEST_F(LargeDirectory, RandomVisitsShrinkThePrefetch) {

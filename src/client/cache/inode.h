@@ -22,9 +22,6 @@ struct SubtreeActivity {
 // The cached records of one object. ObjectCache keeps each record only while its key is leased.
 struct Inode {
   InodeId inode_id = 0;
-  proto::Access access;
-  proto::Status status;
-  EntryTable entries;
   bool has_access = false;
   bool has_status = false;
   // The lease on the status only permits entry changes. HotDirectoryCache has the real status.
@@ -37,6 +34,9 @@ struct Inode {
   uint8_t retention_count = 1;
   // Until then the session that created the object may lock all of it without a request.
   bool has_sent_lock_request = false;
+  proto::Access access;
+  proto::Status status;
+  EntryTable entries;
   uint64_t access_bytes = 0;  // The memory accounted for `access`.
 
   Sequence last_change_sequence = 0;
@@ -45,8 +45,10 @@ struct Inode {
   TimePoint creation_time;
 
   SubtreeActivity change_activity;
-  SubtreeActivity use_activity;               // Reads and changes.
-  TimePoint listing_time = TimePoint::min();  // Of the latest listing that reached the client.
+  SubtreeActivity use_activity;  // Reads and changes.
+  // Of the latest part of a listing that reached the client.
+  TimePoint listing_time = TimePoint::min();
+  uint64_t listing_position = 0;
 
   // Equals ObjectCache::get_pin_generation() while this directory and its ancestors are known to
   // be held in modes that survive expiry.

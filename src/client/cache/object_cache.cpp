@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/probe.h"
 #include "model/space.h"
 
 namespace epochfs {
@@ -234,6 +235,10 @@ std::vector<KeyRange> ObjectCache::evict_objects(
     }
     Inode& inode = *element->second;
     next_eviction_id_ = inode.inode_id + 1;
+    if (inode.entries.get_memory_bytes() > limit_bytes / 2 && is_evictable(inode)) {
+      trim_entries(inode, limit_bytes, ranges);
+      continue;
+    }
     if (inode.retention_count > 0) {
       --inode.retention_count;
       continue;
@@ -252,6 +257,33 @@ std::vector<KeyRange> ObjectCache::evict_objects(
     }
   }
   return ranges;
+}
+
+void ObjectCache::trim_entries(const Inode& directory, uint64_t limit_bytes,
+                               std::vector<KeyRange>& dropped_ranges) {
+  PROBE("client.trim_entries");
+  std::vector<uint64_t> positions;
+  directory.entries.visit_entries(0, [&](const EntryTable::Entry& entry) {
+    positions.push_back(entry.position);
+    return true;
+  });
+  // `find` and `rm` list many entries and then visit them, so most of the kept ones lie behind.
+  const auto count_per_eighth = static_cast<std::ptrdiff_t>(
+      limit_bytes / 8 / (directory.entries.get_memory_bytes() / positions.size()));
+  const auto current = std::ranges::lower_bound(positions, directory.listing_position);
+  const auto first = current - std::min(2 * count_per_eighth, current - positions.begin());
+  const auto last = current + std::min(count_per_eighth, positions.end() - current);
+  const InodeId inode_id = directory.inode_id;
+  const auto drop_range = [&](const KeyRange& range) {
+    limit_leases(range, proto::LEASE_MODE_NONE);
+    dropped_ranges.push_back(range);
+  };
+  if (first != positions.begin()) {
+    drop_range({{inode_id, kFirstEntryPosition}, {inode_id, *std::prev(first) + 1}});
+  }
+  if (last != positions.end()) {
+    drop_range(make_object_range(inode_id, *last));
+  }
 }
 
 KeyRange ObjectCache::get_eviction_range(Inodes::const_iterator element,

@@ -89,6 +89,10 @@ class ObjectCache {
   [[nodiscard]] bool is_in_use(const Inode& inode) const;
   void drop_records(Inode& inode, const KeyRange& range);
   Inodes::iterator erase_inode(Inodes::iterator element);
+  // Keeps only the entries around the latest listing, within three eighths of `limit_bytes`. It may
+  // erase `directory`.
+  void trim_entries(const Inode& directory, uint64_t limit_bytes,
+                    std::vector<KeyRange>& dropped_ranges);
   [[nodiscard]] KeyRange get_eviction_range(Inodes::const_iterator element,
                                             bool must_keep_pins) const;
 
