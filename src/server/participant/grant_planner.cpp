@@ -118,8 +118,15 @@ void GrantPlanner::add_prefetch(const proto::Prefetch& prefetch) {
   PrefetchWalk walk{.prefetch = prefetch,
                     .record_limit = std::min(inputs_.record_limit,
                                              draft_.get_record_count() + prefetch.record_limit())};
+  InodeId parent_id = 0;
+  uint32_t root_count = 0;
   for (const InodeId inode_id : prefetch.root_inode_ids()) {
-    if (walk.is_full) {
+    if (const proto::Object* root = draft_.load_object(inode_id);
+        root != nullptr && !root->access().parent_ids().empty() &&
+        std::exchange(parent_id, root->access().parent_ids(0)) != root->access().parent_ids(0)) {
+      visit_descendants(walk);
+    }
+    if (walk.is_full || ++root_count > kMaxGrantRecordCount) {
       return;
     }
     // A draft with another writer's access key only selects recalls, so it needs no verdict.
@@ -131,6 +138,10 @@ void GrantPlanner::add_prefetch(const proto::Prefetch& prefetch) {
       visit_object(walk, inode_id);
     }
   }
+  visit_descendants(walk);
+}
+
+void GrantPlanner::visit_descendants(PrefetchWalk& walk) {
   std::ranges::reverse(walk.directories);
   while (!walk.directories.empty() && !walk.is_full) {
     const proto::Object& directory = *walk.directories.back();
