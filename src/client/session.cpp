@@ -23,7 +23,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
                environment.upper_cache, environment.should_defer_recall}),
       grants(requester, pipeline),
       fetcher(context, requester, cache, blocks),
-      read_ahead(context, cache, fetcher),
+      read_ahead(context, pipeline, cache, fetcher),
       memory(context, pipeline, cache, blocks, acquirer),
       usage(context),
       locks(context, requester, acquirer, cache, environment.references),

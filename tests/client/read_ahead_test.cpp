@@ -18,7 +18,6 @@ class DataPrefetch : public testing::Test {
   static constexpr uint64_t kTreeBytes = kSourceBytes * kSourceCount * kDirectoryCount;
 
   DataPrefetch() {
-    TestClient& writer = add_writer(cluster, "/d");
     for (int index = 0; index < kDirectoryCount; ++index) {
       directories.push_back(std::to_string(index));
       const std::string path = "/d/" + directories.back();
@@ -30,7 +29,8 @@ class DataPrefetch : public testing::Test {
             Succeeds());
       }
     }
-    EXPECT_THAT(writer.shut_down(), Succeeds());
+    EXPECT_THAT(writer.flush_mutations(), Succeeds());
+    cluster.run_for(1min);
     std::ranges::sort(directories, {}, get_entry_position);
   }
 
@@ -47,6 +47,7 @@ class DataPrefetch : public testing::Test {
   }
 
   SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d", {.client = {.memory_limit_bytes = 64 * kMiB}});
   std::string source = make_content(kSourceBytes);
   std::vector<std::string> directories;  // In the order of readdir.
 };
@@ -68,6 +69,10 @@ TEST_F(DataPrefetch, EachScanOfATreeThatExceedsTheCacheFetchesItAboutOnce) {
     EXPECT_LT(read_all_sources(reader), 30 * 40ms);
     EXPECT_LT(reader.get_status().prefetch.data_bytes, scan_count * kTreeBytes * 3 / 2);
   }
+}
+
+TEST_F(DataPrefetch, AWriterReadsAheadInItsOwnFilesOnceTheyAreEvicted) {
+  EXPECT_LT(read_all_sources(writer), 30 * 40ms);
 }
 
 TEST_F(DataPrefetch, AnExplicitPrefetchIgnoresDirectoriesAndRejectsOversizedRanges) {

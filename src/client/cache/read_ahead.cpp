@@ -101,12 +101,14 @@ void ReadAhead::record_first_read(Inode& inode) {
     current->read_pass = read_pass_;
     is_in_scope = current->inode_id == scan_.scope_id;
   }
-  if (!is_in_scope || inode.last_change_sequence != 0) {
+  const uint64_t total_used_bytes = context_.counters.prefetch.used_data_bytes;
+  const uint64_t used_bytes =
+      total_used_bytes - std::exchange(counted_used_bytes_, total_used_bytes);
+  if (!is_in_scope) {
     return;
   }
-  const uint64_t size_bytes = std::min(inode.fetchable_bytes, kScannedFilePrefixBytes);
-  scan_.used_bytes = std::min(scan_.used_bytes + size_bytes, scan_.fetched_bytes);
-  scan_.bytes_since_refill += size_bytes;
+  scan_.used_bytes = std::min(scan_.used_bytes + used_bytes, scan_.fetched_bytes);
+  scan_.bytes_since_refill += used_bytes;
   if (is_scanning() && scan_.bytes_since_refill >= capacity_.prefetch_bytes / kRefillsPerBudget) {
     fetch_neighbors(inode,
                     {.fetch_limit_bytes = capacity_.prefetch_bytes, .is_continuation = true});
@@ -207,7 +209,7 @@ const Inode* ReadAhead::find_unread_file(const EntryTarget& target) const {
   const Inode* file =
       target.child_type == proto::FILE_TYPE_REGULAR ? cache_.find_inode(target.child_id) : nullptr;
   const bool is_unread = file != nullptr && file->has_status && file->read_pass != read_pass_ &&
-                         file->last_change_sequence == 0;
+                         file->last_change_sequence <= pipeline_.get_committed_sequence();
   return is_unread ? file : nullptr;
 }
 

@@ -9,6 +9,7 @@
 #include "client/cache/cache_capacity.h"
 #include "client/cache/miss_tracker.h"
 #include "client/cache/object_cache.h"
+#include "client/epoch/epoch_pipeline.h"
 
 namespace epochfs {
 
@@ -17,8 +18,10 @@ namespace epochfs {
 // journal/prefetch.md has the measurements behind its limits.
 class ReadAhead {
  public:
-  ReadAhead(SessionContext& context, ObjectCache& cache, BlockFetcher& fetcher)
+  ReadAhead(SessionContext& context, const EpochPipeline& pipeline, ObjectCache& cache,
+            BlockFetcher& fetcher)
       : context_(context),
+        pipeline_(pipeline),
         cache_(cache),
         fetcher_(fetcher),
         misses_(cache, context.options.prefetches_trees) {}
@@ -55,16 +58,19 @@ class ReadAhead {
   void fetch_neighbors(const Inode& inode, const NeighborOptions& options);
 
   [[nodiscard]] bool is_scanning() const;
-  // Returns null unless `target` is a cached file whose data the kernel is unlikely to have.
+  // Returns null unless `target` is a cached file that was not read in this pass, and whose fetch
+  // would force no flush.
   [[nodiscard]] const Inode* find_unread_file(const EntryTarget& target) const;
 
   SessionContext& context_;
+  const EpochPipeline& pipeline_;
   ObjectCache& cache_;
   BlockFetcher& fetcher_;
   CacheCapacity capacity_ = get_cache_capacity(context_);
   MissTracker misses_;
   absl::flat_hash_map<std::string, StemHistory> stems_;
   ScanState scan_;
+  uint64_t counted_used_bytes_ = context_.counters.prefetch.used_data_bytes;
   uint32_t read_pass_ = 1;  // See Inode::read_pass.
 };
 
