@@ -31,7 +31,11 @@ bool KernelCache::add_lookup(InodeId inode_id, bool is_directory) {
   if (is_directory) {
     aliases_.try_emplace(inode_id);
   }
-  return inode.lookup_count++ == 0;
+  if (inode.lookup_count++ != 0) {
+    return false;
+  }
+  inode_ids_.insert(inode_id);
+  return true;
 }
 
 bool KernelCache::drop_lookups(InodeId inode_id, uint64_t count) {
@@ -44,6 +48,7 @@ bool KernelCache::drop_lookups(InodeId inode_id, uint64_t count) {
     return false;
   }
   inodes_.erase(inode);
+  inode_ids_.erase(inode_id);
   read_write_files_.erase(inode_id);
   open_file_names_.erase(inode_id);
   aliases_.erase(inode_id);
@@ -86,16 +91,17 @@ void KernelCache::record_name(InodeId parent_id, std::string_view name, InodeId 
   const Key key = make_entry_key(parent_id, name);
   record_name_key(child_id, key);
   if (const auto cached = find_name(key, name); cached != names_.end()) {
-    cached->second.child_id = child_id;
-    cached->second.is_being_evicted = false;
+    cached->second->child_id = child_id;
+    cached->second->is_being_evicted = false;
     // Concurrent replies take effect in any order.
-    cached->second.expiry_time = std::max(cached->second.expiry_time, expiry_time);
+    cached->second->expiry_time = std::max(cached->second->expiry_time, expiry_time);
     return;
   }
   if (child_id == 0 && expiry_time <= now) {
     return;
   }
-  names_.emplace(key, CachedName{std::string(name), child_id, expiry_time});
+  names_.emplace(
+      key, std::make_unique<CachedName>(CachedName{std::string(name), child_id, expiry_time}));
   if (++insertions_since_sweep_ == kInsertionsPerSweep) {
     insertions_since_sweep_ = 0;
     sweep_names(now);
@@ -110,20 +116,22 @@ void KernelCache::remove_name(InodeId parent_id, std::string_view name) {
 void KernelCache::move_name(InodeId source_parent_id, std::string_view source_name,
                             InodeId target_parent_id, std::string_view target_name,
                             bool is_exchange) {
-  const auto insert_name = [this](InodeId parent_id, std::string_view name, CachedName cached) {
-    record_alias(parent_id, name, cached.child_id);
-    record_name_key(cached.child_id, make_entry_key(parent_id, name));
-    cached.name = name;
-    cached.is_being_evicted = false;
-    names_.emplace(make_entry_key(parent_id, name), std::move(cached));
+  const auto insert_name = [this](InodeId parent_id, std::string_view name,
+                                  std::unique_ptr<CachedName> cached) {
+    const Key key = make_entry_key(parent_id, name);
+    record_alias(parent_id, name, cached->child_id);
+    record_name_key(cached->child_id, key);
+    cached->name = name;
+    cached->is_being_evicted = false;
+    names_.emplace(key, std::move(cached));
   };
-  std::optional<CachedName> source = take_name(source_parent_id, source_name);
-  std::optional<CachedName> target = take_name(target_parent_id, target_name);
+  std::unique_ptr<CachedName> source = take_name(source_parent_id, source_name);
+  std::unique_ptr<CachedName> target = take_name(target_parent_id, target_name);
   if (source) {
-    insert_name(target_parent_id, target_name, std::move(*source));
+    insert_name(target_parent_id, target_name, std::move(source));
   }
   if (target && is_exchange) {
-    insert_name(source_parent_id, source_name, std::move(*target));
+    insert_name(source_parent_id, source_name, std::move(target));
   }
 }
 
@@ -135,7 +143,7 @@ const DirectoryAlias* KernelCache::find_outdated_alias(InodeId directory_id,
 
 bool KernelCache::is_name_reused(const DirectoryAlias& alias, InodeId directory_id) {
   const auto cached = find_name(make_entry_key(alias.parent_id, alias.name), alias.name);
-  return cached != names_.end() && cached->second.child_id != directory_id;
+  return cached != names_.end() && cached->second->child_id != directory_id;
 }
 
 StaleState KernelCache::take_stale_state(const std::vector<KeyRange>& ranges, TimePoint now) {
@@ -144,7 +152,7 @@ StaleState KernelCache::take_stale_state(const std::vector<KeyRange>& ranges, Ti
     collect_inodes(range, state);
     auto cached = names_.lower_bound(range.begin);
     while (cached != names_.end() && cached->first < range.end) {
-      collect_name(cached->first.inode_id, std::move(cached->second), now, state);
+      collect_name(cached->first.inode_id, std::move(*cached->second), now, state);
       cached = names_.erase(cached);
     }
   }
@@ -158,7 +166,7 @@ StaleNames KernelCache::expire_names(InodeId directory_id, TimePoint now) {
   StaleNames stale;
   for (auto entry = names_.lower_bound({directory_id, 0});
        entry != names_.end() && entry->first.inode_id == directory_id; ++entry) {
-    CachedName& cached = entry->second;
+    CachedName& cached = *entry->second;
     if (cached.expiry_time > now) {
       stale.names.push_back({.name = cached.name, .is_expire_only = true});
       stale.expiry_time = std::max(stale.expiry_time, std::exchange(cached.expiry_time, now));
@@ -178,7 +186,7 @@ std::vector<InodeId> KernelCache::take_excess_directories() {
 void KernelCache::confirm_drop(InodeId parent_id, const std::vector<NameNotification>& names) {
   for (const NameNotification& dropped : names) {
     const auto cached = find_name(make_entry_key(parent_id, dropped.name), dropped.name);
-    if (cached != names_.end() && cached->second.is_being_evicted) {
+    if (cached != names_.end() && cached->second->is_being_evicted) {
       names_.erase(cached);
     }
   }
@@ -200,20 +208,20 @@ std::vector<InodeId> KernelCache::find_mapped_files(const std::vector<KeyRange>&
 KernelCache::Names::iterator KernelCache::find_name(const Key& key, std::string_view name) {
   for (auto cached = names_.lower_bound(key); cached != names_.end() && cached->first == key;
        ++cached) {
-    if (cached->second.name == name) {
+    if (cached->second->name == name) {
       return cached;
     }
   }
   return names_.end();
 }
 
-std::optional<KernelCache::CachedName> KernelCache::take_name(InodeId parent_id,
-                                                              std::string_view name) {
+std::unique_ptr<KernelCache::CachedName> KernelCache::take_name(InodeId parent_id,
+                                                                std::string_view name) {
   const auto cached = find_name(make_entry_key(parent_id, name), name);
   if (cached == names_.end()) {
-    return std::nullopt;
+    return nullptr;
   }
-  CachedName result = std::move(cached->second);
+  std::unique_ptr<CachedName> result = std::move(cached->second);
   names_.erase(cached);
   return result;
 }
@@ -248,7 +256,7 @@ void KernelCache::record_alias(InodeId parent_id, std::string_view name, InodeId
 void KernelCache::sweep_names(TimePoint now) {
   auto cached = names_.lower_bound(sweep_key_);
   for (uint32_t count = 0; count < kNamesPerSweep && cached != names_.end(); ++count) {
-    CachedName& name = cached->second;
+    CachedName& name = *cached->second;
     const InodeId parent_id = cached->first.inode_id;
     const bool is_absent = name.child_id == 0;
     const bool is_gone = !inodes_.contains(parent_id) ||
@@ -267,19 +275,21 @@ void KernelCache::sweep_directories() {
   if (std::max(names_.size(), inodes_.size()) <= max_name_count_) {
     return;
   }
-  auto inode = inodes_.upper_bound(std::max(sweep_inode_id_, kRootInodeId));
-  for (uint32_t count = 0; count < kNamesPerSweep && inode != inodes_.end(); ++count, ++inode) {
-    if (inode->second.is_directory) {
-      excess_directory_ids_.push_back(inode->first);
+  auto inode_id = inode_ids_.upper_bound(std::max(sweep_inode_id_, kRootInodeId));
+  for (uint32_t count = 0; count < kNamesPerSweep && inode_id != inode_ids_.end();
+       ++count, ++inode_id) {
+    if (aliases_.contains(*inode_id)) {
+      excess_directory_ids_.push_back(*inode_id);
     }
   }
-  sweep_inode_id_ = inode == inodes_.end() ? 0 : inode->first - 1;
+  sweep_inode_id_ = inode_id == inode_ids_.end() ? 0 : *inode_id - 1;
 }
 
 void KernelCache::collect_inodes(const KeyRange& range, StaleState& state) const {
-  for (auto entry = inodes_.lower_bound(range.begin.inode_id);
-       entry != inodes_.end() && Key{entry->first, 0} < range.end; ++entry) {
-    const auto& [inode_id, inode] = *entry;
+  for (auto entry = inode_ids_.lower_bound(range.begin.inode_id);
+       entry != inode_ids_.end() && Key{*entry, 0} < range.end; ++entry) {
+    const InodeId inode_id = *entry;
+    const KernelInode& inode = inodes_.at(inode_id);
     const bool has_access = range.contains(Key{inode_id, kAccessPosition});
     const bool has_status = range.contains(Key{inode_id, kStatusPosition});
     // The access key holds the parent, which a listing shows as "..".
@@ -304,15 +314,15 @@ void KernelCache::collect_inodes(const KeyRange& range, StaleState& state) const
 // For chmod, chown, utimensat and the sticky bit, the kernel uses its cached owner even after the
 // attributes were invalidated. An expired name makes the path walk refresh it.
 void KernelCache::collect_names_of_inodes(const KeyRange& range, TimePoint now, StaleState& state) {
-  for (auto entry = inodes_.lower_bound(range.begin.inode_id);
-       entry != inodes_.end() && Key{entry->first, kAccessPosition} < range.end; ++entry) {
-    if (!range.contains(Key{entry->first, kAccessPosition})) {
+  for (auto entry = inode_ids_.lower_bound(range.begin.inode_id);
+       entry != inode_ids_.end() && Key{*entry, kAccessPosition} < range.end; ++entry) {
+    if (!range.contains(Key{*entry, kAccessPosition})) {
       continue;
     }
-    for (const Key& key : entry->second.name_keys) {
+    for (const Key& key : inodes_.at(*entry).name_keys) {
       for (auto [name, end] = names_.equal_range(key); name != end; ++name) {
-        CachedName& cached = name->second;
-        if (cached.child_id != entry->first || cached.expiry_time <= now ||
+        CachedName& cached = *name->second;
+        if (cached.child_id != *entry || cached.expiry_time <= now ||
             !inodes_.contains(key.inode_id)) {
           continue;
         }

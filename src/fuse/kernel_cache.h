@@ -4,9 +4,10 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -121,10 +122,11 @@ class KernelCache {
     TimePoint expiry_time;
     bool is_being_evicted = false;
   };
-  using Names = absl::btree_multimap<Key, CachedName>;
+  // With inline values a node would hold only three names.
+  using Names = absl::btree_multimap<Key, std::unique_ptr<CachedName>>;
 
   [[nodiscard]] Names::iterator find_name(const Key& key, std::string_view name);
-  [[nodiscard]] std::optional<CachedName> take_name(InodeId parent_id, std::string_view name);
+  [[nodiscard]] std::unique_ptr<CachedName> take_name(InodeId parent_id, std::string_view name);
   [[nodiscard]] bool is_idle_file(InodeId inode_id);
   void record_name_key(InodeId child_id, const Key& key);
   void record_alias(InodeId parent_id, std::string_view name, InodeId child_id);
@@ -135,7 +137,8 @@ class KernelCache {
   void collect_name(InodeId parent_id, CachedName cached, TimePoint now, StaleState& state);
 
   uint64_t max_name_count_;
-  absl::btree_map<InodeId, KernelInode> inodes_;
+  absl::node_hash_map<InodeId, KernelInode> inodes_;
+  absl::btree_set<InodeId> inode_ids_;  // The keys of `inodes_`, for range queries.
   absl::btree_set<InodeId> read_write_files_;
   Names names_;
   absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;
