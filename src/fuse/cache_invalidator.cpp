@@ -84,6 +84,7 @@ std::vector<InodeNotification> CacheInvalidator::select_needed_notifications(
 void CacheInvalidator::record_notification(InodeId inode_id) {
   if (KernelInode* inode = cache_.find_inode(inode_id)) {
     inode->notification_time = runtime_.get_time();
+    inode->has_long_timeout = false;
   }
 }
 

@@ -297,6 +297,10 @@ Duration FuseAdapter::choose_attribute_timeout(const FuseRequest& request,
       !(S_ISREG(attributes.st_mode) || S_ISLNK(attributes.st_mode))) {
     return lease_timeout;
   }
+  // The next open would have to invalidate a long timeout, which costs another GETATTR.
+  if (std::exchange(inode->recent_open_count, 0) > 1) {
+    return lease_timeout;
+  }
   inode->has_long_timeout = true;
   return options_.entry_timeout;
 }

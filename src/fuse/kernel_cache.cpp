@@ -58,6 +58,7 @@ bool KernelCache::drop_lookups(InodeId inode_id, uint64_t count) {
 void KernelCache::open_file(InodeId inode_id, bool is_read_write) {
   if (KernelInode* inode = find_inode(inode_id)) {
     ++inode->open_count;
+    ++inode->recent_open_count;
     if (is_read_write && inode->read_write_count++ == 0) {
       read_write_files_.insert(inode_id);
     }

@@ -25,8 +25,9 @@ struct KernelInode {
   absl::InlinedVector<Key, 1> name_keys;
   uint32_t open_count = 0;
   uint32_t writer_count = 0;
-  uint32_t read_write_count = 0;  // Descriptors that allow a writable shared mapping.
-  uint32_t write_back_count = 0;  // Write-backs in progress.
+  uint32_t read_write_count = 0;   // Descriptors that allow a writable shared mapping.
+  uint32_t write_back_count = 0;   // Write-backs in progress.
+  uint32_t recent_open_count = 0;  // Since the last reply that found it closed.
   bool is_directory = false;
   bool has_attributes = false;    // A reply since the last invalidation let it cache them.
   bool has_long_timeout = false;  // Its attributes may outlast the lease.
