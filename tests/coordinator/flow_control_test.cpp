@@ -111,7 +111,8 @@ int run_rounds(LinkWindow& window, int round_count, Duration delay) {
       window.add_batch(kMiB, {});
     }
     for (int index = 0; index < batch_count; ++index) {
-      window.remove_batch(kMiB, delay, {});
+      window.record_queue_delay(delay);
+      window.remove_batch(kMiB, {});
     }
   }
   return batch_count;
@@ -119,7 +120,7 @@ int run_rounds(LinkWindow& window, int round_count, Duration delay) {
 
 TEST(LinkWindowTest, GrowsOnAnIdleLinkAndShrinksToOneBatchOnACongestedOne) {
   LinkWindow window;
-  EXPECT_GT(run_rounds(window, 16, milliseconds(10)), 8);
+  EXPECT_GT(run_rounds(window, 8, milliseconds(10)), 8);
   EXPECT_EQ(run_rounds(window, 16, milliseconds(200)), 1);
 }
 

@@ -34,13 +34,23 @@ void BatchSender::request_credit(Sequence first_sequence, Batch& batch) {
   request.set_session_id(context_.session_id);
   request.set_first_sequence(first_sequence);
   request.set_size_bytes(batch.change_set.size());
-  request.set_round_trip_us(min_round_trip_ / std::chrono::microseconds(1));
   batch.request_time = context_.runtime.get_time();
   batch.request_id = context_.link.send_request(
       std::move(message), Channel::kControl, [this, first_sequence, &batch](const proto::Message&) {
         record_reply(batch);
+        send_receipt(first_sequence);
         request_commit(first_sequence, batch);
       });
+}
+
+void BatchSender::send_receipt(Sequence first_sequence) {
+  proto::Message message;
+  proto::CreditReceipt& receipt = *message.mutable_credit_receipt();
+  receipt.set_session_id(context_.session_id);
+  receipt.set_first_sequence(first_sequence);
+  receipt.set_round_trip_us(min_round_trip_ / std::chrono::microseconds(1));
+  context_.link.abandon_request(
+      context_.link.send_request(std::move(message), Channel::kControl, {}));
 }
 
 void BatchSender::request_commit(Sequence first_sequence, Batch& batch) {

@@ -31,6 +31,7 @@ class BatchSender {
   };
 
   void request_credit(Sequence first_sequence, Batch& batch);
+  void send_receipt(Sequence first_sequence);
   void request_commit(Sequence first_sequence, Batch& batch);
   void record_reply(const Batch& batch);
 

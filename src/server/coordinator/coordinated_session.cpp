@@ -36,6 +36,9 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
       case proto::Message::kCreditRequest:
         session_.flow_control.credits.handle_request(message.credit_request(), requester);
         return;
+      case proto::Message::kCreditReceipt:
+        session_.flow_control.credits.handle_receipt(message.credit_receipt());
+        return;
       case proto::Message::kShardRequest:
         active_->handle_shard_request(std::move(*message.mutable_shard_request()), requester);
         return;

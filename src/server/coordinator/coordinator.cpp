@@ -31,6 +31,8 @@ std::optional<SessionId> get_session_id(const proto::Message& message) {
       return message.commit_request().session_id();
     case proto::Message::kCreditRequest:
       return message.credit_request().session_id();
+    case proto::Message::kCreditReceipt:
+      return message.credit_receipt().session_id();
     case proto::Message::kShardRequest:
       return message.shard_request().session_id();
     default:

@@ -51,11 +51,19 @@ void CreditIssuer::handle_request(const proto::CreditRequest& request, const Req
       session.requests.try_emplace({request.first_sequence(), requester.get_request_id()});
   request_count_ += is_new ? 1 : 0;
   element->second.size_bytes = std::min(request.size_bytes(), kMaxChangeSetBytes);
-  element->second.round_trip =
-      std::chrono::microseconds(std::min(request.round_trip_us(), kMaxRoundTripMicroseconds));
   element->second.requesters.add_requester(requester);
   session.is_silent = false;
   schedule_update();
+}
+
+void CreditIssuer::handle_receipt(const proto::CreditReceipt& receipt) {
+  const Session& session = sessions_.at(receipt.session_id());
+  const Duration round_trip =
+      std::chrono::microseconds(std::min(receipt.round_trip_us(), kMaxRoundTripMicroseconds));
+  if (const auto credit = session.credits.find(receipt.first_sequence());
+      credit != session.credits.end()) {
+    session.link->record_queue_delay(get_time() - credit->second.issue_time - round_trip);
+  }
 }
 
 void CreditIssuer::answer_all_requests(SessionId session_id, const proto::Message& reply) {
@@ -155,8 +163,7 @@ void CreditIssuer::issue_credit(Session& session) {
   const auto element = session.requests.extract(session.requests.begin());
   const Request& request = element.mapped();
   --request_count_;
-  session.credits.emplace(element.key().first,
-                          Credit{request.size_bytes, request.round_trip, get_time()});
+  session.credits.emplace(element.key().first, Credit{request.size_bytes, get_time()});
   session.link->add_batch(request.size_bytes, get_time());
   session.last_issue_number = ++issue_count_;
   credited_bytes_ += request.size_bytes;
@@ -170,8 +177,8 @@ void CreditIssuer::issue_credit(Session& session) {
 
 void CreditIssuer::remove_credit(Session& session,
                                  std::multimap<Sequence, Credit>::iterator credit) {
-  const auto& [size_bytes, round_trip, issue_time] = credit->second;
-  session.link->remove_batch(size_bytes, get_time() - issue_time - round_trip, get_time());
+  const uint64_t size_bytes = credit->second.size_bytes;
+  session.link->remove_batch(size_bytes, get_time());
   credited_bytes_ -= size_bytes;
   session.credits.erase(credit);
 }

@@ -26,6 +26,7 @@ class CreditIssuer {
   void remove_session(SessionId session_id);
 
   void handle_request(const proto::CreditRequest& request, const Requester& requester);
+  void handle_receipt(const proto::CreditReceipt& receipt);
   void answer_all_requests(SessionId session_id, const proto::Message& reply);
   // Another session waits for this one's backlog, which goes first and may take the whole link.
   void record_recall(SessionId session_id);
@@ -44,12 +45,10 @@ class CreditIssuer {
  private:
   struct Request {
     uint64_t size_bytes = 0;
-    Duration round_trip{};
     RequesterGroup requesters;
   };
   struct Credit {
     uint64_t size_bytes = 0;
-    Duration round_trip{};
     TimePoint issue_time;
   };
   struct Session {

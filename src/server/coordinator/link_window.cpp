@@ -7,9 +7,7 @@
 namespace epochfs {
 namespace {
 
-constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(40);
-// A batch's own encoding and transmission may add this much, which is a rate of 50 MB/s.
-constexpr Duration kDelayPerByte = std::chrono::nanoseconds(20);
+constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(25);
 // After this long without batches, other shards may have taken over the link.
 constexpr Duration kIdleTimeout = std::chrono::seconds(2);
 
@@ -17,18 +15,23 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(2);
 
 void LinkWindow::add_batch(uint64_t size_bytes, TimePoint now) {
   if (in_flight_bytes_ == 0) {
-    const bool was_idle = now - last_arrival_time_ > kIdleTimeout;
-    limit_bytes_ = std::max(was_idle ? 0 : limit_bytes_, size_bytes);
+    if (now - last_arrival_time_ > kIdleTimeout) {
+      *this = {};
+    }
+    limit_bytes_ = std::max(limit_bytes_, size_bytes);
   }
   in_flight_bytes_ += size_bytes;
 }
 
-void LinkWindow::remove_batch(uint64_t size_bytes, Duration queue_delay, TimePoint now) {
-  if (queue_delay > kTargetQueueDelay + kDelayPerByte * static_cast<int64_t>(size_bytes)) {
+// For each window of batches, the limit doubles until the link is first congested. Afterwards it
+// grows by a quarter, or shrinks by half.
+void LinkWindow::remove_batch(uint64_t size_bytes, TimePoint now) {
+  if (std::ranges::min(delays_) > kTargetQueueDelay) {
     PROBE("coordinator.link_congested");
+    was_congested_ = true;
     limit_bytes_ -= std::min(limit_bytes_, size_bytes / 2);
   } else if (limit_bytes_ <= 2 * in_flight_bytes_) {
-    limit_bytes_ += size_bytes / 2;
+    limit_bytes_ += was_congested_ ? size_bytes / 4 : size_bytes;
   }
   in_flight_bytes_ -= size_bytes;
   last_arrival_time_ = now;
