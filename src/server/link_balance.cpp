@@ -1,6 +1,6 @@
 #include "server/link_balance.h"
 
-#include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <tuple>
 
 namespace epochfs {
@@ -32,15 +32,15 @@ Result<void> LinkBalance::check_local_links(proto::ValidateReply& reply) {
   return {};
 }
 
-// A merge sort, because the changes mostly come in ascending runs. A hash table is slower for large
-// batches: see journal/commit-performance.md.
+// The changes mostly come in ascending runs. A hash table is slower for large batches: see
+// journal/commit-performance.md.
 void LinkBalance::sum_changes() {
   const auto is_less = [](const Change& left, const Change& right) {
     return left.child_id != right.child_id ? left.child_id < right.child_id
                                            : std::tie(left.parent_id, left.child_type) <
                                                  std::tie(right.parent_id, right.child_type);
   };
-  std::stable_sort(changes_.begin(), changes_.end(), is_less);
+  boost::sort::pdqsort(changes_.begin(), changes_.end(), is_less);
   auto end = changes_.begin();
   for (auto next = changes_.begin(); next != changes_.end();) {
     Change sum = *next;

@@ -18,7 +18,7 @@ uint64_t send_credit_request(WireSession& session, Sequence first_sequence) {
   proto::CreditRequest& request = *message.mutable_credit_request();
   request.set_session_id(session.get_session_id());
   request.set_first_sequence(first_sequence);
-  request.set_size_bytes(kMiB);
+  request.set_size_bytes(32 * kMiB);
   return session.get_link().send_request(message);
 }
 
@@ -36,7 +36,7 @@ class Credits : public testing::Test {
     return session.get_link().has_reply(request_id);
   }
 
-  SimulatedCluster cluster_{{.server_count = 1, .shard_count = 1}};
+  SimulatedCluster cluster_{{.server_count = 1, .shard_count = 2}};
   WireSession first_{cluster_, 0};
   WireSession second_{cluster_, 0};
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "base/probe.h"
@@ -27,7 +28,8 @@ constexpr Duration kRecallDuration = std::chrono::seconds(2);
 void CreditIssuer::add_session(SessionId session_id, const std::string& site_name) {
   const bool is_known_site =
       std::ranges::count(context_.get_cluster_map().sites(), site_name, &proto::Site::name) != 0;
-  sessions_[session_id].link = &links_[is_known_site ? site_name : ""];
+  sessions_[session_id] = {.session_id = session_id,
+                           .link = &links_[is_known_site ? site_name : ""]};
 }
 
 void CreditIssuer::remove_session(SessionId session_id) {
@@ -136,7 +138,7 @@ bool CreditIssuer::has_memory(const Session& session) const {
 
 CreditIssuer::Session* CreditIssuer::select_session() {
   const auto get_rank = [this](const Session* session) {
-    return std::pair(!is_recalled(*session), session->last_issue_number);
+    return std::tuple(!is_recalled(*session), session->last_issue_number, session->session_id);
   };
   std::vector<Session*> candidates;
   for (auto& [session_id, session] : sessions_) {
@@ -144,13 +146,15 @@ CreditIssuer::Session* CreditIssuer::select_session() {
       candidates.push_back(&session);
     }
   }
-  std::ranges::stable_sort(candidates, {}, get_rank);
-  // Smaller batches must not overtake one that does not fit, or it could wait for ever.
+  std::ranges::sort(candidates, {}, get_rank);
+  // Smaller batches must not overtake one that does not fit, or it could wait for ever. A window
+  // is never below the standing credit, whose batches it would otherwise hold up.
   std::set<const LinkWindow*> full_links;
   for (Session* session : candidates) {
     if (is_recalled(*session) ||
         (!full_links.contains(session->link) &&
-         session->link->has_capacity(session->requests.begin()->second.size_bytes))) {
+         session->link->has_capacity(session->requests.begin()->second.size_bytes,
+                                     get_standing_credit_bytes()))) {
       return session;
     }
     PROBE("coordinator.credit_awaits_link");

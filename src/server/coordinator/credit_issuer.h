@@ -52,6 +52,7 @@ class CreditIssuer {
     TimePoint issue_time;
   };
   struct Session {
+    SessionId session_id = 0;
     LinkWindow* link = nullptr;
     std::map<std::pair<Sequence, uint64_t>, Request> requests;  // By first_sequence and request_id.
     std::multimap<Sequence, Credit> credits;                    // Issued, and not yet used.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -13,8 +14,9 @@ namespace epochfs {
 // one another, and keep its queue short.
 class LinkWindow {
  public:
-  [[nodiscard]] bool has_capacity(uint64_t size_bytes) const {
-    return in_flight_bytes_ == 0 || in_flight_bytes_ + size_bytes <= limit_bytes_;
+  [[nodiscard]] bool has_capacity(uint64_t size_bytes, uint64_t min_limit_bytes = 0) const {
+    return in_flight_bytes_ == 0 ||
+           in_flight_bytes_ + size_bytes <= std::max(limit_bytes_, min_limit_bytes);
   }
   void add_batch(uint64_t size_bytes, TimePoint now);
   void remove_batch(uint64_t size_bytes, TimePoint now);
