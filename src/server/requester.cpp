@@ -1,5 +1,6 @@
 #include "server/requester.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace epochfs {
@@ -37,6 +38,10 @@ void RequesterGroup::add_requester(const Requester& requester) {
     return !existing.is_connected() || existing.has_same_connection(requester);
   });
   requesters_.push_back(requester);
+}
+
+bool RequesterGroup::is_connected() const {
+  return std::ranges::any_of(requesters_, &Requester::is_connected);
 }
 
 void RequesterGroup::send_reply(proto::Message reply) const {

@@ -43,6 +43,7 @@ class Requester {
 class RequesterGroup {
  public:
   void add_requester(const Requester& requester);
+  [[nodiscard]] bool is_connected() const;
   void send_reply(proto::Message reply) const;
 
  private:

@@ -13,12 +13,13 @@ using std::chrono::seconds;
 
 constexpr uint64_t kBlocksPerMiB = 16;
 
-uint64_t send_credit_request(WireSession& session, Sequence first_sequence) {
+uint64_t send_credit_request(WireSession& session, Sequence first_sequence,
+                             uint64_t size_bytes = 4 * kMiB) {
   proto::Message message;
   proto::CreditRequest& request = *message.mutable_credit_request();
   request.set_session_id(session.get_session_id());
   request.set_first_sequence(first_sequence);
-  request.set_size_bytes(32 * kMiB);
+  request.set_size_bytes(size_bytes);
   return session.get_link().send_request(message);
 }
 
@@ -36,7 +37,7 @@ class Credits : public testing::Test {
     return session.get_link().has_reply(request_id);
   }
 
-  SimulatedCluster cluster_{{.server_count = 1, .shard_count = 2}};
+  SimulatedCluster cluster_{{.server_count = 1, .shard_count = 4}};
   WireSession first_{cluster_, 0};
   WireSession second_{cluster_, 0};
 };
@@ -51,20 +52,24 @@ TEST_F(Credits, NextOneWaitsForTheArrivalOfTheCreditedBatch) {
 TEST_F(Credits, SessionsTakeTurns) {
   const uint64_t repeated_id = send_credit_request(first_, 2);
   cluster_.run_for(milliseconds(200));
-  const uint64_t request_id = send_credit_request(second_, 1);
+  const uint64_t request_id = send_credit_request(second_, 1, 6 * kMiB);
   cluster_.run_for(milliseconds(200));
   first_.commit_batch(first_.make_creation("a"));
   EXPECT_TRUE(is_answered_within(second_, request_id, milliseconds(100)));
   EXPECT_FALSE(first_.get_link().has_reply(repeated_id));
 }
 
-TEST_F(Credits, SilentSessionLosesItsCreditAndGetsNoFurtherOne) {
-  const uint64_t silent_id = send_credit_request(first_, 2);
-  const uint64_t request_id = send_credit_request(second_, 1);
-  EXPECT_TRUE(is_answered_within(second_, request_id, seconds(3)));
-  EXPECT_FALSE(is_answered_within(first_, silent_id, seconds(5)));
-  first_.send_batch(first_.make_creation("a"));
-  EXPECT_TRUE(is_answered_within(first_, silent_id, milliseconds(100)));
+TEST_F(Credits, UnusedOneExpiresAndAFailedClientGetsNoFurtherOne) {
+  send_credit_request(first_, 2);
+  cluster_.run_for(milliseconds(200));
+  first_.stop_renewals();
+  first_.get_process().crash_process(CrashKind::kKill);
+  send_credit_request(second_, 1);
+  EXPECT_TRUE(is_answered_within(second_, send_credit_request(second_, 2), seconds(4)));
+}
+
+TEST_F(Credits, RequestThatIsRepeatedBecauseItsReplyWasLostIsAnswered) {
+  EXPECT_TRUE(is_answered_within(first_, send_credit_request(first_, 1), seconds(3)));
 }
 
 TEST_F(Credits, RecalledSessionDoesNotWaitForTheLink) {
@@ -85,7 +90,7 @@ TEST_F(Credits, FullMemoryAdmitsOnlyTheBatchThatTheOthersWaitFor) {
   first_.commit_batch(first_.make_creation("committed"));
   const proto::ChangeSet missing = first_.make_creation("missing");
   for (const char* name : {"a", "b"}) {
-    first_.send_batch(first_.make_creation(name, 33 * kBlocksPerMiB));
+    first_.send_batch(first_.make_creation(name, 5 * kBlocksPerMiB));
   }
   cluster_.run_for(seconds(2));
   const uint64_t successor_id = send_credit_request(first_, 5);
@@ -144,7 +149,7 @@ TEST(CommitTurns, SmallBatchOvertakesTheBacklogOfAnotherSession) {
             49);
 }
 
-TEST(Replay, BacklogsBeyondTheStandingCreditCommitAcrossARestart) {
+TEST(Replay, BacklogsBeyondTheStandingCreditCommitAcrossResetsAndARestart) {
   constexpr int kClientCount = 4;
   constexpr int kFileCount = 40;
   const std::string content(256 * kKiB, 'x');
@@ -165,7 +170,11 @@ TEST(Replay, BacklogsBeyondTheStandingCreditCommitAcrossARestart) {
   for (TestClient* client : clients) {
     client->start_attempt([](Operation& operation) { return operation.flush_mutations(); });
   }
-  cluster.run_for(milliseconds(100));
+  for (int round = 0; round < 8; ++round) {
+    cluster.run_for(milliseconds(170));
+    cluster.get_network().reset_connections(clients[round % kClientCount]->get_address());
+  }
+  cluster.run_for(seconds(3));
   cluster.crash_all_servers();
   cluster.restart_all_servers();
   TestClient& reader = cluster.add_client();

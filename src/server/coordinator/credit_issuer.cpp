@@ -12,11 +12,6 @@
 namespace epochfs {
 namespace {
 
-// Limit on the batches that are credited or wait in the shard's memory.
-constexpr uint64_t kMaxAdmittedBytes = 64 * kMiB;
-// The standing credits of all sessions of the cluster add up to about this, unless they are
-// minimal.
-constexpr uint64_t kTotalStandingCreditBytes = 96 * kMiB;
 constexpr uint64_t kMaxRequestCountPerSession = 1024;
 constexpr uint64_t kMaxRoundTripMicroseconds = 1'000'000;
 constexpr Duration kCreditTimeout = std::chrono::seconds(2);
@@ -54,7 +49,6 @@ void CreditIssuer::handle_request(const proto::CreditRequest& request, const Req
   request_count_ += is_new ? 1 : 0;
   element->second.size_bytes = std::min(request.size_bytes(), kMaxChangeSetBytes);
   element->second.requesters.add_requester(requester);
-  session.is_silent = false;
   schedule_update();
 }
 
@@ -86,7 +80,6 @@ bool CreditIssuer::is_recalled(SessionId session_id) const {
 
 void CreditIssuer::record_arrival(SessionId session_id, Sequence first_sequence) {
   Session& session = sessions_.at(session_id);
-  session.is_silent = false;
   for (auto credit = session.credits.lower_bound(first_sequence);
        credit != session.credits.end() && credit->first == first_sequence;) {
     remove_credit(session, credit++);
@@ -102,16 +95,19 @@ void CreditIssuer::update_queue(SessionId session_id, uint64_t size_bytes,
   schedule_update();
 }
 
+// Unless they are minimal, the standing credits of all sessions of the cluster add up to about one
+// and a half times the memory of one shard.
 uint64_t CreditIssuer::get_standing_credit_bytes() const {
   const uint64_t cluster_session_count =
       std::max<uint64_t>(sessions_.size(), 1) * context_.get_cluster_map().shards_size();
-  return std::max(kTotalStandingCreditBytes / cluster_session_count, kMinStandingCreditBytes);
+  return std::max(3 * memory_bytes_ / 2 / cluster_session_count, kMinStandingCreditBytes);
 }
 
 void CreditIssuer::schedule_update() {
   if (request_count_ != 0 && !std::exchange(is_update_scheduled_, true)) {
     context_.get_runtime().post_task(lifetime_.guard_callback([this] {
       is_update_scheduled_ = false;
+      drop_disconnected_requests();
       while (Session* session = select_session()) {
         issue_credit(*session);
       }
@@ -124,7 +120,7 @@ bool CreditIssuer::is_recalled(const Session& session) const {
 }
 
 bool CreditIssuer::has_memory(const Session& session) const {
-  if (credited_bytes_ + queued_bytes_ < kMaxAdmittedBytes) {
+  if (credited_bytes_ + queued_bytes_ < memory_bytes_) {
     return true;
   }
   // The batches in memory may all wait for a predecessor, or for a shard that is down. A session
@@ -136,13 +132,22 @@ bool CreditIssuer::has_memory(const Session& session) const {
           session.requests.begin()->first.first <= session.missing_sequence);
 }
 
+// A client that has failed must not use up credits. One that reconnects repeats its requests.
+void CreditIssuer::drop_disconnected_requests() {
+  for (auto& [session_id, session] : sessions_) {
+    request_count_ -= std::erase_if(session.requests, [](const auto& element) {
+      return !element.second.requesters.is_connected();
+    });
+  }
+}
+
 CreditIssuer::Session* CreditIssuer::select_session() {
   const auto get_rank = [this](const Session* session) {
     return std::tuple(!is_recalled(*session), session->last_issue_number, session->session_id);
   };
   std::vector<Session*> candidates;
   for (auto& [session_id, session] : sessions_) {
-    if (!session.requests.empty() && !session.is_silent && has_memory(session)) {
+    if (!session.requests.empty() && has_memory(session)) {
       candidates.push_back(&session);
     }
   }
@@ -195,7 +200,6 @@ void CreditIssuer::expire_credits() {
         oldest_time = std::min(oldest_time, (credit++)->second.issue_time);
       } else {
         PROBE("coordinator.credit_expired");
-        session.is_silent = true;
         remove_credit(session, credit++);
       }
     }

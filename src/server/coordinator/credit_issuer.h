@@ -18,8 +18,12 @@ namespace epochfs {
 // shard's memory, and those in the queue of each site's link. Nothing here is replicated.
 class CreditIssuer {
  public:
-  CreditIssuer(ShardContext& context, const CommitScheduler& scheduler)
-      : context_(context), scheduler_(scheduler), expiry_timer_(context.get_runtime()) {}
+  // `memory_bytes` limits the batches that are credited or wait in the shard's memory.
+  CreditIssuer(ShardContext& context, const CommitScheduler& scheduler, uint64_t memory_bytes)
+      : context_(context),
+        scheduler_(scheduler),
+        memory_bytes_(memory_bytes),
+        expiry_timer_(context.get_runtime()) {}
 
   // The other methods require a session that is added and not removed.
   void add_session(SessionId session_id, const std::string& site_name);
@@ -60,11 +64,11 @@ class CreditIssuer {
     Sequence missing_sequence = 0;
     uint64_t last_issue_number = 0;
     TimePoint recall_deadline;
-    bool is_silent = false;  // A credit has expired, and nothing has arrived since.
   };
 
   [[nodiscard]] bool is_recalled(const Session& session) const;
   [[nodiscard]] bool has_memory(const Session& session) const;
+  void drop_disconnected_requests();
   [[nodiscard]] Session* select_session();
   void issue_credit(Session& session);
   void remove_credit(Session& session, std::multimap<Sequence, Credit>::iterator credit);
@@ -73,6 +77,7 @@ class CreditIssuer {
 
   ShardContext& context_;
   const CommitScheduler& scheduler_;
+  uint64_t memory_bytes_;
   std::map<std::string, LinkWindow> links_;  // By site name. Unknown sites share the empty name.
   std::map<SessionId, Session> sessions_;
   uint64_t request_count_ = 0;

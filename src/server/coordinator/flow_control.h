@@ -10,8 +10,9 @@ namespace epochfs {
 
 // What divides a shard's capacity among the replays of its sessions.
 struct FlowControl {
-  explicit FlowControl(ShardContext& context)
-      : scheduler(context, [this] { credits.schedule_update(); }), credits(context, scheduler) {}
+  FlowControl(ShardContext& context, uint64_t memory_bytes)
+      : scheduler(context, [this] { credits.schedule_update(); }),
+        credits(context, scheduler, memory_bytes) {}
 
   // The turn is urgent if another session waits for this one.
   void request_turn(const SessionContext& session, uint64_t size_bytes, Task task) {
