@@ -233,7 +233,8 @@ Result<std::unique_ptr<AppendLog>> open_file_append_log(Runtime& runtime,
                                                         const std::filesystem::path& directory,
                                                         FileAppendLogOptions options) {
   ASSIGN_OR_RETURN(storage::VerifiedLog log, storage::verify_log(directory));
-  auto writer = std::make_shared<storage::SegmentWriter>(directory, 2 * options.segment_bytes);
+  auto writer = std::make_shared<storage::SegmentWriter>(directory, 2 * options.segment_bytes,
+                                                         options.is_sync_inline);
   RETURN_IF_ERROR(storage::retry_while_disk_is_full(
       options, [&] { return writer->resume_segment(log.segments.back(), log.end_position); }));
   return std::make_unique<storage::FileAppendLog>(runtime, directory, std::move(options),

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "base/probe.h"
 #include "base/units.h"
@@ -33,6 +35,7 @@ Result<void> SegmentWriter::create_segment(const Segment& segment) {
   RETURN_IF_ERROR(rename_durably(spare_path, path));
   ASSIGN_OR_RETURN(file_, File::open_path(path, O_WRONLY));
   segment_ = segment;
+  open_direct_appender(kSegmentHeaderBytes);
   return {};
 }
 
@@ -45,7 +48,16 @@ Result<void> SegmentWriter::resume_segment(const Segment& segment, Position end_
   // Intact frames behind a torn one must not become part of the log later.
   RETURN_IF_ERROR(file_->truncate_to(file_bytes_));
   RETURN_IF_ERROR(sync_directory(directory_));
-  return sync_and_mark(end_position);
+  RETURN_IF_ERROR(file_->sync_data());
+  open_direct_appender(file_bytes_);
+  if (appender_ && appender_->append_durably(encode_marker(end_position))) {
+    return {};
+  }
+  // Some file systems refuse direct I/O only at the first write.
+  appender_.reset();
+  is_direct_ = false;
+  pending_marker_position_ = end_position;
+  return write_pending_marker();
 }
 
 Result<void> SegmentWriter::write_group(const RecordGroup& group) {
@@ -55,12 +67,30 @@ Result<void> SegmentWriter::write_group(const RecordGroup& group) {
   }
   if (group.new_segment) {
     // Makes the last sync marker durable, so that the segments are adjacent.
+    RETURN_IF_ERROR(write_pending_marker());
     RETURN_IF_ERROR(file_->sync_data());
     RETURN_IF_ERROR(create_segment(*group.new_segment));
   }
-  RETURN_IF_ERROR(write_frames(group.records));
   const RecordGroup::Record& last = group.records.back();
-  return sync_and_mark(last.position + kFrameHeaderBytes + last.payload.size());
+  const Position end_position = last.position + kFrameHeaderBytes + last.payload.size();
+  std::string frames;
+  frames.reserve(end_position - group.records.front().position);
+  for (const RecordGroup::Record& record : group.records) {
+    append_frame(segment_, record.position, {FrameType::kRecord, record.payload}, frames);
+  }
+  const uint64_t offset = segment_.get_file_offset(group.records.front().position);
+  const uint64_t padded_end_offset = grow_file(offset + frames.size(), frames.size());
+  if (appender_) {
+    RETURN_IF_ERROR(appender_->append_durably(frames, padded_end_offset));
+    appender_->append_lazily(encode_marker(end_position));
+    pending_marker_position_ = end_position;
+    return {};
+  }
+  frames.resize(padded_end_offset - offset);
+  RETURN_IF_ERROR(file_->write_range(offset, frames));
+  RETURN_IF_ERROR(file_->sync_data());
+  pending_marker_position_ = end_position;
+  return write_pending_marker();
 }
 
 Result<void> SegmentWriter::remove_segment(const Segment& segment) {
@@ -79,34 +109,49 @@ Result<void> SegmentWriter::remove_segment(const Segment& segment) {
 
 void SegmentWriter::close_files() {
   const std::lock_guard lock(mutex_);
+  // Without the last marker, damage to the last group would pass for a torn write.
+  std::ignore = write_pending_marker();
+  pending_marker_position_.reset();
+  appender_.reset();
   file_.reset();
 }
 
-Result<void> SegmentWriter::write_frames(const std::vector<RecordGroup::Record>& records) {
-  const uint64_t offset = segment_.get_file_offset(records.front().position);
-  const uint64_t frame_bytes = records.back().position - records.front().position +
-                               kFrameHeaderBytes + records.back().payload.size();
-  std::string buffer;
-  buffer.reserve(frame_bytes);
-  for (const RecordGroup::Record& record : records) {
-    append_frame(segment_, record.position, {FrameType::kRecord, record.payload}, buffer);
+void SegmentWriter::open_direct_appender(uint64_t end_offset) {
+  appender_.reset();
+  if (!is_direct_) {
+    return;
   }
-  const uint64_t marker_end_offset = offset + frame_bytes + kFrameHeaderBytes;
-  if (marker_end_offset > file_bytes_) {
-    file_bytes_ = marker_end_offset;
-    if (frame_bytes <= kMaxPaddedWriteBytes) {
-      file_bytes_ += kGrowthBytes - (file_bytes_ % kGrowthBytes);
-      buffer.resize(file_bytes_ - offset);
-    }
+  const std::filesystem::path path = get_segment_path(directory_, segment_.start_position);
+  if (Result<DirectAppender> appender = DirectAppender::open_path(path, end_offset)) {
+    appender_ = std::move(*appender);
   }
-  return file_->write_range(offset, buffer);
 }
 
-Result<void> SegmentWriter::sync_and_mark(Position end_position) {
-  RETURN_IF_ERROR(file_->sync_data());
+uint64_t SegmentWriter::grow_file(uint64_t end_offset, uint64_t size_bytes) {
+  if (end_offset + kFrameHeaderBytes <= file_bytes_) {
+    return end_offset;
+  }
+  file_bytes_ = end_offset + kFrameHeaderBytes;
+  if (size_bytes > kMaxPaddedWriteBytes) {
+    return end_offset;
+  }
+  file_bytes_ += kGrowthBytes - (file_bytes_ % kGrowthBytes);
+  return file_bytes_;
+}
+
+Result<void> SegmentWriter::write_pending_marker() {
+  if (const std::optional<Position> position = pending_marker_position_) {
+    RETURN_IF_ERROR(
+        file_->write_range(segment_.get_file_offset(*position), encode_marker(*position)));
+    pending_marker_position_.reset();
+  }
+  return {};
+}
+
+std::string SegmentWriter::encode_marker(Position position) const {
   std::string marker;
-  append_frame(segment_, end_position, {FrameType::kSyncMarker, {}}, marker);
-  return file_->write_range(segment_.get_file_offset(end_position), marker);
+  append_frame(segment_, position, {FrameType::kSyncMarker, {}}, marker);
+  return marker;
 }
 
 }  // namespace epochfs::storage

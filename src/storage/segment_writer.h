@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/direct_appender.h"
 #include "storage/file.h"
 #include "storage/log_format.h"
 
@@ -26,9 +27,12 @@ struct RecordGroup {
 // Makes all changes to the directory of a log. Thread-safe; every method blocks.
 class SegmentWriter {
  public:
-  // A removed segment is kept for reuse, with at most `max_spare_bytes`.
-  SegmentWriter(std::filesystem::path directory, uint64_t max_spare_bytes)
-      : directory_(std::move(directory)), max_spare_bytes_(max_spare_bytes) {}
+  // A removed segment is kept for reuse, with at most `max_spare_bytes`. With `is_direct` it uses
+  // direct I/O where that exists, and writes each sync marker only with the next group.
+  SegmentWriter(std::filesystem::path directory, uint64_t max_spare_bytes, bool is_direct = false)
+      : directory_(std::move(directory)),
+        max_spare_bytes_(max_spare_bytes),
+        is_direct_(is_direct) {}
 
   // Creates `segment` durably, and continues in it.
   [[nodiscard]] Result<void> create_segment(const Segment& segment);
@@ -43,14 +47,20 @@ class SegmentWriter {
   void close_files();
 
  private:
-  [[nodiscard]] Result<void> write_frames(const std::vector<RecordGroup::Record>& records);
-  [[nodiscard]] Result<void> sync_and_mark(Position end_position);
+  void open_direct_appender(uint64_t end_offset);
+  // Accounts for a write that ends at `end_offset`, and returns the offset up to which to pad it.
+  [[nodiscard]] uint64_t grow_file(uint64_t end_offset, uint64_t size_bytes);
+  [[nodiscard]] Result<void> write_pending_marker();
+  [[nodiscard]] std::string encode_marker(Position position) const;
 
   const std::filesystem::path directory_;
   const uint64_t max_spare_bytes_;
+  bool is_direct_;
   std::recursive_mutex mutex_;
   Segment segment_;
   std::optional<File> file_;
+  std::optional<DirectAppender> appender_;  // If set, it writes the records.
+  std::optional<Position> pending_marker_position_;
   uint64_t file_bytes_ = 0;
 };
 

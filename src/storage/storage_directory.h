@@ -20,8 +20,8 @@ struct StorageDirectoryOptions {
   // Bounds the store's block cache and write buffers together.
   uint64_t store_memory_bytes = 128 * kMiB;
   // The log writes and syncs on the runtime's own thread, after the events that are already
-  // pending. This saves two thread wake-ups per sync, and blocks the runtime meanwhile. Meant for
-  // an edge, whose only job is to sync.
+  // pending. This saves two thread wake-ups per sync, and blocks the runtime meanwhile. It also
+  // uses direct I/O. Meant for an edge, whose only job is to sync.
   bool is_sync_inline = false;
   // Of the log. The store's blob files are four times as large.
   uint64_t segment_bytes = 16 * kMiB;

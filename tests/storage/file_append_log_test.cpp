@@ -72,6 +72,19 @@ TEST_P(FileAppendLogTest, SyncedRecordsSurviveReopening) {
   EXPECT_EQ(log->read_record(position).value(), "third");
 }
 
+// The copy is what a killed process leaves. The sizes move the markers across a block boundary.
+TEST_P(FileAppendLogTest, SyncedRecordsSurviveWithoutClosing) {
+  std::vector<std::string> expected_records;
+  for (size_t size_bytes = 0; size_bytes < 130; ++size_bytes) {
+    append_and_sync(expected_records.emplace_back(size_bytes, 'x'));
+    if (size_bytes % 3 == 0) {
+      const std::filesystem::path copy = root_directory / std::to_string(size_bytes);
+      std::filesystem::copy(std::exchange(directory, copy), copy);
+      ASSERT_EQ(reopen_log(), expected_records);
+    }
+  }
+}
+
 TEST_P(FileAppendLogTest, SyncCallbacksRunLaterAndInOrder) {
   std::vector<int> completed;
   for (int index = 0; index < 4; ++index) {
