@@ -29,9 +29,10 @@ uint32_t hash_permissions(const struct stat& attributes) {
 
 }  // namespace
 
-FuseAdapter::FuseAdapter(Runtime& runtime, const FuseChannel& channel, Notifier& notifier,
+FuseAdapter::FuseAdapter(ThreadedRuntime& runtime, const FuseChannel& channel, Notifier& notifier,
                          const FuseAdapterOptions& options)
     : runtime_(runtime),
+      save_replier_(runtime, options.may_poll),
       channel_(channel),
       notifier_(notifier),
       options_(options),

@@ -17,12 +17,14 @@
 #include "fuse/outdated_sizes.h"
 #include "fuse/recent_replies.h"
 #include "fuse/request_runner.h"
+#include "fuse/save_replier.h"
 #include "runtime/timer.h"
 
 namespace epochfs {
 
 struct FuseAdapterOptions {
   bool is_close_durable = true;
+  bool may_poll = false;        // See SaveReplier.
   Duration entry_timeout{};     // See MountOptions.
   uint64_t max_name_count = 0;  // See KernelCache.
 };
@@ -39,7 +41,7 @@ struct OpenFile {
 // threading rule of its Runtime.
 class FuseAdapter {
  public:
-  FuseAdapter(Runtime& runtime, const FuseChannel& channel, Notifier& notifier,
+  FuseAdapter(ThreadedRuntime& runtime, const FuseChannel& channel, Notifier& notifier,
               const FuseAdapterOptions& options);
 
   // Must precede the first request. `client` must use get_invalidator() as its UpperCache.
@@ -50,6 +52,7 @@ class FuseAdapter {
 
   [[nodiscard]] const FuseAdapterOptions& get_options() const { return options_; }
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
+  [[nodiscard]] SaveReplier& get_save_replier() { return save_replier_; }
   [[nodiscard]] const FuseChannel& get_channel() const { return channel_; }
   [[nodiscard]] Notifier& get_notifier() { return notifier_; }
   [[nodiscard]] Client& get_client() { return *client_; }
@@ -110,6 +113,7 @@ class FuseAdapter {
                                                   Duration lease_timeout);
 
   Runtime& runtime_;
+  SaveReplier save_replier_;
   const FuseChannel& channel_;
   Notifier& notifier_;
   FuseAdapterOptions options_;

@@ -20,6 +20,8 @@ namespace {
 // A worker that finds this many requests in a row without waiting activates another one. One caller
 // alone queues up to three: a RELEASE, a FORGET and its next request.
 constexpr uint32_t kBacklogRequestCount = 4;
+// For this long after a backlog, all active workers poll for an expected request.
+constexpr Duration kBacklogMemoryDuration = std::chrono::milliseconds(2);
 constexpr uint32_t kMaxDefaultWorkerCount = 8;
 constexpr Duration kDefaultBusyPollDuration = std::chrono::microseconds(50);
 // With fewer CPUs, a polling thread takes the time of its callers.
@@ -165,8 +167,13 @@ void FuseChannel::serve_requests(Worker& worker, char* buffer) {
     }
     consecutive_count = 0;
     if (std::chrono::steady_clock::now() >= poll_deadline) {
-      if (try_to_deactivate_worker()) {
+      const bool is_request_expected = options_.is_request_expected();
+      if (!(is_request_expected && has_recent_backlog()) && try_to_deactivate_worker()) {
         return;
+      }
+      if (is_request_expected) {
+        std::this_thread::yield();
+        continue;
       }
       std::array<pollfd, 2> events{{{descriptor, POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
       poll(events.data(), events.size(), -1);
@@ -219,7 +226,13 @@ void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
   ++worker.reply_phase;
 }
 
+bool FuseChannel::has_recent_backlog() const {
+  return std::chrono::steady_clock::now() - backlog_time_.load(std::memory_order_relaxed) <
+         kBacklogMemoryDuration;
+}
+
 void FuseChannel::activate_worker() {
+  backlog_time_.store(std::chrono::steady_clock::now(), std::memory_order_relaxed);
   {
     const std::lock_guard lock(mutex_);
     if (active_worker_count_ == workers_.size() || pending_activation_count_ != 0) {

@@ -32,6 +32,8 @@ struct FuseChannelOptions {
   // How long a worker polls for the next request before it sleeps. Most of the cost of a request is
   // the wake-up of a sleeping thread.
   Duration busy_poll_duration{};
+  // While it returns true, a worker polls beyond that duration. Runs on a worker thread.
+  std::function<bool()> is_request_expected = [] { return false; };
   std::function<void()> on_unmounted;  // Optional. Runs on a worker thread.
 };
 
@@ -86,6 +88,7 @@ class FuseChannel {
   [[nodiscard]] bool serve_request(Worker& worker, char* buffer, bool must_activate_worker);
   void wait_for_earlier_requests() const;
   void dispatch_request(Worker& worker, char* buffer);
+  [[nodiscard]] bool has_recent_backlog() const;
   void activate_worker();
   [[nodiscard]] bool try_to_deactivate_worker();
   void stop_workers();
@@ -104,6 +107,7 @@ class FuseChannel {
   std::condition_variable activation_;
   uint32_t active_worker_count_ = 0;  // Includes pending activations.
   uint32_t pending_activation_count_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> backlog_time_;
   std::atomic<bool> is_stopping_ = false;
 };
 

@@ -108,12 +108,15 @@ Result<void> MountDaemon::start_client() {
   network_options.bulk_thread_count = budget_.bulk_thread_count;
   ASSIGN_OR_RETURN(network_, NetworkNode::create(network_options));
   runtime_ = &network_->create_runtime(0);
+  const bool may_poll = channel_options.busy_poll_duration > Duration::zero();
+  channel_options.is_request_expected = std::bind_front(&ThreadedRuntime::is_polling, runtime_);
   ASSIGN_OR_RETURN(channel_,
                    FuseChannel::create(std::bind_front(&ThreadedRuntime::run_serialized, runtime_),
                                        FuseAdapter::make_operations(), std::move(channel_options)));
   notifier_ = std::make_unique<KernelNotifier>(*runtime_, *channel_);
   const FuseAdapterOptions adapter_options{
       .is_close_durable = options_.mount.is_close_durable,
+      .may_poll = may_poll,
       .entry_timeout = options_.mount.entry_timeout.value_or(get_default_entry_timeout()),
       .max_name_count = budget_.kernel_name_count};
   Result<void> result;

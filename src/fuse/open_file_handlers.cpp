@@ -150,7 +150,8 @@ void save_file(fuse_req_t handle, InodeId inode_id, uint64_t file_handle, bool i
     RETURN_IF_ERROR(operation.save_mutations());
     ASSIGN_OR_RETURN(OpenFile* const saved_file, adapter.find_open_file(file_handle));
     saved_file->saved_change_count = change_count;
-    return reply_with_success(request);
+    adapter.get_save_replier().reply_to_save(request.handle);
+    return {};
   };
   adapter.run_after_write_back(kAllKeys, inode_id, adapter.make_request(handle, save));
 }

@@ -65,8 +65,13 @@ void Channel::start_transfer(Result<EstablishedStream> established) {
 }
 
 void Channel::send_message(std::shared_ptr<const proto::Message> message) {
-  if (writer_->enqueue_message(std::move(message))) {
+  if (!writer_->enqueue_message(std::move(message))) {
+    return;
+  }
+  if (is_bulk_ || loop_.get_context().get_executor().running_in_this_thread()) {
     run_io_after_unlock([writer = writer_] { writer->write_queued_messages(); });
+  } else {
+    loop_.run_after_unlock([writer = writer_] { writer->write_or_schedule_messages(); });
   }
 }
 

@@ -14,6 +14,9 @@ namespace {
 constexpr int kMaxInlineRoundCount = 3;
 // Most tasks are shorter than the wake-up of a thread that sleeps on the mutex.
 constexpr auto kLockSpinDuration = std::chrono::microseconds(30);
+// A thread that calls in a loop retakes the mutex before a sleeping one wakes, which would delay
+// renewals and keepalives without limit. After this long, later threads let the sleeper pass.
+constexpr auto kStarvationTimeout = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -22,19 +25,7 @@ void EventLoop::run_serialized(absl::FunctionRef<void()> function) {
     function();
     return;
   }
-  std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock) {
-    waiting_thread_count_.fetch_add(1, std::memory_order_relaxed);
-    const auto deadline = std::chrono::steady_clock::now() + kLockSpinDuration;
-    while (std::chrono::steady_clock::now() < deadline &&
-           (owner_thread_id_.load(std::memory_order_relaxed) != std::thread::id() ||
-            !lock.try_lock())) {
-    }
-    if (!lock) {
-      lock.lock();
-    }
-    waiting_thread_count_.fetch_sub(1, std::memory_order_relaxed);
-  }
+  std::unique_lock lock = acquire_mutex();
   owner_thread_id_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   {
     const absl::Cleanup clear_owner = [this] {
@@ -52,6 +43,34 @@ void EventLoop::run_serialized(absl::FunctionRef<void()> function) {
   for (const Task& action : actions) {
     action();
   }
+}
+
+std::unique_lock<std::timed_mutex> EventLoop::acquire_mutex() {
+  std::unique_lock lock(mutex_, std::defer_lock);
+  const auto has_starving_thread = [this] {
+    return has_starving_thread_.load(std::memory_order_relaxed);
+  };
+  if (!has_starving_thread() && lock.try_lock()) {
+    return lock;
+  }
+  waiting_thread_count_.fetch_add(1, std::memory_order_relaxed);
+  const auto deadline = std::chrono::steady_clock::now() + kLockSpinDuration;
+  while (
+      !has_starving_thread() && std::chrono::steady_clock::now() < deadline &&
+      (owner_thread_id_.load(std::memory_order_relaxed) != std::thread::id() || !lock.try_lock())) {
+  }
+  if (!lock && has_starving_thread()) {
+    const std::scoped_lock wait_for_starving_thread(starvation_mutex_);
+  }
+  // ThreadSanitizer follows only the wall clock's variant. A step merely moves the timeout.
+  if (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + kStarvationTimeout)) {
+    const std::scoped_lock starvation_lock(starvation_mutex_);
+    has_starving_thread_.store(true, std::memory_order_relaxed);
+    lock.lock();
+    has_starving_thread_.store(false, std::memory_order_relaxed);
+  }
+  waiting_thread_count_.fetch_sub(1, std::memory_order_relaxed);
+  return lock;
 }
 
 void EventLoop::run_callback(absl::FunctionRef<void()> callback) {

@@ -40,11 +40,14 @@ class EventLoop {
   [[nodiscard]] IoThreads& get_context() { return thread_; }
 
  private:
+  [[nodiscard]] std::unique_lock<std::timed_mutex> acquire_mutex();
   [[nodiscard]] bool is_locked_by_this_thread() const;
   void dispatch_posted_tasks();
   void run_posted_tasks();
 
-  std::mutex mutex_;
+  std::timed_mutex mutex_;
+  std::mutex starvation_mutex_;  // Held by the thread that sets `has_starving_thread_`.
+  std::atomic<bool> has_starving_thread_ = false;
   std::atomic<std::thread::id> owner_thread_id_;
   std::atomic<uint32_t> waiting_thread_count_ = 0;
   std::atomic<bool> is_stopped_ = false;

@@ -8,6 +8,8 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
+// Encoding, encrypting and sending more takes longer than the wake-up of the executor.
+constexpr size_t kMaxInlineMessageBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -55,6 +57,17 @@ void MessageWriter::write_queued_messages() {
                               [self = shared_from_this()] { self->write_queued_messages(); });
   } else if (!frames_.empty() || !become_idle()) {
     schedule_write();
+  }
+}
+
+void MessageWriter::write_or_schedule_messages() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const proto::Message> message = queue_.empty() ? nullptr : queue_.front();
+  lock.unlock();
+  if (message && message->ByteSizeLong() > kMaxInlineMessageBytes) {
+    schedule_write();
+  } else {
+    write_queued_messages();
   }
 }
 

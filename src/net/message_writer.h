@@ -33,6 +33,8 @@ class MessageWriter : public std::enable_shared_from_this<MessageWriter> {
   [[nodiscard]] bool enqueue_message(std::shared_ptr<const proto::Message> message);
   // Writes one batch on the calling thread, and leaves the rest to the executor.
   void write_queued_messages();
+  // The same if the next message is small. Otherwise it leaves everything to the executor.
+  void write_or_schedule_messages();
   // Writes a keepalive unless a message was queued since the previous call.
   void write_keepalive_if_idle();
 

@@ -95,6 +95,10 @@ void ServiceRuntime::run_serialized(absl::FunctionRef<void()> function) {
   loop_.run_serialized(function);
 }
 
+void ServiceRuntime::start_polling(Duration duration) {
+  get_context().poll_until(std::chrono::steady_clock::now() + duration);
+}
+
 TimePoint ServiceRuntime::get_time() const { return get_boot_time(); }
 
 int64_t ServiceRuntime::get_wall_time_ns() const {

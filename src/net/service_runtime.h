@@ -30,6 +30,9 @@ class ServiceRuntime final : public ThreadedRuntime {
   [[nodiscard]] IoThreads& get_context() { return loop_.get_context(); }
 
   void run_serialized(absl::FunctionRef<void()> function) override;
+  void run_after_unlock(Task action) override { loop_.run_after_unlock(std::move(action)); }
+  void start_polling(Duration duration) override;
+  [[nodiscard]] bool is_polling() override { return get_context().is_polling(); }
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] int64_t get_wall_time_ns() const override;
   uint64_t generate_random_number() override { return random_generator_(); }

@@ -18,6 +18,15 @@ class ThreadedRuntime : public Runtime {
   // Thread-safe. Inside a task of this runtime it only calls `function`. It still works after
   // NetworkNode::stop.
   virtual void run_serialized(absl::FunctionRef<void()> function) = 0;
+
+  // Runs `action` on the calling thread once that has released the mutex, so that a system call in
+  // it delays no other thread. Must be called from a task. `action` may not use the runtime.
+  virtual void run_after_unlock(Task action) = 0;
+
+  // Announces a message within `duration`. If the runtime's thread is awake, it polls that long
+  // instead of sleeping. Both methods are thread-safe.
+  virtual void start_polling(Duration duration) = 0;
+  [[nodiscard]] virtual bool is_polling() = 0;
 };
 
 }  // namespace epochfs

@@ -61,6 +61,28 @@ TEST_F(RuntimeTest, FunctionsTasksTimersAndCompletionsAreSerialized) {
   EXPECT_EQ(events.wait_for_value(), 32'000);
 }
 
+TEST_F(RuntimeTest, TimersRunWhileAnotherThreadRetakesTheMutexInALoop) {
+  std::atomic<bool> has_expired = false;
+  runtime.run_serialized([&] { runtime.start_timer(1ms, [&] { has_expired = true; }); });
+  int call_count = 0;
+  for (; !has_expired && call_count < 2000; ++call_count) {
+    runtime.run_serialized([] { std::this_thread::sleep_for(5ms); });
+  }
+  EXPECT_TRUE(has_expired) << "call_count=" << call_count;
+}
+
+TEST_F(RuntimeTest, PollingEndsByItselfAndRunsTimersMeanwhile) {
+  runtime.run_serialized([&] {
+    runtime.start_timer(1ms, [&] {
+      runtime.start_polling(20ms);
+      runtime.start_timer(1ms, [&] { events.push_value(1); });
+      runtime.start_timer(30ms, [&] { events.push_value(runtime.is_polling() ? 0 : 2); });
+    });
+  });
+  EXPECT_EQ(events.wait_for_value(), 1);
+  EXPECT_EQ(events.wait_for_value(), 2);
+}
+
 TEST_F(RuntimeTest, TimersExpireInDeadlineOrderUnlessCancelled) {
   runtime.run_serialized([&] {
     runtime.start_timer(Duration::max(), [&] { events.push_value(-1); });
