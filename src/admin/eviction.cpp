@@ -1,5 +1,7 @@
 #include "admin/eviction.h"
 
+#include <deque>
+#include <string>
 #include <thread>
 #include <utility>
 
@@ -53,8 +55,8 @@ Result<proto::SessionState> evict_session(AdminConnection& connection, SessionId
 
 Result<EvictedEpochs> read_evicted_epochs(AdminConnection& connection,
                                           const proto::SessionState& state) {
+  std::deque<std::string> change_sets;
   ChangeSetFolder folder;
-  uint64_t epoch_count = 0;
   proto::EvictionRequest request;
   request.set_read_after_sequence(state.committed_sequence());
   while (true) {
@@ -62,7 +64,8 @@ Result<EvictedEpochs> read_evicted_epochs(AdminConnection& connection,
                      send_request(connection, state.session_id(), request));
     const proto::EdgeRecoverReply& reply = message.edge_recover_reply();
     if (reply.epochs().empty()) {
-      return EvictedEpochs{std::move(folder).take_result(), epoch_count, reply.is_complete()};
+      return EvictedEpochs{std::move(folder).take_result(), change_sets.size(),
+                           reply.is_complete()};
     }
     for (const proto::EdgeEpoch& epoch : reply.epochs()) {
       proto::ChangeSet change_set;
@@ -74,8 +77,7 @@ Result<EvictedEpochs> read_evicted_epochs(AdminConnection& connection,
                           request.read_after_sequence());
       }
       request.set_read_after_sequence(change_set.last_sequence());
-      folder.append_change_set(std::move(change_set));
-      ++epoch_count;
+      folder.append_change_set(change_sets.emplace_back(epoch.change_set()));
     }
   }
 }

@@ -39,7 +39,7 @@ struct ClientOptions {
   // How long epochs wait to be folded if nothing needs them in the datacenter.
   Duration fold_duration = std::chrono::seconds(5);
   // An epoch is sealed at this size, if no save, recall or timeout seals it earlier.
-  uint64_t epoch_bytes = 4 * kMiB;
+  uint64_t epoch_bytes = kMiB;
   // Or at this length, which batches prefer too. A shard applies a batch in one task and
   // replicates it as one entry, which delays the requests of other sessions.
   uint64_t epoch_mutation_count = 4096;

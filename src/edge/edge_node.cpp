@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -20,7 +21,7 @@ namespace {
 class EdgeService final : public EdgeNode {
  public:
   EdgeService(Runtime& runtime, AppendLog& log, EdgeNodeOptions options)
-      : store_(log, std::move(options)) {
+      : runtime_(runtime), store_(log, std::move(options)) {
     runtime.set_accept_handler(lifetime_.guard_callback(
         [this](std::unique_ptr<Connection> connection) { add_peer(std::move(connection)); }));
   }
@@ -31,6 +32,8 @@ class EdgeService final : public EdgeNode {
   struct Peer {
     std::unique_ptr<Connection> connection;
     SessionLog* attached_log = nullptr;
+    // The latest request that the scheduled progress report answers.
+    std::optional<uint64_t> unanswered_request_id;
     Lifetime lifetime;
   };
 
@@ -91,11 +94,11 @@ class EdgeService final : public EdgeNode {
     switch (message.body_case()) {
       case proto::Message::kEdgeAttach:
         RETURN_IF_ERROR(attach_session(peer, message.edge_attach()));
-        send_progress_when_durable(peer, message.request_id());
+        schedule_progress(peer, message.request_id());
         return {};
       case proto::Message::kEdgeAppend:
         RETURN_IF_ERROR(append_epochs(peer, *message.mutable_edge_append()));
-        send_progress_when_durable(peer, message.request_id());
+        schedule_progress(peer, message.request_id());
         return {};
       case proto::Message::kEdgeRecoverRequest:
         recover_session(peer, message.request_id(), message.edge_recover_request());
@@ -175,6 +178,15 @@ class EdgeService final : public EdgeNode {
     return {};
   }
 
+  // The requests that arrive together share one answer.
+  void schedule_progress(Peer& peer, uint64_t request_id) {
+    if (!std::exchange(peer.unanswered_request_id, request_id)) {
+      runtime_.post_task(peer.lifetime.guard_callback([this, &peer] {
+        send_progress_when_durable(peer, *std::exchange(peer.unanswered_request_id, std::nullopt));
+      }));
+    }
+  }
+
   void send_progress_when_durable(Peer& peer, uint64_t request_id) {
     SessionLog& log = *peer.attached_log;
     const Sequence end_sequence = log.get_end_sequence();
@@ -231,6 +243,7 @@ class EdgeService final : public EdgeNode {
     }
   }
 
+  Runtime& runtime_;
   EpochStore store_;
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 0;

@@ -1,164 +1,145 @@
 #include "model/fold.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
-#include <iterator>
-#include <string>
+#include <optional>
+#include <span>
 #include <utility>
 
 #include "base/check.h"
-#include "model/block_set.h"
-#include "model/limits.h"
+#include "model/change_set_writer.h"
+#include "model/object_log.h"
 
 namespace epochfs {
+namespace {
 
-// The net effect of the changes to one object.
-class ChangeSetFolder::ObjectLog {
- public:
-  explicit ObjectLog(const proto::ObjectChange& first_change) {
-    net_change_.set_inode_id(first_change.inode_id());
-    if (first_change.has_expected_version()) {
-      *net_change_.mutable_expected_version() = first_change.expected_version();
-    }
-  }
+using google::protobuf::internal::WireFormatLite;
 
-  void append_change(proto::ObjectChange& change) {
-    if (change.has_access()) {
-      net_change_.set_allocated_access(change.release_access());
-    }
-    net_change_.set_allocated_status(change.release_status());
-    net_change_.set_is_unreferenced(change.is_unreferenced());
-    for (proto::EntryChange& entry : *change.mutable_entries()) {
-      append_entry_change(entry);
-    }
-    if (change.has_truncation_offset()) {
-      append_truncation(change.truncation_offset());
-    }
-    for (int index = 0; index < get_run_count(change.punched_blocks()); ++index) {
-      append_punch(get_run(change.punched_blocks(), index));
-    }
-    for (proto::DataWrite& write : *change.mutable_writes()) {
-      append_write(write.offset(), std::move(*write.mutable_data()));
-    }
-  }
+// Covers the sequences and charges of a change set, or the framing of one object.
+constexpr uint64_t kFramingBytes = 256;
+constexpr uint64_t kObjectFramingBytes = 4;
 
-  [[nodiscard]] bool is_cancelled() const { return epochfs::is_cancelled(net_change_); }
-
-  proto::ObjectChange take_net_change() {
-    for (auto& [name, entry] : entries_) {
-      *net_change_.add_entries() = std::move(entry);
+// Calls `on_number(field_number, uint64_t)` and `on_bytes(field_number, std::string_view)` for the
+// varint and length-delimited fields of `message`, which must be well-formed.
+void visit_fields(std::string_view message, const auto& on_number, const auto& on_bytes) {
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
+                                               static_cast<int>(message.size()));
+  while (const uint32_t tag = input.ReadTag()) {
+    const int field_number = WireFormatLite::GetTagFieldNumber(tag);
+    const WireFormatLite::WireType type = WireFormatLite::GetTagWireType(tag);
+    if (type != WireFormatLite::WIRETYPE_VARINT &&
+        type != WireFormatLite::WIRETYPE_LENGTH_DELIMITED) {
+      CHECK(WireFormatLite::SkipField(&input, tag));
+      continue;
     }
-    for (auto& [offset, data] : writes_) {
-      proto::DataWrite& write = *net_change_.add_writes();
-      write.set_offset(offset);
-      write.set_data(std::move(data));
-    }
-    return std::move(net_change_);
-  }
-
- private:
-  void append_entry_change(proto::EntryChange& change) {
-    const auto [entry, is_first] = entries_.try_emplace(change.name());
-    if (!is_first) {
-      change.set_expected_child_id(entry->second.expected_child_id());
-    }
-    if (change.child_id() == change.expected_child_id()) {
-      entries_.erase(entry);
+    uint64_t value = 0;
+    CHECK(input.ReadVarint64(&value));
+    if (type == WireFormatLite::WIRETYPE_VARINT) {
+      on_number(field_number, value);
     } else {
-      entry->second = std::move(change);
+      on_bytes(field_number, message.substr(input.CurrentPosition(), value));
+      CHECK(input.Skip(static_cast<int>(value)));
     }
   }
+}
 
-  void append_truncation(uint64_t offset) {
-    if (net_change_.has_expected_version()) {
-      net_change_.set_truncation_offset(net_change_.has_truncation_offset()
-                                            ? std::min(offset, net_change_.truncation_offset())
-                                            : offset);
-    }
-    writes_.erase(writes_.lower_bound(offset), writes_.end());
-    if (!writes_.empty()) {
-      auto& [last_offset, last_data] = *writes_.rbegin();
-      last_data.resize(std::min<uint64_t>(last_data.size(), offset - last_offset));
-    }
-  }
+template <typename Message>
+Message parse_message(std::string_view bytes) {
+  Message message;
+  CHECK(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  return message;
+}
 
-  void append_punch(const BlockRun& run) {
-    if (net_change_.has_expected_version()) {
-      insert_blocks(*net_change_.mutable_punched_blocks(), run);
-    }
-    for (auto write = writes_.lower_bound(run.begin * kBlockBytes);
-         write != writes_.end() && write->first / kBlockBytes < run.end;) {
-      write = writes_.erase(write);
-    }
-  }
-
-  // Merges `data` with the earlier writes in its block that it overlaps or adjoins.
-  void append_write(uint64_t offset, std::string data) {
-    const uint64_t block_begin = offset - (offset % kBlockBytes);
-    const uint64_t end = offset + data.size();
-    auto next = writes_.lower_bound(offset);
-    while (next != writes_.end() && next->first <= end && next->first < block_begin + kBlockBytes) {
-      if (next->first + next->second.size() > end) {
-        data.append(next->second, end - next->first);
-      }
-      next = writes_.erase(next);
-    }
-    if (next != writes_.begin()) {
-      auto& [previous_offset, previous_data] = *std::prev(next);
-      if (previous_offset >= block_begin && previous_offset + previous_data.size() >= offset) {
-        previous_data.replace(offset - previous_offset, data.size(), data);
-        return;
-      }
-    }
-    writes_.emplace_hint(next, offset, std::move(data));
-  }
-
-  proto::ObjectChange net_change_;  // Without entries and writes.
-  absl::btree_map<std::string, proto::EntryChange> entries_;
-  absl::btree_map<uint64_t, std::string> writes_;  // By offset.
-};
-
-ChangeSetFolder::ChangeSetFolder() = default;
-ChangeSetFolder::~ChangeSetFolder() = default;
-
-void ChangeSetFolder::append_change_set(proto::ChangeSet change_set) {
-  if (first_sequence_ == 0) {
-    first_sequence_ = change_set.first_sequence();
-  } else {
-    CHECK(change_set.first_sequence() == last_sequence_ + 1);
-  }
-  last_sequence_ = change_set.last_sequence();
-  for (proto::ObjectChange& change : *change_set.mutable_objects()) {
-    std::unique_ptr<ObjectLog>& log = logs_[change.inode_id()];
+proto::ObjectChange fold_changes(const auto& changes) {
+  std::optional<ObjectLog> log;
+  for (const auto& serialized : changes) {
+    auto change = parse_message<proto::ObjectChange>(serialized.bytes);
     if (!log) {
-      log = std::make_unique<ObjectLog>(change);
+      log.emplace(change);
     }
     log->append_change(change);
-    if (log->is_cancelled()) {
-      logs_.erase(change.inode_id());
+  }
+  return log->take_net_change();
+}
+
+}  // namespace
+
+ChangeSetFolder::SerializedChange ChangeSetFolder::index_change(std::string_view bytes) {
+  SerializedChange change{.bytes = bytes};
+  visit_fields(
+      bytes,
+      [&](int field_number, uint64_t value) {
+        if (field_number == proto::ObjectChange::kInodeIdFieldNumber) {
+          change.inode_id = value;
+        } else if (field_number == proto::ObjectChange::kIsUnreferencedFieldNumber) {
+          change.is_unreferenced = value != 0;
+        }
+      },
+      [&](int field_number, std::string_view) {
+        if (field_number == proto::ObjectChange::kExpectedVersionFieldNumber) {
+          change.is_creation = false;
+        }
+      });
+  return change;
+}
+
+void ChangeSetFolder::append_change_set(std::string_view change_set) {
+  Sequence first_sequence = 0;
+  const Sequence previous_sequence = std::exchange(last_sequence_, 0);
+  visit_fields(
+      change_set,
+      [&](int field_number, uint64_t value) {
+        if (field_number == proto::ChangeSet::kFirstSequenceFieldNumber) {
+          first_sequence = value;
+        } else if (field_number == proto::ChangeSet::kLastSequenceFieldNumber) {
+          last_sequence_ = value;
+        }
+      },
+      [&](int field_number, std::string_view bytes) {
+        if (field_number == proto::ChangeSet::kObjectsFieldNumber) {
+          changes_.push_back(index_change(bytes));
+        } else if (field_number == proto::ChangeSet::kChargesFieldNumber) {
+          const auto charge = parse_message<proto::SpaceCharge>(bytes);
+          charges_[charge.shard_id()] += decode_space(charge.space());
+        }
+      });
+  if (first_sequence_ == 0) {
+    first_sequence_ = first_sequence;
+  } else {
+    CHECK(first_sequence == previous_sequence + 1);
+  }
+}
+
+std::string ChangeSetFolder::take_serialized_result() && {
+  std::ranges::stable_sort(changes_, {}, &SerializedChange::inode_id);
+  std::vector<std::span<const SerializedChange>> logs;
+  uint64_t max_bytes = kFramingBytes;
+  for (auto first = changes_.begin(); first != changes_.end();) {
+    const auto end = std::find_if(first, changes_.end(), [&](const SerializedChange& change) {
+      return change.inode_id != first->inode_id;
+    });
+    const std::span log(std::exchange(first, end), end);
+    if (!log.front().is_creation || !log.back().is_unreferenced) {
+      for (const SerializedChange& change : logs.emplace_back(log)) {
+        max_bytes += kObjectFramingBytes + change.bytes.size();
+      }
     }
   }
-  for (const proto::SpaceCharge& charge : change_set.charges()) {
-    charges_[charge.shard_id()] += decode_space(charge.space());
+  ChangeSetWriter writer(first_sequence_, last_sequence_, max_bytes);
+  for (const std::span<const SerializedChange> log : logs) {
+    if (log.size() == 1) {
+      writer.append_serialized_object(log.front().bytes);
+    } else {
+      writer.append_object(fold_changes(log));
+    }
   }
+  return std::move(writer).take_result(charges_);
 }
 
 proto::ChangeSet ChangeSetFolder::take_result() && {
-  proto::ChangeSet result;
-  result.set_first_sequence(first_sequence_);
-  result.set_last_sequence(last_sequence_);
-  for (auto& [inode_id, log] : logs_) {
-    *result.add_objects() = log->take_net_change();
-  }
-  add_charges(charges_, result);
-  return result;
-}
-
-void add_charges(const absl::btree_map<ShardId, Space>& charges, proto::ChangeSet& change_set) {
-  for (const auto& [shard_id, space] : charges) {
-    proto::SpaceCharge& charge = *change_set.add_charges();
-    charge.set_shard_id(shard_id);
-    *charge.mutable_space() = encode_space(space);
-  }
+  return parse_message<proto::ChangeSet>(std::move(*this).take_serialized_result());
 }
 
 }  // namespace epochfs

@@ -3,7 +3,9 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
-#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
 
 #include "model/identifiers.h"
 #include "model/space.h"
@@ -13,29 +15,30 @@ namespace epochfs {
 
 // Reduces consecutive change sets of one session to their net effect. Applying the result gives the
 // same state as applying them one by one.
+//
+// It parses only the objects that change repeatedly and survive. Most are copied or dropped.
 class ChangeSetFolder {
  public:
-  ChangeSetFolder();
-  ~ChangeSetFolder();
-
-  // `change_set` must be valid, and must start right after the previous one.
-  void append_change_set(proto::ChangeSet change_set);
+  // `change_set` must parse as a proto::ChangeSet, start right after the previous one, and outlive
+  // this object.
+  void append_change_set(std::string_view change_set);
+  [[nodiscard]] std::string take_serialized_result() &&;
   [[nodiscard]] proto::ChangeSet take_result() &&;
 
  private:
-  class ObjectLog;
+  struct SerializedChange {
+    InodeId inode_id = 0;
+    std::string_view bytes;
+    bool is_creation = true;
+    bool is_unreferenced = false;
+  };
+
+  [[nodiscard]] static SerializedChange index_change(std::string_view bytes);
 
   Sequence first_sequence_ = 0;
   Sequence last_sequence_ = 0;
-  absl::btree_map<InodeId, std::unique_ptr<ObjectLog>> logs_;
+  std::vector<SerializedChange> changes_;  // Oldest first.
   absl::btree_map<ShardId, Space> charges_;
 };
-
-// Whether `change` both creates and destroys its object, which no other session can have seen.
-[[nodiscard]] inline bool is_cancelled(const proto::ObjectChange& change) {
-  return change.is_unreferenced() && !change.has_expected_version();
-}
-
-void add_charges(const absl::btree_map<ShardId, Space>& charges, proto::ChangeSet& change_set);
 
 }  // namespace epochfs

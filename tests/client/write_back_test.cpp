@@ -38,6 +38,59 @@ TEST(WriteBack, EdgesSaveWithoutTheDatacenter) {
   EXPECT_LT(status.committed_sequence, status.saved_sequence);
 }
 
+TEST(WriteBack, EdgesSaveWhicheverOfThemIsPaused) {
+  for (const uint32_t edge_index : {0U, 1U, 2U}) {
+    SimulatedCluster cluster;
+    TestClient& writer = add_writer(cluster, "/d");
+    cluster.cut_site(0);
+    cluster.get_edge(0, edge_index).pause_host();
+    writer.set_timeout(50ms);  // Less than the idle timeout that would disconnect the edge.
+    for (const char* path : {"/d/a", "/d/b"}) {
+      ASSERT_OK(writer.create_file(path, "saved"));
+      ASSERT_OK(writer.save_mutations());
+    }
+  }
+}
+
+TEST(WriteBack, ASavedEpochReachesEveryEdge) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  ASSERT_OK(writer.create_file("/d/a", make_content(10 * kKiB)));
+  ASSERT_OK(writer.save_mutations());
+  cluster.run_for(50ms);
+  for (const uint32_t edge_index : {0U, 1U, 2U}) {
+    EXPECT_GT(cluster.get_edge(0, edge_index).get_edge_node().get_stored_bytes(), 10 * kKiB);
+  }
+}
+
+TEST(WriteBack, AFileThatEndsInTheEpochOfItsCreationLeavesTheCacheAtOnce) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  const uint64_t initial_count = writer.get_status().cached_object_count;
+  ASSERT_OK(writer.create_file("/d/temporary", "content"));
+  ASSERT_OK(writer.unlink_file("/d/temporary"));
+  EXPECT_EQ(writer.get_status().cached_object_count, initial_count);
+  ASSERT_OK(writer.flush_mutations());
+  EXPECT_THAT(cluster.add_client().list_directory("/d").value(), testing::IsEmpty());
+}
+
+TEST(WriteBack, FilesWithOverlappingShortLivesMostlyCancel) {
+  constexpr int kFileCount = 2000;
+  constexpr int kRetainedCount = 100;
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d", {.client = {.epoch_mutation_count = 64}});
+  const uint64_t initial_bytes = writer.get_status().wan_sent_bytes;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(writer.create_file(fmt::format("/d/{}", index), make_content(kKiB, index)));
+    if (index >= kRetainedCount) {
+      ASSERT_OK(writer.unlink_file(fmt::format("/d/{}", index - kRetainedCount)));
+    }
+  }
+  ASSERT_OK(writer.flush_mutations());
+  EXPECT_LT(writer.get_status().wan_sent_bytes - initial_bytes, kFileCount * kKiB / 4);
+  EXPECT_EQ(cluster.add_client().list_directory("/d")->size(), kRetainedCount);
+}
+
 TEST(WriteBack, SavesGoToTheDatacenterWhenAMajorityOfEdgesIsDown) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d");

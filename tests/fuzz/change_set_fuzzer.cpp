@@ -87,11 +87,12 @@ void check_mutated_batch(FuzzedDataProvider& provider) {
   while (provider.remaining_bytes() > 0) {
     mutate_field(provider, mutated);
   }
-  Result<proto::ChangeSet> batch = parse_batch(mutated.SerializeAsString());
+  const std::string serialized = mutated.SerializeAsString();
+  Result<proto::ChangeSet> batch = parse_batch(serialized);
   if (batch && is_folded) {
     // Recovery folds epochs before they are validated.
     ChangeSetFolder folder;
-    folder.append_change_set(*std::move(batch));
+    folder.append_change_set(serialized);
     batch = std::move(folder).take_result();
   }
   const Result<BatchParts> parts = std::move(batch).and_then(

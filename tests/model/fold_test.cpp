@@ -4,11 +4,13 @@
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "model/change_set_writer.h"
 #include "model/limits.h"
 
 namespace epochfs {
@@ -117,11 +119,12 @@ RC_GTEST_PROP(ChangeSetFolder, FoldedReplayEqualsUnfoldedReplay, ()) {
   State folded_state;
   Sequence sequence = 0;
   for (int batch_index = 0; batch_index < 4; ++batch_index) {
+    std::deque<std::string> epochs;
     ChangeSetFolder folder;
     for (uint64_t epoch_count = 1 + draw_number(40); epoch_count > 0; --epoch_count) {
-      proto::ChangeSet epoch = make_random_epoch(unfolded_state, ++sequence);
+      const proto::ChangeSet epoch = make_random_epoch(unfolded_state, ++sequence);
       apply_change_set(epoch, unfolded_state);
-      folder.append_change_set(std::move(epoch));
+      folder.append_change_set(epochs.emplace_back(epoch.SerializeAsString()));
     }
     const proto::ChangeSet batch = std::move(folder).take_result();
     RC_ASSERT(batch.last_sequence() == sequence);
@@ -131,6 +134,7 @@ RC_GTEST_PROP(ChangeSetFolder, FoldedReplayEqualsUnfoldedReplay, ()) {
 }
 
 TEST(ChangeSetFolder, CreationAndDestructionCancelButKeepTheirCharge) {
+  std::deque<std::string> epochs;
   ChangeSetFolder folder;
   for (const Sequence sequence : {1U, 2U}) {
     proto::ChangeSet epoch;
@@ -144,12 +148,31 @@ TEST(ChangeSetFolder, CreationAndDestructionCancelButKeepTheirCharge) {
       change.set_is_unreferenced(true);
     }
     epoch.add_charges()->mutable_space()->set_bytes(100);
-    folder.append_change_set(epoch);
+    folder.append_change_set(epochs.emplace_back(epoch.SerializeAsString()));
   }
   const proto::ChangeSet batch = std::move(folder).take_result();
   EXPECT_EQ(batch.objects_size(), 0);
   ASSERT_EQ(batch.charges_size(), 1);
   EXPECT_EQ(batch.charges(0).space().bytes(), 200);
+}
+
+// Recovery folds epochs that any client may have encoded.
+TEST(ChangeSetFolder, ReadsUnknownAndRepeatedFieldsAsTheParserDoes) {
+  proto::ObjectChange change;
+  change.set_inode_id(3);
+  change.set_is_unreferenced(true);
+  // inode_id=7 and is_unreferenced=false, then a group and a fixed32 under known field numbers.
+  const std::string overrides("\x08\x07\x40\x00\x13\x08\x01\x14\x0d\x01\x02\x03\x04", 13);
+  ChangeSetWriter writer(1, 1, 0);
+  writer.append_serialized_object(change.SerializeAsString() + overrides);
+  const std::string epoch = std::move(writer).take_result({});
+
+  ChangeSetFolder folder;
+  folder.append_change_set(epoch);
+  const proto::ChangeSet batch = std::move(folder).take_result();
+  ASSERT_EQ(batch.objects_size(), 1);
+  EXPECT_EQ(batch.objects(0).inode_id(), 7);
+  EXPECT_FALSE(batch.objects(0).is_unreferenced());
 }
 
 }  // namespace

@@ -11,15 +11,20 @@
 
 namespace epochfs {
 
-// What the open epoch has changed in one object. The new values are in the cache.
+struct PendingEntryChange {
+  InodeId expected_child_id = 0;
+  EntryTarget target;  // Has another child.
+};
+
+// What the open epoch has changed in one object. Its new attributes and data are in the cache.
 struct PendingChange {
-  Inode* inode = nullptr;
+  Inode* inode = nullptr;  // Null if the epoch both created and destroyed it.
   bool is_creation = false;
   bool is_access_changed = false;
   uint64_t counted_access_bytes = 0;  // Included in the size of the epoch.
   SessionId expected_session_id = 0;
   Sequence expected_sequence = 0;
-  absl::btree_map<std::string, InodeId> expected_child_ids;  // By changed name.
+  absl::btree_map<std::string, PendingEntryChange> entries;  // By name.
   std::optional<uint64_t> truncation_offset;
   BlockSet punched_blocks;
   absl::btree_map<uint64_t, ByteRange> written_ranges;  // By block index, relative to the block.

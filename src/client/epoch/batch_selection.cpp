@@ -4,6 +4,33 @@
 #include <iterator>
 
 namespace epochfs {
+namespace {
+
+// Batches commit whole and in order, so large ones leave the link or the shard idle in turn.
+constexpr uint64_t kPreferredBatchBytes = 2 * kMiB;
+// A longer batch is worth its longer task if folding halves it, to at most this many objects.
+constexpr int64_t kMaxFoldedObjectCount = 32768;
+
+// Returns the length of the longest such batch from `first` up to `end`, or 0.
+std::ptrdiff_t find_well_folding_length(const Backlog::Epochs::const_iterator& first,
+                                        const Backlog::Epochs::const_iterator& end) {
+  std::ptrdiff_t length = 0;
+  int64_t unfolded_count = 0;
+  int64_t folded_count = 0;
+  for (auto epoch = first; epoch != end && folded_count <= kMaxFoldedObjectCount; ++epoch) {
+    unfolded_count += epoch->object_count;
+    folded_count += epoch->object_count;
+    if (epoch->first_cancelled_sequence >= first->first_sequence) {
+      folded_count -= 2 * int64_t{epoch->cancelled_object_count};  // Creation and destruction.
+    }
+    if (2 * folded_count <= unfolded_count) {
+      length = epoch - first + 1;
+    }
+  }
+  return length;
+}
+
+}  // namespace
 
 size_t select_batch_length(const Backlog::Epochs& epochs,
                            const Backlog::Epochs::const_iterator& first,
@@ -18,9 +45,13 @@ size_t select_batch_length(const Backlog::Epochs& epochs,
   const auto mutation_end = std::ranges::lower_bound(
       first + 1, epochs.end(), first->first_sequence + preferred_mutation_count, {},
       &SealedEpoch::last_sequence);
-  const std::ptrdiff_t preferred_length = std::min(
-      {last_due - first + 1, count_epochs_within(max_batch_bytes / 4), mutation_end - first});
   const std::ptrdiff_t max_length = count_epochs_within(max_batch_bytes);
+  const std::ptrdiff_t due_length = std::min(last_due - first + 1, max_length);
+  const std::ptrdiff_t preferred_length =
+      std::max(std::min({due_length,
+                         count_epochs_within(std::min(kPreferredBatchBytes, max_batch_bytes / 4)),
+                         mutation_end - first}),
+               find_well_folding_length(first, first + due_length));
 
   // From the newest epoch backwards: the nearest clean cut at or below the preferred length wins,
   // then the nearest above it.

@@ -10,7 +10,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/check.h"
 #include "model/fold.h"
 
 namespace epochfs {
@@ -66,9 +65,7 @@ proto::ChangeSet fold_epochs(const Backlog::Epochs::const_iterator& first,
                              const Backlog::Epochs::const_iterator& end) {
   ChangeSetFolder folder;
   for (auto epoch = first; epoch != end; ++epoch) {
-    proto::ChangeSet change_set;
-    CHECK(change_set.ParseFromString(*epoch->change_set));
-    folder.append_change_set(std::move(change_set));
+    folder.append_change_set(*epoch->change_set);
   }
   return std::move(folder).take_result();
 }

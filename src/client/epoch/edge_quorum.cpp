@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/probe.h"
@@ -16,6 +17,8 @@ namespace {
 // While the session is attached, its recovery waits for the edges, so it leaves dead ones soon.
 constexpr Duration kDetachDelay = std::chrono::milliseconds(500);
 constexpr Duration kAttachRetryDelay = std::chrono::milliseconds(200);
+// Also the most that a stalled edge delays a save.
+constexpr Duration kMinorityDelay = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -24,7 +27,8 @@ EdgeQuorum::EdgeQuorum(SessionContext& context, const Backlog& backlog,
     : context_(context),
       backlog_(backlog),
       handlers_(std::move(handlers)),
-      detach_timer_(context.runtime) {
+      detach_timer_(context.runtime),
+      minority_timer_(context.runtime) {
   site_addresses_ = addresses;
   connect_to_edges();
 }
@@ -45,9 +49,21 @@ void EdgeQuorum::connect_to_edges() {
   }
 }
 
-void EdgeQuorum::send_epochs() {
+void EdgeQuorum::send_epochs() { send_epochs_to_first(streams_.size()); }
+
+void EdgeQuorum::send_epochs_to_majority() {
+  // An edge keeps its rank until another one overtakes it.
+  std::ranges::stable_sort(streams_, std::greater(),
+                           [](const auto& stream) { return stream->get_durable_sequence(); });
+  send_epochs_to_first((streams_.size() / 2) + 1);
+  if (!minority_timer_.is_pending()) {
+    minority_timer_.start_once(kMinorityDelay, [this] { send_epochs(); });
+  }
+}
+
+void EdgeQuorum::send_epochs_to_first(size_t edge_count) {
   EdgeStream::SharedAppend shared_append;
-  for (const auto& stream : streams_) {
+  for (const auto& stream : std::span(streams_).first(edge_count)) {
     stream->send_epochs(shared_append);
   }
   update_attachment();

@@ -29,6 +29,9 @@ class EdgeQuorum {
 
   // Call it when the backlog has changed.
   void send_epochs();
+  // The same, but only a majority gets the epochs at once. The other edges get them a few
+  // milliseconds later, together with those sealed meanwhile.
+  void send_epochs_to_majority();
 
   // Whether the edges can save new epochs now.
   [[nodiscard]] bool is_available() const { return is_attached() && has_majority(); }
@@ -51,6 +54,7 @@ class EdgeQuorum {
   [[nodiscard]] bool has_majority() const {
     return get_connected_edge_count() > streams_.size() / 2;
   }
+  void send_epochs_to_first(size_t edge_count);
   void update_attachment();
   void start_draining();
   void connect_to_edges();
@@ -68,6 +72,7 @@ class EdgeQuorum {
   uint64_t change_number_ = 0;
   Timer retry_timer_{context_.runtime};
   Timer detach_timer_;
+  Timer minority_timer_;
 };
 
 }  // namespace epochfs

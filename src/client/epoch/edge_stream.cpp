@@ -40,13 +40,18 @@ void EdgeStream::connect_to_edge() {
 }
 
 void EdgeStream::send_epochs(SharedAppend& shared_append) {
+  released_sequence_ = backlog_.get_sealed_sequence();
+  send_released_epochs(shared_append);
+}
+
+void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
   if (!durable_sequence_) {
     return;
   }
   const Sequence committed_sequence = backlog_.get_committed_sequence();
   const uint64_t window_bytes = std::min(kWindowBytes, context_.get_backlog_limit_bytes() / 4);
   sent_sequence_ = std::max(sent_sequence_, committed_sequence);
-  while (sent_sequence_ < backlog_.get_sealed_sequence() && unacknowledged_bytes_ <= window_bytes) {
+  while (sent_sequence_ < released_sequence_ && unacknowledged_bytes_ <= window_bytes) {
     if (!shared_append || shared_append->edge_append().committed_sequence() != committed_sequence ||
         shared_append->edge_append().epochs(0).first_sequence() != sent_sequence_ + 1) {
       shared_append = build_append();
@@ -100,7 +105,7 @@ void EdgeStream::receive_message(const proto::Message& message) {
     unacknowledged_bytes_ -= appends_.front().size_bytes;
   }
   SharedAppend shared_append;
-  send_epochs(shared_append);
+  send_released_epochs(shared_append);
   on_change_();
 }
 

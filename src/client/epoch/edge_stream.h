@@ -21,7 +21,8 @@ class EdgeStream {
   // `on_change` runs when the result of get_durable_sequence changes.
   EdgeStream(SessionContext& context, const Backlog& backlog, std::string address, Task on_change);
 
-  // Sends new epochs and a new committed watermark, within the flow control window.
+  // Sends the epochs that are sealed now and a new committed watermark, as the flow control window
+  // permits.
   void send_epochs(SharedAppend& shared_append);
 
   // Absent unless the edge has answered on the current connection.
@@ -34,6 +35,7 @@ class EdgeStream {
   };
 
   void connect_to_edge();
+  void send_released_epochs(SharedAppend& shared_append);
   void receive_message(const proto::Message& message);
   void handle_failure(const std::string& error);
   [[nodiscard]] SharedAppend build_append() const;
@@ -44,6 +46,7 @@ class EdgeStream {
   Task on_change_;
   std::unique_ptr<Connection> connection_;
   std::optional<Sequence> durable_sequence_;
+  Sequence released_sequence_ = 0;  // Later epochs wait for send_epochs.
   Sequence sent_sequence_ = 0;
   Sequence sent_committed_sequence_ = 0;
   std::deque<Append> appends_;  // Not acknowledged yet.

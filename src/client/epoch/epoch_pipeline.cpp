@@ -27,14 +27,7 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
                     {.on_committed = [this](Sequence sequence) { handle_commit(sequence); },
                      .on_rejected = std::move(on_rejected)}),
       edges_(context, backlog_, edge_addresses,
-             {.on_change =
-                  [this] {
-                    const Sequence previous_sequence = saved_sequence_;
-                    update_saved_sequence();
-                    if (saved_sequence_ > previous_sequence || !edges_.is_available()) {
-                      context_.retry_operations();
-                    }
-                  },
+             {.on_change = [this] { handle_edge_change(); },
               .on_flush_needed = [this](Sequence sequence) { request_flush(sequence); }}),
       seal_timer_(context.runtime),
       save_timer_(context.runtime) {}
@@ -70,6 +63,9 @@ OpenEpoch& EpochPipeline::begin_sequence(bool is_edge_backed) {
 }
 
 void EpochPipeline::end_mutation() {
+  if (const InodeId inode_id = open_epoch_.take_cancelled_id(); inode_id != 0) {
+    cache_.erase_if_destroyed(inode_id, get_accepted_sequence());
+  }
   if (open_epoch_.get_size_bytes() >=
           std::min(context_.options.epoch_bytes, context_.get_data_limit_bytes() / 4) ||
       get_accepted_sequence() - backlog_.get_sealed_sequence() >=
@@ -79,16 +75,15 @@ void EpochPipeline::end_mutation() {
 }
 
 void EpochPipeline::seal_epoch() {
-  if (open_epoch_.is_empty()) {
-    return;
+  if (!open_epoch_.is_empty()) {
+    append_open_epoch();
+    edges_.send_epochs();
   }
+}
+
+void EpochPipeline::append_open_epoch() {
   backlog_.append_epoch(open_epoch_.seal_epoch(blocks_, context_.runtime.get_time()));
-  edges_.send_epochs();
   const SealedEpoch& epoch = backlog_.get_epochs().back();
-  for (const InodeId inode_id : epoch.destroyed_inode_ids) {
-    cache_.visit_inodes(make_object_range(inode_id),
-                        [&](Inode& inode) { blocks_.reset_file(inode); });
-  }
   if (!epoch.is_edge_backed) {
     unbacked_sequences_.push_back(epoch.first_sequence);
     reintegrator_.request_flush(epoch.last_sequence);
@@ -105,13 +100,22 @@ bool EpochPipeline::request_save(Sequence sequence) {
     return request_flush(sequence);
   }
   if (sequence > backlog_.get_sealed_sequence()) {
-    seal_epoch();
+    append_open_epoch();
+    edges_.send_epochs_to_majority();
   }
   requested_save_sequence_ = std::max(requested_save_sequence_, sequence);
   if (!save_timer_.is_pending()) {
     start_save_timer();
   }
   return false;
+}
+
+void EpochPipeline::handle_edge_change() {
+  const Sequence previous_sequence = saved_sequence_;
+  update_saved_sequence();
+  if (saved_sequence_ > previous_sequence || !edges_.is_available()) {
+    context_.retry_operations();
+  }
 }
 
 void EpochPipeline::start_save_timer() {

@@ -51,6 +51,9 @@ class EpochPipeline {
 
  private:
   OpenEpoch& begin_sequence(bool is_edge_backed);
+  // Moves the open epoch, which is not empty, to the backlog without telling the edges.
+  void append_open_epoch();
+  void handle_edge_change();
   void handle_commit(Sequence sequence);
   void update_saved_sequence();
   void start_save_timer();

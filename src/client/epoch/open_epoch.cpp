@@ -5,55 +5,63 @@
 #include <utility>
 #include <vector>
 
-#include "model/fold.h"
+#include "model/change_set_writer.h"
 #include "model/limits.h"
 
 namespace epochfs {
 namespace {
 
+constexpr uint64_t kChangeSetBytes = 128;
 constexpr uint64_t kObjectChangeBytes = 96;
 constexpr uint64_t kEntryChangeBytes = 32;
 constexpr uint64_t kWriteBytes = 32;
 // Batches are cut so that objects with a shorter life are not sent.
 constexpr Duration kShortLifetime = std::chrono::milliseconds(1500);
 
-void encode_entries(const PendingChange& change, proto::ObjectChange& message) {
-  for (const auto& [name, expected_child_id] : change.expected_child_ids) {
-    const EntryTarget target = change.inode->get_entry(make_entry_name(name));
-    if (target.child_id != expected_child_id) {
-      proto::EntryChange& entry = *message.add_entries();
-      entry.set_name(name);
-      entry.set_expected_child_id(expected_child_id);
-      entry.set_child_id(target.child_id);
-      entry.set_child_type(target.child_type);
-    }
-  }
-}
-
-void encode_change(const PendingChange& change, const BlockCache& blocks,
-                   proto::ObjectChange& message) {
+// Fills in all but the attributes.
+void encode_contents(const PendingChange& change, const BlockCache& blocks,
+                     proto::ObjectChange& message) {
   const Inode& inode = *change.inode;
   message.set_inode_id(inode.inode_id);
   if (!change.is_creation) {
-    message.mutable_expected_version()->set_session_id(change.expected_session_id);
-    message.mutable_expected_version()->set_sequence(change.expected_sequence);
     if (change.truncation_offset) {
       message.set_truncation_offset(*change.truncation_offset);
     }
     *message.mutable_punched_blocks() = change.punched_blocks;
   }
-  if (change.is_access_changed) {
-    *message.mutable_access() = inode.access;
-  }
-  *message.mutable_status() = inode.status;
   message.set_is_unreferenced(inode.is_destroyed);
-  encode_entries(change, message);
+  for (const auto& [name, pending] : change.entries) {
+    proto::EntryChange& entry = *message.add_entries();
+    entry.set_name(name);
+    entry.set_expected_child_id(pending.expected_child_id);
+    entry.set_child_id(pending.target.child_id);
+    entry.set_child_type(pending.target.child_type);
+  }
   for (const auto& [block_index, range] : change.written_ranges) {
     proto::DataWrite& write = *message.add_writes();
     write.set_offset((block_index * kBlockBytes) + range.begin);
     write.mutable_data()->assign(
         blocks.get_data(inode, block_index).substr(range.begin, range.end - range.begin));
   }
+}
+
+// `message` is empty before and after. It borrows the attributes, which spares their copies.
+void write_change(const PendingChange& change, const BlockCache& blocks,
+                  proto::ObjectChange& message, ChangeSetWriter& writer) {
+  encode_contents(change, blocks, message);
+  proto::Version expected_version;
+  expected_version.set_session_id(change.expected_session_id);
+  expected_version.set_sequence(change.expected_sequence);
+  message.unsafe_arena_set_allocated_expected_version(change.is_creation ? nullptr
+                                                                         : &expected_version);
+  message.unsafe_arena_set_allocated_access(change.is_access_changed ? &change.inode->access
+                                                                     : nullptr);
+  message.unsafe_arena_set_allocated_status(&change.inode->status);
+  writer.append_object(message);
+  message.unsafe_arena_release_expected_version();
+  message.unsafe_arena_release_access();
+  message.unsafe_arena_release_status();
+  message.Clear();
 }
 
 }  // namespace
@@ -98,12 +106,18 @@ void OpenEpoch::record_access_change(Inode& inode) {
   }
 }
 
-void OpenEpoch::record_entry_change(Inode& directory, const EntryName& name) {
-  if (record_change(directory)
-          .expected_child_ids
-          .try_emplace(std::string(name.name), directory.get_entry(name).child_id)
-          .second) {
-    size_bytes_ += kEntryChangeBytes + name.name.size();
+void OpenEpoch::record_entry_change(Inode& directory, std::string_view name,
+                                    InodeId previous_child_id, const EntryTarget& target) {
+  auto& entries = record_change(directory).entries;
+  const auto [entry, is_first] = entries.try_emplace(absl::string_view(name.data(), name.size()),
+                                                     PendingEntryChange{previous_child_id});
+  if (is_first) {
+    size_bytes_ += kEntryChangeBytes + name.size();
+  }
+  entry->second.target = target;
+  if (target.child_id == entry->second.expected_child_id) {
+    size_bytes_ -= kEntryChangeBytes + name.size();
+    entries.erase(entry);
   }
 }
 
@@ -139,35 +153,44 @@ void OpenEpoch::record_write(Inode& inode, uint64_t block_index, ByteRange range
 }
 
 void OpenEpoch::record_destruction(Inode& inode, TimePoint now) {
-  record_change(inode);
+  PendingChange& change = record_change(inode);
   inode.is_destroyed = true;
+  if (change.is_creation) {
+    cancelled_id_ = inode.inode_id;
+    inode.pending_change = nullptr;
+    change = {};
+    return;
+  }
   epoch_.destroyed_inode_ids.push_back(inode.inode_id);
   if (inode.creation_sequence != 0 && now - inode.creation_time <= kShortLifetime) {
     epoch_.first_cancelled_sequence =
         std::min(epoch_.first_cancelled_sequence, inode.creation_sequence);
+    ++epoch_.cancelled_object_count;
   }
 }
 
-SealedEpoch OpenEpoch::seal_epoch(const BlockCache& blocks, TimePoint now) {
+SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, TimePoint now) {
   std::vector<std::pair<InodeId, const PendingChange*>> visible_changes;
   visible_changes.reserve(changes_.size());
   for (const PendingChange& change : changes_) {
-    change.inode->pending_change = nullptr;
-    if (!change.is_creation || !change.inode->is_destroyed) {
+    if (change.inode != nullptr) {
+      change.inode->pending_change = nullptr;
       visible_changes.emplace_back(change.inode->inode_id, &change);
     }
   }
   std::ranges::sort(visible_changes);
 
-  google::protobuf::Arena arena;
-  auto& change_set = *google::protobuf::Arena::CreateMessage<proto::ChangeSet>(&arena);
-  change_set.set_first_sequence(epoch_.first_sequence);
-  change_set.set_last_sequence(epoch_.last_sequence);
+  ChangeSetWriter writer(epoch_.first_sequence, epoch_.last_sequence,
+                         kChangeSetBytes + size_bytes_);
+  proto::ObjectChange message;
   for (const auto& [inode_id, change] : visible_changes) {
-    encode_change(*change, blocks, *change_set.add_objects());
+    write_change(*change, blocks, message, writer);
+    if (change->inode->is_destroyed) {
+      blocks.reset_file(*change->inode);
+    }
   }
-  add_charges(charges_, change_set);
-  epoch_.change_set = std::make_shared<const std::string>(change_set.SerializeAsString());
+  epoch_.change_set = std::make_shared<const std::string>(std::move(writer).take_result(charges_));
+  epoch_.object_count = static_cast<uint32_t>(visible_changes.size());
   epoch_.seal_time = now;
 
   changes_.clear();

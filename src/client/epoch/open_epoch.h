@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <deque>
+#include <string_view>
+#include <utility>
 
 #include "client/cache/block_cache.h"
 #include "client/cache/pending_change.h"
@@ -25,16 +27,20 @@ class OpenEpoch {
   PendingChange& record_change(Inode& inode);
   void record_creation(Inode& inode, TimePoint now);
   void record_access_change(Inode& inode);
-  // Call it before the entry changes.
-  void record_entry_change(Inode& directory, const EntryName& name);
+  void record_entry_change(Inode& directory, std::string_view name, InodeId previous_child_id,
+                           const EntryTarget& target);
   void record_truncation(Inode& inode, uint64_t size_bytes);
   void record_punch(Inode& inode, const BlockRun& run);
   void record_write(Inode& inode, uint64_t block_index, ByteRange range);
   void record_destruction(Inode& inode, TimePoint now);
   void record_charge(ShardId shard_id, const Space& space) { charges_[shard_id] += space; }
 
-  // Requires !is_empty().
-  [[nodiscard]] SealedEpoch seal_epoch(const BlockCache& blocks, TimePoint now);
+  // Returns the object that the current mutation destroyed within the epoch of its creation, or 0.
+  // The epoch no longer refers to it.
+  [[nodiscard]] InodeId take_cancelled_id() { return std::exchange(cancelled_id_, 0); }
+
+  // Requires !is_empty(). Drops the blocks of the destroyed objects.
+  [[nodiscard]] SealedEpoch seal_epoch(BlockCache& blocks, TimePoint now);
 
   [[nodiscard]] bool is_empty() const { return epoch_.first_sequence == 0; }
   [[nodiscard]] bool is_edge_backed() const { return epoch_.is_edge_backed; }
@@ -49,6 +55,7 @@ class OpenEpoch {
   std::deque<PendingChange> changes_;
   absl::btree_map<ShardId, Space> charges_;
   uint64_t size_bytes_ = 0;
+  InodeId cancelled_id_ = 0;
 };
 
 }  // namespace epochfs

@@ -8,7 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/check.h"
 #include "base/probe.h"
 #include "client/epoch/batch_selection.h"
 #include "client/link/reply_error.h"
@@ -27,11 +26,9 @@ constexpr int kFoldAgeDivisor = 3;
 std::string fold_change_sets(const std::vector<std::shared_ptr<const std::string>>& change_sets) {
   ChangeSetFolder folder;
   for (const auto& serialized : change_sets) {
-    proto::ChangeSet change_set;
-    CHECK(change_set.ParseFromString(*serialized));
-    folder.append_change_set(std::move(change_set));
+    folder.append_change_set(*serialized);
   }
-  return std::move(folder).take_result().SerializeAsString();
+  return std::move(folder).take_serialized_result();
 }
 
 }  // namespace

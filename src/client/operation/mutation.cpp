@@ -53,9 +53,10 @@ void Mutation::remove_link(Inode& parent, const EntryName& name, Inode& child) {
 }
 
 void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, bool is_added) {
-  epoch_.record_entry_change(parent, name);
-  session_.cache.set_entry(
-      parent, name, is_added ? EntryTarget{child.inode_id, child.access.type()} : EntryTarget{});
+  const EntryTarget target =
+      is_added ? EntryTarget{child.inode_id, child.access.type()} : EntryTarget{};
+  epoch_.record_entry_change(parent, name.name, is_added ? 0 : child.inode_id, target);
+  session_.cache.set_entry(parent, name, target);
   DirectoryDelta delta{.time_ns = time_ns_};
   delta.count_entry(child.access.type(), is_added ? 1 : -1);
   if (parent.is_hot) {

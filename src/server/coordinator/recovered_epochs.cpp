@@ -69,7 +69,7 @@ Result<proto::ChangeSet> RecoveredEpochs::fold_next_run() {
       const proto::Version& version = change.status().version();
       versions[change.inode_id()] = {version.session_id(), version.sequence()};
     }
-    folder.append_change_set(*std::move(change_set));
+    folder.append_change_set(epoch.change_set());
   }
   return std::move(folder).take_result();
 }
