@@ -38,14 +38,6 @@ constexpr uint64_t kScannedFilePrefixBytes = 8 * kMiB;
 constexpr uint64_t kRefillsPerBudget = 8;
 constexpr uint64_t kMaxScanWindowBytes = 256 * kMiB;
 
-// Returns the environment variable PREFIX_CLIENT, so that the mounts of one cluster can differ.
-uint64_t get_setting(const SessionContext& context, const char* prefix, uint64_t default_value) {
-  std::string name = fmt::format("{}_{}", prefix, context.options.client_name);
-  std::ranges::replace(name, '-', '_');
-  const char* value = std::getenv(name.c_str());
-  return value == nullptr ? default_value : std::stoull(value);
-}
-
 // `Kconfig.debug` has the stem `Kconfig`.
 std::string_view get_stem(std::string_view name) { return name.substr(0, name.find('.', 1)); }
 
@@ -76,7 +68,7 @@ void ReadAhead::record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) 
     scan_.window_bytes = 0;
     fetch_neighbors(inode, {.fetch_limit_bytes = std::min(
                                 kBaseMissBytes << std::min(scope->miss_count, kMaxDoublingCount),
-                                get_setting(context_, "MISS_BYTES", kMaxMissBytes))});
+                                kMaxMissBytes)});
   }
 }
 
@@ -149,7 +141,7 @@ bool ReadAhead::fetch_files_with_same_stem(const Inode& inode, InodeId scope_id)
   StemHistory& history = stems_[std::string(stem)];
   history.directory_count +=
       std::exchange(history.last_directory_id, directory_id) != directory_id ? 1 : 0;
-  if (history.directory_count < get_setting(context_, "STEM_DIRECTORIES", kStemDirectoryCount)) {
+  if (history.directory_count < kStemDirectoryCount) {
     return false;
   }
   const uint64_t limit_bytes =
