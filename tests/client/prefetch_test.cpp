@@ -108,6 +108,26 @@ TEST_P(LiveSibling, KeepsItsLeasesWhileAnotherClientReadsOrRemovesTheOtherSiblin
 
 INSTANTIATE_TEST_SUITE_P(Prefetch, LiveSibling, testing::Bool());
 
+TEST(Prefetch, ALongListingOfTheParentLeavesPausedBuildsTheirLeases) {
+  SimulatedCluster cluster;
+  ASSERT_OK(add_writer(cluster, "/work").shut_down());
+  TestClient& builder = cluster.add_client();
+  std::vector<std::string> paths;
+  for (int index = 0; index < 6; ++index) {
+    paths = create_tree(builder, fmt::format("/work/{}", index), {.depth = 1});
+  }
+  cluster.run_for(5s);
+
+  TestClient& lister = cluster.add_client();
+  ASSERT_OK(lister.list_directory("/work"));
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_OK(lister.get_attributes(fmt::format("/work/{}", index)));
+  }
+  cluster.run_for(1s);
+
+  EXPECT_EQ(rebuild_tree(builder, paths), 0s);
+}
+
 TEST(Prefetch, RemovingSiblingsLeavesTheLeasesOnATreeThatAnotherClientIsReading) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/work");

@@ -18,7 +18,7 @@ constexpr Duration kActivityResolution = std::chrono::milliseconds(100);
 constexpr Duration kActivityTimeout = std::chrono::seconds(30);
 // Once other sessions have required this many objects in the active subtrees of a directory, while
 // this one did nothing there, they are taking over finished work, and a shorter timeout applies.
-constexpr uint32_t kHandoverRecallCount = 3;
+constexpr uint32_t kHandoverRecallCount = 2;
 constexpr Duration kChangeHandoverTimeout = std::chrono::seconds(1);
 constexpr Duration kUseHandoverTimeout = kActivityResolution;
 
@@ -109,11 +109,15 @@ void ActivityTracker::record_required_recall(InodeId inode_id) {
     return;
   }
   const TimePoint now = context_.runtime.get_time();
+  Inode* const recalled = cache_.find_inode(inode_id);
   for (const ActivityField field : {&Inode::change_activity, &Inode::use_activity}) {
     bool is_above_activity = false;
-    for (Inode* inode = cache_.find_inode(inode_id); inode != nullptr;
+    for (Inode* inode = recalled; inode != nullptr;
          inode = cache_.find_inode(inode->get_parent_id())) {
-      (inode->*field).required_recall_count += is_above_activity ? 1 : 0;
+      // `ls -l` recalls each subdirectory without entering it.
+      const bool is_entered =
+          !recalled->is_directory() || recalled->get_parent_id() != inode->inode_id;
+      (inode->*field).required_recall_count += is_above_activity && is_entered ? 1 : 0;
       is_above_activity = is_above_activity || is_recent(inode->*field, now, kActivityTimeout);
     }
   }
