@@ -32,7 +32,9 @@ constexpr uint64_t kRecordsPerObject = 2;
 constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
 // Without a miss or a use, the rounds end here even if evictions or recalls undo each of them.
 constexpr int kMaxFollowUpRoundCount = 24;
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
+// A holder that declined may hand its subtree over after the next misses.
+constexpr uint32_t kImmediateRetryCount = 3;
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
@@ -227,24 +229,28 @@ proto::Prefetch PrefetchStream::make_prefetch(std::span<const EntryTarget> roots
 void PrefetchStream::finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots) {
   request_times_.erase(shard_id);
   // The roots after the last granted one may only have exceeded the limits of the reply.
-  const auto granted_end = std::find_if(roots.rbegin(), roots.rend(), [&](const EntryTarget& root) {
-                             return is_leased(root);
-                           }).base();
-  const bool has_progress = granted_end != roots.begin();
-  const TimePoint now = session_.context.runtime.get_time();
-  std::for_each(roots.begin(), has_progress ? granted_end : roots.end(),
-                [&](const EntryTarget& root) {
-                  if (!is_leased(root)) {
-                    PROBE("client.prefetch_refused");
-                    Refusal& refusal = refusals_[root.child_id];
-                    refusal.delay = std::clamp(2 * refusal.delay, kMinRetryDelay, kMaxRetryDelay);
-                    refusal.retry_time = now + refusal.delay;
-                  }
-                });
+  const auto last_granted = std::find_if(roots.rbegin(), roots.rend(),
+                                         [&](const EntryTarget& root) { return is_leased(root); });
+  const bool has_progress = last_granted != roots.rend();
+  for (const EntryTarget& root :
+       std::span(roots.begin(), has_progress ? last_granted.base() : roots.end())) {
+    if (!is_leased(root)) {
+      record_refusal(root.child_id);
+    }
+  }
   is_round_due_ = is_round_due_ || (has_progress && remaining_round_count_ > 0);
   if (is_round_due_) {
     schedule_round();
   }
+}
+
+void PrefetchStream::record_refusal(InodeId inode_id) {
+  PROBE("client.prefetch_refused");
+  Refusal& refusal = refusals_[inode_id];
+  if (++refusal.count > kImmediateRetryCount) {
+    refusal.delay = std::clamp(2 * refusal.delay, kMinRetryDelay, kMaxRetryDelay);
+  }
+  refusal.retry_time = session_.context.runtime.get_time() + refusal.delay;
 }
 
 uint64_t PrefetchStream::get_window() const {

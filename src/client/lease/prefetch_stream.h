@@ -59,7 +59,8 @@ class PrefetchStream {
   };
   struct Refusal {
     TimePoint retry_time;
-    Duration delay{};  // Doubles with each refusal.
+    uint32_t count = 0;
+    Duration delay{};
   };
   struct RoundPlan {
     absl::btree_map<ShardId, ShardPlan> shards;
@@ -77,6 +78,7 @@ class PrefetchStream {
   [[nodiscard]] proto::Prefetch make_prefetch(std::span<const EntryTarget> roots,
                                               uint64_t object_count) const;
   void finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots);
+  void record_refusal(InodeId inode_id);
 
   [[nodiscard]] uint64_t get_window() const;
   [[nodiscard]] bool is_leased(const EntryTarget& target) const;

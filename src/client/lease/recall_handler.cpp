@@ -38,12 +38,25 @@ void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall
          .deferral_deadline = session_.context.runtime.get_time() + kMaxDeferralDuration});
     if (PendingRecall& added = recalls_.back(); recall.has_speculation()) {
       added.declined_ranges = session_.activity.decline_active_ranges(added.recall);
+    } else if (recall.waiter_session_id() != 0 &&
+               recall.waiter_session_id() != session_.context.session_id) {
+      record_required_recall(recall);
     }
   } else {
     known->recall.set_priority(recall.priority());
     known->recall.set_waiter_session_id(recall.waiter_session_id());
   }
   start_ready_recalls();
+}
+
+void RecallHandler::record_required_recall(const proto::Recall& recall) {
+  for (const proto::Lease& limit : recall.limits()) {
+    if (const InodeId inode_id = limit.begin_inode_id();
+        make_object_range(inode_id).contains(get_range(limit))) {
+      session_.acquirer.record_recall(inode_id);
+      session_.activity.record_required_recall(inode_id);
+    }
+  }
 }
 
 void RecallHandler::start_ready_recalls() {
@@ -90,8 +103,6 @@ void RecallHandler::write_back_upper_cache(RecallIterator pending) {
 
 void RecallHandler::stop_using_leases(RecallIterator pending) {
   const proto::Recall& recall = pending->recall;
-  const bool is_required = !recall.has_speculation() && recall.waiter_session_id() != 0 &&
-                           recall.waiter_session_id() != session_.context.session_id;
   std::vector<KeyRange> dropped_ranges;
   for (const proto::Lease& limit : recall.limits()) {
     const KeyRange range = get_range(limit);
@@ -99,10 +110,6 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
     pending->flush_sequence = std::max(pending->flush_sequence, sequence);
     if (sequence > session_.pipeline.get_backlog().get_sealed_sequence()) {
       session_.pipeline.seal_epoch();
-    }
-    if (is_required && range.end <= Key{range.begin.inode_id + 1, 0}) {
-      session_.acquirer.record_recall(range.begin.inode_id);
-      session_.activity.record_required_recall(range.begin.inode_id);
     }
     session_.cache.limit_leases(range, limit.mode());
     session_.acquirer.add_barrier({range, limit.mode(), recall.generation(), sequence});

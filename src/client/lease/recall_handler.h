@@ -51,6 +51,8 @@ class RecallHandler {
   };
   using RecallIterator = std::list<PendingRecall>::iterator;
 
+  // Tells the components that adapt to other sessions which objects those need.
+  void record_required_recall(const proto::Recall& recall);
   [[nodiscard]] bool is_ready(RecallIterator pending) const;
   void write_back_upper_cache(RecallIterator pending);
   void stop_using_leases(RecallIterator pending);

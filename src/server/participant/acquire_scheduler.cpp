@@ -75,7 +75,9 @@ void AcquireScheduler::admit_waiter(Waiters::iterator element) {
   Waiter& waiter = element->second;
   waiter.start_time = context_.get_runtime().get_time();
   uint64_t record_budget = kMaxGrantRecordCount;
-  if (!conflicts_with_claims(waiter.get_session_id(), waiter.request, claims_) &&
+  // A pass sends the recalls that operations wait for before it plans a speculative prefetch.
+  if (!waiter.request.prefetch().has_speculation() &&
+      !conflicts_with_claims(waiter.get_session_id(), waiter.request, claims_) &&
       prepare_grant(waiter) && serve_waiter(waiter, record_budget)) {
     waiters_.erase(element);
     return;
