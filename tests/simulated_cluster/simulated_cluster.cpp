@@ -194,7 +194,7 @@ Result<proto::MembershipStatus> SimulatedCluster::wait_until_settled(Duration ti
   while (true) {
     // The controller must first have probed any new server.
     run_for(std::chrono::seconds(2));
-    ASSIGN_OR_RETURN(const proto::MembershipStatus status, change_membership({}));
+    ASSIGN_OR_RETURN(proto::MembershipStatus status, change_membership({}));
     if (status.is_settled()) {
       return status;
     }

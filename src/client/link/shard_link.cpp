@@ -44,7 +44,10 @@ ShardLinkOptions make_bootstrap_options(std::vector<std::string> server_addresse
 }
 
 ShardLink::ShardLink(Runtime& runtime, ShardLinkOptions options)
-    : runtime_(runtime), options_(std::move(options)), reconnect_timer_(runtime) {
+    : runtime_(runtime),
+      options_(std::move(options)),
+      reconnect_timer_(runtime),
+      watch_(runtime, options_.shard_id, make_watch_handlers()) {
   CHECK(!options_.member_ids.empty());
   candidate_id_ = options_.member_ids.front();
   connect_to_candidate();
@@ -60,6 +63,9 @@ uint64_t ShardLink::send_request(proto::Message message, Channel channel, ReplyH
   request.channel = channel;
   request.on_reply = std::move(on_reply);
   transmit_request(request);
+  if (options_.map_version) {
+    watch_.start_watching();
+  }
   return request_id;
 }
 
@@ -180,6 +186,27 @@ void ShardLink::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
   }
 }
 
+LeaderWatch::Handlers ShardLink::make_watch_handlers() {
+  return {
+      .get_received_bytes =
+          [this] { return requests_.empty() ? std::nullopt : std::optional(get_received_bytes()); },
+      .choose_witness =
+          [this] {
+            const std::optional<ServerId> id = draw_other_server(options_.member_ids, candidate_id_,
+                                                                 runtime_.generate_random_number());
+            return id ? std::optional(options_.server_addresses[*id]) : std::nullopt;
+          },
+      .follow_hint =
+          [this](const proto::NotLeader& hint) {
+            adopt_cluster_map(hint.cluster_map());
+            if (!hint.has_leader_server_id() || hint.leader_server_id() == candidate_id_) {
+              return false;
+            }
+            handle_failure("it is silent, and another server leads", hint.leader_server_id());
+            return true;
+          }};
+}
+
 ServerId ShardLink::choose_next_candidate() {
   const std::vector<ServerId>& fallback_ids = options_.fallback_ids;
   if (!fallback_ids.empty() && (failure_count_ + 1) % kAttemptsPerFallback == 0) {
@@ -187,15 +214,12 @@ ServerId ShardLink::choose_next_candidate() {
   }
   const std::vector<ServerId>& member_ids = options_.member_ids;
   const auto candidate = std::ranges::find(member_ids, candidate_id_);
-  if (candidate == member_ids.end()) {
-    return member_ids[failure_count_ % member_ids.size()];
+  if (failure_count_ == 0 && candidate != member_ids.end()) {
+    return member_ids[(candidate - member_ids.begin() + 1) % member_ids.size()];
   }
   // A fixed order could alternate for ever between a member and the dead leader that it names.
-  const uint64_t skipped_count =
-      failure_count_ == 0
-          ? 0
-          : runtime_.generate_random_number() % std::max<size_t>(member_ids.size() - 1, 1);
-  return member_ids[(candidate - member_ids.begin() + 1 + skipped_count) % member_ids.size()];
+  return draw_other_server(member_ids, candidate_id_, runtime_.generate_random_number())
+      .value_or(candidate_id_);
 }
 
 ShardLink::ReplyHandler ShardLink::remove_request(uint64_t request_id) {

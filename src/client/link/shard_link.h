@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "model/identifiers.h"
+#include "runtime/leader_watch.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
@@ -85,6 +86,7 @@ class ShardLink {
   void transmit_request(Request& request);
   void receive_message(proto::Message message);
   void confirm_leader();
+  [[nodiscard]] LeaderWatch::Handlers make_watch_handlers();
   void adopt_cluster_map(const proto::ClusterMap& cluster_map);
   [[nodiscard]] ServerId choose_next_candidate();
   ReplyHandler remove_request(uint64_t request_id);
@@ -94,6 +96,7 @@ class ShardLink {
   ShardLinkOptions options_;
   Handlers handlers_;
   Timer reconnect_timer_;
+  LeaderWatch watch_;
   std::vector<Lane> lanes_;  // Empty between connection attempts.
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_id_ = 1;

@@ -24,7 +24,8 @@ ShardChannel::ShardChannel(Runtime& runtime, const proto::ClusterMap& cluster_ma
       hello_(std::move(hello)),
       on_reply_(std::move(on_reply)),
       server_id_(get_placement(cluster_map, shard_id).server_ids(0)),
-      timer_(runtime) {}
+      timer_(runtime),
+      watch_(runtime, shard_id, make_watch_handlers()) {}
 
 void ShardChannel::send_request(uint64_t request_id, proto::PeerRequest request) {
   auto message = std::make_shared<proto::Message>();
@@ -36,6 +37,35 @@ void ShardChannel::send_request(uint64_t request_id, proto::PeerRequest request)
   } else if (!timer_.is_pending()) {
     open_connection();
   }
+  watch_.start_watching();
+}
+
+std::vector<ServerId> ShardChannel::list_member_ids() const {
+  return list_host_ids(get_placement(cluster_map_, shard_id_));
+}
+
+LeaderWatch::Handlers ShardChannel::make_watch_handlers() {
+  return {.get_received_bytes = [this]() -> std::optional<uint64_t> {
+            if (requests_.empty()) {
+              return std::nullopt;
+            }
+            return connection_ == nullptr ? 0 : connection_->get_received_bytes();
+          },
+          .choose_witness =
+              [this] {
+                const std::optional<ServerId> id = draw_other_server(
+                    list_member_ids(), server_id_, runtime_.generate_random_number());
+                return id ? std::optional(cluster_map_.server_addresses(static_cast<int>(*id)))
+                          : std::nullopt;
+              },
+          .follow_hint =
+              [this](const proto::NotLeader& hint) {
+                if (!hint.has_leader_server_id() || hint.leader_server_id() == server_id_) {
+                  return false;
+                }
+                schedule_reconnection(hint.leader_server_id());
+                return true;
+              }};
 }
 
 void ShardChannel::open_connection() {
@@ -74,7 +104,7 @@ void ShardChannel::schedule_reconnection(std::optional<ServerId> leader_id) {
   PROBE("node.peer_reconnection");
   connection_.reset();
   is_leader_confirmed_ = false;
-  const std::vector<ServerId> member_ids = list_host_ids(get_placement(cluster_map_, shard_id_));
+  const std::vector<ServerId> member_ids = list_member_ids();
   if (leader_id && contains_server(member_ids, *leader_id)) {
     server_id_ = *leader_id;
   } else {

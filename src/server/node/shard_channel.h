@@ -5,10 +5,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "model/identifiers.h"
 #include "proto/cluster.pb.h"
 #include "proto/peer.pb.h"
+#include "runtime/leader_watch.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
@@ -31,6 +33,8 @@ class ShardChannel {
 
  private:
   void open_connection();
+  [[nodiscard]] LeaderWatch::Handlers make_watch_handlers();
+  [[nodiscard]] std::vector<ServerId> list_member_ids() const;
   void handle_message(proto::Message message);
   void schedule_reconnection(std::optional<ServerId> leader_id);
 
@@ -46,6 +50,7 @@ class ShardChannel {
   size_t member_index_ = 0;  // Of the server that was last tried without a hint.
   int failure_count_ = 0;    // Since the last answered request.
   Timer timer_;              // The timeout of the hello, or the delay before the next connection.
+  LeaderWatch watch_;
 };
 
 }  // namespace epochfs

@@ -162,7 +162,9 @@ class RoutingShardNode final : public ShardNode {
     if (exchange_cluster_map(options_, message, credential, requester)) {
       return;
     }
-    if (credential.role() != get_required_role(message)) {
+    if (message.has_leader_request()) {
+      send_not_leader(options_, replica_->get_leader_id(), requester);
+    } else if (credential.role() != get_required_role(message)) {
       PROBE("node.role_refused");
       requester.send_failure(
           {std::errc::operation_not_permitted,

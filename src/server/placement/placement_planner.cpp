@@ -158,8 +158,10 @@ class PlacementPlanner {
     while (count_placements(map_) < shard_count && std::ssize(server_ids) >= replica_count) {
       PROBE("placement.shard_added");
       // Rotating the ties keeps the same servers from sharing all their shards.
-      std::ranges::rotate(server_ids, server_ids.begin() + 1);
-      std::ranges::stable_sort(server_ids, {}, get_count_projection());
+      std::ranges::sort(server_ids, {}, [this](ServerId server_id) {
+        return std::pair(replica_counts_[server_id],
+                         (server_id + count_placements(map_)) % replica_counts_.size());
+      });
       proto::ShardPlacement& placement = *map_.add_forming_shards();
       placement.mutable_server_ids()->Assign(server_ids.begin(),
                                              server_ids.begin() + replica_count);
