@@ -16,7 +16,7 @@ FIRST_SECOND = -12
 
 def draw_run(axes: Any, title: str, report: dict[str, Any]) -> None:
     rows = [row for row in report["live_series"] if row[0] >= FIRST_SECOND and row[1] > 0]
-    seconds, medians_ms, p99s_ms = zip(*rows)
+    seconds, medians_ms, p99s_ms, _ = zip(*rows)
     axes.axvspan(0, report["convergence_s"], color="0.92", label="Replay")
     axes.step(seconds, p99s_ms, where="post", label="p99")
     axes.step(seconds, medians_ms, where="post", label="Median")

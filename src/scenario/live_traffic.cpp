@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint32_t kMinClientCount = 6;
 constexpr size_t kMaxSampleCount = 4'000'000;
+constexpr int kMaxSeriesLength = 200;
 constexpr double kIntervalSeconds = 0.1;
 constexpr double kBuildIntervalSeconds = 1;
 constexpr Duration kRenewalPollInterval = std::chrono::milliseconds(10);
@@ -210,15 +211,19 @@ void LiveTraffic::report_samples(std::span<const Sample> samples, double end_sec
     report[fmt::format("{}_p99_ms", name)] = measured.get_quantile_ms(0.99);
     report[fmt::format("{}_max_ms", name)] = measured.get_quantile_ms(1);
   }
-  // Rows of: seconds since the start of the measured period, median, p99.
+  // Rows of: seconds since the start of the measured period, the median and p99 of commits, and the
+  // slowest lease request.
   ScenarioReport& series = report["live_series"] = ScenarioReport::array();
-  const int step_seconds = 1 + static_cast<int>(end_seconds / 200);
+  const int step_seconds = 1 + static_cast<int>(end_seconds / kMaxSeriesLength);
   for (int offset = -static_cast<int>(start_seconds_); start_seconds_ + offset < end_seconds;
        offset += step_seconds) {
-    LatencyHistogram latencies;
-    add_latencies(samples, Kind::kCommit, start_seconds_ + offset,
-                  start_seconds_ + offset + step_seconds, latencies);
-    series.push_back({offset, latencies.get_quantile_ms(0.5), latencies.get_quantile_ms(0.99)});
+    const double row_seconds = start_seconds_ + offset;
+    LatencyHistogram commits;
+    LatencyHistogram leases;
+    add_latencies(samples, Kind::kCommit, row_seconds, row_seconds + step_seconds, commits);
+    add_latencies(samples, Kind::kLease, row_seconds, row_seconds + step_seconds, leases);
+    series.push_back({offset, commits.get_quantile_ms(0.5), commits.get_quantile_ms(0.99),
+                      leases.get_quantile_ms(1)});
   }
 }
 

@@ -27,6 +27,7 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   }
   last_sequence_ = batch.last_sequence();
   size_bytes_ = size_bytes;
+  object_count_ = batch.objects_size();
   ASSIGN_OR_RETURN(parts_,
                    split_batch(std::move(batch), session_.leader.get_cluster_map().shards_size()));
   if (Result<void> result = start_cycle_check(); !result) {
@@ -167,6 +168,8 @@ Result<void> BatchCommitter::validate_and_apply_home_part() {
                1);
   COUNT_METRIC("committed_mutations_total", "Mutations in those batches, before folding.",
                last_sequence_ - session_.get_committed_sequence());
+  COUNT_METRIC("committed_object_changes_total", "Changed objects in those batches, after folding.",
+               object_count_);
   session_.record.mutable_state()->set_committed_sequence(last_sequence_);
   session_.store_record();
   return {};

@@ -59,6 +59,7 @@ class BatchCommitter {
   Callback on_done_;
   BatchParts parts_;
   Sequence last_sequence_ = 0;
+  uint64_t object_count_ = 0;
   uint64_t size_bytes_ = 0;
   LinkBalance links_;
   EntitlementBalance entitlements_;
