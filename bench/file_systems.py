@@ -97,6 +97,8 @@ def start_floor(directory: Path, mount_count: int, program: Path) -> Iterator[Fi
 def start_cluster(
     directory: Path, mount_count: int, epochfs: Path, options: list[str]
 ) -> Iterator[FileSystem]:
+    # A local cluster would divide the free space among its mounts. This is a real mount's default.
+    options = ["-o", "disk_cache=8GiB", *options]
     run_command(epochfs, "cluster", "up", directory, "--mounts", mount_count, *options)
     try:
         yield Cluster(directory, mount_count, epochfs)
