@@ -84,6 +84,14 @@ class Cluster:
     def check_file_system(self, mount_index: int) -> None:
         run_epochfs("fsck", self.mounts[mount_index])
 
+    def run_admin(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        config = f"--config={self.directory / 'cluster.toml'}"
+        credential = f"--credential={self.directory / 'credentials' / 'admin.pem'}"
+        return run_epochfs("admin", *arguments, config, credential, check=check)
+
+    def get_address(self, name: str) -> str:
+        return str(self._get_cluster_status()["nodes"][name]["address"])
+
     def get_status(self, mount_index: int) -> Any:
         return json.loads(run_epochfs("status", self.mounts[mount_index], "--json").stdout)
 

@@ -10,13 +10,13 @@ from harness import EPOCHFS
 from posix_support import needs_root
 
 from promises.checker import check_history
-from promises.fault_injector import Topology
 from promises.history import Generation, HistoryFile, read_history
 from promises.layout import SLOT_NAMES, Workload, format_stream_name, open_descriptor
 from promises.local_run import run_local_check
 from promises.reader import audit_stream
 from promises.scenarios import mutate_randomly
 from promises.stream import Stream, list_save_methods
+from promises.topology import Topology
 
 pytestmark = [needs_root, pytest.mark.calls_sync]
 

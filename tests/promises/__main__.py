@@ -8,12 +8,12 @@ from pathlib import Path
 from harness import EPOCHFS
 
 from promises.checker import REQUIRED_EVIDENCE, check_history
-from promises.fault_injector import Topology
 from promises.history import HistoryFile, read_history
 from promises.layout import Workload
 from promises.local_run import STOP_TIMEOUT_SECONDS, run_local_check
 from promises.reader import audit_finished_streams
 from promises.recorder import Recorder
+from promises.topology import Topology
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--mount-index", type=int, required=True)
         command.add_argument("--mount-count", type=int, required=True)
     local.add_argument("--edges", type=int, default=3, help="edges per site")
+    local.add_argument("--spares", type=int, default=0, help="nodes for membership changes")
     local.add_argument("--capacity", help="a small size, such as 48MiB, which the load fills")
     check.add_argument(
         "--clock-error-ms", type=float, default=0, help="bound on the offset between two hosts"
@@ -64,7 +65,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         return int(bool(failures))
     if arguments.command == "local":
         settings = (arguments.seed, arguments.seconds, arguments.capacity)
-        report = run_local_check(directory, Topology(arguments.edges), *settings)
+        report = run_local_check(directory, Topology(arguments.edges, arguments.spares), *settings)
     else:
         report = check_history(read_history(directory), int(arguments.clock_error_ms * 1e6))
         report.require_evidence(REQUIRED_EVIDENCE)

@@ -9,26 +9,18 @@ import shutil
 import signal
 import time
 from contextlib import suppress
-from dataclasses import dataclass
 from random import Random
 
 from harness import Cluster, wait_until
 
 from promises.history import Fault, HistoryFile
+from promises.membership_changer import MembershipChanger
 from promises.supervisor import CORRUPTED_SERVER, Supervisor
+from promises.topology import Topology
 
 DISK_FAULTS = ("empty", "old", "corrupt")
 PROCESS_FAULTS = ("kill", "pause", "partition")
 Action = tuple[str, str]
-
-
-@dataclass(frozen=True)
-class Topology:
-    edge_count: int
-    server_count: int = 5
-    site_count: int = 2
-    mount_count: int = 3
-    lease_seconds: int = 3
 
 
 class FaultInjector:
@@ -40,6 +32,7 @@ class FaultInjector:
         self._history = history
         self._random = Random(seed)
         self._supervisor = Supervisor(cluster)
+        self._membership = MembershipChanger(cluster, topology, seed)
         self._nodes = self._supervisor.nodes
         self._servers = [name for name in self._nodes if name.startswith("server")]
         self._edges = [name for name in self._nodes if name.startswith("edge")]
@@ -70,8 +63,8 @@ class FaultInjector:
         self._supervisor.check_running_nodes()
         if actions[0][1].startswith("mount"):
             self._wait_for_unsaved_mutations(int(actions[0][1].removeprefix("mount-")))
-        descriptions = [" ".join(action) for action in actions]
         start_ns = time.time_ns()
+        descriptions = self._membership.change_randomly() + [" ".join(a) for a in actions]
         print(f"{start_ns} {kind} {descriptions} {delay_seconds=:.1f}", flush=True)
         for group in [actions[:1], actions[1:]] if is_staggered else [actions]:
             self._apply_actions(group)
@@ -95,7 +88,9 @@ class FaultInjector:
         choose, topology = self._random.choice, self._topology
         mount_index = self._random.randrange(topology.mount_count)
         mount, site_index = f"mount-{mount_index}", mount_index % topology.site_count
-        site_edges = self._edges[site_index * topology.edge_count :][: topology.edge_count]
+        site_edges = (
+            topology.list_site_edges(site_index) if site_index else self._membership.site_edges
+        )
         servers = self._random.sample(self._servers, len(self._servers))
         damaged_servers = [(choose(DISK_FAULTS), CORRUPTED_SERVER)]
         damaged_servers += [(choose(DISK_FAULTS[:2] + PROCESS_FAULTS), choose(self._servers[1:]))]
@@ -144,17 +139,13 @@ class FaultInjector:
 
     def _signal_node(self, name: str, signal_number: int) -> None:
         """Waits for the exit after SIGKILL and SIGTERM, and for the stop after SIGSTOP."""
-        try:
-            if signal_number in (signal.SIGKILL, signal.SIGTERM):
-                self._cluster.kill_node(name, signal_number)
-            else:
-                self._cluster.signal_node(name, signal_number)
-            # A thread of a stopped mount may wait in the kernel for that mount, and never stop.
-            if signal_number == signal.SIGSTOP and not name.startswith("mount"):
-                wait_until(lambda: is_process_stopped(self._cluster.get_pid(name)))
-        except (ProcessLookupError, FileNotFoundError):
-            if name != CORRUPTED_SERVER or not self._supervisor.has_found_corruption():
-                raise
+        if signal_number in (signal.SIGKILL, signal.SIGTERM):
+            self._cluster.kill_node(name, signal_number)
+        else:
+            self._cluster.signal_node(name, signal_number)
+        # A thread of a stopped mount may wait in the kernel for that mount, and never stop.
+        if signal_number == signal.SIGSTOP and not name.startswith("mount"):
+            wait_until(lambda: is_process_stopped(self._cluster.get_pid(name)))
 
     def _copy_disk(self, name: str) -> None:
         directory = self._cluster.directory

@@ -8,13 +8,14 @@ from pathlib import Path
 from harness import EPOCHFS, Cluster, run_epochfs, wait_until
 
 from promises.checker import REQUIRED_EVIDENCE, check_history
-from promises.fault_injector import FaultInjector, Topology
+from promises.fault_injector import FaultInjector
 from promises.history import HistoryFile, read_history
 from promises.layout import Workload
 from promises.reader import audit_finished_streams
 from promises.recorder import Recorder
 from promises.report import Report
-from promises.supervisor import Supervisor
+from promises.supervisor import CORRUPTED_SERVER, Supervisor
+from promises.topology import Topology
 from promises.writer import is_tree_prepared
 
 STOP_TIMEOUT_SECONDS = 120
@@ -32,6 +33,7 @@ def run_local_check(
         mounts=topology.mount_count,
         lease=f"{topology.lease_seconds}s",
         rtt="10ms",
+        **{"spare-servers": topology.spare_count, "spare-edges": len(topology.list_spare_edges())},
         **({"capacity": capacity} if capacity else {}),
     )
     workloads = [
@@ -84,8 +86,10 @@ def audit_cluster(cluster: Cluster, supervisor: Supervisor, workload: Workload) 
     cluster.down()
     supervisor.start_nodes()
     audit_finished_streams(workload, HistoryFile(cluster.directory / "history" / "audit.jsonl"))
-    fsck = run_epochfs("fsck", cluster.mounts[0], check=False)
-    while supervisor.has_found_corruption():
+    restart_count = -1
+    # fsck reads every block, so it can be the first to find the injected corruption.
+    while restart_count < supervisor.count_restarts(CORRUPTED_SERVER):
+        restart_count = supervisor.count_restarts(CORRUPTED_SERVER)
         supervisor.start_nodes()
         fsck = run_epochfs("fsck", cluster.mounts[0], check=False)
     output = fsck.stdout + fsck.stderr

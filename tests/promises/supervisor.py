@@ -1,16 +1,15 @@
-"""Restarts a server that has found its store corrupt, as a service manager does.
+"""Restarts the nodes that a fault has ended. Any other exit or restart is a failure."""
 
-Such a server marks the store as damaged and aborts. Any other exit without a fault is a failure.
-"""
-
-import re
+import json
 import time
 
 from harness import Cluster, wait_until
 
+REPLICA_COUNT = 5
 # Corruption can stay undetected, so one server gets all of it and always counts as damaged.
 CORRUPTED_SERVER = "server-0"
-CORRUPTION_PATTERN = re.compile(r"check failed: .*/server-0/.*: Corruption: ")
+# A server that finds its store corrupt restarts itself.
+RESTART_MESSAGE = "the process restarts"
 
 
 class Supervisor:
@@ -19,35 +18,27 @@ class Supervisor:
         self.nodes = cluster.list_running_nodes()
 
     def start_nodes(self) -> None:
-        """Returns once all nodes run and all replicas are healthy."""
-        try:
-            self._cluster.up()
-        except AssertionError:
-            if not self.has_found_corruption():
-                raise
-            self.start_nodes()
+        """Returns once all nodes run, all replicas are healthy and none is moving."""
+        self._cluster.up()
         wait_until(self._is_healthy)
 
     def check_running_nodes(self) -> None:
-        stopped_nodes = set(self.nodes) - set(self._cluster.list_running_nodes())
-        if stopped_nodes == {CORRUPTED_SERVER} and self.has_found_corruption():
-            print(f"restarting {CORRUPTED_SERVER}, which has found the corruption", flush=True)
-            self.start_nodes()
-        elif stopped_nodes:
+        if stopped_nodes := set(self.nodes) - set(self._cluster.list_running_nodes()):
             raise AssertionError(f"{sorted(stopped_nodes)} exited without a fault")
 
-    def has_found_corruption(self) -> bool:
-        """Whether the server's latest process has aborted for that reason."""
-        log = (self._cluster.directory / "log" / f"{CORRUPTED_SERVER}.log").read_text()
-        return bool(CORRUPTION_PATTERN.search(log.rpartition(" listens on ")[2]))
+    def count_restarts(self, name: str) -> int:
+        log = self._cluster.directory / "log" / f"{name}.log"
+        return log.read_text(errors="replace").count(RESTART_MESSAGE)
 
     def list_crash_messages(self) -> list[str]:
-        messages = self._cluster.list_crash_messages()
-        return [message for message in messages if not CORRUPTION_PATTERN.search(message)]
+        names = [n for n in self.nodes if n != CORRUPTED_SERVER and self.count_restarts(n)]
+        return self._cluster.list_crash_messages() + [f"{n}: {RESTART_MESSAGE}" for n in names]
 
     def _is_healthy(self) -> bool:
         self.check_running_nodes()
         time.sleep(0.2)
-        server_count = sum(name.startswith("server") for name in self.nodes)
         shards = self._cluster.get_status(0)["cluster"].get("shards", [])
-        return {len(shard["healthy_server_ids"]) for shard in shards} == {server_count}
+        if {len(shard["healthy_server_ids"]) for shard in shards} != {REPLICA_COUNT}:
+            return False
+        membership = json.loads(self._cluster.run_admin("status", "--json").stdout)
+        return {shard["state"] for shard in membership["shards"]} == {"healthy"}
