@@ -1,0 +1,34 @@
+#include <array>
+
+#include "client/client_fixture.h"
+
+namespace epochfs {
+namespace {
+
+// Two clients on different home shards take turns at one file, so the kill meets each step of a
+// recall. Times are those of the simulation.
+TEST(Failover, ARecallResumesSoonAfterAnyOfItsLeadersIsKilled) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    SimulatedCluster cluster({.seed = seed, .server_count = 5, .shard_count = 3});
+    const InodeId inode_id =
+        add_writer(cluster, "/d", {.client = {.home_shard_id = 0}}).create_file("/d/f").value();
+    const std::array writers = {&cluster.add_client({.client = {.home_shard_id = 1}}),
+                                &cluster.add_client({.client = {.home_shard_id = 2}})};
+    for (int round = 0; round < 8; ++round) {
+      const Duration start_time = cluster.get_world().get_elapsed_time();
+      const auto outcome = writers.at(round % 2)->start_attempt(
+          [&](Operation& operation) { return operation.write_data(inode_id, 0, "data", {}); });
+      if (round == 4) {
+        cluster.run_for(seed * 1ms);
+        cluster.wait_for_leader(seed % 3).crash_host(CrashKind::kKill);
+      }
+      ASSERT_TRUE(cluster.get_world().run_until([&] { return outcome->has_value(); }, 60s));
+      ASSERT_OK(**outcome);
+      EXPECT_LT((cluster.get_world().get_elapsed_time() - start_time) / 1ms, 800)
+          << "seed=" << seed << " round=" << round;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace epochfs
