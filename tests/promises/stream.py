@@ -56,6 +56,11 @@ def capture_error(call: Callable[[], object]) -> OSError | None:
     return None
 
 
+def is_space_error(error: OSError | None) -> bool:
+    """Such a call has no effect."""
+    return error is not None and error.errno == errno.ENOSPC
+
+
 class Stream:
     """A method raises OSError after it has recorded a failed call.
 
@@ -103,7 +108,8 @@ class Stream:
         error = capture_error(create_object)
         identification_error = None if error else capture_error(identify_object)
         before = parent.encode_state()
-        parent.set_entry(name, node)
+        if not is_space_error(error):
+            parent.set_entry(name, node)
         effects = compute_effects(before, encode_nodes([parent, node]))
         operation_name = "mkdir" if node.is_directory() else "create"
         self._record_mutation(operation_name, start_ns, error, effects, [parent, node])
@@ -271,7 +277,7 @@ class Stream:
         before = encode_nodes(nodes)
         start_ns = time.time_ns()
         error = capture_error(call)
-        if not error or error.errno != errno.ENOSPC:
+        if not is_space_error(error):
             update()
         effects = compute_effects(before, encode_nodes(nodes))
         self._record_mutation(name, start_ns, error, effects, nodes)
@@ -284,7 +290,7 @@ class Stream:
         effects: dict[str, str],
         nodes: list[Node],
     ) -> None:
-        if error and error.errno == errno.ENOSPC:
+        if is_space_error(error):
             effects = {}
         header = (start_ns, time.time_ns(), self.workload.mount_index, self.name)
         crosses_shards = len({node.shard_id for node in nodes}) > 1

@@ -1,6 +1,9 @@
 """Each check accepts a valid hand-made history and rejects a minimally different one."""
 
+import errno
+import stat
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
@@ -19,7 +22,8 @@ from promises.history import (
     SecretRead,
     SpaceUsage,
 )
-from promises.stream import SAVE_METHODS
+from promises.stream import SAVE_METHODS, Stream
+from promises.tree_model import Node
 
 STREAM, OTHER_STREAM = "private-0-000000-0", "private-0-000000-1"
 # The three mutations run from 10 to 11, from 20 to 21 and from 30 to 31.
@@ -186,6 +190,13 @@ def test_space_must_not_run_out_early():
     assert list_violations(failure, usage) == ["P5 ENOSPC comes only above 80% of the capacity"]
     assert list_violations(failure, replace(usage, used_fraction=0.8)) == []
     assert list_violations(failure, usage, Fault(42, 43)) == []
+
+
+def test_create_without_space_leaves_no_name_in_the_model():
+    stream, parent = Stream(STREAM, mock.Mock(), 0, mock.Mock()), Node("#1", stat.S_IFDIR)
+    with mock.patch("os.mkdir", side_effect=OSError(errno.ENOSPC, "")), pytest.raises(OSError):
+        stream.create_node(parent, "refused", stat.S_IFDIR)
+    assert parent.entries == {}
 
 
 def test_discard_must_give_eio():
