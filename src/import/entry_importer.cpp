@@ -15,8 +15,8 @@ std::string get_source_path(const TargetDirectory& parent, const std::string& na
   return std::filesystem::path(parent.source_path) / name;
 }
 
-EntryImporter::EntryImporter(BlockingClient& client, ImportState& state)
-    : writer_(client), state_(state), buffer_(kChunkBytes, '\0') {}
+EntryImporter::EntryImporter(BlockingClient& client, ImportState& state, size_t worker_index)
+    : writer_(client), state_(state), worker_index_(worker_index), buffer_(kChunkBytes, '\0') {}
 
 Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, const std::string& name,
                                                    SourceObject source) {
@@ -45,9 +45,7 @@ Result<void> EntryImporter::import_file(const std::shared_ptr<TargetDirectory>& 
                                         const std::string& name, const SourceObject& source) {
   const ImportState::LinkKey key{source.attributes.st_dev, source.attributes.st_ino};
   const bool has_other_names = source.attributes.st_nlink > 1;
-  if (has_other_names && !state_.claim_file(key)) {
-    ++parent->unfinished_count;
-    pending_links_.push_back({parent, name, key});
+  if (has_other_names && !state_.claim_file({parent, name, key}, worker_index_)) {
     return {};
   }
   ASSIGN_OR_RETURN(const InodeId inode_id, copy_file(*parent, name, source));
@@ -58,7 +56,7 @@ Result<void> EntryImporter::import_file(const std::shared_ptr<TargetDirectory>& 
 }
 
 Result<void> EntryImporter::create_links() {
-  for (const PendingLink& link : pending_links_) {
+  for (const ImportState::PendingLink& link : state_.take_links(worker_index_)) {
     if (state_.get_queue().is_stopped()) {
       break;
     }
@@ -141,7 +139,7 @@ Result<std::optional<Error>> EntryImporter::copy_data(InodeId inode_id,
   }
 }
 
-Result<void> EntryImporter::create_link(const PendingLink& link) {
+Result<void> EntryImporter::create_link(const ImportState::PendingLink& link) {
   const InodeId inode_id = state_.find_copy(link.key);
   if (inode_id == 0) {
     state_.report_failure(get_source_path(*link.parent, link.name),

@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "import/import_state.h"
 #include "import/target_writer.h"
@@ -14,8 +13,8 @@ namespace epochfs {
 // reported to the ImportState. A returned error concerns the target, and ends the import.
 class EntryImporter {
  public:
-  // Both arguments must outlive this object.
-  EntryImporter(BlockingClient& client, ImportState& state);
+  // The references must outlive this object.
+  EntryImporter(BlockingClient& client, ImportState& state, size_t worker_index);
 
   // Gives directory `name`, or `parent_id` itself if `name` is empty, the owner and permissions of
   // `source`, and creates it if necessary. Returns it as a group without entries.
@@ -31,12 +30,6 @@ class EntryImporter {
   Result<void> finish_entry(TargetDirectory& directory);
 
  private:
-  struct PendingLink {
-    std::shared_ptr<TargetDirectory> parent;
-    std::string name;
-    ImportState::LinkKey key;
-  };
-
   Result<std::optional<TargetObject>> find_existing(const TargetDirectory& parent,
                                                     const std::string& name);
   // Precedes each new entry, and removes `existing`. Returns whether the name is free: a directory
@@ -48,12 +41,12 @@ class EntryImporter {
                             const SourceObject& source);
   // Returns the error of the source, if any.
   Result<std::optional<Error>> copy_data(InodeId inode_id, const SourceObject& source);
-  Result<void> create_link(const PendingLink& link);
+  Result<void> create_link(const ImportState::PendingLink& link);
 
   TargetWriter writer_;
   ImportState& state_;
+  const size_t worker_index_;
   std::string buffer_;
-  std::vector<PendingLink> pending_links_;
 };
 
 [[nodiscard]] std::string get_source_path(const TargetDirectory& parent, const std::string& name);

@@ -2,21 +2,37 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace epochfs {
 
-bool ImportState::claim_file(LinkKey key) {
+bool ImportState::claim_file(const PendingLink& link, size_t worker_index) {
   const std::scoped_lock lock(mutex_);
-  return copy_ids_.emplace(key, 0).second;
+  const auto [copy, is_first] = copies_.try_emplace(link.key, Copy{.worker_index = worker_index});
+  if (!is_first) {
+    ++link.parent->unfinished_count;
+    links_by_worker_[copy->second.worker_index].push_back(link);
+  }
+  return is_first;
 }
 
 void ImportState::record_copy(LinkKey key, InodeId inode_id) {
   const std::scoped_lock lock(mutex_);
-  copy_ids_[key] = inode_id;
+  copies_[key].inode_id = inode_id;
 }
 
 InodeId ImportState::find_copy(LinkKey key) {
   const std::scoped_lock lock(mutex_);
-  return copy_ids_[key];
+  return copies_[key].inode_id;
+}
+
+std::vector<ImportState::PendingLink> ImportState::take_links(size_t worker_index) {
+  std::unique_lock lock(mutex_);
+  std::vector<PendingLink> links = std::exchange(links_by_worker_[worker_index], {});
+  lock.unlock();
+  std::ranges::stable_sort(links, {},
+                           [](const PendingLink& link) { return link.parent->inode_id; });
+  return links;
 }
 
 void ImportState::report_failure(const std::string& source_path, const Error& error) {

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "import/work_queue.h"
 
@@ -25,19 +26,29 @@ class ImportState {
  public:
   // A file with several names, as its device and inode number in the source.
   using LinkKey = std::pair<dev_t, ino_t>;
+  struct PendingLink {
+    std::shared_ptr<TargetDirectory> parent;
+    std::string name;
+    LinkKey key;
+  };
   // Called by one thread at a time.
   using FailureHandler = std::function<void(const std::string& source_path, const Error&)>;
 
   ImportState(size_t worker_count, size_t max_taken_entry_count, FailureHandler on_failure)
-      : queue_(worker_count, max_taken_entry_count), on_failure_(std::move(on_failure)) {}
+      : queue_(worker_count, max_taken_entry_count),
+        on_failure_(std::move(on_failure)),
+        links_by_worker_(worker_count) {}
 
   [[nodiscard]] WorkQueue& get_queue() { return queue_; }
 
-  // Returns true to the first caller, who copies the file and then calls record_copy.
-  [[nodiscard]] bool claim_file(LinkKey key);
+  // Returns true for the first name of a file. That worker copies the file, calls record_copy, and
+  // later creates the further names, because its session holds the lease on the copy.
+  [[nodiscard]] bool claim_file(const PendingLink& link, size_t worker_index);
   void record_copy(LinkKey key, InodeId inode_id);
   // Returns 0 if the file has no copy.
   [[nodiscard]] InodeId find_copy(LinkKey key);
+  // Returns the further names of the worker's files, grouped by directory.
+  [[nodiscard]] std::vector<PendingLink> take_links(size_t worker_index);
 
   void count_entry(bool is_copied) { ++(is_copied ? copied_count_ : unchanged_count_); }
   void count_bytes(uint64_t size_bytes) { copied_bytes_ += size_bytes; }
@@ -49,6 +60,11 @@ class ImportState {
   }
 
  private:
+  struct Copy {
+    size_t worker_index = 0;
+    InodeId inode_id = 0;
+  };
+
   WorkQueue queue_;
   const FailureHandler on_failure_;
   std::atomic<uint64_t> copied_count_ = 0;
@@ -56,7 +72,8 @@ class ImportState {
   std::atomic<uint64_t> unchanged_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
   std::mutex mutex_;
-  absl::flat_hash_map<LinkKey, InodeId> copy_ids_;
+  absl::flat_hash_map<LinkKey, Copy> copies_;
+  std::vector<std::vector<PendingLink>> links_by_worker_;
   std::set<std::string> unsupported_attribute_names_;
 };
 

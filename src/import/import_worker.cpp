@@ -3,11 +3,23 @@
 #include <linux/magic.h>
 #include <sys/statfs.h>
 
+#include <algorithm>
+
+#include "model/key.h"
+
 namespace epochfs {
 namespace {
 
 // The copy of such a file takes longer than the transfer of its directory to another session.
 constexpr off_t kLargeFileBytes = 32 * kMiB;
+// A larger directory of the target may exceed the cache, so it is compared in its own order.
+constexpr size_t kMaxCachedEntryCount = 20'000;
+// Each entry that another session creates costs it a round trip, in which this one could import
+// several files. So a long list of new entries is shared only if a sample of them has large
+// subtrees.
+constexpr size_t kMaxUnsampledEntryCount = 256;
+constexpr size_t kSampleEntryCount = 16;
+constexpr size_t kMinSharedSubtreeSize = 16;
 
 bool is_mounted_directory(const SourceObject& source, InodeId inode_id) {
   struct statfs file_system{};
@@ -31,7 +43,8 @@ Result<Value> add_path(Result<Value> result, const EntryGroup& group, const Sour
 Result<void> ImportWorker::import_subtree(EntryGroup directory) {
   RETURN_IF_ERROR(import_listing(std::move(directory)));
   while (!postponed_groups_.empty() && !state_.get_queue().is_stopped()) {
-    EntryGroup& deepest = postponed_groups_.back();
+    ++postponed_groups_.back().started_count;
+    EntryGroup& deepest = postponed_groups_.back().group;
     const EntryGroup parent{deepest.target, deepest.source};
     const SourceEntry entry = std::move(deepest.entries.back());
     deepest.entries.pop_back();
@@ -71,6 +84,11 @@ Result<void> ImportWorker::import_listing(EntryGroup directory) {
     state_.report_failure(target.source_path, entries.error());
     return {};
   }
+  if (!target.is_new && entries->size() > kMaxCachedEntryCount) {
+    std::ranges::sort(*entries, {},
+                      [](const SourceEntry& entry) { return get_entry_position(entry.name); });
+  }
+  visited_count_ += entries->size();
   for (SourceEntry& entry : *entries) {
     if (state_.get_queue().is_stopped()) {
       return {};
@@ -90,7 +108,7 @@ Result<void> ImportWorker::import_listing(EntryGroup directory) {
   target.unfinished_count += directory.entries.size();
   RETURN_IF_ERROR(importer_.finish_entry(target));
   if (!directory.entries.empty()) {
-    postponed_groups_.push_back(std::move(directory));
+    postponed_groups_.push_back({std::move(directory), visited_count_});
   }
   return {};
 }
@@ -104,6 +122,7 @@ Result<std::optional<EntryGroup>> ImportWorker::import_postponed_entry(const Ent
           child, add_path(importer_.import_directory(*group.target, entry.name, std::move(*source)),
                           group, entry));
     } else {
+      visited_count_ += kMinSharedSubtreeSize;  // A large file is always worth sharing.
       RETURN_IF_ERROR(
           add_path(importer_.import_file(group.target, entry.name, *source), group, entry));
     }
@@ -130,9 +149,20 @@ std::optional<SourceObject> ImportWorker::open_entry(const EntryGroup& group,
 
 // The shallowest entries are likely to have the largest subtrees.
 void ImportWorker::share_postponed_entries() {
-  if (!postponed_groups_.empty() && state_.get_queue().has_idle_worker()) {
-    state_.get_queue().add_group(std::move(postponed_groups_.front()));
-    postponed_groups_.pop_front();
+  if (!state_.get_queue().has_idle_worker()) {
+    return;
+  }
+  const auto is_worth_sharing = [this](const PostponedGroup& postponed) {
+    return !postponed.group.target->is_new ||
+           postponed.group.entries.size() + postponed.started_count <= kMaxUnsampledEntryCount ||
+           (postponed.started_count >= kSampleEntryCount &&
+            visited_count_ - postponed.initial_visited_count >=
+                postponed.started_count * kMinSharedSubtreeSize);
+  };
+  if (const auto shared = std::ranges::find_if(postponed_groups_, is_worth_sharing);
+      shared != postponed_groups_.end()) {
+    state_.get_queue().add_group(std::move(shared->group));
+    postponed_groups_.erase(shared);
   }
 }
 

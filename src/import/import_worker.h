@@ -20,6 +20,12 @@ class ImportWorker {
   Result<void> import_queued_entries();
 
  private:
+  struct PostponedGroup {
+    EntryGroup group;
+    uint64_t initial_visited_count = 0;
+    size_t started_count = 0;  // Of the entries that this worker has taken from the group.
+  };
+
   // Imports the small files, and postpones the subdirectories and large files.
   Result<void> import_listing(EntryGroup directory);
   // Returns the entry as a group if it is a directory.
@@ -32,7 +38,8 @@ class ImportWorker {
   EntryImporter& importer_;
   ImportState& state_;
   const InodeId destination_id_;
-  std::deque<EntryGroup> postponed_groups_;  // From the shallowest. None is empty.
+  uint64_t visited_count_ = 0;                   // Of the entries that this worker has listed.
+  std::deque<PostponedGroup> postponed_groups_;  // From the shallowest. None is empty.
 };
 
 }  // namespace epochfs

@@ -2,6 +2,7 @@
 
 #include "client/operation/privileges.h"
 #include "fuse/attribute_conversion.h"
+#include "model/key.h"
 #include "model/posix_acl.h"
 
 namespace epochfs {
@@ -57,7 +58,11 @@ bool is_finished_copy(const TargetObject& target, const SourceObject& source) {
 Result<std::optional<TargetObject>> TargetWriter::find_entry(InodeId parent_id,
                                                              std::string_view name) {
   Result<TargetObject> object = client_.run_attempt([&](Operation& operation) {
-    return operation.look_up_entry(parent_id, name).map(copy_view);
+    // A lookup in a large directory fetches one entry, and a listing also the following ones.
+    return operation
+        .list_entries(parent_id, get_entry_position(name), [](const EntryView&) { return false; })
+        .and_then([&] { return operation.look_up_entry(parent_id, name); })
+        .map(copy_view);
   });
   if (!object && object.error().code == std::errc::no_such_file_or_directory) {
     return std::nullopt;

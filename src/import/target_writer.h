@@ -27,6 +27,7 @@ class TargetWriter {
  public:
   explicit TargetWriter(BlockingClient& client) : client_(client) {}
 
+  // Fastest for names in the order of their positions.
   Result<std::optional<TargetObject>> find_entry(InodeId parent_id, std::string_view name);
   Result<TargetObject> get_object(InodeId inode_id);
   // Fails with ENOTEMPTY for a directory that has entries.

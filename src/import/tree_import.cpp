@@ -93,7 +93,7 @@ class TreeImport {
                                   .memory_limit_bytes = kSessionMemoryBytes,
                                   .prefetches_trees = false,
                                   .fold_duration = Duration::zero()}));
-      session.importer = std::make_unique<EntryImporter>(*session.client, state_);
+      session.importer = std::make_unique<EntryImporter>(*session.client, state_, index);
     }
     for (const ImportSession& session : sessions_) {
       RETURN_IF_ERROR(session.client->wait_for_session(kConnectTimeout));
