@@ -42,12 +42,14 @@ void SessionLease::invalidate_lease() {
 }
 
 Duration SessionLease::get_remaining_duration() const {
-  if (is_invalidated_) {
-    return Duration::zero();
-  }
-  const TimePoint deadline =
-      last_confirmed_time_ + lease_duration_ - lease_duration_ / kMarginDivisor;
-  return std::max(deadline - context_.runtime.get_time(), Duration::zero());
+  const TimePoint now = context_.runtime.get_time();
+  return std::max(get_deadline(), now) - now;
+}
+
+TimePoint SessionLease::get_deadline() const {
+  return is_invalidated_
+             ? TimePoint::min()
+             : last_confirmed_time_ + lease_duration_ - lease_duration_ / kMarginDivisor;
 }
 
 void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_time) {

@@ -21,9 +21,11 @@ class SessionLease {
   void invalidate_lease();
 
   [[nodiscard]] Duration get_remaining_duration() const;
-  [[nodiscard]] bool is_valid() const { return get_remaining_duration() > Duration::zero(); }
+  [[nodiscard]] bool is_valid() const { return is_valid_at(context_.runtime.get_time()); }
+  [[nodiscard]] bool is_valid_at(TimePoint time) const { return time < get_deadline(); }
 
  private:
+  [[nodiscard]] TimePoint get_deadline() const;
   void receive_reply(const proto::Message& reply, TimePoint request_time);
 
   SessionContext& context_;

@@ -123,7 +123,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   const std::array<ShardCost, 1> costs = {{{get_shard_id(inode_id), cost - reservation}}};
   RETURN_IF_ERROR(wait_for_space(costs));
 
-  Mutation mutation(*session_, check.is_edge_backed(), costs);
+  Mutation mutation(*session_, check, costs);
   mutation.drop_privileges(*inode, options.mode_bits_to_clear);
   mutation.write_data(*inode, offset, data);
   inode->status.set_reserved_bytes((reservation - cost).bytes);
@@ -180,7 +180,7 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   const std::array<ShardCost, 1> costs = {{{get_shard_id(inode_id), cost}}};
   RETURN_IF_ERROR(wait_for_space(costs));
 
-  Mutation mutation(*session_, check.is_edge_backed(), costs);
+  Mutation mutation(*session_, check, costs);
   mutation.drop_privileges(*inode, options.mode_bits_to_clear);
   mutation.change_content(*inode);
   for (const ByteRange& part : zeroed_ranges) {

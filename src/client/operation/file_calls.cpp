@@ -52,7 +52,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
     RETURN_IF_ERROR(wait_for_space(costs));
   }
 
-  Mutation mutation(*session_, check.is_edge_backed(), costs);
+  Mutation mutation(*session_, check, costs);
   mutation.change_status(*inode);
   if (is_access_changed) {
     inode->access = std::move(access);

@@ -80,7 +80,7 @@ void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
   }
   is_satisfied_ = false;
   if (!needs_.start_time) {
-    needs_.start_time = session_.context.runtime.get_time();
+    needs_.start_time = start_time_;
   }
   if (needs_.first_miss.inode_id == 0) {
     miss.mode = need.mode;
@@ -147,8 +147,8 @@ bool LeaseCheck::is_hot(InodeId inode_id) const {
 
 bool LeaseCheck::should_request_backing(InodeId inode_id) const {
   const Inode* inode = session_.cache.find_inode(inode_id);
-  return inode != nullptr && (!inode->backing_retry_time ||
-                              *inode->backing_retry_time <= session_.context.runtime.get_time());
+  return inode != nullptr &&
+         (!inode->backing_retry_time || *inode->backing_retry_time <= start_time_);
 }
 
 }  // namespace epochfs

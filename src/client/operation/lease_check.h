@@ -10,7 +10,8 @@ namespace epochfs {
 // one round trip obtains them together.
 class LeaseCheck {
  public:
-  LeaseCheck(Session& session, LeaseNeeds& needs) : session_(session), needs_(needs) {}
+  LeaseCheck(Session& session, LeaseNeeds& needs, TimePoint start_time)
+      : session_(session), needs_(needs), start_time_(start_time) {}
 
   // `directory_id` is the directory through which the object was reached, if that is known.
   void require_access(InodeId inode_id, InodeId directory_id = 0);
@@ -31,6 +32,7 @@ class LeaseCheck {
   void require_entry_change(InodeId directory_id, const EntryName& name,
                             const EntryChangeOptions& options);
 
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] bool is_satisfied() const { return is_satisfied_; }
   // Whether all exclusive leases and pins that were required survive expiry.
   [[nodiscard]] bool is_edge_backed() const { return is_edge_backed_; }
@@ -46,6 +48,7 @@ class LeaseCheck {
 
   Session& session_;
   LeaseNeeds& needs_;
+  TimePoint start_time_;
   bool is_satisfied_ = true;
   bool is_edge_backed_ = true;
 };

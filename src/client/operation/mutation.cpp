@@ -8,10 +8,10 @@
 
 namespace epochfs {
 
-Mutation::Mutation(Session& session, bool is_edge_backed, std::span<const ShardCost> costs)
+Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const ShardCost> costs)
     : session_(session),
-      epoch_(session.pipeline.begin_mutation(is_edge_backed)),
-      start_time_(session.context.runtime.get_time()),
+      epoch_(session.pipeline.begin_mutation(check.is_edge_backed())),
+      start_time_(check.get_start_time()),
       time_ns_(session.context.runtime.get_wall_time_ns()) {
   for (const auto& [shard_id, cost] : costs) {
     session_.grants.charge_grant(shard_id, cost, epoch_);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "client/operation.h"
+#include "client/operation/lease_check.h"
 #include "client/session.h"
 #include "model/file_allocation.h"
 
@@ -15,7 +16,7 @@ namespace epochfs {
 // the exclusive leases and the grants, so nothing here can fail.
 class Mutation {
  public:
-  Mutation(Session& session, bool is_edge_backed, std::span<const ShardCost> costs = {});
+  Mutation(Session& session, const LeaseCheck& check, std::span<const ShardCost> costs = {});
   Mutation(const Mutation&) = delete;
   Mutation& operator=(const Mutation&) = delete;
   ~Mutation();

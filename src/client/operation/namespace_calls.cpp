@@ -177,7 +177,7 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
   inherit_group(parent->access, access);
   RETURN_IF_ERROR(authorize_creation(session_->rights, parent->access, access));
   session_->allocator.consume_id();
-  Mutation mutation(*session_, check.is_edge_backed(), costs);
+  Mutation mutation(*session_, check, costs);
   Inode& inode = mutation.create_inode(*inode_id, std::move(access));
   mutation.add_link(*parent, entry_name, inode);
   return make_view(inode);
@@ -211,7 +211,7 @@ Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   RETURN_IF_ERROR(session_->rights.authorize_link(inode->access));
   RETURN_IF_ERROR(session_->rights.authorize_entry_change(parent->access));
-  Mutation(*session_, check.is_edge_backed(), costs).add_link(*parent, entry_name, *inode);
+  Mutation(*session_, check, costs).add_link(*parent, entry_name, *inode);
   return make_view(*inode);
 }
 
@@ -241,7 +241,7 @@ Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view 
   RETURN_IF_ERROR(authorize_removal(session_->rights, *parent, *child));
   RETURN_IF_ERROR(check_empty(*child));
 
-  Mutation mutation(*session_, check.is_edge_backed());
+  Mutation mutation(*session_, check);
   mutation.remove_link(*parent, entry_name, *child);
   mutation.destroy_if_unused(*child);
   return {};
@@ -305,7 +305,7 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
     }
   }
 
-  Mutation mutation(*session_, check.is_edge_backed(), costs);
+  Mutation mutation(*session_, check, costs);
   mutation.remove_link(*source_parent, source_entry, *moved);
   if (displaced != nullptr) {
     mutation.remove_link(*target_parent, target_entry, *displaced);

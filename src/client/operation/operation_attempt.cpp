@@ -125,10 +125,14 @@ Result<LeaseCheck> OperationAttempt::begin_read() {
   if (gate_.call_error) {
     return tl::unexpected(*gate_.call_error);
   }
-  if (session_ == nullptr || !session_->lease.is_valid()) {
+  if (session_ == nullptr) {
     return wait_for_retry();
   }
-  return LeaseCheck(*session_, state_.lease_needs);
+  const TimePoint now = session_->context.runtime.get_time();
+  if (!session_->lease.is_valid_at(now)) {
+    return wait_for_retry();
+  }
+  return LeaseCheck(*session_, state_.lease_needs, now);
 }
 
 Result<LeaseCheck> OperationAttempt::begin_write() {
