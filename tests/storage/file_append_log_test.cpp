@@ -115,6 +115,7 @@ TEST_P(FileAppendLogTest, TornTailIsDroppedAndNeverReappears) {
   const std::string filler(kFrameHeaderBytes - 4, 'x');
   log->append_record(filler);
   const AppendLog::Position last_position = append_and_sync("intact");
+  log.reset();  // Closing may write the last sync marker.
   // The state after a power loss during the second sync: a partial write and no sync marker.
   const std::filesystem::path path = list_segments().front();
   flip_bit(path, kSegmentHeaderBytes + torn_position + kFrameHeaderBytes);
