@@ -134,6 +134,34 @@ TEST(ServerChange, NewShardRefusesCredentialThatWasRevokedBefore) {
   EXPECT_EQ(client.get_attributes("/").error().code, std::errc::permission_denied);
 }
 
+TEST(ServerChange, CheckSucceedsWhenItsReplicasMoveAwayMeanwhile) {
+  SimulatedCluster cluster({.server_count = 1,
+                            .shard_count = 1,
+                            .spare_server_count = 1,
+                            .replica_options = {.flush_interval_bytes = 1}});
+  TestClient& client = cluster.add_client();
+  ASSERT_TRUE(client.create_file("/file"));
+  ASSERT_TRUE(client.flush_mutations());
+  cluster.get_server(1).crash_host();
+  change_servers(cluster, {1}, {0});
+  cluster.run_for(1s);
+  bool is_started = false;
+  cluster.get_network().set_message_filter(
+      [&](auto&, auto& receiver, const proto::Message& message) {
+        if (message.replica_check_reply().check_id() != 0 && !std::exchange(is_started, true)) {
+          EXPECT_EQ(receiver.get_options().address, client.get_address());
+          cluster.get_world().schedule_task(Duration::zero(), [&] {
+            client.get_process().pause_process();
+            cluster.get_server(1).restart_host();
+          });
+          cluster.get_world().schedule_task(10s, [&] { client.get_process().resume_process(); });
+        }
+        return true;
+      });
+  expect_clean_check(client, 1);
+  EXPECT_EQ(cluster.get_server(0).find_service(0), nullptr);
+}
+
 TEST(ServerChange, RepeatedRequestChangesNothing) {
   SimulatedCluster cluster({.spare_server_count = 1});
   change_servers(cluster, {3}, {0});

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/probe.h"
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
 
@@ -14,6 +15,7 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 // A scan may take any time, so only a failing connection ends the wait.
 constexpr int kMaxLeaderPollCount = 40;
 constexpr int kMaxReplicaPollCount = 6;
+constexpr int kMaxAttemptCount = 3;
 
 }  // namespace
 
@@ -25,7 +27,13 @@ ShardCheck::ShardCheck(Runtime& runtime, const proto::ClusterMap& cluster_map, S
       on_done_(std::move(on_done)),
       timer_(runtime) {
   timer_.start_periodic(kPollInterval, [this] { abandon_unreachable_servers(); });
-  leader_.link = std::make_unique<ShardLink>(runtime, link_options_);
+  start_check();
+}
+
+void ShardCheck::start_check() {
+  ++attempt_count_;
+  replicas_.clear();
+  leader_ = {.link = std::make_unique<ShardLink>(runtime_, link_options_)};
   proto::Message request;
   request.mutable_start_check();
   leader_.link->send_request(std::move(request), Channel::kControl,
@@ -119,6 +127,13 @@ void ShardCheck::continue_check() {
       replicas_, [](const Replica& replica) { return replica.digest && replica.error.empty(); });
   if (!findings_ && substitute != replicas_.end()) {
     send_request(*substitute, true);
+    return;
+  }
+  // The replicas that had the snapshots may have moved away since.
+  if (!findings_ && !replicas_.empty() && cluster_map_.version() != 0 &&
+      attempt_count_ < kMaxAttemptCount) {
+    PROBE("client.check_repeated");
+    start_check();
     return;
   }
   timer_.start_once(Duration::zero(), on_done_);

@@ -37,6 +37,7 @@ class ShardCheck {
     int unreachable_count = 0;
   };
 
+  void start_check();
   void request_digests(const proto::ReplicaCheckReply& start_reply);
   void send_request(Replica& replica, bool includes_records);
   void receive_reply(Replica& replica, bool includes_records, proto::Message reply);
@@ -47,6 +48,7 @@ class ShardCheck {
   proto::ClusterMap cluster_map_;
   ShardLinkOptions link_options_;
   uint64_t check_id_ = 0;
+  int attempt_count_ = 0;
   Task on_done_;
   Replica leader_;
   std::vector<Replica> replicas_;
