@@ -10,23 +10,8 @@ from random import Random
 from harness import EPOCHFS, run_epochfs, wait_until
 
 
-def run_admin(cluster, *arguments, check=True):
-    return run_epochfs(
-        "admin",
-        *arguments,
-        *("--config", cluster.directory / "cluster.toml"),
-        *("--credential", cluster.directory / "credentials" / "admin.pem"),
-        check=check,
-    )
-
-
 def get_membership(cluster, *options):
-    return json.loads(run_admin(cluster, "status", "--json", *options).stdout)
-
-
-def get_address(cluster, name):
-    status = json.loads(run_epochfs("cluster", "status", cluster.directory, "--json").stdout)
-    return status["nodes"][name]["address"]
+    return json.loads(cluster.run_admin("status", "--json", *options).stdout)
 
 
 def make_content(index):
@@ -61,12 +46,12 @@ def test_cluster_grows_and_replaces_nodes_under_load(start_cluster):
     cluster = start_cluster(
         servers=3, shards=3, replicas=3, rtt="2ms", **{"spare-servers": 2, "spare-edges": 1}
     )
-    old_edge, new_edge = get_address(cluster, "edge-0"), get_address(cluster, "edge-3")
+    old_edge, new_edge = cluster.get_address("edge-0"), cluster.get_address("edge-3")
     with write_and_verify_files(cluster):
         cluster.kill_node("server-0")
-        run_admin(cluster, "replace-server", 0, get_address(cluster, "server-3"))
-        run_admin(cluster, "add-server", get_address(cluster, "server-4"))
-        run_admin(cluster, "replace-edge", "--site", "site-0", old_edge, new_edge)
+        cluster.run_admin("replace-server", 0, cluster.get_address("server-3"))
+        cluster.run_admin("add-server", cluster.get_address("server-4"))
+        cluster.run_admin("replace-edge", "--site", "site-0", old_edge, new_edge)
         membership = get_membership(cluster, "--wait", "2min")
         cluster.kill_node("edge-0")
 
@@ -86,22 +71,22 @@ def test_cluster_grows_and_replaces_nodes_under_load(start_cluster):
 def test_admin_writes_the_files_of_new_nodes(start_cluster, tmp_path):
     cluster = start_cluster(servers=1, edges=0, mounts=0)
     run_epochfs("init", cluster.directory / "cluster.toml", tmp_path)
-    host = get_address(cluster, "server-0").split(":")[0]
-    run_admin(cluster, "add-server", f"{host}:1", "--setup", tmp_path)
-    run_admin(cluster, "add-edge", "--site", "paris", f"{host}:2", "--setup", tmp_path)
+    host = cluster.get_address("server-0").split(":")[0]
+    cluster.run_admin("add-server", f"{host}:1", "--setup", tmp_path)
+    cluster.run_admin("add-edge", "--site", "paris", f"{host}:2", "--setup", tmp_path)
 
     assert f'"--id 1 --listen {host}:1"' in (tmp_path / "server-1" / "options").read_text()
     assert (tmp_path / f"edge-paris-{host}-2" / "credential.pem").exists()
-    status_text = run_admin(cluster, "status").stdout
+    status_text = cluster.run_admin("status").stdout
     assert "1      down" in status_text
     assert "paris" in status_text
-    result = run_admin(cluster, "remove-edge", "--site", "paris", f"{host}:3", check=False)
+    result = cluster.run_admin("remove-edge", "--site", "paris", f"{host}:3", check=False)
     assert 'is not an edge of site "paris"' in result.stderr
 
 
 def test_server_with_an_extended_cluster_file_gets_no_replica(start_cluster):
     cluster = start_cluster(servers=1, edges=0, mounts=0, **{"spare-servers": 1})
-    old_address, new_address = get_address(cluster, "server-0"), get_address(cluster, "server-1")
+    old_address, new_address = cluster.get_address("server-0"), cluster.get_address("server-1")
     cluster.kill_node("server-1")
     cluster.delete_node_state("server-1")
     config_path = cluster.directory / "extended.toml"
@@ -113,7 +98,7 @@ def test_server_with_an_extended_cluster_file_gets_no_replica(start_cluster):
     ]
     with subprocess.Popen([EPOCHFS, *arguments], stderr=subprocess.PIPE, text=True) as server:
         try:
-            run_admin(cluster, "add-server", new_address)
+            cluster.run_admin("add-server", new_address)
             assert any("was founded with server_count=1" in line for line in server.stderr)
             added = get_membership(cluster, "--wait", "1min")["servers"][1]
         finally:

@@ -68,25 +68,68 @@ TEST(RaftMembership, DeadVoterIsReplaced) {
   EXPECT_TRUE(group.commit_batches(1));
 }
 
-// The old disk's own peers are a complete majority of its membership, and have none of the batches.
-TEST(RaftMembership, OldDiskRecoversFromCurrentMembers) {
-  ReplicaGroup group({.spare_count = 2});
+// All peers that the old disk knows answer, and none of them has the batches.
+TEST(RaftMembership, OldDiskWaitsForMemberThatJoinedAfterItsBackup) {
+  ReplicaGroup group({.spare_count = 1});
   ASSERT_TRUE(group.wait_for_convergence());
   group.get_world().run_for(1s);
   const ReplicaDisk copy = group.copy_disk(1);
-  group.move_replicas({1, 3, 4});
-  ASSERT_TRUE(group.wait_for_placement());
-  group.crash_member(4);
+  group.crash_member(0);
+  group.move_replicas({3, 1, 2});
+  group.get_world().run_for(20s);
+  group.isolate_members({2});
   ASSERT_TRUE(group.commit_batches(3));
-  group.crash_all_members();
+  group.crash_member(3);
+  group.crash_member(1);
+  group.isolate_members({});
   group.replace_disk(1, copy);
+  group.start_member(0);
   group.start_member(1);
-  group.start_member(4);
   group.get_world().run_for(10s);
   EXPECT_EQ(group.find_leader(), std::nullopt);
   group.start_member(3);
   ASSERT_TRUE(group.wait_for_convergence());
   EXPECT_EQ(group.get_batch_number(1), 3);
+}
+
+TEST(RaftMembership, NewLeaderChangesNothingBeforeItHasCommittedInItsTerm) {
+  ReplicaGroup group({.spare_count = 1});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(0);
+  bool has_leader = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    has_leader = has_leader || message.has_append_request();
+    for (const proto::RaftEntry& entry : message.append_request().entries()) {
+      EXPECT_FALSE(entry.has_membership());
+    }
+    if (message.has_append_reply()) {
+      message.mutable_append_reply()->set_durable_index(0);
+    }
+    return true;
+  });
+  group.move_replicas({3, 1, 2});
+  group.get_world().run_for(10s);
+  EXPECT_TRUE(has_leader);
+}
+
+TEST(RaftMembership, NextChangeWaitsForCommitOfPreviousOne) {
+  ReplicaGroup group({.spare_count = 2});
+  ASSERT_TRUE(group.wait_for_convergence());
+  std::set<uint64_t> versions;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    for (const proto::RaftEntry& entry : message.append_request().entries()) {
+      versions.insert(entry.membership().version());
+    }
+    if (message.has_append_reply() && versions.contains(2)) {
+      message.mutable_append_reply()->set_durable_index(0);
+    }
+    return true;
+  });
+  group.move_replicas({0, 3, 4});
+  group.get_world().run_for(10s);
+  group.move_replicas({0, 4, 3});
+  group.get_world().run_for(10s);
+  EXPECT_EQ(*versions.rbegin(), 2);
 }
 
 TEST(RaftMembership, OlderPlacementDoesNotRemoveReturnedVoter) {
