@@ -96,7 +96,8 @@ void ReplicaGroup::move_replicas(const std::vector<ServerId>& target_ids) {
 bool ReplicaGroup::wait_for_placement() {
   return world_.run_until([this] {
     for (ServerId member_id = 0; member_id < members_.size(); ++member_id) {
-      if (!contains_server(placement_.server_ids(), member_id) && !is_spare(member_id)) {
+      if (contains_server(placement_.server_ids(), member_id) ? !is_running(member_id)
+                                                              : !is_spare(member_id)) {
         return false;
       }
     }

@@ -64,7 +64,7 @@ class ReplicaGroup {
   // delay, and create and erase their replicas accordingly.
   void move_replicas(const std::vector<ServerId>& target_ids);
   [[nodiscard]] const proto::ShardPlacement& get_placement() const { return placement_; }
-  // Runs the world until the targets are the voters, and the other servers have no replica.
+  // Runs the world until the targets are running voters, and the other servers have no replica.
   [[nodiscard]] bool wait_for_placement();
   // Whether the server's disk holds the latest placement and no replica.
   [[nodiscard]] bool is_spare(ServerId member_id) const;
