@@ -68,6 +68,12 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   // The values are compressed already.
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
+  // Sessions append to interleaved key ranges, so each compaction of level 0 rewrites all of the
+  // next level. Fewer and larger ones write less, and a replay storm must not stall the shard.
+  options.level0_file_num_compaction_trigger = 8;
+  options.level0_slowdown_writes_trigger = 40;
+  options.level0_stop_writes_trigger = 60;
+  options.target_file_size_base = 16 * kMiB;
   options.bytes_per_sync = kMiB;
 
   options.enable_blob_files = true;
@@ -77,6 +83,8 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   // All stores of a process share the thread pools and the limit on file descriptors.
   options.max_background_jobs =
       static_cast<int>(std::clamp(std::thread::hardware_concurrency(), 2U, 8U));
+  // Requests go before compactions when the CPUs are busy.
+  options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow);
   options.max_open_files = 256;
   options.max_file_opening_threads = 1;
   // Preallocation would take tens of megabytes for each empty store.
