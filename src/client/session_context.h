@@ -5,6 +5,7 @@
 #include "client/client.h"
 #include "client/link/shard_link.h"
 #include "model/identifiers.h"
+#include "model/limits.h"
 #include "runtime/runtime.h"
 
 namespace epochfs {
@@ -28,6 +29,7 @@ struct SessionContext {
   SessionId session_id = 0;
   // Runs the waiting operations again. Never call it from an attempt.
   Task retry_operations;
+  uint64_t standing_credit_bytes = kMinStandingCreditBytes;  // As of the latest renewal.
 
   // The shares of the memory limit. The remainder covers batches and replies in flight.
   [[nodiscard]] uint64_t get_metadata_limit_bytes() const { return options.memory_limit_bytes / 2; }

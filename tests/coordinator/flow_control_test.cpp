@@ -101,11 +101,12 @@ TEST_F(Credits, FullMemoryAdmitsOnlyTheBatchThatTheOthersWaitFor) {
 }
 
 TEST_F(Credits, StandingCreditShrinksWithTheNumberOfSessions) {
-  const uint64_t two_session_bytes =
-      first_.commit_batch(first_.make_creation("a")).standing_credit_bytes();
+  const auto renew_session = [&] {
+    return first_.get_link().wait_for_reply(first_.send_renewal()).session_state();
+  };
+  EXPECT_EQ(renew_session().standing_credit_bytes(), 768 * kKiB);
   second_.close_session();
-  EXPECT_EQ(first_.commit_batch(first_.make_creation("b")).standing_credit_bytes(),
-            2 * two_session_bytes);
+  EXPECT_EQ(renew_session().standing_credit_bytes(), 3 * kMiB);
 }
 
 // Returns how many batches of 1 MiB the window admits after `round_count` rounds with `delay`.

@@ -11,7 +11,7 @@ void BatchSender::send_batch(Sequence first_sequence, std::string change_set,
                              ShardLink::ReplyHandler on_reply) {
   Batch& batch = batches_[first_sequence];
   batch = {.change_set = std::move(change_set), .on_reply = std::move(on_reply)};
-  if (used_standing_bytes_ + batch.change_set.size() > standing_credit_bytes_) {
+  if (used_standing_bytes_ + batch.change_set.size() > context_.standing_credit_bytes) {
     request_credit(first_sequence, batch);
     return;
   }
@@ -61,8 +61,6 @@ void BatchSender::request_commit(Sequence first_sequence, Batch& batch) {
   batch.request_id = context_.link.send_request(
       std::move(message), Channel::kBulk, [this, first_sequence, &batch](proto::Message reply) {
         record_reply(batch);
-        standing_credit_bytes_ =
-            std::max(reply.commit_reply().standing_credit_bytes(), kMinStandingCreditBytes);
         const ShardLink::ReplyHandler on_reply = std::move(batch.on_reply);
         abandon_batch(first_sequence);
         on_reply(std::move(reply));

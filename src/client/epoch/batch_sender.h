@@ -5,7 +5,6 @@
 #include <string>
 
 #include "client/session_context.h"
-#include "model/limits.h"
 
 namespace epochfs {
 
@@ -37,7 +36,6 @@ class BatchSender {
 
   SessionContext& context_;
   std::map<Sequence, Batch> batches_;  // By first sequence.
-  uint64_t standing_credit_bytes_ = kMinStandingCreditBytes;
   uint64_t used_standing_bytes_ = 0;
   Duration min_round_trip_{};  // 0 before the first reply.
 };

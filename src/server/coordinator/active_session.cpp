@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "server/coordinator/flow_control.h"
 
 namespace epochfs {
 namespace {
@@ -42,7 +43,10 @@ ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTrac
 void ActiveSession::renew_lease(const Requester& requester) {
   if (!is_renewal_refused_) {
     restart_lease_timer();
-    send_reply_after_commit(session_.leader, requester, make_state_reply(session_.record.state()));
+    proto::Message reply = make_state_reply(session_.record.state());
+    reply.mutable_session_state()->set_standing_credit_bytes(
+        session_.flow_control.credits.get_standing_credit_bytes());
+    send_reply_after_commit(session_.leader, requester, std::move(reply));
   } else if (refused_renewers_.size() < kMaxRefusedRenewalCount) {
     refused_renewers_[requester.get_request_id()].add_requester(requester);
   } else {

@@ -159,8 +159,6 @@ void CommitQueue::answer_batch(BatchKey key, const Result<void>& result) {
 proto::Message CommitQueue::make_reply(const Result<void>& result) const {
   proto::Message reply;
   reply.mutable_commit_reply()->set_committed_sequence(session_.get_committed_sequence());
-  reply.mutable_commit_reply()->set_standing_credit_bytes(
-      flow_control_.credits.get_standing_credit_bytes());
   if (!result) {
     reply.mutable_commit_reply()->set_rejection(result.error().message);
   }

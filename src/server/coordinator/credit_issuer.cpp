@@ -95,12 +95,12 @@ void CreditIssuer::update_queue(SessionId session_id, uint64_t size_bytes,
   schedule_update();
 }
 
-// Unless they are minimal, the standing credits of all sessions of the cluster add up to about one
-// and a half times the memory of one shard.
+// A session that is alone on its shard can fill a link without asking. The sum falls as sessions
+// are added, because all of them may use theirs at the same moment.
 uint64_t CreditIssuer::get_standing_credit_bytes() const {
-  const uint64_t cluster_session_count =
-      std::max<uint64_t>(sessions_.size(), 1) * context_.get_cluster_map().shards_size();
-  return std::max(3 * memory_bytes_ / 2 / cluster_session_count, kMinStandingCreditBytes);
+  const uint64_t shard_bytes = 3 * memory_bytes_ / 2 / context_.get_cluster_map().shards_size();
+  const uint64_t session_count = std::max<uint64_t>(sessions_.size(), 1);
+  return std::max(shard_bytes / (session_count * session_count), kMinStandingCreditBytes);
 }
 
 void CreditIssuer::schedule_update() {
