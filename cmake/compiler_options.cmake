@@ -21,3 +21,6 @@ if(EPOCHFS_SANITIZERS)
   add_compile_options(-fsanitize=${EPOCHFS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${EPOCHFS_SANITIZERS})
 endif()
+
+# Clang reports the std::stable_sort of libstdc++ 12 as deprecated. The g++ build keeps this warning.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wno-deprecated-declarations>)
