@@ -75,6 +75,15 @@ back across a restart is thereby proved old, and is then treated as an empty one
 | Vectors of incarnations on every message | They cover both promises in flight, but need ordered incarnations, which an old disk does not have before it has recovered. |
 | Votes that expire | Safety would depend on clock rates, and each restart would wait for the expiry. |
 
+Removing the fourth row was considered again. Any rule has to tell the two cases at the top apart, so
+it needs state that a restored disk does not roll back:
+
+| Source | Why not |
+|---|---|
+| A mark of a clean shutdown, or the disk's identity | A copy or a snapshot of the volume has the same. |
+| Servers outside the group, edges or clients | They would have to be told of each commit before its acknowledgement, which makes them voters. Told later, they narrow the case and do not remove it. |
+| A hardware counter | It needs an increment for each acknowledgement, and most machines have none that fast. |
+
 ## Other decisions
 
 - Batches are split into entries of 1 MiB, so no message holds up a heartbeat for long, and the
@@ -83,9 +92,8 @@ back across a restart is thereby proved old, and is then treated as an empty one
 - Timeouts count ticks of 100 ms, so a paused process does not blame its peers.
 - Installing a snapshot leaves the log in place until the store is flushed. A member that crashes
   midway is not damaged and still votes, so a snapshot does not use up the tolerated minority.
-- Snapshots go one 1 MiB chunk per round trip and are read on the replica's thread. This is simple,
-  and its throughput is not measured yet.
-- The membership is fixed. All quorum sizes come from `RaftContext`.
+- Snapshots go one 1 MiB chunk per round trip and are read on the replica's thread. This is simple;
+  membership.md has its throughput, and how these rules apply while the members change.
 
 ## Measurements
 
