@@ -17,7 +17,8 @@ constexpr uint64_t kBaseWriteWindow = 128;
 constexpr uint32_t kMaxDoublingCount = 20;
 constexpr uint64_t kWindowGrowthPerUse = 8;
 // The window of a round that covers only the directory of a miss.
-constexpr uint64_t kLocalWindow = 512;
+constexpr uint64_t kLocalWindow = 1024;
+constexpr size_t kMaxLocalRoundCount = 32;
 // The next round starts when this fraction of the window is used.
 constexpr uint64_t kRefillDivisor = 16;
 // A walk passes cached objects, so it may visit only as many entries as the work has earned.
@@ -72,7 +73,8 @@ void PrefetchStream::record_miss(const LeaseMiss& miss, uint64_t window_limit) {
   has_missed_ = true;
   start_rounds();
   if (!request_times_.empty()) {
-    session_.context.runtime.post_task(lifetime_.guard_callback([this] { run_local_round(); }));
+    session_.context.runtime.post_task(
+        lifetime_.guard_callback([this, cursor = cursor_] { run_local_round(cursor); }));
   }
 }
 
@@ -146,16 +148,23 @@ void PrefetchStream::run_round() {
 }
 
 // The round in flight was planned before the miss, and may take many round trips to arrive.
-void PrefetchStream::run_local_round() {
-  if (local_request_count_ > 0) {
+// Parallel programs miss in several directories at once, so each directory has its own round.
+void PrefetchStream::run_local_round(const WalkCursor& cursor) {
+  const InodeId directory_id = cursor.get_directory_id();
+  if (local_request_counts_.contains(directory_id) ||
+      local_request_counts_.size() >= kMaxLocalRoundCount) {
     return;
   }
-  const uint64_t window = std::min(kLocalWindow, get_window());
-  const RoundPlan plan = plan_round(cursor_.get_directory_id(), window, kVisitsPerMiss);
+  cursor_ = cursor;
+  const uint64_t window = get_local_window(directory_id);
+  const RoundPlan plan = plan_round(directory_id, window, kVisitsPerMiss);
   for (const auto& [shard_id, shard] : plan.shards) {
-    ++local_request_count_;
-    session_.sender(shard_id, make_prefetch(shard.roots, window),
-                    [this](uint64_t) { --local_request_count_; });
+    ++local_request_counts_[directory_id];
+    session_.sender(shard_id, make_prefetch(shard.roots, window), [this, directory_id](uint64_t) {
+      if (--local_request_counts_[directory_id] == 0) {
+        local_request_counts_.erase(directory_id);
+      }
+    });
   }
 }
 
@@ -257,6 +266,17 @@ uint64_t PrefetchStream::get_window() const {
   const uint64_t base_window = is_exclusive(last_miss_.mode) ? kBaseWriteWindow : kBaseReadWindow;
   return std::min(window_limit_, (base_window << std::min(scope_->miss_count, kMaxDoublingCount)) +
                                      (kWindowGrowthPerUse * (use_count_ - scope_start_use_count_)));
+}
+
+// A directory is taken whole if the cache could hold one such for each concurrent round.
+uint64_t PrefetchStream::get_local_window(InodeId directory_id) const {
+  const uint64_t share = std::min(
+      kLocalWindow, ObjectCache::estimate_object_count(session_.context.get_metadata_limit_bytes() /
+                                                       kMaxLocalRoundCount));
+  const Inode* directory = session_.cache.find_inode(directory_id);
+  const bool fits_share =
+      directory != nullptr && directory->has_status && directory->status.entry_count() <= share;
+  return fits_share ? share : std::min(kLocalWindow, get_window());
 }
 
 bool PrefetchStream::is_leased(const EntryTarget& target) const {

@@ -73,7 +73,7 @@ class PrefetchStream {
   void start_rounds();
   void schedule_round();
   void run_round();
-  void run_local_round();
+  void run_local_round(const WalkCursor& cursor);
   [[nodiscard]] RoundPlan plan_round(InodeId scope_id, uint64_t window, uint64_t max_visit_count);
   [[nodiscard]] proto::Prefetch make_prefetch(std::span<const EntryTarget> roots,
                                               uint64_t object_count) const;
@@ -81,6 +81,7 @@ class PrefetchStream {
   void record_refusal(InodeId inode_id);
 
   [[nodiscard]] uint64_t get_window() const;
+  [[nodiscard]] uint64_t get_local_window(InodeId directory_id) const;
   [[nodiscard]] bool is_leased(const EntryTarget& target) const;
   [[nodiscard]] bool is_candidate(const EntryTarget& target) const;
   [[nodiscard]] bool is_refused(InodeId inode_id) const;
@@ -103,8 +104,8 @@ class PrefetchStream {
   bool has_missed_ = false;  // Since the latest round.
   bool is_round_due_ = false;
   bool is_round_scheduled_ = false;
-  absl::btree_map<ShardId, TimePoint> request_times_;  // Of the requests in flight.
-  size_t local_request_count_ = 0;
+  absl::btree_map<ShardId, TimePoint> request_times_;          // Of the requests in flight.
+  absl::flat_hash_map<InodeId, size_t> local_request_counts_;  // In flight, by directory.
   // Roots that a shard did not grant, mostly because their holder declined the recall.
   absl::flat_hash_map<InodeId, Refusal> refusals_;
   Lifetime lifetime_;
