@@ -247,6 +247,18 @@ TEST(Prefetch, StaysWithinTheDirectoryOfAMissIfTreesAreDisabled) {
   EXPECT_LE(count_waited_round_trips(reader), 25);
 }
 
+TEST(Prefetch, CreatesStayLocalInADirectoryWhoseEntriesFillMostOfTheCache) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d", {.client = {.memory_limit_bytes = 2 * kMiB}});
+  const uint64_t request_count = writer.get_status().lease_request_count;
+
+  for (int index = 0; index < 7000; ++index) {
+    ASSERT_OK(writer.create_file(fmt::format("/d/{}", index)));
+  }
+
+  EXPECT_LT(writer.get_status().lease_request_count - request_count, 200);
+}
+
 // Has room for about a quarter of the files of one directory.
 class LargeDirectory : public testing::Test {
  protected:

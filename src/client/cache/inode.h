@@ -49,6 +49,8 @@ struct Inode {
   // Of the latest part of a listing that reached the client.
   TimePoint listing_time = TimePoint::min();
   uint64_t listing_position = 0;
+  // The number of cached entries when they outgrew the cache, or 0.
+  uint64_t trimmed_entry_count = 0;
 
   // Equals ObjectCache::get_pin_generation() while this directory and its ancestors are known to
   // be held in modes that survive expiry.
@@ -70,6 +72,10 @@ struct Inode {
   uint64_t sequential_read_bytes = 0;   // The length of the run of reads that ends there.
 
   [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
+  // Whether the directory's entries have outgrown the cache, and it has not shrunk much since.
+  [[nodiscard]] bool is_oversized() const {
+    return trimmed_entry_count != 0 && status.entry_count() >= trimmed_entry_count / 2;
+  }
   [[nodiscard]] bool is_orphan() const { return has_access && access.parent_ids().empty(); }
   // Returns 0 for the root, for an orphan, and if the access record is not cached.
   [[nodiscard]] InodeId get_parent_id() const {

@@ -235,7 +235,9 @@ std::vector<KeyRange> ObjectCache::evict_objects(
     }
     Inode& inode = *element->second;
     next_eviction_id_ = inode.inode_id + 1;
-    if (inode.entries.get_memory_bytes() > limit_bytes / 2 && is_evictable(inode)) {
+    // A directory that does not fit anyway leaves more of the cache to its children.
+    const uint64_t max_entry_bytes = inode.is_oversized() ? limit_bytes / 2 : limit_bytes / 8 * 7;
+    if (inode.entries.get_memory_bytes() > max_entry_bytes && is_evictable(inode)) {
       trim_entries(inode, limit_bytes, ranges);
       continue;
     }
@@ -259,7 +261,7 @@ std::vector<KeyRange> ObjectCache::evict_objects(
   return ranges;
 }
 
-void ObjectCache::trim_entries(const Inode& directory, uint64_t limit_bytes,
+void ObjectCache::trim_entries(Inode& directory, uint64_t limit_bytes,
                                std::vector<KeyRange>& dropped_ranges) {
   PROBE("client.trim_entries");
   std::vector<uint64_t> positions;
@@ -267,6 +269,9 @@ void ObjectCache::trim_entries(const Inode& directory, uint64_t limit_bytes,
     positions.push_back(entry.position);
     return true;
   });
+  if (!directory.is_oversized()) {
+    directory.trimmed_entry_count = positions.size();
+  }
   // `find` and `rm` list many entries and then visit them, so most of the kept ones lie behind.
   const auto count_per_eighth = static_cast<std::ptrdiff_t>(
       limit_bytes / 8 / (directory.entries.get_memory_bytes() / positions.size()));

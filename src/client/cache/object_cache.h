@@ -91,8 +91,7 @@ class ObjectCache {
   Inodes::iterator erase_inode(Inodes::iterator element);
   // Keeps only the entries around the latest listing, within three eighths of `limit_bytes`. It may
   // erase `directory`.
-  void trim_entries(const Inode& directory, uint64_t limit_bytes,
-                    std::vector<KeyRange>& dropped_ranges);
+  void trim_entries(Inode& directory, uint64_t limit_bytes, std::vector<KeyRange>& dropped_ranges);
   [[nodiscard]] KeyRange get_eviction_range(Inodes::const_iterator element,
                                             bool must_keep_pins) const;
 

@@ -221,7 +221,6 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
       });
     }
   }
-  planner_.record_grant(reply);
   cache_.install_grant(granted, request.required, *reply.mutable_objects());
   install_snapshots(request, reply);
 

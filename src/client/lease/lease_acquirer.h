@@ -35,7 +35,7 @@ class LeaseAcquirer {
         pipeline_(pipeline),
         cache_(cache),
         prefetcher_(context, cache, std::bind_front(&LeaseAcquirer::send_prefetch, this)),
-        planner_(context, prefetcher_),
+        planner_(context, cache, prefetcher_),
         hot_directories_(context.runtime,
                          [this](InodeId inode_id) { return request_snapshot(inode_id); }) {}
 

@@ -18,7 +18,8 @@ PrefetchPlanner::Plan PrefetchPlanner::plan_request(const LeaseMiss& miss) {
     return plan;
   }
   ObjectHistory& history = get_history(miss.inode_id);
-  if (++history.miss_count <= 0 || history.is_oversized) {
+  const Inode* inode = cache_.find_inode(miss.inode_id);
+  if (++history.miss_count <= 0 || (inode != nullptr && inode->is_oversized())) {
     return plan;
   }
   plan.extent = history.miss_count > 1 || is_exclusive(miss.mode) ? Plan::Extent::kRequireEntries
@@ -36,16 +37,6 @@ PrefetchPlanner::Plan PrefetchPlanner::plan_request(const LeaseMiss& miss) {
   return plan;
 }
 
-void PrefetchPlanner::record_grant(const proto::AcquireReply& grant) {
-  const uint64_t max_entry_count =
-      context_.get_metadata_limit_bytes() / 2 / EntryTable::kEntryBytes;
-  for (const proto::Object& object : grant.objects()) {
-    if (object.status().entry_count() > max_entry_count) {
-      get_history(object.inode_id()).is_oversized = true;
-    }
-  }
-}
-
 void PrefetchPlanner::record_recall(InodeId inode_id) {
   get_history(inode_id).miss_count = -kNarrowMissCount;
 }
@@ -57,7 +48,7 @@ PrefetchPlanner::ObjectHistory& PrefetchPlanner::get_history(InodeId inode_id) {
   const TimePoint now = context_.runtime.get_time();
   ObjectHistory& history = histories_[inode_id];
   if (now - history.last_event_time > kHistoryTimeout) {
-    history = {};
+    history.miss_count = 0;
   }
   history.last_event_time = now;
   return history;

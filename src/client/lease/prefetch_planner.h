@@ -24,25 +24,22 @@ class PrefetchPlanner {
     std::optional<proto::Prefetch> prefetch;  // Small, and without recalls.
   };
 
-  PrefetchPlanner(SessionContext& context, TreePrefetcher& prefetcher)
-      : context_(context), prefetcher_(prefetcher) {}
+  PrefetchPlanner(SessionContext& context, const ObjectCache& cache, TreePrefetcher& prefetcher)
+      : context_(context), cache_(cache), prefetcher_(prefetcher) {}
 
   [[nodiscard]] Plan plan_request(const LeaseMiss& miss);
-  // Call it before the grant is installed.
-  void record_grant(const proto::AcquireReply& grant);
   void record_recall(InodeId inode_id);
 
  private:
   struct ObjectHistory {
     int miss_count = 0;  // Negative after a recall.
-    // A directory whose entries would displace each other in the cache.
-    bool is_oversized = false;
     TimePoint last_event_time;
   };
 
   ObjectHistory& get_history(InodeId inode_id);
 
   SessionContext& context_;
+  const ObjectCache& cache_;
   TreePrefetcher& prefetcher_;
   absl::flat_hash_map<InodeId, ObjectHistory> histories_;
 };
