@@ -99,28 +99,20 @@ bool EpochPipeline::request_save(Sequence sequence) {
   if (!edges_.is_available() || get_committed_sequence() < last_edgeless_sequence_) {
     return request_flush(sequence);
   }
+  if (sequence > backlog_.get_sealed_sequence()) {
+    append_open_epoch();
+    edges_.send_epochs_to_majority();
+  }
   requested_save_sequence_ = std::max(requested_save_sequence_, sequence);
-  start_edge_save();
   if (!save_timer_.is_pending()) {
     start_save_timer();
   }
   return false;
 }
 
-// The saves that are requested while the edges sync an earlier one share the next epoch.
-void EpochPipeline::start_edge_save() {
-  if (requested_save_sequence_ > backlog_.get_sealed_sequence() && edges_.is_available() &&
-      started_save_sequence_ <= std::max(saved_sequence_, edges_.get_durable_sequence())) {
-    append_open_epoch();
-    started_save_sequence_ = backlog_.get_sealed_sequence();
-    edges_.send_epochs_to_majority();
-  }
-}
-
 void EpochPipeline::handle_edge_change() {
   const Sequence previous_sequence = saved_sequence_;
   update_saved_sequence();
-  start_edge_save();
   if (saved_sequence_ > previous_sequence || !edges_.is_available()) {
     context_.retry_operations();
   }

@@ -53,7 +53,6 @@ class EpochPipeline {
   OpenEpoch& begin_sequence(bool is_edge_backed);
   // Moves the open epoch, which is not empty, to the backlog without telling the edges.
   void append_open_epoch();
-  void start_edge_save();
   void handle_edge_change();
   void handle_commit(Sequence sequence);
   void update_saved_sequence();
@@ -74,7 +73,6 @@ class EpochPipeline {
   // are added later save nothing until it is committed.
   Sequence last_edgeless_sequence_ = 0;
   Sequence requested_save_sequence_ = 0;
-  Sequence started_save_sequence_ = 0;
   Timer seal_timer_;
   Timer save_timer_;
 };
