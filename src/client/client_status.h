@@ -33,7 +33,8 @@ struct CacheCapacity {
 };
 
 struct ClientStatus {
-  SessionId session_id = 0;  // 0 between sessions.
+  SessionId session_id = 0;              // 0 between sessions.
+  std::optional<uint32_t> sole_user_id;  // If the credential acts for exactly one user.
   bool is_lease_valid = false;
   std::string connection_error;  // Empty while the coordinator answers.
 

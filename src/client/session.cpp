@@ -56,6 +56,9 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
 
 void Session::add_status(ClientStatus& status) const {
   status.session_id = context.session_id;
+  if (!credential.may_act_as_root() && credential.user_ids_size() == 1) {
+    status.sole_user_id = credential.user_ids(0);
+  }
   status.is_lease_valid = lease.is_valid();
   status.connection_error = link->get_connection_error();
   status.accepted_sequence = pipeline.get_accepted_sequence();

@@ -29,11 +29,11 @@ void handle_flush(FuseAdapter& adapter, const ControlRequest& /*request*/,
   });
 }
 
-// Returns the names of a C-escaped path. Other users could learn which names exist, so get none.
+// Returns the names of a C-escaped path.
 std::vector<std::string> decode_path_argument(const ControlRequest& request) {
   const auto argument = request.arguments.find("path");
   std::string path;
-  if (!request.is_from_owner || argument == request.arguments.end() || !argument->is_string() ||
+  if (argument == request.arguments.end() || !argument->is_string() ||
       !absl::CUnescape(argument->get<std::string>(), &path) || path == ".") {
     return {};
   }
@@ -43,12 +43,14 @@ std::vector<std::string> decode_path_argument(const ControlRequest& request) {
 // The client's part is read first, so that it describes the time of the request.
 void handle_status(FuseAdapter& adapter, const ControlRequest& request,
                    ControlReplyCallback on_reply) {
-  const std::vector<std::string> names = decode_path_argument(request);
+  const ClientStatus status = adapter.get_client().get_status();
+  // Other users could learn names from directories that they may not list.
+  const bool includes_paths = request.is_from_owner || status.sole_user_id == request.user_id;
+  const auto names = includes_paths ? decode_path_argument(request) : std::vector<std::string>();
   adapter.get_client().inspect_activity(
-      names, [&adapter, names, status = adapter.get_client().get_status(),
-              is_from_owner = request.is_from_owner,
+      names, [&adapter, names, status, includes_paths,
               on_reply = std::move(on_reply)](const Inspection& inspection) {
-        json report = encode_status(status, inspection, names, /*includes_paths=*/is_from_owner);
+        json report = encode_status(status, inspection, names, includes_paths);
         report["kernel"] = {{"inode_count", adapter.get_cache().get_inode_count()},
                             {"name_count", adapter.get_cache().get_name_count()},
                             {"request_counts", adapter.get_channel().get_request_counts()}};

@@ -170,7 +170,7 @@ Result<json> ControlServer::serve_request(int socket) const {
   }
   const auto promise = std::make_shared<std::promise<Result<json>>>();
   std::future<Result<json>> future = promise->get_future();
-  handler->second({std::move(message["arguments"]), is_from_owner},
+  handler->second({std::move(message["arguments"]), is_from_owner, user_id},
                   [promise](Result<json> result) { promise->set_value(std::move(result)); });
   while (future.wait_for(kHangupPollInterval) != std::future_status::ready) {
     pollfd hangup{socket, POLLRDHUP, 0};

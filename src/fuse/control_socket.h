@@ -24,6 +24,7 @@ namespace epochfs {
 struct ControlRequest {
   nlohmann::json arguments;
   bool is_from_owner = false;  // From root or from the user who mounted.
+  uid_t user_id = 0;
 };
 
 // Must be called once, from any thread. It may outlive the server.

@@ -233,7 +233,7 @@ std::string format_status(const json& status) {
   text += format_waits(status);
   text += format_holders(status);
   if (!status.at("includes_paths").get<bool>()) {
-    text += format_row("Path", "only root and the user who mounted see paths");
+    text += format_row("Path", "only root and the owner of this mount see paths");
   }
   text += format_cluster(status.at("cluster"));
   if (const json& previous = status.at("previous_session"); !previous.is_null()) {

@@ -3,12 +3,11 @@
 import hashlib
 import os
 import stat
-import struct
 import subprocess
 
+from posix_support import FILE_CAPABILITY
+
 MIB = 1 << 20
-# VFS_CAP_REVISION_2 with the effective flag, and CAP_NET_BIND_SERVICE permitted.
-CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 10, 0, 0, 0)
 
 
 def describe_object(path):
@@ -67,7 +66,7 @@ def create_sample_tree(root):
         os.chown(path, owner, owner + 1000)
         path.chmod(mode)
         os.setxattr(path, "user.binary", b"\0\xff")
-    os.setxattr(shared / "program", "security.capability", CAPABILITY)
+    os.setxattr(shared / "program", "security.capability", FILE_CAPABILITY)
     subprocess.run(["setfacl", "-m", "u:1003:r", shared / "program", root / "fifo"], check=True)
     subprocess.run(["setfacl", "-m", "g:1004:rx,d:u:1005:rwx", shared], check=True)
     os.utime(root / "fifo", ns=(1_000_000_001, -1_234_567_891))

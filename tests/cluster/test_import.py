@@ -8,9 +8,8 @@ from uuid import uuid4
 
 import pytest
 from harness import EPOCHFS, run_epochfs, wait_until
+from posix_support import needs_root
 from sample_trees import MIB, create_files, create_sample_tree, describe_tree
-
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes owners")
 
 
 def get_import_arguments(cluster, source, destination, credential=None):

@@ -163,6 +163,24 @@ def test_the_owner_of_a_workstation_works_normally(workstation):
     cluster.check_file_system(0)
 
 
+@needs_root
+def test_status_shows_paths_only_to_the_owner_of_a_workstation(workstation):
+    cluster, _ = workstation
+    create_owned(cluster.mounts[0] / "home", USER_ID, 0o700)
+    restricted = cluster.directory / "workstation"
+    assert run_as_user(restricted, "ls home").returncode == 0
+
+    def get_holders(user_id):
+        # The descriptor admits a user who may not search the directories of the program.
+        with open(EPOCHFS, "rb") as program:
+            command = [f"/proc/self/fd/{program.fileno()}", "status", "--json", restricted / "home"]
+            output = subprocess.check_output(command, user=user_id, pass_fds=[program.fileno()])
+        return json.loads(output)["holders"]
+
+    assert get_holders(USER_ID)["path"] == "home"
+    assert get_holders(OTHER_ID) is None
+
+
 def is_listing_denied(path):
     try:
         os.listdir(path)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import wait_until
 from make_stored_cluster import ARCHIVE_DIRECTORY
+from posix_support import needs_root
 from sample_trees import describe_tree
 
 
@@ -67,7 +68,7 @@ def test_rolling_restart_under_load_causes_no_error(start_cluster):
     cluster.check_file_system(0)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="the stored tree has several owners")
+@needs_root
 @pytest.mark.parametrize(
     "archive", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name
 )
