@@ -7,8 +7,9 @@ namespace epochfs {
 
 void LinkBalance::add_imbalances(const proto::ValidateReply& reply) {
   for (const proto::LinkImbalance& imbalance : reply.imbalances()) {
-    add_change(imbalance.parent_id(), imbalance.child_id(), imbalance.child_type(),
-               static_cast<int32_t>(imbalance.count()));
+    for (const InodeId child_id : imbalance.child_ids()) {
+      add_change(imbalance.parent_id(), child_id, imbalance.child_type(), imbalance.count());
+    }
   }
 }
 
@@ -19,15 +20,19 @@ Result<void> LinkBalance::check_all_links() {
 
 Result<void> LinkBalance::check_local_links(proto::ValidateReply& reply) {
   sum_changes();
+  proto::LinkImbalance* imbalance = nullptr;
   for (const Change& change : changes_) {
     if (get_shard_id(change.parent_id) == get_shard_id(change.child_id)) {
       return make_imbalance_error(change);
     }
-    proto::LinkImbalance& imbalance = *reply.add_imbalances();
-    imbalance.set_parent_id(change.parent_id);
-    imbalance.set_child_id(change.child_id);
-    imbalance.set_child_type(change.child_type);
-    imbalance.set_count(change.count);
+    if (imbalance == nullptr || imbalance->parent_id() != change.parent_id ||
+        imbalance->child_type() != change.child_type || imbalance->count() != change.count) {
+      imbalance = reply.add_imbalances();
+      imbalance->set_parent_id(change.parent_id);
+      imbalance->set_child_type(change.child_type);
+      imbalance->set_count(change.count);
+    }
+    imbalance->add_child_ids(change.child_id);
   }
   return {};
 }

@@ -148,7 +148,7 @@ TEST_F(Validation, LinksToOtherShardsAreReportedAndLocalOnesCancel) {
   const proto::ValidateReply reply = shard.validate_part(kWriter, writer.take_part());
   ASSERT_EQ(reply.imbalances_size(), 1) << reply.rejection();
   EXPECT_EQ(reply.imbalances(0).parent_id(), kRemoteId);
-  EXPECT_EQ(reply.imbalances(0).child_id(), old_id);
+  EXPECT_THAT(reply.imbalances(0).child_ids(), testing::ElementsAre(old_id));
   EXPECT_EQ(reply.imbalances(0).child_type(), proto::FILE_TYPE_REGULAR);
   EXPECT_EQ(reply.imbalances(0).count(), -1);
 }
