@@ -30,6 +30,8 @@ struct ShardNodeOptions {
   // grants stay within the lowest result of its connected replicas. Null sets no limit.
   std::function<uint64_t()> get_disk_headroom_bytes;
   uint64_t cache_bytes = 128 * kMiB;
+  // The objects and entries of a batch that one task validates, in a few milliseconds.
+  int slice_record_count = 8192;
   ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
 };
 

@@ -168,6 +168,7 @@ void SimulatedCluster::add_server() {
                                                     : capacity->second,
                        .get_disk_headroom_bytes = options_.disk_headroom_getters[server_id],
                        .cache_bytes = options_.shard_cache_bytes,
+                       .slice_record_count = options_.slice_record_count,
                        .replica = options_.replica_options});
 }
 

@@ -35,6 +35,7 @@ struct SimulatedClusterOptions {
   // By server id, for the servers with a limit. See ShardNodeOptions.
   std::map<ServerId, std::function<uint64_t()>> disk_headroom_getters;
   uint64_t shard_cache_bytes = 16 * kMiB;
+  int slice_record_count = ShardNodeOptions().slice_record_count;
   ReplicaOptions replica_options;  // Without the ids.
   EdgeNodeOptions edge_options;
   MemoryLogOptions log_options;

@@ -40,6 +40,9 @@ SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
   options.lease_duration = seconds(draw_one_of(random, {2, 3, 5, 5, 20}));
   options.capacity_bytes = draw_one_of<uint64_t>(random, {0, 0, 0, 0, 256 * kKiB, kMiB});
   options.shard_cache_bytes = draw_one_of(random, {4 * kKiB, 16 * kMiB});
+  if (options.shard_cache_bytes < kMiB) {
+    options.slice_record_count = 2;
+  }
   options.edge_options.capacity_bytes = draw_one_of(random, {64 * kKiB, kGiB, kGiB, kGiB});
   options.edge_options.log_slack_bytes = draw_one_of(random, {kKiB, kMiB});
   options.edge_options.recover_reply_bytes = draw_one_of(random, {kKiB, kMiB});

@@ -7,12 +7,6 @@
 #include "server/coordinator/flow_control.h"
 
 namespace epochfs {
-namespace {
-
-// The objects and entries of one slice, which takes a few milliseconds.
-constexpr int kSliceRecordCount = 8192;
-
-}  // namespace
 
 BatchCommitter::~BatchCommitter() {
   session_.flow_control.scheduler.cancel_turn(session_.get_session_id());
@@ -37,7 +31,7 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   for (const auto& [shard_id, part] : parts_) {
     if (shard_id != session_.leader.get_shard_id()) {
       request_validation(shard_id, part);
-    } else if (part.objects_size() > kSliceRecordCount) {
+    } else if (part.objects_size() > session_.flow_control.slice_record_count) {
       start_home_validation();
     }
   }
@@ -104,7 +98,8 @@ void BatchCommitter::start_home_validation() {
 }
 
 void BatchCommitter::validate_next_slice() {
-  if (const auto reply = home_validation_->validate_slice(kSliceRecordCount)) {
+  if (const auto reply =
+          home_validation_->validate_slice(session_.flow_control.slice_record_count)) {
     home_validation_.reset();
     handle_check_result(add_validation(session_.leader.get_shard_id(), *reply));
   } else {

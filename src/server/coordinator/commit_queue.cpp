@@ -10,7 +10,8 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint64_t kBatchOverheadBytes = kKiB;
-constexpr uint64_t kMinBackgroundParseBytes = 2 * kMiB;
+// A batch that is larger than one slice of such records is parsed in the background.
+constexpr uint64_t kTypicalRecordBytes = 256;
 
 }  // namespace
 
@@ -88,7 +89,7 @@ void CommitQueue::commit_ready_batches() {
     } else if (immediate_bytes + batch.size_bytes <= kMaxImmediateBytes) {
       immediate_bytes += batch.size_bytes;
       start_commit(key);
-    } else if (batch.size_bytes < kMinBackgroundParseBytes) {
+    } else if (batch.size_bytes < kTypicalRecordBytes * flow_control_.slice_record_count) {
       commit_in_turn(key);
     } else {
       parse_in_background(key);

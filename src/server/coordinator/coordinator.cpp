@@ -54,7 +54,7 @@ Result<void> check_owner(SessionId session_id, uint64_t owner_credential_id,
 }  // namespace
 
 Coordinator::Coordinator(LeaderContext& context, Participant& participant,
-                         uint64_t replay_memory_bytes)
+                         const FlowControlOptions& flow_control_options)
     : context_(context),
       participant_(participant),
       record_(load_message_record<proto::CoordinatorRecord>(
@@ -62,7 +62,7 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
                   .value_or(proto::CoordinatorRecord())),
       edge_discarder_(context),
       revocations_(context, [this] { expire_revoked_sessions(); }),
-      flow_control_(context, replay_memory_bytes) {
+      flow_control_(context, flow_control_options) {
   std::vector<proto::SessionRecord> records;
   scan_message_records<proto::SessionRecord>(context.get_records(), RecordPrefix::kSession,
                                              [&](proto::SessionRecord record) {

@@ -21,8 +21,8 @@ namespace epochfs {
 class Coordinator {
  public:
   // Resumes the stored sessions. Each active one gets a full lease period.
-  // `replay_memory_bytes` limits the batches that have credits or wait for their turn.
-  Coordinator(LeaderContext& context, Participant& participant, uint64_t replay_memory_bytes);
+  Coordinator(LeaderContext& context, Participant& participant,
+              const FlowControlOptions& flow_control_options);
 
   // Every request is answered eventually, unless its connection is closed.
   void handle_message(proto::Message message, const proto::Credential& credential,

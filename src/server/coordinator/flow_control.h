@@ -8,11 +8,17 @@
 
 namespace epochfs {
 
+struct FlowControlOptions {
+  uint64_t memory_bytes = 0;   // For the batches that have credits or wait for their turn.
+  int slice_record_count = 0;  // See ShardNodeOptions.
+};
+
 // What divides a shard's capacity among the replays of its sessions.
 struct FlowControl {
-  FlowControl(ShardContext& context, uint64_t memory_bytes)
+  FlowControl(ShardContext& context, const FlowControlOptions& options)
       : scheduler(context, [this] { credits.schedule_update(); }),
-        credits(context, scheduler, memory_bytes) {}
+        credits(context, scheduler, options.memory_bytes),
+        slice_record_count(options.slice_record_count) {}
 
   // The turn is urgent if another session waits for this one.
   void request_turn(const SessionContext& session, uint64_t size_bytes, Task task) {
@@ -24,6 +30,7 @@ struct FlowControl {
 
   CommitScheduler scheduler;
   CreditIssuer credits;
+  int slice_record_count;
 };
 
 }  // namespace epochfs

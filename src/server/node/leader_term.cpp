@@ -36,7 +36,10 @@ LeaderTerm::LeaderTerm(Runtime& runtime, Replica& replica, const KeyValueReader&
                       : nullptr),
       ledger_(std::make_unique<ShardLedger>(*this)),
       participant_(make_participant(*this, *ledger_)),
-      coordinator_(std::make_unique<Coordinator>(*this, *participant_, options.cache_bytes / 2)) {
+      coordinator_(std::make_unique<Coordinator>(
+          *this, *participant_,
+          FlowControlOptions{.memory_bytes = options.cache_bytes / 2,
+                             .slice_record_count = options.slice_record_count})) {
   offer_cluster_map(options_, cluster_map_);
   if (space_pool_ != nullptr) {
     controller_ = std::make_unique<PlacementController>(PlacementController::Dependencies{
