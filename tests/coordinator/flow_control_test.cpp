@@ -126,7 +126,7 @@ int run_rounds(LinkWindow& window, int round_count, Duration delay) {
 
 TEST(LinkWindowTest, GrowsOnAnIdleLinkAndShrinksToOneBatchOnACongestedOne) {
   LinkWindow window;
-  EXPECT_GT(run_rounds(window, 12, milliseconds(1)), 8);
+  EXPECT_GT(run_rounds(window, 8, milliseconds(10)), 8);
   EXPECT_EQ(run_rounds(window, 16, milliseconds(200)), 1);
 }
 

@@ -23,18 +23,15 @@ void LinkWindow::add_batch(uint64_t size_bytes, TimePoint now) {
   in_flight_bytes_ += size_bytes;
 }
 
-// The limit changes in proportion to the distance from the target delay. For each window of batches
-// it grows by at most a half, and from three times the target on no arrival is replaced.
+// For each window of batches, the limit doubles until the link is first congested. Afterwards it
+// grows by a quarter, or shrinks by half.
 void LinkWindow::remove_batch(uint64_t size_bytes, TimePoint now) {
-  const Duration delay = std::clamp(std::ranges::min(delays_), Duration{}, 3 * kTargetQueueDelay);
-  const auto step_bytes =
-      static_cast<uint64_t>(std::chrono::abs(delay - kTargetQueueDelay) *
-                            static_cast<int64_t>(size_bytes / 2) / kTargetQueueDelay);
-  if (delay > kTargetQueueDelay) {
+  if (std::ranges::min(delays_) > kTargetQueueDelay) {
     PROBE("coordinator.link_congested");
-    limit_bytes_ -= std::min(limit_bytes_, step_bytes);
-  } else if (limit_bytes_ <= in_flight_bytes_ + (2 * size_bytes)) {
-    limit_bytes_ += step_bytes;
+    was_congested_ = true;
+    limit_bytes_ -= std::min(limit_bytes_, size_bytes / 2);
+  } else if (limit_bytes_ <= 2 * in_flight_bytes_) {
+    limit_bytes_ += was_congested_ ? size_bytes / 4 : size_bytes;
   }
   in_flight_bytes_ -= size_bytes;
   last_arrival_time_ = now;

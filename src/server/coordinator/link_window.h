@@ -29,6 +29,7 @@ class LinkWindow {
   TimePoint last_arrival_time_;
   std::array<Duration, 3> delays_{};  // The latest. Their minimum ignores one busy client.
   size_t sample_count_ = 0;
+  bool was_congested_ = false;
 };
 
 }  // namespace epochfs
