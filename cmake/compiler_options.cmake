@@ -16,11 +16,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
 else()
   # The Abseil headers of Debian 12 use builtins that clang 19 deprecates.
   add_compile_options(-Wno-deprecated-builtins)
+  # It also reports the std::stable_sort of libstdc++ 12. The g++ build keeps this warning.
+  add_compile_options(-Wno-deprecated-declarations)
 endif()
 if(EPOCHFS_SANITIZERS)
   add_compile_options(-fsanitize=${EPOCHFS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${EPOCHFS_SANITIZERS})
 endif()
-
-# Clang reports the std::stable_sort of libstdc++ 12 as deprecated. The g++ build keeps this warning.
-add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wno-deprecated-declarations>)

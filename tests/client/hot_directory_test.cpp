@@ -68,6 +68,7 @@ TEST_F(HotDirectory, ManyWritersProceedInParallel) {
   }
   for (int round = 0; round < 10; ++round) {
     std::vector<std::shared_ptr<std::optional<Result<void>>>> outcomes;
+    outcomes.reserve(writers.size());
     for (TestClient* writer : writers) {
       outcomes.push_back(
           writer->start_attempt([this, name = std::to_string(++name_count_)](Operation& operation) {

@@ -82,6 +82,7 @@ TEST(Scale, ConcurrentReadsAndWritesMatchAStringWhileBothCachesOverflow) {
 TEST(Scale, EachOfManyWritersOnAnEmptyFileSystemKeepsAGrant) {
   SimulatedCluster cluster({.capacity_bytes = 128 * kMiB});
   std::vector<TestClient*> writers;
+  writers.reserve(60);
   for (int index = 0; index < 60; ++index) {
     writers.push_back(&add_writer(cluster, fmt::format("/{}", index)));
   }
