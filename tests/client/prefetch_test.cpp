@@ -128,6 +128,17 @@ TEST(Prefetch, ALongListingOfTheParentLeavesPausedBuildsTheirLeases) {
   EXPECT_EQ(rebuild_tree(builder, paths), 0s);
 }
 
+TEST(Prefetch, OneLookupDoesNotFetchTheListingOfALargeDirectory) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/work");
+  create_tree(writer, "/work/large", {.depth = 0, .file_count = 6000});
+  ASSERT_OK(writer.shut_down());
+
+  TestClient& reader = cluster.add_client();
+  ASSERT_OK(reader.get_attributes("/work/large/file7"));
+  EXPECT_LT(reader.get_status().wan_received_bytes, 32 * kKiB);
+}
+
 TEST(Prefetch, RemovingSiblingsLeavesTheLeasesOnATreeThatAnotherClientIsReading) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/work");

@@ -12,6 +12,9 @@ namespace {
 // Required entry ranges are shortened beyond this, which leaves records for the remaining ranges.
 constexpr uint64_t kRequiredRecordLimit = kMaxGrantRecordCount / 2;
 constexpr uint64_t kMaxRequiredBytes = 32 * kMiB;
+// The entries of a larger directory are granted only when required or prefetched. Otherwise one
+// lookup by each of many clients would make the shard list the directory for every one of them.
+constexpr uint64_t kMaxDesiredEntryCount = 4096;
 // A longer gap is probably the unused rest of a writer's fresh ids, so it is not recalled.
 constexpr uint64_t kMaxRecalledGapIdCount = 256;
 
@@ -104,8 +107,11 @@ void GrantPlanner::add_desired_range(const KeyRange& range, LeaseMode mode) {
   const proto::Object* object = draft_.load_object(range.begin.inode_id);
   mode = limit_optional_mode(range.begin.inode_id, object, mode);
   const ObjectParts parts(range.begin.inode_id);
+  const bool includes_entries =
+      may_list(object) &&
+      (object == nullptr || object->status().entry_count() <= kMaxDesiredEntryCount);
   for (const KeyRange& part :
-       {parts.access, parts.status, may_list(object) ? parts.entries : KeyRange{}}) {
+       {parts.access, parts.status, includes_entries ? parts.entries : KeyRange{}}) {
     const KeyRange overlap{std::max(part.begin, range.begin), std::min(part.end, range.end)};
     const uint64_t remaining_count = get_remaining_count(inputs_.record_limit);
     if (!overlap.is_empty() && remaining_count > 0 && is_available(overlap, mode, false)) {
