@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "model/limits.h"
 #include "server/participant/grant_planner.h"
+#include "server/participant/lease_conflicts.h"
 #include "server/participant/request_form.h"
 
 namespace epochfs {
@@ -111,7 +112,8 @@ std::vector<proto::Blocker> AcquireScheduler::list_blockers() const {
   for (const auto& [key, waiter] : waiters_) {
     const auto wait_duration =
         std::chrono::duration_cast<std::chrono::milliseconds>(now - waiter.start_time);
-    for (const auto& [holder_id, limits] : find_required_conflicts(waiter)) {
+    for (const auto& [holder_id, limits] : find_required_conflicts(
+             tables_.leases.get_table(), waiter.get_session_id(), waiter.request)) {
       proto::Blocker& blocker = blockers.emplace_back();
       blocker.set_waiter_session_id(waiter.get_session_id());
       blocker.set_holder_session_id(holder_id);
@@ -190,44 +192,6 @@ bool AcquireScheduler::is_waiting_for_prefetch(const Waiter& waiter) const {
          });
 }
 
-void AcquireScheduler::collect_conflicts(SessionId session_id, const KeyRange& range,
-                                         LeaseMode mode, LimitsByHolder& conflicts) const {
-  const LeaseMode limit = is_exclusive(mode) ? proto::LEASE_MODE_NONE : proto::LEASE_MODE_SHARED;
-  tables_.leases.get_table().visit_conflicts(session_id, range, mode,
-                                             [&](SessionId holder_id, const KeyRange& run) {
-                                               conflicts[holder_id].add_limit(run, limit);
-                                             });
-}
-
-AcquireScheduler::LimitsByHolder AcquireScheduler::find_required_conflicts(
-    const Waiter& waiter) const {
-  LimitsByHolder conflicts;
-  for (const proto::Lease& lease : waiter.request.required()) {
-    collect_conflicts(waiter.get_session_id(), get_range(lease), lease.mode(), conflicts);
-  }
-  return conflicts;
-}
-
-// A writer that loses an object's status cannot use its other keys either, so downgrading those
-// that the reader desires costs the writer nothing and saves the reader a second recall.
-void AcquireScheduler::add_desired_downgrades(const Waiter& waiter,
-                                              LimitsByHolder& conflicts) const {
-  for (const proto::Lease& lease : waiter.request.desired()) {
-    if (is_exclusive(lease.mode())) {
-      continue;
-    }
-    for (auto& [holder_id, limits] : conflicts) {
-      bool is_status_recalled = false;
-      limits.visit_limits(make_key_range(lease.begin_inode_id(), kStatusPosition),
-                          [&](const KeyRange&, LeaseMode) { is_status_recalled = true; });
-      if (is_status_recalled) {
-        limits.add_limit(make_object_range(lease.begin_inode_id(), kStatusPosition),
-                         proto::LEASE_MODE_SHARED);
-      }
-    }
-  }
-}
-
 void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   // Visiting 1,000 holders again after each of their releases would take quadratic time.
   if (waiter.last_recall &&
@@ -235,8 +199,9 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
     return;
   }
   const TimePoint now = context_.get_runtime().get_time();
-  LimitsByHolder conflicts = find_required_conflicts(waiter);
-  add_desired_downgrades(waiter, conflicts);
+  LimitsByHolder conflicts =
+      find_required_conflicts(tables_.leases.get_table(), waiter.get_session_id(), waiter.request);
+  add_desired_downgrades(waiter.request, conflicts);
   for (auto& [holder_id, limits] : conflicts) {
     hot_directories_.adapt_recall(holder_id, limits);
     if (recalls_.share_or_start_recall(holder_id, limits, waiter.origin)) {
@@ -254,10 +219,8 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
 }
 
 bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft) {
-  LimitsByHolder conflicts;
-  draft.get_modes().visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
-    collect_conflicts(waiter.get_session_id(), range, mode, conflicts);
-  });
+  const LimitsByHolder conflicts =
+      find_conflicts(tables_.leases.get_table(), waiter.get_session_id(), draft.get_modes());
   if (conflicts.empty()) {
     return false;
   }

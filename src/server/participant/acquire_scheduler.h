@@ -79,7 +79,6 @@ class AcquireScheduler {
   };
   // The origin, then the client's request id, or else the number of a path check.
   using Waiters = std::map<std::tuple<RecallOrigin, uint64_t, uint64_t>, Waiter>;
-  using LimitsByHolder = std::map<SessionId, LeaseLimits>;
 
   std::unique_ptr<PathCheck> start_path_check(PathQuery query);
   void admit_waiter(Waiters::iterator element);
@@ -89,10 +88,6 @@ class AcquireScheduler {
   bool prepare_grant(Waiter& waiter);
   [[nodiscard]] bool is_waiting_for_recovery(const Waiter& waiter) const;
   [[nodiscard]] bool is_waiting_for_prefetch(const Waiter& waiter) const;
-  void collect_conflicts(SessionId session_id, const KeyRange& range, LeaseMode mode,
-                         LimitsByHolder& conflicts) const;
-  [[nodiscard]] LimitsByHolder find_required_conflicts(const Waiter& waiter) const;
-  void add_desired_downgrades(const Waiter& waiter, LimitsByHolder& conflicts) const;
   void recall_required_ranges(Waiter& waiter);
   // Returns whether `draft` conflicts with leases, in which case the waiter awaits their recall.
   bool recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft);
