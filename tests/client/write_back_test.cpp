@@ -91,6 +91,25 @@ TEST(WriteBack, FilesWithOverlappingShortLivesMostlyCancel) {
   EXPECT_EQ(cluster.add_client().list_directory("/d")->size(), kRetainedCount);
 }
 
+TEST(WriteBack, TemporaryFilesAmongSavedOutputsMostlyCancel) {
+  constexpr int kOutputCount = 600;
+  constexpr int kLifetimeInOutputs = 50;
+  constexpr uint64_t kFileBytes = 16 * kKiB;
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  const uint64_t initial_bytes = writer.get_status().wan_sent_bytes;
+  for (int index = 0; index < kOutputCount; ++index) {
+    ASSERT_OK(writer.create_file(fmt::format("/d/{}.o", index)));
+    ASSERT_OK(writer.create_file(fmt::format("/d/{}.tmp", index), make_content(kFileBytes, index)));
+    if (index >= kLifetimeInOutputs) {
+      ASSERT_OK(writer.unlink_file(fmt::format("/d/{}.tmp", index - kLifetimeInOutputs)));
+    }
+    ASSERT_OK(writer.save_mutations());
+  }
+  ASSERT_OK(writer.flush_mutations());
+  EXPECT_LT(writer.get_status().wan_sent_bytes - initial_bytes, kOutputCount * kFileBytes / 5);
+}
+
 TEST(WriteBack, SavesGoToTheDatacenterWhenAMajorityOfEdgesIsDown) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d");

@@ -23,7 +23,8 @@ struct SealedEpoch {
   // between there and here would send that object.
   Sequence first_cancelled_sequence = UINT64_MAX;
   uint32_t cancelled_object_count = 0;  // Those short-lived objects.
-  uint32_t object_count = 0;            // In `change_set`.
+  uint32_t object_count = 0;            // In `change_set`, like the next count.
+  uint32_t created_object_count = 0;
   // The memory of all the session's epochs before this one, and up to this one.
   uint64_t begin_offset_bytes = 0;
   uint64_t end_offset_bytes = 0;

@@ -8,22 +8,27 @@ namespace {
 
 // Batches commit whole and in order, so large ones leave the link or the shard idle in turn.
 constexpr uint64_t kPreferredBatchBytes = 2 * kMiB;
-// A longer batch is worth its longer task if folding halves it, to at most this many objects.
+// A longer batch is worth its longer task if it cancels this fraction of the objects that it
+// creates, and leaves a bounded number of changes.
+constexpr int64_t kMinCancelledDivisor = 4;
 constexpr int64_t kMaxFoldedObjectCount = 32768;
 
 // Returns the length of the longest such batch from `first` up to `end`, or 0.
 std::ptrdiff_t find_well_folding_length(const Backlog::Epochs::const_iterator& first,
                                         const Backlog::Epochs::const_iterator& end) {
   std::ptrdiff_t length = 0;
-  int64_t unfolded_count = 0;
-  int64_t folded_count = 0;
-  for (auto epoch = first; epoch != end && folded_count <= kMaxFoldedObjectCount; ++epoch) {
-    unfolded_count += epoch->object_count;
-    folded_count += epoch->object_count;
+  int64_t created_count = 0;
+  int64_t cancelled_count = 0;
+  int64_t object_count = 0;
+  // A cancellation removes a creation and a destruction.
+  for (auto epoch = first;
+       epoch != end && object_count - (2 * cancelled_count) <= kMaxFoldedObjectCount; ++epoch) {
+    object_count += epoch->object_count;
+    created_count += epoch->created_object_count;
     if (epoch->first_cancelled_sequence >= first->first_sequence) {
-      folded_count -= 2 * int64_t{epoch->cancelled_object_count};  // Creation and destruction.
+      cancelled_count += epoch->cancelled_object_count;
     }
-    if (2 * folded_count <= unfolded_count) {
+    if (kMinCancelledDivisor * cancelled_count > created_count) {
       length = epoch - first + 1;
     }
   }

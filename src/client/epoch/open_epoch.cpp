@@ -185,6 +185,7 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, TimePoint now) {
   proto::ObjectChange message;
   for (const auto& [inode_id, change] : visible_changes) {
     write_change(*change, blocks, message, writer);
+    epoch_.created_object_count += change->is_creation ? 1 : 0;
     if (change->inode->is_destroyed) {
       blocks.reset_file(*change->inode);
     }
