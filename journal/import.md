@@ -45,8 +45,8 @@ was the slowest on both; the cause was not found.
 | Each server, which stores every file, on 4 cores | 4.4 to 8.4 µs | 480,000 or more |
 
 The importer is the lowest limit, and half of its time is the source's system calls. It keeps about
-4.6 of its 8 cores busy; the tunnel's share was not measured. With 4 KiB files each server spends 44
-to 72 µs per file, so 4 cores allow at most 55,000 to 90,000 files/s. There the target would need
+4.6 of its 8 cores busy; the tunnel's share was not measured. With 4 KiB files each server spends 43
+to 71 µs per file, so 4 cores allow at most 55,000 to 90,000 files/s. There the target would need
 820 MB/s into every server.
 
 ## Shapes that were slow

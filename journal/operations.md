@@ -45,3 +45,7 @@ there. An emulated machine with Debian's Linux 6.1 and systemd 252 found three d
 
 The fstab mount won that race in the one run before the fix, so a test of the file's content would
 have passed. The order in the journal and `systemctl show -p After` showed it.
+
+On that kernel, under emulation, 103 of the real-mount tests for POSIX calls, coherence, cached
+attributes, locks, write-back and the mount command passed; 8 were not reached. The test of contended
+names failed once without a recorded cause, probably at its 200 s timeout, and passed twice in 60 s.

@@ -15,14 +15,17 @@ from harness import Cluster, run_epochfs, wait_until
 from sample_trees import MIB, create_files, create_sample_tree, describe_tree
 
 ARCHIVE_DIRECTORY = Path(__file__).resolve().parent / "stored_clusters"
+BLOCK_BYTES = 64 * 1024
 
 
 def write_tables(cluster):
     """Writes until every replica has moved records from its log to RocksDB tables."""
+    # The servers compress each block alone, and xz finds the repetitions.
+    content = os.urandom(BLOCK_BYTES) * 128
     stores = list(cluster.directory.glob("data/server-*/shard-*/current/store"))
     while not all(any(store.glob("*.sst")) for store in stores):
         for index, mount in enumerate(cluster.mounts):
-            (mount / f"filler-{index}").write_bytes(bytes(8 * MIB))
+            (mount / f"filler-{index}").write_bytes(content)
             cluster.flush(index)
             (mount / f"filler-{index}").unlink()
 
