@@ -164,7 +164,9 @@ class RoutingShardNode final : public ShardNode {
     }
     if (message.has_leader_request()) {
       send_not_leader(options_, replica_->get_leader_id(), requester);
-    } else if (credential.role() != get_required_role(message)) {
+      return;
+    }
+    if (credential.role() != get_required_role(message)) {
       PROBE("node.role_refused");
       requester.send_failure(
           {std::errc::operation_not_permitted,
