@@ -200,22 +200,32 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* attribu
       may_loosen ? adapter.get_protected_range(inode_id) : make_object_range(inode_id), 0, request);
 }
 
+void reply_with_usage(fuse_req_t handle, const SpaceUsage& usage) {
+  const Space free_space = usage.capacity - usage.used;
+  struct statvfs result{};
+  result.f_bsize = result.f_frsize = kStatfsBlockBytes;
+  result.f_blocks = usage.capacity.bytes / kStatfsBlockBytes;
+  result.f_bfree = free_space.bytes / kStatfsBlockBytes;
+  result.f_bavail = usage.is_disk_full ? 0 : result.f_bfree;
+  result.f_files = usage.capacity.inodes;
+  result.f_ffree = result.f_favail = free_space.inodes;
+  result.f_namemax = kMaxNameBytes;
+  fuse_reply_statfs(handle, &result);
+}
+
 void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {
-  get_adapter(handle).run_request(
-      handle, [](FuseRequest& request, Operation& operation) -> Result<void> {
-        ASSIGN_OR_RETURN(const SpaceUsage usage, operation.get_space_usage());
-        const Space free_space = usage.capacity - usage.used;
-        struct statvfs result{};
-        result.f_bsize = result.f_frsize = kStatfsBlockBytes;
-        result.f_blocks = usage.capacity.bytes / kStatfsBlockBytes;
-        result.f_bfree = free_space.bytes / kStatfsBlockBytes;
-        result.f_bavail = usage.is_disk_full ? 0 : result.f_bfree;
-        result.f_files = usage.capacity.inodes;
-        result.f_ffree = result.f_favail = free_space.inodes;
-        result.f_namemax = kMaxNameBytes;
-        fuse_reply_statfs(request.handle, &result);
-        return {};
-      });
+  FuseAdapter& adapter = get_adapter(handle);
+  if (const auto usage = adapter.get_recent_usage().find_usage(adapter.get_client())) {
+    reply_with_usage(handle, *usage);
+    return;
+  }
+  adapter.run_request(handle,
+                      [&adapter](FuseRequest& request, Operation& operation) -> Result<void> {
+                        ASSIGN_OR_RETURN(const SpaceUsage usage, operation.get_space_usage());
+                        adapter.get_recent_usage().record_usage(usage);
+                        reply_with_usage(request.handle, usage);
+                        return {};
+                      });
 }
 
 }  // namespace

@@ -155,9 +155,10 @@ void handle_metrics(const ControlRequest& /*request*/, const ControlReplyCallbac
 
 void flush_mount(FuseAdapter& adapter, std::function<void(Result<void>)> on_done) {
   adapter.run_after_write_back(kAllKeys, 0, [&adapter, on_done = std::move(on_done)] {
-    adapter.get_client().run_operation([on_done](Operation& operation) {
+    adapter.get_client().run_operation([&adapter, on_done](Operation& operation) {
       Result<void> result = operation.flush_mutations();
       if (result || result.error().code != kWouldBlock) {
+        adapter.get_recent_usage().discard_usage();
         on_done(std::move(result));
       }
     });

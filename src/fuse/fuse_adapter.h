@@ -16,6 +16,7 @@
 #include "fuse/libfuse.h"
 #include "fuse/outdated_sizes.h"
 #include "fuse/recent_replies.h"
+#include "fuse/recent_usage.h"
 #include "fuse/request_runner.h"
 #include "fuse/save_replier.h"
 #include "runtime/timer.h"
@@ -61,6 +62,7 @@ class FuseAdapter {
   [[nodiscard]] CacheInvalidator& get_invalidator() { return invalidator_; }
   [[nodiscard]] AttributeRefresher& get_attribute_refresher() { return attribute_refresher_; }
   [[nodiscard]] OutdatedSizes& get_outdated_sizes() { return outdated_sizes_; }
+  [[nodiscard]] RecentUsage& get_recent_usage() { return recent_usage_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
   [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body);
@@ -123,6 +125,7 @@ class FuseAdapter {
   CacheInvalidator invalidator_;
   AttributeRefresher attribute_refresher_;
   OutdatedSizes outdated_sizes_;
+  RecentUsage recent_usage_{runtime_};
   Client* client_ = nullptr;
   std::unique_ptr<RequestRunner> runner_;
   absl::flat_hash_map<uint64_t, OpenFile> open_files_;

@@ -320,3 +320,11 @@ def test_root_keeps_set_id_bits_when_a_write_removes_capabilities(directory):
     assert stat.S_IMODE(path.stat().st_mode) == 0o4755
     os.chown(path, -1, -1)
     assert stat.S_IMODE(path.stat().st_mode) == 0o755
+
+
+def test_statfs_covers_a_flush_although_it_was_just_called(shared_cluster, directory):
+    shared_cluster.flush(0)
+    free_count = os.statvfs(directory).f_ffree
+    (directory / "file").touch()
+    shared_cluster.flush(0)
+    assert os.statvfs(directory).f_ffree == free_count - 1
