@@ -23,7 +23,13 @@ constexpr uint32_t kBacklogRequestCount = 4;
 // For this long after a backlog, all active workers poll for an expected request.
 constexpr Duration kBacklogMemoryDuration = std::chrono::milliseconds(2);
 constexpr uint32_t kMaxDefaultWorkerCount = 8;
-constexpr Duration kDefaultBusyPollDuration = std::chrono::microseconds(50);
+constexpr Duration kDefaultBusyPollDuration = std::chrono::milliseconds(1);
+constexpr Duration kWriteConfirmationTimeout = std::chrono::microseconds(500);
+const uint32_t kMinDelegateWorkerCount = getenv("K_DELEGATE") ? atoi(getenv("K_DELEGATE")) : 4;
+// Only one worker polls for longer, and only if no other thread has recently needed its CPU.
+constexpr Duration kShortPollDuration = std::chrono::microseconds(50);
+constexpr Duration kMinPreemptionDuration = std::chrono::milliseconds(1);
+constexpr Duration kPreemptionMemoryDuration = std::chrono::milliseconds(100);
 // With fewer CPUs, a polling thread takes the time of its callers.
 constexpr uint32_t kMinBusyPollCpuCount = 4;
 
@@ -71,7 +77,8 @@ FuseChannel::FuseChannel(Serializer serializer, FuseChannelOptions options)
     : serializer_(std::move(serializer)),
       options_(std::move(options)),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
-      workers_(options_.max_worker_count) {}
+      workers_(options_.max_worker_count),
+ delegate_(options_.max_worker_count) {}
 
 FuseChannel::~FuseChannel() {
   stop_workers();
@@ -80,6 +87,7 @@ FuseChannel::~FuseChannel() {
       worker.thread.join();
     }
   }
+  reply_writers_.reset();
   if (session_ != nullptr) {
     fuse_session_unmount(session_);
     fuse_session_destroy(session_);
@@ -99,7 +107,12 @@ Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_
       fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
     return make_system_error("cannot configure the FUSE device");
   }
-  for (Worker& worker : workers_) {
+  if (options_.has_local_replies && options_.busy_poll_duration > Duration::zero() &&
+      ReplyWriters::is_supported() && !getenv("K_OFF")) {
+    reply_writers_ = std::make_unique<ReplyWriters>(std::bind_front(write_reply, descriptor));
+  }
+  for (uint32_t index = 0; Worker& worker : workers_) {
+    worker.index = index++;
     worker.thread = std::thread([this, &worker] { run_worker(worker); });
   }
   activate_worker();
@@ -113,6 +126,9 @@ void FuseChannel::wait_for_replies() const {
       std::this_thread::sleep_for(std::chrono::microseconds(20));
     }
   }
+  if (reply_writers_) {
+    reply_writers_->wait_for_replies();
+  }
 }
 
 std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
@@ -122,6 +138,7 @@ std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
       counts[get_opcode_name(opcode)] += request_counts_[opcode];
     }
   }
+  if (reply_writers_) {counts["local"] = reply_writers_->get_local_write_count(); extern std::atomic<uint64_t> why[6]; for (int i=0;i<6;++i) counts[std::string("local-")+"UPWOKS"[i]]=why[i];}
   return counts;
 }
 
@@ -150,34 +167,66 @@ void FuseChannel::run_worker(Worker& worker) {
 }
 
 void FuseChannel::serve_requests(Worker& worker, char* buffer) {
-  const int descriptor = fuse_session_fd(session_);
   uint32_t consecutive_count = 0;
-  auto poll_deadline = std::chrono::steady_clock::now() + options_.busy_poll_duration;
+  auto request_time = std::chrono::steady_clock::now();
+  auto repetition_time = request_time;
   while (!is_stopping_) {
-    if (serve_request(worker, buffer, ++consecutive_count % kBacklogRequestCount == 0)) {
-      poll_deadline = std::chrono::steady_clock::now() + options_.busy_poll_duration;
-      continue;
-    }
-    if (errno != EAGAIN && errno != EINTR && errno != ENOENT) {
+    const bool has_request =
+        serve_request(worker, buffer, ++consecutive_count % kBacklogRequestCount == 0);
+    if (!has_request && errno != EAGAIN && errno != EINTR && errno != ENOENT) {
       stop_workers();
       if (options_.on_unmounted) {
         options_.on_unmounted();
       }
       return;
     }
-    consecutive_count = 0;
-    if (std::chrono::steady_clock::now() >= poll_deadline) {
-      const bool is_request_expected = options_.is_request_expected();
-      if (!(is_request_expected && has_recent_backlog()) && try_to_deactivate_worker()) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now - repetition_time >= kWriteConfirmationTimeout) {
+      repetition_time = now;
+      repeat_unconfirmed_writes(kWriteConfirmationTimeout);
+    }
+    if (!has_request) {
+      consecutive_count = 0;
+      if (!wait_for_request(now - request_time)) {
         return;
       }
-      if (is_request_expected) {
-        std::this_thread::yield();
-        continue;
-      }
-      std::array<pollfd, 2> events{{{descriptor, POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
-      poll(events.data(), events.size(), -1);
+      continue;
     }
+    if (consecutive_count >= kBacklogRequestCount && active_worker_count_ >= kMinDelegateWorkerCount) {
+      delegate_.serve_while_busy();
+    }
+    request_time = now;
+  }
+}
+
+bool FuseChannel::wait_for_request(Duration idle_duration) {
+  if (idle_duration < std::min(options_.busy_poll_duration, kShortPollDuration)) {
+    return true;
+  }
+  const bool is_request_expected = options_.is_request_expected();
+  if (!(is_request_expected && has_recent_backlog()) && try_to_deactivate_worker()) {
+    repeat_unconfirmed_writes(Duration::zero());
+    return false;
+  }
+  const auto now = std::chrono::steady_clock::now();
+  if (is_request_expected || (idle_duration < options_.busy_poll_duration &&
+                              now - preemption_time_.load() >= kPreemptionMemoryDuration)) {
+    std::this_thread::yield();
+    if (std::chrono::steady_clock::now() - now >= kMinPreemptionDuration) {
+      preemption_time_ = now;
+    }
+    return true;
+  }
+  repeat_unconfirmed_writes(Duration::zero());
+  std::array<pollfd, 2> events{
+      {{fuse_session_fd(session_), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
+  poll(events.data(), events.size(), -1);
+  return true;
+}
+
+void FuseChannel::repeat_unconfirmed_writes(Duration min_age) {
+  if (reply_writers_) {
+    reply_writers_->repeat_unconfirmed_writes(min_age);
   }
 }
 
@@ -210,19 +259,20 @@ void FuseChannel::wait_for_earlier_requests() const {
 }
 
 void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
-  {
-    DispatchScope scope(fuse_session_fd(session_), buffer);
-    const fuse_buf request{.size = scope.translate_request(), .mem = buffer};
-    serializer_([&] {
-      ++worker.reply_phase;
-      ++request_counts_[std::min<size_t>(scope.get_opcode(), request_counts_.size() - 1)];
-      if (is_refusing_) {
-        scope.refuse_request();
-      } else {
-        fuse_session_process_buf(session_, &request);
-      }
-    });
-  }
+  DispatchScope scope(fuse_session_fd(session_), buffer, worker.replies);
+  const fuse_buf request{.size = scope.translate_request(), .mem = buffer};
+  const auto run_handler = [&] {
+    ++worker.reply_phase;
+    ++request_counts_[std::min<size_t>(scope.get_opcode(), request_counts_.size() - 1)];
+    if (is_refusing_) {
+      scope.refuse_request();
+    } else {
+      fuse_session_process_buf(session_, &request);
+    }
+  };
+  delegate_.run_function(worker.index,
+                         [&] { scope.collect_replies([&] { serializer_(run_handler); }); });
+  scope.write_replies(reply_writers_.get());
   ++worker.reply_phase;
 }
 

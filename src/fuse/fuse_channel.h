@@ -17,7 +17,9 @@
 #include "base/file_descriptor.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "fuse/dispatch_delegate.h"
 #include "fuse/libfuse.h"
+#include "fuse/reply_writers.h"
 
 namespace epochfs {
 
@@ -34,6 +36,8 @@ struct FuseChannelOptions {
   Duration busy_poll_duration{};
   // While it returns true, a worker polls beyond that duration. Runs on a worker thread.
   std::function<bool()> is_request_expected = [] { return false; };
+  // Whether to use ReplyWriters. They need polling workers and CAP_SYS_NICE.
+  bool has_local_replies = true;
   std::function<void()> on_unmounted;  // Optional. Runs on a worker thread.
 };
 
@@ -72,7 +76,9 @@ class FuseChannel {
   [[nodiscard]] static bool must_clear_set_id_bits();
 
  private:
-  struct Worker {
+  struct alignas(64) Worker {
+    uint32_t index = 0;
+    std::string replies;
     std::thread thread;
     std::atomic<uint64_t> reply_phase = 0;  // Odd while it may hold unwritten replies.
     // Odd while it may have read a RELEASE that it has not dispatched.
@@ -86,8 +92,11 @@ class FuseChannel {
   void serve_requests(Worker& worker, char* buffer);
   // Reads and dispatches one request. Returns false, with errno set, if the read fails.
   [[nodiscard]] bool serve_request(Worker& worker, char* buffer, bool must_activate_worker);
+  void repeat_unconfirmed_writes(Duration min_age);
   void wait_for_earlier_requests() const;
   void dispatch_request(Worker& worker, char* buffer);
+  // Follows a read that found no request. Returns false if the worker has been deactivated.
+  [[nodiscard]] bool wait_for_request(Duration idle_duration);
   [[nodiscard]] bool has_recent_backlog() const;
   void activate_worker();
   [[nodiscard]] bool try_to_deactivate_worker();
@@ -102,12 +111,15 @@ class FuseChannel {
   std::array<uint64_t, 64> request_counts_{};  // By opcode.
   FileDescriptor stop_event_;
   std::deque<Worker> workers_;
+  DispatchDelegate delegate_;
+  std::unique_ptr<ReplyWriters> reply_writers_;  // Optional.
 
   std::mutex mutex_;
   std::condition_variable activation_;
-  uint32_t active_worker_count_ = 0;  // Includes pending activations.
+  std::atomic<uint32_t> active_worker_count_ = 0;  // Includes pending activations.
   uint32_t pending_activation_count_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> backlog_time_;
+  std::atomic<std::chrono::steady_clock::time_point> preemption_time_;  // Of a polling worker.
   std::atomic<bool> is_stopping_ = false;
 };
 

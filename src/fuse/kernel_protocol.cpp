@@ -39,7 +39,6 @@ constexpr auto kOpcodeNames = std::to_array<std::pair<uint32_t, const char*>>({
 });
 
 thread_local DispatchScope* current_scope = nullptr;
-thread_local std::string buffered_replies;
 
 template <typename T>
 T load_struct(const char* bytes) {
@@ -94,20 +93,31 @@ const char* get_opcode_name(uint32_t opcode) {
   return entry == kOpcodeNames.end() ? "other" : entry->second;
 }
 
-DispatchScope::DispatchScope(int device_descriptor, char* buffer)
-    : device_descriptor_(device_descriptor), buffer_(buffer) {
-  current_scope = this;
+void write_reply(int device_descriptor, std::string_view reply) {
+  const iovec part{const_cast<char*>(reply.data()), reply.size()};
+  write_parts(device_descriptor, {&part, 1});
 }
 
-DispatchScope::~DispatchScope() {
+void DispatchScope::collect_replies(absl::FunctionRef<void()> function) {
+  current_scope = this;
+  function();
   current_scope = nullptr;
-  for (size_t offset = 0; offset < buffered_replies.size();) {
-    char* reply = buffered_replies.data() + offset;
-    const iovec part{reply, load_struct<fuse_out_header>(reply).len};
-    write_parts(device_descriptor_, {&part, 1});
-    offset += part.iov_len;
+}
+
+void DispatchScope::write_replies(ReplyWriters* reply_writers) {
+  const auto request = load_struct<fuse_in_header>(buffer_);
+  // Nobody waits for a RELEASE.
+  const bool may_pass_reply = reply_writers != nullptr && request.opcode != FUSE_RELEASE;
+  for (std::string_view replies = replies_; !replies.empty();) {
+    const auto header = load_struct<fuse_out_header>(replies.data());
+    if (may_pass_reply && header.unique == request.unique) {
+      reply_writers->send_reply(static_cast<pid_t>(request.pid), replies.substr(0, header.len));
+    } else {
+      write_reply(device_descriptor_, replies.substr(0, header.len));
+    }
+    replies.remove_prefix(header.len);
   }
-  buffered_replies.clear();
+  replies_.clear();
 }
 
 size_t DispatchScope::translate_request() {
@@ -162,7 +172,7 @@ ssize_t DispatchScope::write_message(int descriptor, iovec* parts, int part_coun
     add_init_flags(current_scope->buffer_, all_parts);
   }
   for (const iovec& part : all_parts) {
-    buffered_replies.append(static_cast<const char*>(part.iov_base), part.iov_len);
+    current_scope->replies_.append(static_cast<const char*>(part.iov_base), part.iov_len);
   }
   return header.len;
 }

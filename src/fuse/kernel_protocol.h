@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 #include <sys/uio.h>
 
@@ -7,9 +8,11 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "base/units.h"
 #include "fuse/libfuse.h"
+#include "fuse/reply_writers.h"
 
 // The parts of the FUSE wire protocol that libfuse 3.14 does not expose.
 
@@ -27,15 +30,20 @@ void negotiate_capabilities(void* context, fuse_conn_info* connection);
 // Returns "other" for rare and unknown opcodes.
 [[nodiscard]] const char* get_opcode_name(uint32_t opcode);
 
-// While an instance exists, libfuse dispatches one request on this thread, and the replies that the
-// thread makes are buffered. The destructor writes them.
+// Writes one complete message.
+void write_reply(int device_descriptor, std::string_view reply);
+
+// One request that libfuse dispatches, and the replies that are made meanwhile.
 class DispatchScope {
  public:
-  // `buffer` holds a request, and has kRequestBufferBytes of capacity.
-  DispatchScope(int device_descriptor, char* buffer);
-  DispatchScope(const DispatchScope&) = delete;
-  DispatchScope& operator=(const DispatchScope&) = delete;
-  ~DispatchScope();
+  // `buffer` holds a request, and has kRequestBufferBytes of capacity. `replies` is empty.
+  DispatchScope(int device_descriptor, char* buffer, std::string& replies)
+      : device_descriptor_(device_descriptor), buffer_(buffer), replies_(replies) {}
+
+  // Runs `function`, and buffers the replies that the calling thread makes in it.
+  void collect_replies(absl::FunctionRef<void()> function);
+  // Writes and clears them. `reply_writers` is optional.
+  void write_replies(ReplyWriters* reply_writers);
 
   // Turns a SYNCFS or DESTROY into an FSYNCDIR. Returns the size of the request.
   size_t translate_request();
@@ -52,6 +60,7 @@ class DispatchScope {
  private:
   int device_descriptor_;
   char* buffer_;
+  std::string& replies_;
 };
 
 // Makes the kernel send a GETATTR for an inode that it has cached, and waits for it. Reaches the

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <chrono>
 #include <csignal>
 #include <filesystem>
@@ -199,6 +200,22 @@ std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {
     return std::nullopt;
   }
   return Duration(cpu_time_ns);
+}
+
+std::optional<int> read_thread_cpu_index(pid_t thread_id) {
+  constexpr int kFieldsAfterName = 37;  // Up to "processor".
+  std::string line;
+  std::getline(open_thread_file(thread_id, "stat"), line, '\0');
+  size_t offset = line.rfind(')');
+  for (int count = 0; count < kFieldsAfterName && offset != std::string::npos; ++count) {
+    offset = line.find(' ', offset + 1);
+  }
+  int cpu_index = 0;
+  if (offset == std::string::npos ||
+      std::from_chars(&line[offset + 1], &line[line.size()], cpu_index).ec != std::errc{}) {
+    return std::nullopt;
+  }
+  return cpu_index;
 }
 
 std::optional<SystemCall> read_system_call(pid_t thread_id) {

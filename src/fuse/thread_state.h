@@ -25,6 +25,8 @@ struct ThreadStatus {
 
 [[nodiscard]] std::optional<ThreadStatus> read_thread_status(pid_t thread_id);
 [[nodiscard]] std::optional<Duration> read_thread_cpu_time(pid_t thread_id);
+// Returns the CPU on which the thread last ran. Blocks while the thread is in execve.
+[[nodiscard]] std::optional<int> read_thread_cpu_index(pid_t thread_id);
 
 // Where a system call that waits for the attributes of a directory may be.
 enum class SystemCallKind : uint8_t {
