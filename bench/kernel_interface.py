@@ -69,7 +69,9 @@ def start_variant(stack: ExitStack, name: str, directory: Path, build_directory:
         return Variant(name, directory)
     if kind == "floor":
         command = [str(build_directory / "fuse_floor"), str(directory), *settings.split()]
-        floor = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        # Like a daemon, it gets its own session and thereby its own scheduling group.
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True)
+        floor = stack.enter_context(process)
         stack.callback(floor.terminate)
         if floor.stdout is None or floor.stdout.readline() != b"mounted\n":
             sys.exit(f"{command} did not mount")

@@ -50,6 +50,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--open-requests", open_strategy)->transform(CLI::CheckedTransformer(strategies));
   app.add_option("--workers", options.max_worker_count)->check(CLI::PositiveNumber);
   app.add_option("--busy-poll-us", busy_poll_us);
+  app.add_option("--local-replies", options.has_local_replies);
   CLI11_PARSE(app, argument_count, arguments);
   options.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
   const Result<void> result = serve_mount(mount_path, open_strategy, std::move(options));

@@ -25,7 +25,8 @@ constexpr Duration kBacklogMemoryDuration = std::chrono::milliseconds(2);
 constexpr uint32_t kMaxDefaultWorkerCount = 8;
 constexpr Duration kDefaultBusyPollDuration = std::chrono::milliseconds(1);
 constexpr Duration kWriteConfirmationTimeout = std::chrono::microseconds(500);
-const uint32_t kMinDelegateWorkerCount = getenv("K_DELEGATE") ? atoi(getenv("K_DELEGATE")) : 4;
+// With fewer active workers, the others cannot spare one for DispatchDelegate.
+constexpr uint32_t kMinDelegateWorkerCount = 6;
 // Only one worker polls for longer, and only if no other thread has recently needed its CPU.
 constexpr Duration kShortPollDuration = std::chrono::microseconds(50);
 constexpr Duration kMinPreemptionDuration = std::chrono::milliseconds(1);
@@ -78,7 +79,7 @@ FuseChannel::FuseChannel(Serializer serializer, FuseChannelOptions options)
       options_(std::move(options)),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       workers_(options_.max_worker_count),
- delegate_(options_.max_worker_count) {}
+      delegate_(options_.max_worker_count) {}
 
 FuseChannel::~FuseChannel() {
   stop_workers();
@@ -87,7 +88,7 @@ FuseChannel::~FuseChannel() {
       worker.thread.join();
     }
   }
-  reply_writers_.reset();
+  wait_for_replies();  // `reply_writers_` outlives the connection, for which an execve may wait.
   if (session_ != nullptr) {
     fuse_session_unmount(session_);
     fuse_session_destroy(session_);
@@ -108,10 +109,11 @@ Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_
     return make_system_error("cannot configure the FUSE device");
   }
   if (options_.has_local_replies && options_.busy_poll_duration > Duration::zero() &&
-      ReplyWriters::is_supported() && !getenv("K_OFF")) {
-    reply_writers_ = std::make_unique<ReplyWriters>(std::bind_front(write_reply, descriptor));
+      ReplyWriters::is_supported()) {
+    reply_writers_ = std::make_unique<ReplyWriters>(std::bind_front(write_reply, descriptor),
+                                                    options_.busy_poll_duration);
   }
-  for (uint32_t index = 0; Worker& worker : workers_) {
+  for (uint32_t index = 0; Worker & worker : workers_) {
     worker.index = index++;
     worker.thread = std::thread([this, &worker] { run_worker(worker); });
   }
@@ -138,7 +140,6 @@ std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
       counts[get_opcode_name(opcode)] += request_counts_[opcode];
     }
   }
-  if (reply_writers_) {counts["local"] = reply_writers_->get_local_write_count(); extern std::atomic<uint64_t> why[6]; for (int i=0;i<6;++i) counts[std::string("local-")+"UPWOKS"[i]]=why[i];}
   return counts;
 }
 
@@ -192,7 +193,8 @@ void FuseChannel::serve_requests(Worker& worker, char* buffer) {
       }
       continue;
     }
-    if (consecutive_count >= kBacklogRequestCount && active_worker_count_ >= kMinDelegateWorkerCount) {
+    if (consecutive_count >= kBacklogRequestCount &&
+        active_worker_count_ >= kMinDelegateWorkerCount) {
       delegate_.serve_while_busy();
     }
     request_time = now;

@@ -31,8 +31,8 @@ struct FuseChannelOptions {
   std::string mount_options;  // Comma-separated, as libfuse takes them.
   uint32_t max_worker_count = 1;
   uint32_t max_write_bytes = kMiB;  // At most 1 MiB. The kernel splits larger writes and reads.
-  // How long a worker polls for the next request before it sleeps. Most of the cost of a request is
-  // the wake-up of a sleeping thread.
+  // How long a thread polls for the next request or reply before it sleeps. Most of the cost of a
+  // request is the wake-up of a sleeping thread.
   Duration busy_poll_duration{};
   // While it returns true, a worker polls beyond that duration. Runs on a worker thread.
   std::function<bool()> is_request_expected = [] { return false; };

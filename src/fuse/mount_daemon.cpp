@@ -224,6 +224,7 @@ Result<FuseChannelOptions> MountDaemon::make_channel_options() {
       .max_worker_count = mount.worker_count.value_or(budget_.worker_count),
       .max_write_bytes = budget_.max_write_bytes,
       .busy_poll_duration = mount.busy_poll_duration.value_or(get_default_busy_poll_duration()),
+      .has_local_replies = mount.has_local_replies,
       .on_unmounted = [this] {
         is_unmounted_ = true;
         waiter_.notify_waiter();

@@ -56,6 +56,11 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
     ASSIGN_OR_RETURN(options.entry_timeout, parse_duration(value));
   } else if (name == "busy_poll") {
     ASSIGN_OR_RETURN(options.busy_poll_duration, parse_duration(value));
+  } else if (name == "local_replies") {
+    if (value != "on" && value != "off") {
+      return make_error(std::errc::invalid_argument, "expected on or off");
+    }
+    options.has_local_replies = value == "on";
   } else if (name == "workers") {
     uint32_t& count = options.worker_count.emplace();
     if (!absl::SimpleAtoi(value, &count) || count == 0 || count > kMaxWorkerCount) {
@@ -80,8 +85,10 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
   entry_timeout=DURATION   How long the kernel keeps names, if longer than the lease. They stay
                            coherent. Needs root (default: 1h for root, otherwise 0)
-  busy_poll=DURATION       How long a thread polls for the next request (default: 50us,
+  busy_poll=DURATION       How long a thread polls for the next request (default: 1ms,
                            or 0 with fewer than 4 CPUs)
+  local_replies=on|off     Whether idle-priority threads wake callers on their own CPUs.
+                           Needs root and busy_poll (default: on)
   workers=COUNT            Limit on the threads that serve the kernel (default: half of the
                            CPUs, at most 8)
   connect_timeout=DURATION How long to wait for the first session (default: 60s)

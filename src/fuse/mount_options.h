@@ -29,6 +29,7 @@ struct MountOptions {
   // and a path walk after a pause costs one request per directory instead of one per name.
   std::optional<Duration> entry_timeout;
   std::optional<Duration> busy_poll_duration;
+  bool has_local_replies = true;  // See ReplyWriters.
   std::optional<uint32_t> worker_count;
   Duration connect_timeout = std::chrono::seconds(60);
   bool admits_all_users = false;

@@ -1,53 +1,60 @@
 #include "fuse/reply_writers.h"
 
-#include <pthread.h>
-#include <sched.h>
-#include <sys/prctl.h>
 #include <sys/sysinfo.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <utility>
 
 #include "base/thread_name.h"
-#include "base/units.h"
 #include "fuse/thread_state.h"
 
 namespace epochfs {
-std::atomic<uint64_t> why[6];
 namespace {
 
 using namespace std::chrono_literals;
 
-int knob(const char* name, int value) { const char* text = getenv(name); return text ? atoi(text) : value; }
-
 constexpr size_t kMaxReplyBytes = 16 * kKiB;
 // Covers the switch from the caller to its writer. A wake-up across CPUs costs more.
-const Duration kClaimTimeout = 1us * knob("K_CLAIM", 10);
-// A writer parks after it has had its CPU for this long without a reply.
-const Duration kPollDuration = 1us * knob("K_POLL", 2000);
+constexpr Duration kClaimTimeout = 10us;
 // An iteration of a writer that takes this long was preempted, presumably by its caller.
 constexpr Duration kPreemptionGap = 20us;
-// It also parks this long after its last reply, at its next turn.
+// A writer that keeps being preempted parks this long after its last reply, at its next turn.
 constexpr Duration kMaxIdleDuration = 50ms;
-// A caller is located after this many replies in a row that were not local, after twice as many,
-// and so on up to the interval.
-const uint32_t kMinMissCount = knob("K_MISS", 1);
+// After this many replies in a row that were not local, no reply waits for the caller's writer
+// until the caller is located again.
+constexpr uint32_t kMaxMissCount = 32;
 constexpr uint32_t kMaxLocationInterval = 64;
+// On a busier host, CPUs rarely halt, and the writers would take time from other threads.
+constexpr int64_t kMaxBusyCpuPercent = 75;
+constexpr Duration kSuspensionDuration = 50ms;
 constexpr size_t kMaskBitCount = 64;
-const int kYield = knob("K_YIELD", 1);
-const int kNaps = knob("K_NAPS", 0);
 
-bool set_policy(pthread_t thread, int policy) {
-  const sched_param parameters{};
-  return pthread_setschedparam(thread, policy, &parameters) == 0;
+bool should_locate_caller(uint32_t miss_count) {
+  return miss_count == 3 || std::has_single_bit(miss_count) ||
+         miss_count % kMaxLocationInterval == 0;
 }
 
-bool pin_thread(pthread_t thread, int cpu_index) {
+// The pthread functions would take a lock that a preempted writer can hold.
+bool set_policy(pid_t thread_id, int policy) {
+  const sched_param parameters{};
+  return sched_setscheduler(thread_id, policy, &parameters) == 0;
+}
+
+void pin_thread(pid_t thread_id, int cpu_index) {
   cpu_set_t cpus;
   CPU_ZERO(&cpus);
   CPU_SET(cpu_index, &cpus);
-  return pthread_setaffinity_np(thread, sizeof(cpus), &cpus) == 0;
+  sched_setaffinity(thread_id, sizeof(cpus), &cpus);
+}
+
+cpu_set_t get_allowed_cpus() {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  sched_getaffinity(0, sizeof(cpus), &cpus);
+  return cpus;
 }
 
 }  // namespace
@@ -55,13 +62,15 @@ bool pin_thread(pthread_t thread, int cpu_index) {
 bool ReplyWriters::is_supported() {
   bool is_permitted = false;
   std::thread([&] {
-    is_permitted = set_policy(pthread_self(), SCHED_IDLE) && set_policy(pthread_self(), SCHED_OTHER);
+    is_permitted = set_policy(gettid(), SCHED_IDLE) && set_policy(gettid(), SCHED_OTHER);
   }).join();
   return is_permitted;
 }
 
-ReplyWriters::ReplyWriters(WriteFunction write_reply)
+ReplyWriters::ReplyWriters(WriteFunction write_reply, Duration poll_duration)
     : write_reply_(std::move(write_reply)),
+      poll_duration_(poll_duration),
+      allowed_cpus_(get_allowed_cpus()),
       writers_(std::min(get_nprocs_conf(), CPU_SETSIZE)),
       locator_([this] { run_locator(); }) {}
 
@@ -71,17 +80,19 @@ ReplyWriters::~ReplyWriters() {
   unlocated_thread_id_.notify_one();
   locator_.join();
   for (Writer& writer : writers_) {
+    if (const pid_t thread_id = writer.thread_id; thread_id != 0) {
+      set_policy(thread_id, SCHED_OTHER);
+    }
+    writer.state = State::kPolling;
+    writer.state.notify_one();
     if (writer.thread.joinable()) {
-      set_policy(writer.thread.native_handle(), SCHED_OTHER);
-      writer.state = State::kPolling;
-      writer.state.notify_one();
       writer.thread.join();
     }
   }
 }
 
 void ReplyWriters::send_reply(pid_t thread_id, std::string_view reply) {
-  if (thread_id == 0 || reply.size() > kMaxReplyBytes) {
+  if (thread_id == 0 || reply.size() > kMaxReplyBytes || Clock::now() < resumption_time_.load()) {
     write_reply_(reply);
     return;
   }
@@ -95,19 +106,16 @@ void ReplyWriters::send_reply(pid_t thread_id, std::string_view reply) {
     slot.miss_count.store(slot.miss_count / 2, std::memory_order_relaxed);
     return;
   }
-  if (slot.cpu_index<0) ++why[0];
   write_reply_(reply);
-  const uint32_t miss_count = ++slot.miss_count;
-  if (miss_count >= kMinMissCount &&
-      (miss_count < 4 || std::has_single_bit(miss_count) || miss_count % kMaxLocationInterval == 0)) {
+  if (const uint32_t miss_count = ++slot.miss_count; should_locate_caller(miss_count)) {
     unlocated_thread_id_ = thread_id;
     unlocated_thread_id_.notify_one();
-  } else if (miss_count > 32) {
-    slot.cpu_index = -1;  // Saves the waits for a writer that does not get its CPU.
+  } else if (miss_count > kMaxMissCount) {
+    slot.cpu_index = -1;
   }
 }
 
-void ReplyWriters::repeat_unconfirmed_writes(std::chrono::nanoseconds min_age) {
+void ReplyWriters::repeat_unconfirmed_writes(Duration min_age) {
   const Clock::time_point now = Clock::now();
   for (uint64_t mask = unconfirmed_mask_.exchange(0); mask != 0; mask &= mask - 1) {
     const size_t bit_index = std::countr_zero(mask);
@@ -126,7 +134,8 @@ void ReplyWriters::repeat_unconfirmed_writes(std::chrono::nanoseconds min_age) {
   }
 }
 
-// A repeated write does not suffice here, because it is also rejected while the first is incomplete.
+// A repeated write does not suffice here, because it is also rejected while the first is
+// incomplete.
 void ReplyWriters::wait_for_replies() {
   for (Writer& writer : writers_) {
     const uint64_t write_count = writer.write_count;
@@ -134,20 +143,12 @@ void ReplyWriters::wait_for_replies() {
       return writer.state == State::kWriting && writer.write_count == write_count;
     };
     while (is_writing()) {
-      set_policy(writer.thread.native_handle(), SCHED_OTHER);
-      pin_thread(writer.thread.native_handle(), sched_getcpu());
+      set_policy(writer.thread_id, SCHED_OTHER);
+      pin_thread(writer.thread_id, sched_getcpu());
       writer.must_configure = true;
       std::this_thread::sleep_for(kPreemptionGap);
     }
   }
-}
-
-uint64_t ReplyWriters::get_local_write_count() const {
-  uint64_t count = 0;
-  for (const Writer& writer : writers_) {
-    count += writer.write_count;
-  }
-  return count;
 }
 
 ReplyWriters::CallerSlot& ReplyWriters::get_slot(pid_t thread_id) {
@@ -167,16 +168,14 @@ bool ReplyWriters::try_to_pass_reply(int cpu_index, std::string_view reply) {
   };
   wait_while(State::kWriting);  // The previous reply made the caller preempt the writer.
   if (writer.state != State::kPolling) {
-    ++why[writer.state == State::kParked ? 1 : 2];
     return false;
   }
   writer.reply = reply;
-  if (State expected = State::kPolling; !writer.state.compare_exchange_strong(expected, State::kOffered)) {
+  if (!change_state(writer, State::kPolling, State::kOffered)) {
     return false;
   }
   wait_while(State::kOffered);
-  if (State expected = State::kOffered; writer.state.compare_exchange_strong(expected, State::kPolling)) {
-    ++why[3];
+  if (change_state(writer, State::kOffered, State::kPolling)) {
     return false;
   }
   unconfirmed_mask_ |= uint64_t{1} << (cpu_index % kMaskBitCount);
@@ -189,12 +188,23 @@ void ReplyWriters::run_locator() {
   while (!is_stopping_) {
     unlocated_thread_id_.wait(0);
     const pid_t thread_id = unlocated_thread_id_.exchange(0);
+    if (is_host_busy()) {
+      resumption_time_ = Clock::now() + kSuspensionDuration;
+      continue;
+    }
     const std::optional<int> cpu_index = read_thread_cpu_index(thread_id);
-    if (cpu_index && *cpu_index < std::ssize(writers_)) {
+    if (cpu_index && *cpu_index < std::ssize(writers_) && CPU_ISSET(*cpu_index, &allowed_cpus_)) {
       get_slot(thread_id).cpu_index = *cpu_index;
       activate_writer(*cpu_index);
     }
   }
+}
+
+bool ReplyWriters::is_host_busy() const {
+  const int64_t writer_count = std::ranges::count_if(
+      writers_, [](const Writer& writer) { return writer.state != State::kParked; });
+  const int64_t busy_count = read_runnable_thread_count() - writer_count - 1;  // Not this thread.
+  return 100 * busy_count > kMaxBusyCpuPercent * std::ssize(writers_);
 }
 
 void ReplyWriters::activate_writer(int cpu_index) {
@@ -202,67 +212,50 @@ void ReplyWriters::activate_writer(int cpu_index) {
   if (!writer.thread.joinable()) {
     writer.thread = std::thread([this, &writer, cpu_index] { run_writer(writer, cpu_index); });
   }
-  if (State expected = State::kParked; writer.state.compare_exchange_strong(expected, State::kPolling)) {
+  if (change_state(writer, State::kParked, State::kPolling)) {
     writer.state.notify_one();
   }
 }
 
 void ReplyWriters::run_writer(Writer& writer, int cpu_index) {
   set_thread_name("fuse-reply");
-  prctl(PR_SET_TIMERSLACK, 1);
+  writer.thread_id = gettid();
   while (!is_stopping_) {
     writer.state.wait(State::kParked);
-    Clock::time_point reply_time = Clock::now();
-    for (int idle_count = 0; idle_count <= kNaps && !is_stopping_;) {
-      const uint64_t write_count = writer.write_count;
-      poll_for_replies(writer, cpu_index);
-      const Clock::time_point sleep_time = Clock::now();
-      if (writer.write_count != write_count) {
-        reply_time = sleep_time;
-        idle_count = 0;
-      }
-      if (sleep_time - reply_time > kMaxIdleDuration || kNaps == 0) {
-        break;
-      }
-      ++why[5];
-      std::this_thread::sleep_for(10us);
-      idle_count = Clock::now() - sleep_time < 100us ? idle_count + 1 : 0;
-    }
-    ++why[4];
-    State expected = State::kPolling;
-    writer.state.compare_exchange_strong(expected, State::kParked);
+    poll_for_replies(writer, cpu_index);
+    change_state(writer, State::kPolling, State::kParked);
   }
+  writer.thread_id = 0;
 }
 
 void ReplyWriters::poll_for_replies(Writer& writer, int cpu_index) {
   Clock::time_point now = Clock::now();
   Clock::time_point reply_time = now;
   Clock::time_point poll_start_time = now;
-  uint64_t seen = writer.write_count;
-  while (now - poll_start_time < kPollDuration && now - reply_time < kMaxIdleDuration &&
+  while (now - poll_start_time < poll_duration_ && now - reply_time < kMaxIdleDuration &&
          !is_stopping_) {
     if (writer.must_configure && writer.must_configure.exchange(false)) {
-      pin_thread(pthread_self(), cpu_index);
-      set_policy(pthread_self(), SCHED_IDLE);
+      pin_thread(writer.thread_id, cpu_index);
+      set_policy(writer.thread_id, SCHED_IDLE);
     }
-    State expected = State::kOffered;
-    const bool has_reply =
-        writer.state == expected && writer.state.compare_exchange_strong(expected, State::kWriting);
+    const bool has_reply = change_state(writer, State::kOffered, State::kWriting);
     if (has_reply) {
       write_reply_(writer.reply);
       ++writer.write_count;
       writer.state = State::kPolling;
-    } else if (kYield == 1 || (kYield == 2 && now - poll_start_time > 10us)) {
+    } else {
       sched_yield();
     }
     const Clock::time_point previous_time = std::exchange(now, Clock::now());
-    if (std::exchange(seen, writer.write_count) != writer.write_count) {
-      reply_time = poll_start_time = now;
-    }
-    if (now - previous_time > kPreemptionGap) {
+    reply_time = has_reply ? now : reply_time;
+    if (has_reply || now - previous_time > kPreemptionGap) {
       poll_start_time = now;
     }
   }
+}
+
+bool ReplyWriters::change_state(Writer& writer, State old_state, State new_state) {
+  return writer.state == old_state && writer.state.compare_exchange_strong(old_state, new_state);
 }
 
 }  // namespace epochfs

@@ -218,6 +218,13 @@ std::optional<int> read_thread_cpu_index(pid_t thread_id) {
   return cpu_index;
 }
 
+int read_runnable_thread_count() {
+  std::string load_average;
+  int count = 0;
+  std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> count;
+  return count;
+}
+
 std::optional<SystemCall> read_system_call(pid_t thread_id) {
   SystemCall call;
   std::getline(open_thread_file(thread_id, "syscall"), call.registers);

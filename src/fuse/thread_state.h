@@ -27,6 +27,8 @@ struct ThreadStatus {
 [[nodiscard]] std::optional<Duration> read_thread_cpu_time(pid_t thread_id);
 // Returns the CPU on which the thread last ran. Blocks while the thread is in execve.
 [[nodiscard]] std::optional<int> read_thread_cpu_index(pid_t thread_id);
+// Counts the whole host. Returns 0 if /proc/loadavg is unreadable.
+[[nodiscard]] int read_runnable_thread_count();
 
 // Where a system call that waits for the attributes of a directory may be.
 enum class SystemCallKind : uint8_t {
