@@ -55,8 +55,10 @@ T load_arguments(const char* request) {
 void write_parts(int descriptor, std::span<const iovec> parts) {
   if (writev(descriptor, parts.data(), static_cast<int>(parts.size())) < 0 && errno == EINVAL) {
     const auto header = load_struct<fuse_out_header>(static_cast<const char*>(parts[0].iov_base));
-    spdlog::warn("the kernel rejected a FUSE message with unique={} error={}", header.unique,
-                 header.error);
+    // After an unmount, the kernel rejects every notification.
+    spdlog::log(header.unique == 0 ? spdlog::level::debug : spdlog::level::warn,
+                "the kernel rejected a FUSE message with unique={} error={}", header.unique,
+                header.error);
   }
 }
 

@@ -19,8 +19,9 @@ constexpr uint64_t kAfterSelfOffset = 1;
 constexpr uint64_t kAfterParentOffset = 2;
 
 constexpr Duration kAliasPollInterval = std::chrono::milliseconds(1);
-// The drop never completes if the caller of the LOOKUP holds or blocks the lock of the old parent.
-constexpr Duration kAliasDropTimeout = std::chrono::milliseconds(200);
+// The old dentry stays if it is a working directory, or if the caller of the LOOKUP holds or blocks
+// the lock of the old parent.
+constexpr Duration kAliasDropTimeout = std::chrono::milliseconds(500);
 // The blocked requests may be unrelated, and wait for a disconnected office.
 constexpr Duration kUsedAliasTimeout = std::chrono::seconds(30);
 
@@ -126,8 +127,9 @@ void handle_opendir(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* 
 //
 // If it finds a directory that another client moved, the kernel has to move the old dentry. For
 // that it only tries the rename lock and the lock of the old parent, and otherwise fails with
-// ESTALE. So the old dentry is dropped first. If it is in use, the reply waits until no request
-// that may hold those locks is blocked.
+// ESTALE. So the old dentry is dropped first, and the reply waits until the kernel has forgotten
+// the directory. If it stays in use, the reply waits until no request that may hold those locks is
+// blocked.
 struct NameResolver {
   Result<void> operator()(FuseRequest& request, Operation& operation) {
     FuseAdapter& adapter = get_adapter(request.handle);
@@ -169,7 +171,7 @@ struct NameResolver {
     if (adapter.get_invalidator().has_blocked_requests()) {
       return !is_drop_complete || wait_duration < kUsedAliasTimeout;
     }
-    return !is_drop_complete && wait_duration < kAliasDropTimeout;
+    return wait_duration < kAliasDropTimeout;
   }
 
   InodeId parent_id = 0;

@@ -99,6 +99,35 @@ def test_moved_directory_is_found_while_a_rename_is_blocked(start_cluster, is_in
     os.close(descriptor)
 
 
+def test_moved_directory_is_found_while_a_rename_waits_for_the_lookup(start_cluster):
+    """The rename holds the kernel's rename lock, and the old dentry is in use a little longer."""
+    cluster = start_cluster(servers=1, edges=0, rtt="10ms")
+    mover, observer = cluster.mounts
+    for name in ("old/moved", "new", "source/file"):
+        (mover / name).mkdir(parents=True)
+    descriptor = os.open(observer / "old/moved", os.O_RDONLY)
+    (mover / "old/moved").rename(mover / "new/moved")
+    (observer / "source/file").rename(observer / "new/file")
+    (observer / "new/file").rename(observer / "source/file")
+    (mover / "new/moved").chmod(0o700)
+    parent_descriptor = os.open(observer / "new", os.O_RDONLY)
+    assert (observer / "source/file").stat()
+    with ThreadPoolExecutor(2) as pool:
+        cluster.signal_node("mount-0", signal.SIGSTOP)
+        try:
+            lookup = pool.submit(os.stat, "moved", dir_fd=parent_descriptor)
+            wait_until(lambda: cluster.get_status(1)["blocked_operation_count"] > 0)
+            rename = pool.submit((observer / "source/file").rename, observer / "new/file")
+            wait([rename], timeout=0.2)
+        finally:
+            cluster.signal_node("mount-0", signal.SIGCONT)
+        wait([lookup], timeout=0.15)
+        os.close(descriptor)
+    os.close(parent_descriptor)
+    assert lookup.result().st_mode & 0o777 == 0o700
+    rename.result()
+
+
 @needs_root
 def test_tightened_mode_applies_at_once(directories):
     (directories[0] / "child").mkdir()
