@@ -79,13 +79,19 @@ without any move, and all old data stays on the first five servers.
 Leaders are balanced along augmenting paths. With 20 shards on 20 servers, direct handovers can leave
 one server with two leaders and another with none.
 
-## Sessions stay on their home shard
+## Moving sessions to new shards
 
 The session id names its shard, and so do its leases, grants and edge logs. The only cheap move is
-to close an idle session and open another. That drops its referenced leases, and the mount cannot
-know which files are open, because the kernel does not report read-only opens. A process with an open
-file that another mount then deletes would get `ESTALE`. A safe move has to hold two sessions and
-take the references over, and was not built. Existing mounts use new shards after a remount.
+to close an idle session and open another. That drops its referenced leases, so a process with an open
+file that another mount then deletes would get `ESTALE`. The first version therefore moved nothing, on
+the wrong assumption that the kernel does not report read-only opens. It does, so a mount now moves
+only while it has no open file, no lock and no recent change. An `open` by root that races with the
+move has no lease until its first read.
+
+Each session decides by itself, with the probability that evens out the shards, and the root shard
+chooses its new home. Holding two sessions at once would let a mount with open files move too, and
+allocating only the new inodes elsewhere would leave every batch in the old shard's log. Neither was
+built.
 
 ## Edges
 

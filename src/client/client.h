@@ -125,6 +125,8 @@ struct ClientCallbacks {
   std::function<void(SessionId)> on_session_opened;
   // The servers refused to open a session, for example for an unknown site. The client retries.
   std::function<void(const Error&)> on_session_refused;
+  // While this holds, the session stays on its home shard. By default each reference counts.
+  std::function<bool()> has_open_files;
 };
 
 // `runtime` must outlive the result. Fails if the disk cache cannot be created.

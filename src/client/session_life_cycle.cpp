@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "client/epoch/discard_report.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -110,6 +111,9 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   end_reason_.reset();
   session_ = std::make_unique<Session>(make_environment(), std::move(opened));
   gate_.session = session_.get();
+  if (!options_.home_shard_id) {
+    mover_.emplace(*session_, count_open_shards(cluster_map_), make_mover_handlers());
+  }
   if (callbacks_.on_session_opened) {
     callbacks_.on_session_opened(session_id);
   }
@@ -132,8 +136,24 @@ SessionEnvironment SessionLifeCycle::make_environment() {
       .on_inactive = [this](const proto::SessionState& state) { handle_inactive_session(state); },
       .on_epoch_rejected =
           [this](const std::string& reason) { close_session("an epoch was rejected: " + reason); },
-      .on_newer_map = [this](const proto::ClusterMap& map) { cluster_map_ = map; },
+      .on_newer_map =
+          [this](const proto::ClusterMap& map) {
+            cluster_map_ = map;
+            if (mover_) {
+              mover_->update_shard_count(count_open_shards(map));
+            }
+          },
   };
+}
+
+HomeShardMover::Handlers SessionLifeCycle::make_mover_handlers() {
+  return {
+      .is_unused =
+          [this] {
+            return operations_.get_waiting_count() == 0 &&
+                   (callbacks_.has_open_files ? !callbacks_.has_open_files() : references_.empty());
+          },
+      .close_session = [this] { close_session("it moved to another home shard"); }};
 }
 
 // The upper cache goes first, because closing frees the leases that it relies on.
@@ -170,13 +190,16 @@ void SessionLifeCycle::end_session(Sequence committed_sequence) {
     record_discarded_epochs(committed_sequence);
   } else if (!gate_.is_shutting_down) {
     PROBE("client.session_ended_without_loss");
-    spdlog::warn("session_id={} expired with nothing lost", session_->context.session_id);
+    spdlog::log(end_reason_ ? spdlog::level::info : spdlog::level::warn,
+                "session_id={} ended with nothing lost: {}", session_->context.session_id,
+                end_reason_.value_or("its lease expired"));
   }
   record_lost_locks();
   counters_.ended_sent_bytes += session_->link->get_sent_bytes();
   counters_.ended_received_bytes += session_->link->get_received_bytes();
   session_lifetime_.cancel_callbacks();
   gate_.session = nullptr;
+  mover_.reset();
   session_.reset();
   operations_.reset_states();
   if (gate_.is_shutting_down) {

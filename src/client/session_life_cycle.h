@@ -10,6 +10,7 @@
 
 #include "base/lifetime.h"
 #include "client/client.h"
+#include "client/home_shard_mover.h"
 #include "client/link/session_watcher.h"
 #include "client/operation/operation_queue.h"
 #include "client/session.h"
@@ -46,6 +47,7 @@ class SessionLifeCycle {
   void handle_refusal(const Error& error);
   void start_session(OpenedSession opened);
   [[nodiscard]] SessionEnvironment make_environment();
+  [[nodiscard]] HomeShardMover::Handlers make_mover_handlers();
   void close_session(std::string reason);
   void handle_inactive_session(const proto::SessionState& state);
   void end_session(Sequence committed_sequence);
@@ -64,6 +66,7 @@ class SessionLifeCycle {
   OperationQueue operations_;
   std::unique_ptr<SessionOpener> opener_;
   std::unique_ptr<Session> session_;
+  std::optional<HomeShardMover> mover_;
   std::unique_ptr<SessionWatcher> previous_session_;
   proto::ClusterMap cluster_map_;
   std::optional<std::string> end_reason_;  // Set once this client closes the session.

@@ -42,6 +42,34 @@ TEST(ServerChange, GrowthFromFiveToTwentyServersSpreadsReplicasLeadersAndSession
   expect_clean_check(client, 100);
 }
 
+TEST(ServerChange, IdleSessionsMoveToNewShardsUnlessAFileIsOpen) {
+  SimulatedCluster cluster({.server_count = 3, .shard_count = 3, .spare_server_count = 9});
+  std::vector<TestClient*> clients(48);
+  std::vector<SessionId> session_ids;
+  for (size_t index = 0; index < clients.size(); ++index) {
+    const bool has_open_files = index < 8;
+    clients[index] = &cluster.add_client(
+        {.callbacks = {.has_open_files = [has_open_files] { return has_open_files; }}});
+    ASSERT_TRUE(clients[index]->create_file(fmt::format("/{}", index), "old"));
+    session_ids.push_back(clients[index]->get_status().session_id);
+  }
+  change_servers(cluster, {3, 4, 5, 6, 7, 8, 9, 10, 11});
+  ASSERT_EQ(count_open_shards(wait_for_settled_map(cluster)), 12);
+  cluster.run_for(3min);
+
+  std::set<ShardId> home_shard_ids;
+  for (size_t index = 0; index < clients.size(); ++index) {
+    const ClientStatus status = clients[index]->get_status();
+    EXPECT_TRUE(index >= 8 || status.session_id == session_ids[index]);
+    EXPECT_FALSE(status.discarded);
+    EXPECT_EQ(clients[index]->read_file(fmt::format("/{}", index)), "old");
+    EXPECT_EQ(get_shard_id(clients[index]->create_file(fmt::format("/new{}", index)).value()),
+              get_shard_id(status.session_id));
+    home_shard_ids.insert(get_shard_id(status.session_id));
+  }
+  EXPECT_EQ(home_shard_ids.size(), 12);
+}
+
 TEST(ServerChange, SessionSurvivesReplacementOfEveryServer) {
   SimulatedCluster cluster({.spare_server_count = 3});
   TestClient& client = cluster.add_client();
