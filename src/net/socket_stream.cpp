@@ -63,6 +63,16 @@ class SocketStream final : public ByteStream {
   const asio::generic::stream_protocol protocol_;
 };
 
+// Autotuning starts from 128 KiB, and with large segments it can stay there for many round trips.
+// Raising SO_RCVLOWAT enlarges the receive buffer and, unlike SO_RCVBUF, leaves autotuning on.
+void enlarge_receive_window(int descriptor) {
+  constexpr int kWindowBytes = 2 * kMiB;
+  for (const int size_bytes : {kWindowBytes, 1}) {
+    ::setsockopt(descriptor, SOL_SOCKET, SO_RCVLOWAT, &size_bytes, sizeof(size_bytes));
+  }
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_WINDOW_CLAMP, &kWindowBytes, sizeof(kWindowBytes));
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_socket_error(std::string_view context, boost::system::error_code error) {
@@ -78,6 +88,9 @@ Result<std::unique_ptr<ByteStream>> make_socket_stream(Socket socket) {
   if (error || socket.non_blocking(true, error) ||
       (protocol.family() != AF_UNIX && socket.set_option(asio::ip::tcp::no_delay(true), error))) {
     return make_socket_error("cannot configure the socket", error);
+  }
+  if (protocol.family() != AF_UNIX) {
+    enlarge_receive_window(socket.native_handle());
   }
   return std::make_unique<SocketStream>(std::move(socket), protocol);
 }
