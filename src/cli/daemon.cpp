@@ -90,8 +90,8 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
   }
   ASSIGN_OR_RETURN(const uint64_t free_bytes,
                    claim_data_directory(options.data_directory, identity));
-  spdlog::info("{} of cluster {} listens on {}", identity.node_name, identity.cluster_name,
-               network->get_listen_address());
+  spdlog::info("node={:?} of cluster={:?} listens on address={}", identity.node_name,
+               identity.cluster_name, network->get_listen_address());
   const uint64_t disk_bytes = std::min(free_bytes, options.disk_limit_bytes);
   // A full edge only has to store fences: its clients turn to the datacenter.
   const uint64_t max_ballast_bytes = role == proto::ROLE_EDGE ? 32 * kMiB : 256 * kMiB;
@@ -128,7 +128,7 @@ void wait_for_termination_signal(const Daemon& daemon) {
   const sigset_t signals = get_termination_signals();
   int signal_number = 0;
   CHECK(sigwait(&signals, &signal_number) == 0);
-  spdlog::info("stopping on signal {}", signal_number);
+  spdlog::info("stopping on signal={}", signal_number);
   daemon.disk_monitor->begin_shutdown();
 }
 

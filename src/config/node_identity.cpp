@@ -67,7 +67,7 @@ Result<uint64_t> claim_data_directory(const fs::path& directory, const NodeIdent
   }
   if (!has_valid_checksum(*text)) {
     // A node with a damaged disk must still start, so that its peers can rebuild it.
-    spdlog::warn("{:?} fails its checksum and is replaced", path.string());
+    spdlog::warn("path={:?} fails its checksum and is replaced", path.string());
     return write_identity(path, identity);
   }
   ASSIGN_OR_RETURN(const ConfigTable table, ConfigTable::parse(*text, path));

@@ -69,7 +69,7 @@ void handle_recover(FuseAdapter& adapter, const ControlRequest& request,
   }
   json report = {{"discarded", nullptr}};
   if (const auto discarded = adapter.get_client().acknowledge_discarded_epochs()) {
-    spdlog::info("{} discarded epochs were acknowledged", discarded->epoch_count);
+    spdlog::info("acknowledged a discard of epoch_count={}", discarded->epoch_count);
     report["discarded"] = encode_discarded_epochs(*discarded, /*includes_paths=*/true);
   }
   on_reply(std::move(report));

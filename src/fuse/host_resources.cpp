@@ -111,7 +111,7 @@ Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& p
       return make_error(std::errc::device_or_resource_busy, "{:?} is already mounted",
                         path.string());
     }
-    spdlog::info("removing the dead mount on {:?}", resolved.string());
+    spdlog::info("removing the dead mount on path={:?}", resolved.string());
     RETURN_IF_ERROR(detach_mount(resolved));
   }
   if (std::error_code error; !std::filesystem::is_directory(resolved, error)) {

@@ -30,8 +30,9 @@ std::vector<ImportState::PendingLink> ImportState::take_links(size_t worker_inde
   std::unique_lock lock(mutex_);
   std::vector<PendingLink> links = std::exchange(links_by_worker_[worker_index], {});
   lock.unlock();
-  std::ranges::stable_sort(links, {},
-                           [](const PendingLink& link) { return link.parent->inode_id; });
+  std::ranges::sort(links, {}, [](const PendingLink& link) {
+    return std::pair(link.parent->inode_id, link.key);
+  });
   return links;
 }
 

@@ -140,7 +140,7 @@ void TcpListener::accept_next_socket() {
   const asio::any_io_executor strand = asio::make_strand(context_);
   acceptor_.async_accept(strand, peer_endpoint_, [this, strand](error_code error, auto socket) {
     if (error) {
-      spdlog::warn("cannot accept a connection on {}: {}", bound_address_, error.message());
+      spdlog::warn("cannot accept a connection on address={}: {}", bound_address_, error.message());
       retry_timer_.expires_after(kAcceptRetryInterval);
       retry_timer_.async_wait([this](error_code) { accept_next_socket(); });
       return;

@@ -115,7 +115,7 @@ void EdgeStream::handle_failure(const std::string& error) {
   unacknowledged_bytes_ = 0;
   reconnect_timer_.start_once(kReconnectDelay, [this] { connect_to_edge(); });
   if (!std::exchange(is_failure_logged_, true)) {
-    spdlog::warn("cannot use edge {}: {}", address_, error);
+    spdlog::warn("cannot use the edge at address={}: {}", address_, error);
   }
   if (std::exchange(durable_sequence_, std::nullopt)) {
     on_change_();

@@ -147,8 +147,8 @@ void Reintegrator::receive_reply(const Batch& batch, const proto::Message& reply
 
 void Reintegrator::handle_rejection(const Batch& batch, const std::string& reason) {
   PROBE("client.batch_rejected");
-  spdlog::error("the batch of sequences {} to {} was rejected: {}", batch.first_sequence,
-                batch.last_sequence, reason);
+  spdlog::error("the batch from first_sequence={} to last_sequence={} was rejected: {}",
+                batch.first_sequence, batch.last_sequence, reason);
   for (const Batch& abandoned : std::exchange(batches_, {})) {
     sender_.abandon_batch(abandoned.first_sequence);
   }

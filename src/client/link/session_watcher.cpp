@@ -28,7 +28,7 @@ void SessionWatcher::query_session() {
       return;
     }
     if (state.phase() == proto::SESSION_PHASE_ENDED) {
-      spdlog::warn("previous session_id={} did not shut down; it was saved up to sequence {}",
+      spdlog::warn("previous session_id={} did not shut down; it was saved up to sequence={}",
                    session_id_, state.committed_sequence());
       outcome_ = state;
     }
