@@ -4,12 +4,16 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
 
 constexpr uint64_t kMaxDelayTicks = 3000;
 constexpr uint64_t kTimeoutTicks = 10;
+constexpr uint64_t kMaxPostponedTicks = 300;
+constexpr uint64_t kMinHeavyBytesPerSecond = kMiB;
+constexpr uint64_t kTicksPerSecond = std::chrono::seconds(1) / kRaftTickInterval;
 
 }  // namespace
 
@@ -22,8 +26,22 @@ void LeadershipTransfer::advance_tick(std::optional<ServerId> successor_id) {
     delay_ticks_ = std::min(2 * delay_ticks_, kMaxDelayTicks);
   }
   stable_tick_count_ = is_changed ? 0 : stable_tick_count_ + 1;
-  is_request_due_ = successor_id && (context_.is_stopping() || stable_tick_count_ >= delay_ticks_);
+  measure_write_rate();
+  is_request_due_ = successor_id && (context_.is_stopping() ||
+                                     (stable_tick_count_ >= delay_ticks_ && !is_postponed()));
   elapsed_ticks_ += is_request_due_ ? 1 : 0;
+}
+
+void LeadershipTransfer::measure_write_rate() {
+  const uint64_t total_bytes = context_.get_log().get_total_bytes();
+  recent_bytes_ -= recent_bytes_ / kTicksPerSecond;
+  recent_bytes_ += total_bytes - std::exchange(log_bytes_, total_bytes).value_or(total_bytes);
+}
+
+bool LeadershipTransfer::is_postponed() const {
+  return elapsed_ticks_ == 0 && recent_bytes_ >= kMinHeavyBytesPerSecond &&
+         stable_tick_count_ < kMaxPostponedTicks &&
+         contains_server(context_.get_membership().target_ids(), context_.get_server_id());
 }
 
 void LeadershipTransfer::send_request(const FollowerProgress& successor) {

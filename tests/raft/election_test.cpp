@@ -117,6 +117,21 @@ TEST(RaftElection, PreferredLeaderTakesOverUnderLoad) {
   EXPECT_EQ(group.get_leader_term_count(), 3);
 }
 
+TEST(RaftElection, PreferredLeaderWaitsForTheEndOfHeavyWrites) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(0);
+  ASSERT_TRUE(group.commit_batches(10));
+  group.start_member(0);
+  for (int tick_count = 0; tick_count < 60; ++tick_count) {
+    ASSERT_TRUE(group.commit_batches(1, 256 * kKiB));
+    group.get_world().run_for(kRaftTickInterval);
+  }
+  EXPECT_FALSE(group.is_serving(0));
+  group.get_world().run_for(3s);
+  EXPECT_EQ(group.find_leader(), 0);
+}
+
 TEST(RaftElection, ClosedConnectionsReplaceLeaderBeforeElectionTimeout) {
   ReplicaGroup group({.member_count = 5});
   ASSERT_TRUE(group.wait_for_convergence());
