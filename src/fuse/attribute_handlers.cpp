@@ -47,9 +47,8 @@ struct AttributeReader {
     }
     InodeFences& fences = adapter.get_fences();
     RequestRunner& runner = adapter.get_runner();
-    if (fences.has_stale_data(inode_id)) {
-      fences.wait_for_data(
-          inode_id, [&runner, held = request.shared_from_this()] { runner.run_request(held); });
+    if (!has_dropped_pages && fences.has_stale_data(inode_id)) {
+      wait_for_data(adapter, request);
       return tl::unexpected(Error{kPostponed});
     }
     // If the kernel may search a directory by an old mode, each name must be checked by a LOOKUP.
@@ -86,6 +85,21 @@ struct AttributeReader {
     return {};
   }
 
+  // A caller that passes no fence, such as sendfile, can keep the fence of a contended file up for
+  // ever. So an open or a stat waits only for the pages that are cached now.
+  void wait_for_data(FuseAdapter& adapter, FuseRequest& request) {
+    Task resume = [&adapter, held = request.shared_from_this()] {
+      adapter.get_runner().run_request(held);
+    };
+    const KernelInode* inode = adapter.get_cache().find_inode(inode_id);
+    has_dropped_pages = !file_handle && inode != nullptr && inode->write_back_count != 0;
+    if (has_dropped_pages) {
+      adapter.get_invalidator().write_back_files({inode_id}, std::move(resume));
+    } else {
+      adapter.get_fences().wait_for_data(inode_id, std::move(resume));
+    }
+  }
+
   // A GETATTR with a file handle precedes a read or a seek, which uses the kernel's size. Any other
   // may precede a permission check.
   bool needs_refresh(FuseAdapter& adapter, const FuseRequest& request,
@@ -101,6 +115,7 @@ struct AttributeReader {
   InodeId inode_id = 0;
   std::optional<uint64_t> file_handle;
   bool is_refresh = false;  // Caused by AttributeRefresher.
+  bool has_dropped_pages = false;
   bool may_pass_fence = false;
   bool is_refreshed = false;
 };

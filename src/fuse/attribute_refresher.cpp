@@ -10,6 +10,7 @@ namespace {
 
 // Under contention a recall directly follows each grant, and would overtake every immediate retry.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(2);
+constexpr uint32_t kMaxStartedCount = 4;
 
 }  // namespace
 
@@ -22,6 +23,11 @@ void AttributeRefresher::refresh_attributes(InodeId inode_id, pid_t thread_id,
     refresh.retry_timer = std::make_unique<Timer>(runtime_);
     start_refresh(inode_id, refresh);
   }
+}
+
+bool AttributeRefresher::is_congested(InodeId inode_id) const {
+  const auto count = started_counts_.find(inode_id);
+  return count != started_counts_.end() && count->second >= kMaxStartedCount;
 }
 
 bool AttributeRefresher::is_refresh_request(InodeId inode_id, pid_t thread_id) const {

@@ -31,6 +31,9 @@ class AttributeRefresher {
   // `thread_id` sent the pending request. `on_refreshed` runs as a later task.
   void refresh_attributes(InodeId inode_id, pid_t thread_id, SizeCallback on_refreshed);
 
+  // Whether the threads of several earlier refreshes are still waiting for the page of a READ.
+  [[nodiscard]] bool is_congested(InodeId inode_id) const;
+
   // Whether a GETATTR was caused by refresh_attributes. It must pass every fence.
   [[nodiscard]] bool is_refresh_request(InodeId inode_id, pid_t thread_id) const;
   // Reports the reply to such a GETATTR. Returns whether the kernel will apply it.

@@ -52,6 +52,9 @@ struct DataReader {
   // Past the end of the file and up to its own size, the kernel would return zeros.
   bool needs_refresh(FuseAdapter& adapter, const FuseRequest& request, uint64_t data_bytes) const {
     const bool is_end_of_file = data_bytes < size_bytes;
+    if (!is_end_of_file && adapter.get_attribute_refresher().is_congested(inode_id)) {
+      return false;
+    }
     if (kernel_size_bytes && (!is_end_of_file || *kernel_size_bytes <= offset + data_bytes)) {
       return false;
     }
