@@ -99,6 +99,7 @@ class FuseAdapter {
   // Fills `info` for the reply to an OPEN or CREATE.
   void open_file(InodeId inode_id, fuse_file_info& info);
   void close_file(InodeId inode_id, uint64_t file_handle);
+  [[nodiscard]] bool has_open_files() const { return !open_files_.empty(); }
   // Fails with EIO if epochs were discarded since the file was opened, or if its lock was lost.
   [[nodiscard]] Result<OpenFile*> find_open_file(uint64_t file_handle);
   // Makes the next close of each writable descriptor of the inode save.

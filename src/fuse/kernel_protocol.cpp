@@ -111,7 +111,7 @@ void DispatchScope::write_replies(ReplyWriters* reply_writers) {
   // Nobody waits for a RELEASE.
   const bool may_pass_reply = reply_writers != nullptr && request.opcode != FUSE_RELEASE;
   for (std::string_view replies = replies_; !replies.empty();) {
-    const auto header = load_struct<fuse_out_header>(replies.data());
+    const auto header = load_struct<fuse_out_header>(&replies.front());
     if (may_pass_reply && header.unique == request.unique) {
       reply_writers->send_reply(static_cast<pid_t>(request.pid), replies.substr(0, header.len));
     } else {

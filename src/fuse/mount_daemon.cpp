@@ -263,7 +263,8 @@ ClientCallbacks MountDaemon::make_client_callbacks() {
               [report_session](const Error& error) {
                 report_session(
                     make_error(error.code, "the servers refused a session: {}", error.message));
-              }};
+              },
+          .has_open_files = [this] { return adapter_->has_open_files(); }};
 }
 
 Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>& start) {
