@@ -83,7 +83,9 @@ def start_disk(directory: Path, mount_count: int) -> Iterator[FileSystem]:
 
 @contextmanager
 def start_floor(directory: Path, mount_count: int, program: Path) -> Iterator[FileSystem]:
-    with subprocess.Popen([program, directory], stdout=subprocess.PIPE) as floor:
+    # Like a mount's daemon it gets its own session, by which the scheduler groups processes.
+    floor = subprocess.Popen([program, directory], stdout=subprocess.PIPE, start_new_session=True)
+    with floor:
         try:
             if floor.stdout is None or floor.stdout.readline() != b"mounted\n":
                 sys.exit(f"{program} did not mount {directory}")

@@ -71,7 +71,8 @@ class PacketCluster(Cluster):
     def _start_node(self, stack: ExitStack, location: str, name: str, arguments: list[str]) -> None:
         command = self._get_command(location) + arguments
         with (self.directory / "log" / f"{name}.log").open("w") as log:
-            node = stack.enter_context(subprocess.Popen(command, stderr=log))
+            node = subprocess.Popen(command, stderr=log, start_new_session=True)
+        stack.enter_context(node)
         stack.callback(node.terminate)
         (self.directory / "run" / f"{name}.pid").write_text(str(node.pid))
 
@@ -82,7 +83,8 @@ def start_link(stack: ExitStack, program: Path, options: list[str]) -> None:
         run_command("ip", "netns", "add", namespace)
         stack.callback(run_command, "ip", "netns", "delete", namespace)
     command = [str(program), DEVICE_NAME, *(f"/run/netns/{name}" for name in namespaces), *options]
-    link = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+    link = subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True)
+    stack.enter_context(link)
     stack.callback(link.terminate)
     if link.stdout is None or link.stdout.readline() != b"ready\n":
         sys.exit(f"{command} did not start")
