@@ -47,7 +47,7 @@ Planted bugs, against the scripted tests and 2,000 random seeds:
 | A change while another is pending | missed | missed |
 
 The last is masked: a change needs a majority that has applied the previous one. The one before it
-needs a committed entry that no voter of the committed membership reports, and has no script.
+now has a script, which catches it: an empty member must wait for the voter of a pending membership.
 
 ## The map
 
@@ -75,6 +75,18 @@ shard therefore opens only after every shard has stored its id in its own log. I
 until it has a leader, because the cleanup of a session and a revocation wait for all listed shards.
 Old replicas are rebalanced before shards are added. In the other order the counts come out even
 without any move, and all old data stays on the first five servers.
+
+A founding needs a reply from every voter, so a new shard stayed `forming` when one of them died.
+
+| Option | Verdict |
+|---|---|
+| Found with a majority | Unsafe. A wiped member with an old map and one that never started would found a second group. |
+| Found again on other servers | Not built. The first group may have a leader, so logs and messages would need a generation number. |
+| The map makes one lost founder a learner | Chosen. It is a change of one voter, so the quorums intersect, and it needs no change to Raft. |
+
+The map can do this once per shard: a second change could produce disjoint quorums. Two founders that
+are both down therefore still need one of them back, even empty. One of 3,000 simulation seeds reaches
+this path, so the scripted tests are its main evidence.
 
 Leaders are balanced along augmenting paths. With 20 shards on 20 servers, direct handovers can leave
 one server with two leaders and another with none.
@@ -121,8 +133,7 @@ mutations/s for 30 s, with a round trip of 2 ms. Three alternating runs each:
 
 The limit gains nothing here: one chunk per round trip through two busy replicas is slower than it
 already. It stays as a bound for faster machines. It ends when the log reaches half of its limit,
-because a learner that outlasts the log starts again. A shard that logs more than 512 MiB during one
-copy never finishes moving until its load drops.
+because a learner that outlasts the log starts again. These runs predate snapshot-renewal.md.
 
 Growing from 5 to 20 servers beside 15 clients at 20,000 mutations/s, with little data and round
 trips of 30 to 60 ms, took 13 s (one run). Each server ended with five replicas and one leader. The

@@ -212,8 +212,7 @@ proto::ShardStatus LeaderTerm::get_status(const proto::ClusterStatusRequest& req
   if (space_pool_ != nullptr) {
     *status.mutable_cluster_capacity() = encode_space(space_pool_->get_capacity());
   }
-  status.set_replica_count(
-      get_cluster_map().shards(static_cast<int>(options_.shard_id)).server_ids_size());
+  status.set_replica_count(get_placement(cluster_map_, options_.shard_id).server_ids_size());
   status.set_is_disk_full(is_disk_full_);
   if (request.has_path_query() &&
       epochfs::get_shard_id(request.path_query().inode_id()) == options_.shard_id) {

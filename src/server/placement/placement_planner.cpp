@@ -22,7 +22,7 @@ class PlacementPlanner {
         replica_counts_(map_.server_addresses_size()) {
     map_.set_version(map_.version() + 1);
     for (ServerId server_id = 0; server_id < replica_counts_.size(); ++server_id) {
-      if (is_eligible(server_id) && status_.servers(static_cast<int>(server_id)).is_reachable()) {
+      if (is_eligible(server_id) && is_reachable(server_id)) {
         available_ids_.push_back(server_id);
       }
     }
@@ -50,12 +50,17 @@ class PlacementPlanner {
            !status_.servers(static_cast<int>(server_id)).is_lost();
   }
 
+  [[nodiscard]] bool is_reachable(ServerId server_id) const {
+    return status_.servers(static_cast<int>(server_id)).is_reachable();
+  }
+
   void record_progress() {
     for (int shard_id = 0; shard_id < map_.shards_size(); ++shard_id) {
       is_changed_ |=
           record_membership(*map_.mutable_shards(shard_id), status_.shards(shard_id).membership());
     }
     advance_new_shards();
+    demote_lost_founders();
     auto& draining_ids = *map_.mutable_draining_server_ids();
     for (const ServerId server_id : status_.cluster_map().draining_server_ids()) {
       if (count_hosted_replicas(map_, server_id) == 0) {
@@ -84,6 +89,27 @@ class PlacementPlanner {
       *map_.add_shards() = forming_shards[0];
       forming_shards.erase(forming_shards.begin());
       map_.set_unopened_shard_count(map_.unopened_shard_count() + 1);
+      is_changed_ = true;
+    }
+  }
+
+  // A group is founded only once all its voters have answered, so a lost one becomes a learner. The
+  // map may decide that for one founder: the group has logged no membership yet, and every majority
+  // of the other founders intersects every majority of all, in case the group already has a leader.
+  void demote_lost_founders() {
+    for (proto::ShardPlacement& placement : *map_.mutable_forming_shards()) {
+      std::vector<ServerId> silent_ids = list_host_ids(placement);
+      std::erase_if(silent_ids, [this](ServerId server_id) { return is_reachable(server_id); });
+      if (placement.has_membership() || placement.server_ids_size() == 1 ||
+          silent_ids.size() != 1 || is_eligible(silent_ids.front())) {
+        continue;
+      }
+      PROBE("placement.founder_demoted");
+      proto::ShardMembership membership = get_known_membership(placement);
+      membership.set_version(1);
+      auto& voter_ids = *membership.mutable_voter_ids();
+      voter_ids.erase(std::ranges::find(voter_ids, silent_ids.front()));
+      *placement.mutable_membership() = std::move(membership);
       is_changed_ = true;
     }
   }

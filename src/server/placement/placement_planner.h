@@ -15,7 +15,8 @@ struct PlacementLimits {
 };
 
 // Returns the next version of the map in `status`, if there is a step to take. In this order, it
-//  1. records finished moves, drains and new shards;
+//  1. records finished moves, drains and new shards, and lets a new shard form without a lost
+//  server;
 //  2. moves replicas off draining and lost servers;
 //  3. evens out the replica counts;
 //  4. adds shards for added servers;
