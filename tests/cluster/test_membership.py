@@ -125,3 +125,26 @@ def test_replica_with_a_corrupt_table_block_is_rebuilt_without_an_operator(start
     wait_until(lambda: "not compared" not in str(run_epochfs("fsck", cluster.mounts[0])))
     assert "server-2" in cluster.list_running_nodes()
     assert cluster.get_pid("server-2") == pid
+
+
+def test_leader_that_reads_a_corrupt_log_record_is_rebuilt_without_an_operator(start_cluster):
+    cluster = start_cluster(servers=3, shards=1, edges=0, rtt="2ms")
+    get_membership(cluster, "--wait", "1min")
+    cluster.kill_node("server-2")
+    wait_until(lambda: get_membership(cluster)["shards"][0]["state"] == "degraded")
+    content = Random(0).randbytes(900)
+    (cluster.mounts[0] / "file").write_bytes(content)
+    cluster.flush(0)
+    shard_directory = cluster.directory / "data" / "server-0" / "shard-0"
+    with max(shard_directory.glob("current/log/*.segment")).open("r+b") as file:
+        file.seek(file.read().index(content))
+        file.write(b"corruption")
+    pid = cluster.get_pid("server-0")
+
+    # The leader reads the record from its disk for the follower that missed it.
+    cluster.up()
+    wait_until((shard_directory / "damaged").exists)
+    wait_until(lambda: get_membership(cluster)["shards"][0]["state"] == "healthy")
+    assert (cluster.mounts[1] / "file").read_bytes() == content
+    cluster.check_file_system(1)
+    assert cluster.get_pid("server-0") == pid

@@ -100,6 +100,21 @@ TEST_F(StorageDirectoryTest, DamageFoundByAReadEmptiesTheDirectoryAtTheNextOpen)
   expect_empty_with_old_files_kept();
 }
 
+TEST_F(StorageDirectoryTest, DamageFoundByALogReadIsReportedAndEmptiesTheDirectory) {
+  int damage_count = 0;
+  std::unique_ptr<StorageDirectory> directory = get_or_abort(
+      open_storage_directory(process, {.path = path, .on_damage = [&] { ++damage_count; }}));
+  const AppendLog::Position position = directory->get_log().append_record(block);
+  sync_log(directory->get_log());
+  const std::filesystem::path segment_path = list_files(path / "current" / "log", "").back();
+  flip_bit(segment_path, block.size() / 2);
+
+  EXPECT_EQ(directory->get_log().read_record(position).error().code, storage::kDamageErrorCode);
+  EXPECT_EQ(damage_count, 1);
+  directory.reset();
+  expect_empty_with_old_files_kept();
+}
+
 // The parameter is part of a file name.
 class DamagedFileTest : public StorageDirectoryTest,
                         public testing::WithParamInterface<const char*> {};
