@@ -27,6 +27,7 @@ void FollowerProgress::record_process_id(uint64_t process_id) {
     matched_index_ = 0;
     durable_index_ = 0;
     applied_index_ = 0;
+    snapshot_index_ = 0;
     is_verified_ = false;
     start_probing(context_.get_log().get_last_index());
   }
@@ -111,6 +112,10 @@ void FollowerProgress::finish_snapshot(uint64_t snapshot_index) {
   if (state_ == State::kAwaitingSnapshot) {
     start_probing(snapshot_index);
   }
+}
+
+uint64_t FollowerProgress::get_replicated_index() const {
+  return std::max(durable_index_, snapshot_index_);
 }
 
 bool FollowerProgress::is_responsive() const { return silent_tick_count_ < kResponseTimeoutTicks; }

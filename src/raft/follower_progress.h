@@ -24,9 +24,13 @@ class FollowerProgress {
 
   // While the follower waits for a snapshot: the lowest index that the snapshot may have.
   [[nodiscard]] std::optional<uint64_t> get_minimum_snapshot_index() const;
+  // The running transfer needs only the entries after `index`.
+  void set_snapshot_index(uint64_t index) { snapshot_index_ = index; }
   void finish_snapshot(uint64_t snapshot_index);
 
   [[nodiscard]] uint64_t get_durable_index() const { return durable_index_; }
+  // The follower needs no entry up to this index.
+  [[nodiscard]] uint64_t get_replicated_index() const;
   [[nodiscard]] uint64_t get_acknowledged_round() const { return acknowledged_round_; }
   [[nodiscard]] uint64_t get_silent_tick_count() const { return silent_tick_count_; }
   [[nodiscard]] bool is_responsive() const;
@@ -53,6 +57,7 @@ class FollowerProgress {
   uint64_t durable_index_ = 0;
   uint64_t applied_index_ = 0;
   uint64_t minimum_snapshot_index_ = 0;
+  uint64_t snapshot_index_ = 0;
   uint64_t sent_round_ = 0;
   uint64_t acknowledged_round_ = 0;
   uint64_t silent_tick_count_ = 0;

@@ -119,7 +119,7 @@ uint64_t Leadership::get_replicated_index() const {
   uint64_t index = context_.get_log().get_last_index();
   for (const auto& [peer_id, follower] : followers_) {
     if (follower.is_responsive()) {
-      index = std::min(index, follower.get_durable_index());
+      index = std::min(index, follower.get_replicated_index());
     }
   }
   return index;

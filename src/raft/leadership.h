@@ -41,7 +41,7 @@ class Leadership {
   [[nodiscard]] bool has_committed_in_term() const;
   [[nodiscard]] bool has_responsive_majority() const;
   [[nodiscard]] std::vector<ServerId> get_healthy_member_ids() const;
-  // The highest index that every responsive follower has synced.
+  // The highest index that every responsive follower has synced, or receives in a snapshot.
   [[nodiscard]] uint64_t get_replicated_index() const;
   // The other voters and the learners. The set changes in send_requests.
   [[nodiscard]] const std::map<ServerId, FollowerProgress>& get_followers() const {

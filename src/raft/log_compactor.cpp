@@ -18,13 +18,25 @@ void LogCompactor::compact_log(const Leadership* leadership) {
     unneeded_index = std::min(unneeded_index, leadership->get_replicated_index());
   }
   log.release_cached_entries(unneeded_index);
-  if (discardable_position_.index <= log.get_base_position().index ||
-      (discardable_position_.index > unneeded_index &&
-       log.get_range_bytes(0, log.get_last_index()) < context_.get_options().max_log_bytes)) {
-    return;
+  // Entries in flight do not count, because no compaction could discard them.
+  const auto exceeds_limit = [&](uint64_t after_index) {
+    return log.get_range_bytes(after_index, context_.get_applied_position().index) >=
+           context_.get_options().max_log_bytes;
+  };
+  uint64_t base_index = discardable_position_.index;
+  // A follower that is catching up keeps its entries while they fit. Those before them go only at
+  // the limit, because each compaction writes a record.
+  if (base_index > unneeded_index && !exceeds_limit(unneeded_index)) {
+    base_index = exceeds_limit(0) ? unneeded_index : 0;
+    // A leader must be able to apply exactly up to any member's base, so the base ends a batch.
+    while (base_index > log.get_base_position().index && log.is_continued(base_index)) {
+      --base_index;
+    }
   }
-  PROBE("raft.log_compacted");
-  log.set_base_position(discardable_position_);
+  if (base_index > log.get_base_position().index) {
+    PROBE("raft.log_compacted");
+    log.set_base_position(log.get_position(base_index));
+  }
 }
 
 void LogCompactor::start_flush_if_due() {

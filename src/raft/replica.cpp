@@ -188,7 +188,7 @@ class RaftReplica final : public Replica {
       }
       std::optional<proto::WriteBatch> batch = proposals_.take_batch(*index);
       if (!batch) {
-        batch = store_.read_batch(*index);
+        batch = store_.read_batch(context_.get_applied_position().index, *index);
       }
       if (batch) {
         store_.apply_batch(std::move(*batch), log_.get_position(*index));

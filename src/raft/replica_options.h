@@ -29,7 +29,7 @@ struct ReplicaOptions {
   uint64_t entry_cache_bytes = 32 * kMiB;
   // The store is flushed after this much log. The log keeps between one and two such intervals.
   uint64_t flush_interval_bytes = 64 * kMiB;
-  // A leader postpones compaction for a follower that is catching up, until the log has this size.
+  // A leader keeps up to this much log for a follower that is catching up.
   uint64_t max_log_bytes = 512 * kMiB;
   // Limit on a snapshot transfer to a learner, while the log is below half of `max_log_bytes`.
   uint64_t learner_bytes_per_second = 64 * kMiB;

@@ -55,11 +55,12 @@ std::optional<uint64_t> ReplicatedStore::find_committed_batch_end() const {
   return std::nullopt;
 }
 
-std::optional<proto::WriteBatch> ReplicatedStore::read_batch(uint64_t end_index) {
+std::optional<proto::WriteBatch> ReplicatedStore::read_batch(uint64_t after_index,
+                                                             uint64_t end_index) {
   const RaftLog& log = context_.get_log();
   const uint64_t term = log.get_position(end_index).term;
   std::string bytes;
-  for (uint64_t index = context_.get_applied_position().index + 1; index <= end_index; ++index) {
+  for (uint64_t index = after_index + 1; index <= end_index; ++index) {
     if (log.get_position(index).term != term) {
       PROBE("raft.partial_batch_discarded");
     } else if (bytes.empty()) {

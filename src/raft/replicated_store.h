@@ -28,8 +28,9 @@ class ReplicatedStore {
 
   // The index at which the next batch ends, if the batch is committed and can be applied.
   [[nodiscard]] std::optional<uint64_t> find_committed_batch_end() const;
-  // Reassembles that batch from the log. Halts the member if it is malformed.
-  [[nodiscard]] std::optional<proto::WriteBatch> read_batch(uint64_t end_index);
+  // Reassembles the batch in (after_index, end_index]. Halts the member if it is malformed.
+  [[nodiscard]] std::optional<proto::WriteBatch> read_batch(uint64_t after_index,
+                                                            uint64_t end_index);
   void apply_batch(proto::WriteBatch batch, LogPosition position);
 
   [[nodiscard]] std::shared_ptr<const KeyValueReader> create_snapshot() {

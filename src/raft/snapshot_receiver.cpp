@@ -26,7 +26,10 @@ void SnapshotReceiver::receive_chunk(ServerId leader_id, const proto::RaftSnapsh
     transfer_key_ = key;
     begin_transfer(chunk);
   }
-  if (state_ == State::kReceiving && chunk.sequence() == next_sequence_) {
+  if (state_ == State::kReceiving && chunk.sequence() == next_sequence_ &&
+      chunk.position().index() >= position_.index) {
+    position_ = decode_log_position(chunk.position());
+    context_.adopt_committed_membership(chunk.membership());
     if (chunk.batch().writes().empty()) {
       finish_transfer(leader_id);
       return;

@@ -2,12 +2,12 @@
 
 #include <cstdint>
 #include <map>
-#include <memory>
-#include <string>
+#include <optional>
 
 #include "raft/leadership.h"
 #include "raft/raft_context.h"
 #include "raft/replicated_store.h"
+#include "raft/snapshot_stream.h"
 
 namespace epochfs {
 
@@ -29,19 +29,17 @@ class SnapshotSender {
  private:
   struct Transfer {
     uint64_t transfer_id = 0;
-    LogPosition position;
-    std::shared_ptr<const KeyValueReader> snapshot;
+    SnapshotStream stream;
     uint64_t sent_bytes = 0;
     uint64_t tick_bytes = 0;  // Sent since the last tick.
     // Of the current chunk.
-    bool is_sent = false;
+    std::optional<proto::WriteBatch> batch;  // Absent until it is sent.
     uint64_t sequence = 0;
-    std::string begin_key;
-    std::string end_key;
     uint64_t elapsed_ticks = 0;
   };
 
-  void update_transfer(ServerId follower_id, const FollowerProgress& follower);
+  void update_transfer(ServerId follower_id, FollowerProgress& follower);
+  [[nodiscard]] bool is_log_long() const;
   [[nodiscard]] bool is_throttled(ServerId follower_id, const Transfer& transfer) const;
   void send_chunk(ServerId follower_id, Transfer& transfer);
 

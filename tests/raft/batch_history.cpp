@@ -6,7 +6,6 @@
 namespace epochfs {
 namespace {
 
-// Sorts after the other keys, so no chunk of a snapshot has another write after it.
 constexpr const char* kNumberKey = "number";
 constexpr uint64_t kKeyCount = 61;
 
@@ -40,7 +39,9 @@ uint64_t BatchHistory::get_batch_number(const KeyValueReader& store) {
 }
 
 void BatchHistory::check_batch(const KeyValueReader& store, const proto::WriteBatch& batch) {
-  if (batch.writes_size() < 3 || batch.writes(0).key() != kNumberKey) {
+  // A logged batch ends with the replica's own record. A chunk of a snapshot never does.
+  if (batch.writes_size() < 3 || batch.writes(0).key() != kNumberKey ||
+      !batch.writes().rbegin()->key().starts_with('\0')) {
     return;
   }
   const uint64_t number = std::stoull(batch.writes(0).value());

@@ -92,6 +92,33 @@ TEST(RaftMembership, OldDiskWaitsForMemberThatJoinedAfterItsBackup) {
   EXPECT_EQ(group.get_batch_number(1), 3);
 }
 
+// The empty member may have formed a quorum with the pending voter, which alone would remember it.
+TEST(RaftMembership, EmptyDiskWaitsForVoterOfPendingMembership) {
+  ReplicaGroup group({.spare_count = 1});
+  ASSERT_TRUE(group.commit_batches(3));
+  ASSERT_TRUE(group.wait_for_convergence());
+  bool is_pending = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    for (const proto::RaftEntry& entry : message.append_request().entries()) {
+      is_pending = is_pending || entry.membership().voter_ids_size() == 4;
+    }
+    return !is_pending || !message.has_append_reply();
+  });
+  group.move_replicas({0, 1, 3});
+  ASSERT_TRUE(group.get_world().run_until([&] { return is_pending && !group.find_leader(); }));
+  group.crash_member(2);
+  group.crash_member(3);
+  group.isolate_members({});
+  group.replace_disk(2, {});
+  group.start_member(2);
+  group.get_world().run_for(10s);
+  EXPECT_EQ(group.find_leader(), std::nullopt);
+  group.start_member(3);
+  ASSERT_TRUE(group.wait_for_placement());
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(3), 3);
+}
+
 TEST(RaftMembership, NewLeaderChangesNothingBeforeItHasCommittedInItsTerm) {
   ReplicaGroup group({.spare_count = 1});
   ASSERT_TRUE(group.wait_for_convergence());
@@ -160,6 +187,38 @@ TEST(RaftMembership, SnapshotToLearnerIsThrottled) {
   ASSERT_TRUE(group.wait_for_placement());
   ASSERT_GE(chunk_times.size(), 5);
   EXPECT_GE(chunk_times.back() - chunk_times.front(), (chunk_times.size() - 3) * 90ms);
+}
+
+TEST(RaftMembership, CopyFinishesAlthoughLogTurnsOverSeveralTimes) {
+  const ReplicaOptions options = make_small_replica_options();
+  ReplicaGroup group({.spare_count = 1, .replica = options});
+  ASSERT_TRUE(group.commit_batches(100, 4000));
+  std::set<uint64_t> transfer_ids;
+  uint64_t chunk_count = 0;
+  uint64_t reply_count = 0;
+  bool is_finished = false;
+  // Lost chunks make the copy slow, and every third delivered one causes a batch.
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    if (message.has_snapshot_reply()) {
+      transfer_ids.insert(message.snapshot_reply().transfer_id());
+      is_finished = message.snapshot_reply().is_finished();
+      if (++reply_count % 3 == 0) {
+        group.get_world().schedule_task(Duration::zero(), [&] { group.propose_batch(0, 4000); });
+      }
+    }
+    return !message.has_snapshot_chunk() || ++chunk_count % 2 == 0;
+  });
+  group.move_replicas({0, 1, 3});
+  uint64_t peak_log_bytes = 0;
+  ASSERT_TRUE(group.get_world().run_until([&] {
+    peak_log_bytes = std::max(peak_log_bytes, group.copy_disk(0).log.get_untrimmed_bytes());
+    return is_finished;
+  }));
+  EXPECT_GT((group.get_batch_number(0) - 100) * 4000, 2 * options.max_log_bytes);
+  ASSERT_TRUE(group.wait_for_placement());
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(transfer_ids.size(), 1);
+  EXPECT_LT(peak_log_bytes, options.max_log_bytes + (2 * options.flush_interval_bytes));
 }
 
 }  // namespace

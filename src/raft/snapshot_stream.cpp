@@ -1,0 +1,109 @@
+#include "raft/snapshot_stream.h"
+
+#include <optional>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs {
+namespace {
+
+constexpr uint64_t kWriteOverheadBytes = 16;
+
+uint64_t get_write_bytes(const proto::KeyValueWrite& write) {
+  return write.key().size() + write.value().size() + kWriteOverheadBytes;
+}
+
+}  // namespace
+
+SnapshotStream::SnapshotStream(RaftContext& context, ReplicatedStore& store)
+    : context_(context), store_(store), position_(context.get_applied_position()) {
+  take_snapshot();
+}
+
+proto::WriteBatch SnapshotStream::read_chunk(uint64_t limit_bytes) {
+  if (is_replaying()) {
+    return replay_writes(limit_bytes);
+  }
+  proto::WriteBatch batch = scan_snapshot(limit_bytes);
+  const uint64_t lag_bytes =
+      context_.get_log().get_range_bytes(position_.index, context_.get_applied_position().index);
+  // Each snapshot yields at least one chunk, so the scan advances under any load.
+  if (!batch.writes().empty() && lag_bytes > context_.get_options().max_log_bytes / 2) {
+    PROBE("raft.snapshot_renewed");
+    take_snapshot();
+  }
+  return batch;
+}
+
+bool SnapshotStream::is_replaying() const {
+  return position_.index < snapshot_index_ || !pending_writes_.empty();
+}
+
+void SnapshotStream::take_snapshot() {
+  snapshot_ = store_.create_snapshot();
+  snapshot_index_ = context_.get_applied_position().index;
+}
+
+void SnapshotStream::collect_logged_writes(uint64_t limit_bytes) {
+  const RaftLog& log = context_.get_log();
+  const uint64_t start_index = position_.index;
+  for (uint64_t index = start_index + 1;
+       index <= snapshot_index_ && log.get_range_bytes(start_index, position_.index) < limit_bytes;
+       ++index) {
+    if (log.is_continued(index)) {
+      continue;
+    }
+    std::optional<proto::WriteBatch> batch = store_.read_batch(position_.index, index);
+    if (!batch) {
+      return;
+    }
+    for (proto::KeyValueWrite& write : *batch->mutable_writes()) {
+      if (write.key() >= kFirstReplicatedKey && write.key() < next_key_) {
+        proto::KeyValueWrite& pending_write = pending_writes_[write.key()];
+        pending_write = std::move(write);
+      }
+    }
+    position_ = log.get_position(index);
+  }
+}
+
+proto::WriteBatch SnapshotStream::replay_writes(uint64_t limit_bytes) {
+  proto::WriteBatch batch;
+  uint64_t size_bytes = 0;
+  const auto move_pending_writes = [&] {
+    while (size_bytes < limit_bytes && !pending_writes_.empty()) {
+      proto::KeyValueWrite& write = *batch.add_writes();
+      write = std::move(pending_writes_.extract(pending_writes_.begin()).mapped());
+      size_bytes += get_write_bytes(write);
+    }
+  };
+  move_pending_writes();
+  if (size_bytes < limit_bytes) {
+    collect_logged_writes(limit_bytes - size_bytes);
+    move_pending_writes();
+  }
+  // An empty batch would end the copy. Erasing a key that the copy lacks changes nothing.
+  if (batch.writes().empty()) {
+    batch.add_writes()->set_key(next_key_);
+  }
+  return batch;
+}
+
+proto::WriteBatch SnapshotStream::scan_snapshot(uint64_t limit_bytes) {
+  proto::WriteBatch batch;
+  uint64_t size_bytes = 0;
+  snapshot_->scan_range(next_key_, {}, [&](std::string_view key, std::string_view value) {
+    proto::KeyValueWrite& write = *batch.add_writes();
+    write.set_key(std::string(key));
+    write.set_value(std::string(value));
+    size_bytes += get_write_bytes(write);
+    return size_bytes < limit_bytes;
+  });
+  if (!batch.writes().empty()) {
+    next_key_ = batch.writes().rbegin()->key() + '\0';
+  }
+  return batch;
+}
+
+}  // namespace epochfs
