@@ -125,13 +125,22 @@ refresh, a page invalidation for the READ, and each further recall sent another 
 overtook the refresh. Each attempt left a thread blocked on the page, 4,300 after nine minutes. Delaying
 the retry was not enough. A recall now joins an invalidation in progress if no page was filled since.
 
+A `sendfile` loop passes no fence, so beside a busy writer its page invalidations overlapped for ever
+and an `access` call never got through. A GETATTR without a file handle now waits only for one
+invalidation of the pages that are cached when it arrives. In one run a single READ also stayed
+unanswered for a minute while others of the same file completed; the cause was not found. Optional
+refreshes now stop while four earlier ones wait for such a page.
+
 ## Other findings
 
 - A rename moves the dentry with its timeout, and so out of the reach of a pending invalidation. The
   target is fenced in that case.
 - A LOOKUP that finds a moved directory makes the kernel move its old dentry, for which it only
   *tries* two locks, and then fails with `ESTALE`. This was missed in the design and found by the
-  promise check. The old dentry is now dropped before the reply.
+  promise check. The old dentry is now dropped before the reply. That was not enough for a dentry that
+  is in use for a moment longer, if a rename holds the rename lock and waits for the LOOKUP's
+  directory: the kernel's retry overtakes the rename and fails too. The reply now waits up to 500 ms
+  for the FORGET. The test fails 4 of 4 times without that.
 - Dropping the dentry of an open file marks it `(deleted)` in `/proc/PID/exe`. It is expired, and
   dropped after the last close.
 - `fchmod` trusts the cached owner even after an invalidation, so the adapter checks non-owners.
@@ -140,6 +149,8 @@ the retry was not enough. A recall now joins an invalidation in progress if no p
   In 8 kills during a blocked notification the daemon always exited.
 - The kernel sends `INTERRUPT` for any signal, `SIGCHLD` included. Only a pending termination signal
   cancels a request, except for a wait for a file lock.
+- A mount by an unprivileged user through `fusermount3` passed a copy, `fsck`, a kill and a remount
+  without a change.
 - Kernel timeouts count jiffies, which stop during suspend. A timer on `CLOCK_BOOTTIME` invalidates
   everything when the lease lapses. That also unmaps mapped pages. Suspend itself is untested.
 - libfuse 3.14 reports `PARALLEL_DIROPS` as wanted, but does not send it. The adapter patches it and
@@ -153,6 +164,8 @@ the retry was not enough. A recall now joins an invalidation in progress if no p
   descriptor table. `access` and `chdir` may then answer by an old mode.
 - `fchmod` by a new owner fails in `setattr_prepare`, before any request, and no notification sets an
   owner.
+- A lookup of a moved directory whose old dentry stays in use, such as a working directory, can still
+  fail with `ESTALE` if a rename into its new parent waits for that lookup.
 - `open(O_CREAT)` fails with `ESTALE` if another mount creates a symlink at the name between the
   LOOKUP and the CREATE, twice in one call.
 - After an append that raced with another mount's, the descriptor's offset is wrong, because

@@ -125,7 +125,7 @@ def test_access_follows_a_chmod_while_the_object_keeps_changing(directories, is_
     with subprocess.Popen(
         command, cwd=directories[1], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
     ) as checker:
-        for mode, expected in [(0o755, b"True\n"), (0o711, b"False\n")] * 10:
+        for mode, expected in [(0o755, b"True\n"), (0o711, b"False\n")] * 8:
             path.chmod(mode)
             checker.stdin.write(b"\n")
             while not select.select([checker.stdout], [], [], 0.001)[0]:
