@@ -29,8 +29,6 @@ constexpr Duration kWriteConfirmationTimeout = std::chrono::microseconds(500);
 constexpr uint32_t kMinDelegateWorkerCount = 6;
 // Only one worker polls for longer, and only if no other thread has recently needed its CPU.
 constexpr Duration kShortPollDuration = std::chrono::microseconds(50);
-constexpr Duration kMinPreemptionDuration = std::chrono::milliseconds(1);
-constexpr Duration kPreemptionMemoryDuration = std::chrono::milliseconds(100);
 // With fewer CPUs, a polling thread takes the time of its callers.
 constexpr uint32_t kMinBusyPollCpuCount = 4;
 
@@ -210,13 +208,9 @@ bool FuseChannel::wait_for_request(Duration idle_duration) {
     repeat_unconfirmed_writes(Duration::zero());
     return false;
   }
-  const auto now = std::chrono::steady_clock::now();
-  if (is_request_expected || (idle_duration < options_.busy_poll_duration &&
-                              now - preemption_time_.load() >= kPreemptionMemoryDuration)) {
-    std::this_thread::yield();
-    if (std::chrono::steady_clock::now() - now >= kMinPreemptionDuration) {
-      preemption_time_ = now;
-    }
+  if ((is_request_expected || idle_duration < options_.busy_poll_duration) &&
+      poll_guard_.may_poll()) {
+    poll_guard_.yield_cpu();
     return true;
   }
   repeat_unconfirmed_writes(Duration::zero());

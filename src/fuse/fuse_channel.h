@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/poll_guard.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "fuse/dispatch_delegate.h"
@@ -119,7 +120,7 @@ class FuseChannel {
   std::atomic<uint32_t> active_worker_count_ = 0;  // Includes pending activations.
   uint32_t pending_activation_count_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> backlog_time_;
-  std::atomic<std::chrono::steady_clock::time_point> preemption_time_;  // Of a polling worker.
+  PollGuard poll_guard_;
   std::atomic<bool> is_stopping_ = false;
 };
 

@@ -17,15 +17,15 @@ IoThreads::IoThreads(const std::string& name, uint32_t thread_count)
 }
 
 bool IoThreads::is_polling() const {
-  return std::chrono::steady_clock::now() < poll_deadline_.load(std::memory_order_relaxed);
+  return std::chrono::steady_clock::now() < poll_deadline_.load(std::memory_order_relaxed) &&
+         poll_guard_.may_poll();
 }
 
-// The yield matters: the kernel often wakes a thread on the CPU of its waker.
 void IoThreads::run_handlers() {
   while (run_one() != 0) {
     while (is_polling() && !stopped()) {
       if (poll_one() == 0) {
-        std::this_thread::yield();
+        poll_guard_.yield_cpu();
       }
     }
   }

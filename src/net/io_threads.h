@@ -8,6 +8,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/poll_guard.h"
+
 namespace epochfs {
 
 namespace asio = boost::asio;
@@ -34,6 +36,7 @@ class IoThreads : public asio::io_context {
   void run_handlers();
 
   std::atomic<std::chrono::steady_clock::time_point> poll_deadline_;
+  PollGuard poll_guard_;
   std::vector<std::jthread> threads_;
 };
 

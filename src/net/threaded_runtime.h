@@ -24,7 +24,7 @@ class ThreadedRuntime : public Runtime {
   virtual void run_after_unlock(Task action) = 0;
 
   // Announces a message within `duration`. If the runtime's thread is awake, it polls that long
-  // instead of sleeping. Both methods are thread-safe.
+  // instead of sleeping, unless the CPUs are busy. Both methods are thread-safe.
   virtual void start_polling(Duration duration) = 0;
   [[nodiscard]] virtual bool is_polling() = 0;
 };
