@@ -18,7 +18,8 @@ namespace {
 
 constexpr size_t kMaxBatchCount = 64;
 constexpr uint64_t kMaxBatchBytes = 32 * kMiB;
-constexpr uint64_t kMaxInFlightBytes = 32 * kMiB;
+// Batches commit in order, so this must last while one connection recovers from a loss.
+constexpr uint64_t kMaxInFlightBytes = 64 * kMiB;
 constexpr uint64_t kMaxHeldBytes = 64 * kMiB;
 // When the oldest epoch is due, those with at least this fraction of its age go with it.
 constexpr int kFoldAgeDivisor = 3;
@@ -77,7 +78,7 @@ bool Reintegrator::can_send_batch() const {
       backlog_.get_size_bytes() - backlog_.get_bytes_after(sent_sequence_);
   return batches_.empty() ||
          (batches_.size() < kMaxBatchCount &&
-          in_flight_bytes < std::min(kMaxInFlightBytes, context_.get_backlog_limit_bytes() / 3));
+          in_flight_bytes < std::min(kMaxInFlightBytes, context_.get_backlog_limit_bytes() / 2));
 }
 
 std::optional<Reintegrator::EpochIterator> Reintegrator::find_last_due_epoch(
