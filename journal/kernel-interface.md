@@ -165,7 +165,9 @@ refreshes now stop while four earlier ones wait for such a page.
 - `fchmod` by a new owner fails in `setattr_prepare`, before any request, and no notification sets an
   owner.
 - A lookup of a moved directory whose old dentry stays in use, such as a working directory, can still
-  fail with `ESTALE` if a rename into its new parent waits for that lookup.
+  fail with `ESTALE` if a rename into its new parent waits for that lookup (12 of 1,700 opens in a
+  stress test). Holding the retry at a GETATTR of the parent until the daemon has moved the dentry
+  might fix it, and is untried.
 - `open(O_CREAT)` fails with `ESTALE` if another mount creates a symlink at the name between the
   LOOKUP and the CREATE, twice in one call.
 - After an append that raced with another mount's, the descriptor's offset is wrong, because
