@@ -19,7 +19,8 @@ That protection holds only while no release, revocation or end of session takes 
 part's validation and its application. A correct client never sends such a release, but a shard must
 not depend on that.
 
-- The home part is validated last, in the task that applies it, so it has no such interval.
+- The home part is validated last, in the task that applies it, so it has no such interval. A large
+  one is validated in slices, and then follows the rule for other shards.
 - A release to another shard is held while a batch with a part there is under validation.
 - Recovery revokes leases only while it waits for edges, never while it validates.
 - A session ends on a shard only after that shard's parts have left the outbox.
@@ -92,8 +93,6 @@ the new leader.
 
 ## Open
 
-- Nothing limits the proposals in flight but the clients' own windows, and a renewal waits behind
-  them.
 - A session validates one cross-shard batch at a time.
 
 ## A stall of all servers

@@ -59,14 +59,14 @@ process first wrote until it was killed. The write loops now stop at the capacit
 
 ## Early refusals
 
-One of 323 fills under faults got `ENOSPC` with a reported usage below 70%. That run cannot be
-replayed. Reading the code gave four ways to get there, and the first three are fixed:
+One of 323 fills under faults got `ENOSPC` with a reported usage below 70%. Later runs traced such
+samples to the check itself: another thread deleted files between the `ENOSPC` and the `statfs`.
+Reading the code had by then given three real ways to an early refusal:
 
 1. A round gave up on a holder after 5 s, but a crashed holder keeps its grant for a lease period
    and its recovery. One speculative grant is up to a quarter of the free space.
 2. A round gave up on a shard without a leader after 10 s, and its idle allowance stayed unused.
 3. A round did not wait for the blocks of a deleted file, which are erased in later steps.
-4. The measurement itself: `statfs` counted a shard that did not answer within 2 s as empty.
 
 Each shard now reports the recalled grants that it still expects, and a silent shard counts with its
 whole allowance. The round is repeated while that sum covers the request and is at least an eighth

@@ -65,6 +65,8 @@ was not built.
 
 ## Other choices
 
+The tables above predate full pages and compression: see [the cost of a commit](commit-performance.md).
+
 - **A page is stored under its upper bound.** One forward seek finds it, and an empty page is deleted
   without touching a neighbor. Pages named by a key prefix would allow Bloom filters, but a directory
   has no size limit, so they would need splitting anyway. Cached pages also answer misses, which is
