@@ -38,6 +38,8 @@ would void every grant for its other names.
 
 ## Prefetch
 
+This is the first version. [prefetch.md](prefetch.md) describes its successor.
+
 A global count of recent misses would let one path walk in a 40-million-file tree fetch tens of
 thousands of objects. Misses are counted per directory instead, and the scope widens to an ancestor
 only after misses under three of its children.

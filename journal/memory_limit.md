@@ -38,10 +38,10 @@ it reacts after the peak.
 the first entry of the parent, so it fetched again the directories that `find` had passed and the cache
 had evicted. Starting after the current child brought it to 15 s.
 
-**Still slow:** a single directory with more objects than the cache holds, visited out of `readdir`
+A single directory with more objects than the cache holds stayed slow when visited out of `readdir`
 order. `find` sorts large directories by inode number. With 15,000 files in each of four directories
-and room for 8,000 objects, it had received 718 MiB after two minutes and had not finished. Prefetching
-by inode id instead of by entry position would suit that order.
+and room for 8,000 objects, it had received 718 MiB after two minutes and had not finished.
+[prefetch.md](prefetch.md) has the fix.
 
 ## Not measured
 

@@ -78,7 +78,7 @@ from the kernel interface, which the simulation cannot see, and needed no fault.
 | 2 | `ESTALE` for a directory that another mount had moved | The kernel cannot move the old dentry while a blocked rename holds its lock | Fixed, cc2594d |
 | 3 | **P3:** an unprivileged `open` succeeded after `chown` and read the later secret; 20 of 177 files in a directed run | The kernel ignores the attributes in a reply that an invalidation overtook, and checks the old ones | Fixed, 60d8912: 0 of 178. `access` and `chdir` keep a short window. |
 | 4 | **P2:** a read that raced with a truncation returned zeros, and one missed a completed extension | The same, for the size | Fixed, 60d8912 |
-| 5 | An office cut discarded 240 unsaved mutations, with `EIO`, in a tree that no other mount named | Inferred: another mount's `rm -rf` in sibling directories widened its prefetch to their parent and recalled the tree, whose leases were then not edge-backed. The needless recalls reproduce: 5 of 270 writes waited for the WAN. | Seen once. `mkdir` and `rmdir` took the recalled directories back without backing, which 75fe154 changes; the long runs were not repeated after it. **The needless recalls remain.** |
+| 5 | An office cut discarded 240 unsaved mutations, with `EIO`, in a tree that no other mount named | Inferred: another mount's `rm -rf` in sibling directories widened its prefetch to their parent and recalled the tree, whose leases were then not edge-backed. The needless recalls reproduce: 5 of 270 writes waited for the WAN. | Seen once. `mkdir` and `rmdir` took the recalled directories back without backing, which 75fe154 changes; the long runs were not repeated after it. Holders now decline such recalls ([prefetch.md](prefetch.md)). |
 | 6 | `ESTALE` from an open file without a name, after an expiry that lost nothing | The orphan ends with the session | Documented |
 | 7 | A corrupt table block aborts the whole server when it is read | Intended; the next start rebuilds the replica | Documented; needs a service manager |
 | 8 | The guarantees said that a cut office loses nothing | Untrue without edges, and in contended trees | Corrected, 834d64e |

@@ -46,6 +46,17 @@ def test_a_tree_that_exceeds_the_data_cache_is_refused(start_cluster):
     assert cluster.get_status(1)["cache"]["block_request_count"] == 0
 
 
+def test_a_tree_that_exceeds_the_metadata_cache_is_refused(start_cluster):
+    cluster = start_cluster(rtt="10ms", mounts=1, mount_options="memory_limit=64MiB")
+    for index in range(8000):
+        (cluster.mounts[0] / str(index)).mkdir()
+
+    result = run_epochfs("warmup", cluster.mounts[0], check=False)
+
+    assert result.returncode == 1
+    assert "paths that the metadata cache holds" in result.stderr
+
+
 @pytest.mark.parametrize("name, message", [("absent", "cannot resolve"), ("outside", "epochfs")])
 def test_a_path_that_is_not_in_a_mount_is_refused(directories, tmp_path, name, message):
     (directories[0] / "outside").symlink_to(tmp_path)
