@@ -90,6 +90,24 @@ TEST(ServerChange, SessionSurvivesReplacementOfEveryServer) {
   EXPECT_EQ(cluster.add_client().read_file("/old"), "content");
 }
 
+// A learner that has recovered contacts nobody, so only the controller can tell it.
+TEST(ServerChange, LearnerThatMissedItsRemovalErasesItsReplicaWhenItReturns) {
+  for (Duration delay = 0ms; delay < 400ms; delay += 1ms + delay / 8) {
+    SimulatedCluster cluster({.shard_count = 1, .spare_server_count = 2});
+    change_servers(cluster, {3}, {2});
+    SimulatedHost& learner = cluster.get_server(3);
+    ASSERT_TRUE(cluster.get_world().run_until([&] { return learner.find_replica(0) != nullptr; }));
+    cluster.run_for(delay);
+    cluster.isolate_host(learner.get_address());
+    change_servers(cluster, {4}, {3});
+    const proto::ClusterMap map = wait_for_settled_map(cluster);
+    cluster.run_for(10s);
+    cluster.heal_all_cuts();
+    cluster.run_for(20s);
+    EXPECT_THAT(count_replicas(cluster, map), ElementsAre(1, 1, 0, 0, 1));
+  }
+}
+
 TEST(ServerChange, ReplicasOfLostServerAreRebuiltOnlyAfterRebuildDelay) {
   SimulatedCluster cluster(
       {.server_count = 4, .shard_count = 4, .replica_count = 3, .rebuild_delay = 60s});

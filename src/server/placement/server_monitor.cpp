@@ -9,6 +9,8 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kUnreachableTimeout = std::chrono::seconds(3);
+// A removed server erases its replicas only once it has the map, so it is probed for this long.
+constexpr Duration kRemovalNoticeTimeout = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -16,8 +18,10 @@ void ServerMonitor::send_probes(Duration interval) {
   servers_.resize(map_.server_addresses_size());
   for (ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
     MonitoredServer& server = servers_[server_id];
-    if (contains_server(map_.removed_server_ids(), server_id)) {
-      server = {};
+    const bool has_current_map = server.report && server.report->map_version() >= map_.version();
+    if (contains_server(map_.removed_server_ids(), server_id) &&
+        (has_current_map || server.silence >= kRemovalNoticeTimeout)) {
+      server.connection.reset();
       continue;
     }
     server.silence += interval;
@@ -26,7 +30,7 @@ void ServerMonitor::send_probes(Duration interval) {
     }
     proto::Message message;
     proto::ServerProbe& probe = *message.mutable_server_probe();
-    if (!server.report || server.report->map_version() < map_.version()) {
+    if (!has_current_map) {
       *probe.mutable_cluster_map() = map_;
     }
     server.connection->send_message(std::move(message));
@@ -35,7 +39,7 @@ void ServerMonitor::send_probes(Duration interval) {
 
 proto::ServerStatus ServerMonitor::get_status(ServerId server_id) const {
   proto::ServerStatus status;
-  if (server_id >= servers_.size()) {
+  if (server_id >= servers_.size() || contains_server(map_.removed_server_ids(), server_id)) {
     return status;
   }
   const MonitoredServer& server = servers_[server_id];
