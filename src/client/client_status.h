@@ -61,6 +61,7 @@ struct ClientStatus {
   uint64_t cache_miss_count = 0;  // Operations that requested a lease or file data.
   uint64_t lease_request_count = 0;
   uint64_t recall_count = 0;
+  uint64_t home_shard_move_count = 0;
   uint64_t block_request_count = 0;
   PrefetchCounters prefetch;
   uint64_t wan_sent_bytes = 0;

@@ -32,6 +32,7 @@ void HomeShardMover::move_if_idle() {
       session_.pipeline.get_committed_sequence() == sequence && session_.lease.is_valid() &&
       session_.locks.list_file_handles().empty() && handlers_.is_unused()) {
     PROBE("client.home_shard_move");
+    ++session_.context.counters.home_shard_move_count;
     timer_.cancel();
     handlers_.close_session();
   }

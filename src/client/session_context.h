@@ -14,6 +14,7 @@ namespace epochfs {
 struct ClientCounters {
   uint64_t lease_request_count = 0;
   uint64_t recall_count = 0;
+  uint64_t home_shard_move_count = 0;
   uint64_t block_request_count = 0;
   PrefetchCounters prefetch;
   uint64_t ended_sent_bytes = 0;  // Of the sessions that have ended.

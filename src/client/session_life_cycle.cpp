@@ -45,6 +45,7 @@ ClientStatus SessionLifeCycle::get_status() const {
   status.cache_miss_count = operations_.get_miss_count();
   status.lease_request_count = counters_.lease_request_count;
   status.recall_count = counters_.recall_count;
+  status.home_shard_move_count = counters_.home_shard_move_count;
   status.block_request_count = counters_.block_request_count;
   status.prefetch = counters_.prefetch;
   status.prefetch.wait_duration = operations_.get_miss_duration();

@@ -82,6 +82,8 @@ TestClientOptions RecordingClient::add_callbacks(TestClientOptions options) {
     TRACE_SIMULATION(spdlog::level::debug, world_, "{} opens session_id={}", client_.get_address(),
                      session_id);
     recording_.session_ids.insert(session_id);
+    recording_.home_shard_move_counts[client_.get_address()] =
+        client_.get_status().home_shard_move_count;
   };
   return options;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -17,6 +18,7 @@ namespace epochfs {
 struct Recording {
   History history;
   std::set<SessionId> session_ids;
+  std::map<std::string, uint64_t> home_shard_move_counts;  // By client address.
   LockChecker locks;
   // Runs within the attempt of a save that succeeded before the datacenter's commit.
   std::function<void(const std::string& client_address)> on_edge_save = [](const std::string&) {};

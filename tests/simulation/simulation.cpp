@@ -177,7 +177,11 @@ class Simulation {
   }
 
   Result<void> check_run_without_faults() const {
-    if (recording_.session_ids.size() > clients_.size()) {
+    uint64_t expected_session_count = clients_.size();
+    for (const auto& [address, move_count] : recording_.home_shard_move_counts) {
+      expected_session_count += move_count;
+    }
+    if (recording_.session_ids.size() > expected_session_count) {
       return make_violation("a session expired without a fault");
     }
     for (const WorkloadClient& client : clients_) {
