@@ -68,3 +68,69 @@ Commit 58c82b9 polls in the runtimes of the edges and the mount during a stream 
 
 I expected 200 µs from two fewer wake-ups. It gave about 80 µs and no clear gain in the rate of one
 thread, for up to four busy cores, so it was removed.
+
+## The second attempt
+
+A `perf` trace of system calls, wake-ups and block requests, for one file of median duration on 8 vCPUs,
+with two edges and direct I/O already in use. Tracing inflates each step.
+
+| Step | µs |
+|---|---|
+| RELEASE of the previous file, LOOKUP, CREATE, WRITE and the arrival of FLUSH | 205, of which 45 wake the FUSE worker |
+| Seal, encrypt and send twice; wake the edges | 105 |
+| The edge decrypts and builds its record | 45 |
+| Two edges write and flush on one virtual disk, whose flushes take turns | 355 |
+| The edge replies; the mount's runtime wakes and answers FLUSH | 90 |
+| The caller wakes | 75 |
+
+The guess that the path had hops to remove was wrong. The FUSE worker already sent inline, the edge
+synced on the thread that read the socket, the edges shared one message, and LAN traffic bypassed the
+link emulator. The cost is the disk, and wake-ups of vCPUs that halt because a sync outlasts their
+200 µs of idle polling.
+
+A durable write to a written file takes 175 µs alone, 230–310 µs for two writers and 280–350 µs for the
+second of three. With 140 µs for the three calls under `close=async`, **the roofline of one thread is about
+400 µs on one shared disk**, before any network or wake-up. Each of 16 threads waits for a running sync and
+then its own, which bounds them near 20,000 files/s.
+
+Each variant had its own cluster with one server, and they took turns at runs of 80 ms, 30 times. The
+host took 3% of the CPU time in bursts, so the table has the best decile.
+
+| Variant | Median of 1 thread, µs | 1 thread, files/s | 16 threads, files/s |
+|---|---|---|---|
+| Replies after the mutex is released; one acknowledgement per received batch | 700 | 1,353 | 9,546 |
+| With the majority first and direct I/O | 638 | 1,528 | 10,018 |
+| With polling by the runtime and one worker | 560 | 1,664 | 10,746 |
+| **With polling by all workers that had a backlog** | 506 | 1,803 | 13,317 |
+| That, without direct I/O | 518 | 1,782 | 10,980 |
+| That, with all three edges at once | 548 | 1,664 | 12,919 |
+| That, with one save in flight and the later ones grouped | 537 | 1,735 | 11,212 |
+
+- **Majority first** saves a third of the messages and syncs. Its price is 5 ms for one save when a
+  preferred edge stalls, and that a save waits for the slower of two edges, not the second of three.
+  On edges with their own disks it was not compared.
+- **Polling** must yield, presumably because the kernel wakes the caller or the block layer's worker on
+  the poller's CPU. Without yields, a file took 1.3 ms instead of 0.87. Polling in the edges showed no
+  gain even with yields. On saturated CPUs a yield costs a time slice, and one file took 1.9 ms instead
+  of 0.5, so a long yield suspends it.
+- **Grouping saves in the mount** is "Keep one save in flight to the edges, and group the later ones"
+  (644c7ef), reverted. The edges already share syncs, and it idles their disks for a round trip.
+- **A speculative save at the write** was not built. It can overlap only the 45 µs from the reply to WRITE
+  to the arrival of FLUSH, and `tar` and `cp -a` change times and modes in between, which would make
+  their `close` wait for two syncs.
+- **Direct I/O** holds each sync marker back until the next write. A first version rewrote the whole last
+  block at close, which repaired the damage that the storage tests had planted.
+
+Without edges, 1, 16, 64 and 256 threads close 22, 344, 1,340 and 4,146 files/s, in 45 to 54 ms each.
+
+Before and after all of this, alternating on 8 vCPUs:
+
+| Cluster | Figure | Before | After |
+|---|---|---|---|
+| One server; median of 25 runs of 0.1 s on a quiet host | Median of 1 thread, µs | 920 | 682 |
+| | 1 thread, files/s | 1,034 | 1,315 |
+| | 16 threads, files/s | 7,044 | 10,574 |
+| Five servers on the edges' disk; three runs of `mutation_benchmark` on a disturbed host | Median of 1 thread, µs | 1,158, 1,029, 1,456 | 767, 1,520, 725 |
+| | 16 threads, files/s | 5,701, 5,599, 4,141 | 5,809, 5,246, 6,967 |
+
+The goals of 400 µs and 25,000 files/s are not met.

@@ -57,7 +57,8 @@ had uncommitted fixes, including that of finding 1.
 In the last run each way of saving was the last save before a loss 18 to 33 times. Of 323 fills, 322
 reached 80% of the capacity, and one stopped below 70%, with other writers and faults active. Of 61
 discards, the first error was `EIO` in 59. The others gave `ENOENT` and `ESTALE`, presumably from the
-lookup of a discarded name; the check accepts that, and all further calls gave `EIO`.
+lookup of a discarded name; the check accepted that, and all further calls gave `EIO`. Such
+lookups now give `EIO` too ([discard-errors.md](discard-errors.md)).
 
 The 11 machines were 5 servers, 3 edges and 3 mounts, 30 and 40 ms apart, with a 5 s lease and an
 assumed clock error of 100 ms. They had two-way and one-way partitions, power loss of single servers,
