@@ -164,7 +164,7 @@ replies, if there can be any. `tar` still causes one GETXATTR per file, through 
 ## Timeouts
 
 Timeouts that end with the lease make every name cost one LOOKUP per lease period. With
-`entry_timeout=1h`, the default for root, only the attributes of directories and of open files end with the lease. Every
+`entry_timeout=1h` only the attributes of directories and of open files end with the lease. Every
 path walk checks the former and every use of a descriptor the latter, so a paused daemon still stops
 both.
 
@@ -179,7 +179,8 @@ LOOKUP, against 2,000 and 5,500. After 18 s idle, `find -size` over 15,000 paths
 against 0.27 and 0.34 s with short timeouts and 0.08 s on ext4 (8 CPUs).
 
 It has two costs. `fstat` on an `O_PATH` descriptor passes neither check. A fence can no longer fall back
-on the timeout, so the default applies only if the daemon can inspect every caller.
+on the timeout, so the daemon must be able to inspect every caller. ee7f303 made it the default for root.
+That was reverted: it traded a stale answer under a paused daemon for speed, and a default must not.
 
 Directories cannot get long timeouts: a walk from a working directory checks nothing else. A watchdog
 process that invalidates them would be frozen together with the daemon's cgroup, and refreshing them in

@@ -33,11 +33,6 @@ tl::unexpected<Error> make_sync_error(std::string_view reason) {
                     reason);
 }
 
-// A fence lasts until the names time out if the caller that holds it up cannot be inspected.
-Duration get_default_entry_timeout() {
-  return can_read_kernel_stacks() && is_in_initial_pid_namespace() ? 1h : Duration::zero();
-}
-
 class MountDaemon {
  public:
   MountDaemon(const MountDaemonOptions& options, StateDirectory state)
@@ -114,11 +109,10 @@ Result<void> MountDaemon::start_client() {
                    FuseChannel::create(std::bind_front(&ThreadedRuntime::run_serialized, runtime_),
                                        FuseAdapter::make_operations(), std::move(channel_options)));
   notifier_ = std::make_unique<KernelNotifier>(*runtime_, *channel_);
-  const FuseAdapterOptions adapter_options{
-      .is_close_durable = options_.mount.is_close_durable,
-      .may_poll = may_poll,
-      .entry_timeout = options_.mount.entry_timeout.value_or(get_default_entry_timeout()),
-      .max_name_count = budget_.kernel_name_count};
+  const FuseAdapterOptions adapter_options{.is_close_durable = options_.mount.is_close_durable,
+                                           .may_poll = may_poll,
+                                           .entry_timeout = options_.mount.entry_timeout,
+                                           .max_name_count = budget_.kernel_name_count};
   Result<void> result;
   runtime_->run_serialized([&] {
     adapter_ = std::make_unique<FuseAdapter>(*runtime_, *channel_, *notifier_, adapter_options);

@@ -188,12 +188,6 @@ std::optional<bool> is_changing_owner(pid_t thread_id) {
 
 bool can_read_kernel_stacks() { return !read_kernel_stack(gettid()).empty(); }
 
-bool is_in_initial_pid_namespace() {
-  constexpr ino_t kInitialNamespaceInode = 0xEFFFFFFC;  // PROC_PID_INIT_INO
-  struct stat attributes{};
-  return stat("/proc/self/ns/pid", &attributes) == 0 && attributes.st_ino == kInitialNamespaceInode;
-}
-
 std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {
   int64_t cpu_time_ns = 0;
   if (!(open_thread_file(thread_id, "schedstat") >> cpu_time_ns)) {

@@ -52,8 +52,6 @@ struct SystemCall {
 // Returns whether that call is one of the chown family. Waits briefly for the thread to sleep.
 [[nodiscard]] std::optional<bool> is_changing_owner(pid_t thread_id);
 [[nodiscard]] bool can_read_kernel_stacks();
-// Whether every thread on the host has an id in the PID namespace of this process.
-[[nodiscard]] bool is_in_initial_pid_namespace();
 
 // Makes the kernel send a GETATTR for a file that the thread has open, and waits for it. Returns
 // false if it finds no such descriptor.

@@ -131,6 +131,24 @@ def test_only_a_termination_signal_interrupts_a_blocked_call(start_cluster):
     cluster.heal()
 
 
+def test_paused_mount_serves_no_stale_attributes_through_a_path_descriptor(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER, lease="3s")
+    first, second = (mount / "file" for mount in cluster.mounts)
+    first.touch(0o644)
+    descriptor = os.open(second, os.O_PATH)
+    with ThreadPoolExecutor(1) as pool:
+        assert os.fstat(descriptor).st_mode & 0o777 == 0o644
+        cluster.signal_node("mount-1", signal.SIGSTOP)
+        try:
+            first.chmod(0o600)
+            future = pool.submit(os.fstat, descriptor)
+            assert not wait([future], timeout=0.5).done
+        finally:
+            cluster.signal_node("mount-1", signal.SIGCONT)
+        assert future.result().st_mode & 0o777 == 0o600
+    os.close(descriptor)
+
+
 @pytest.mark.parametrize("entry_timeout", ["0", pytest.param("1h", marks=needs_root)])
 def test_paused_mount_serves_nothing_stale_after_its_lease(start_cluster, entry_timeout):
     options = f"entry_timeout={entry_timeout}"
