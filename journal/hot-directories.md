@@ -30,6 +30,11 @@ changed a time without a mutation. The shard now keeps that time in memory, for 
 
 Two writers never make a directory hot, so two mounts that alternate see exact times and link counts.
 
+Requests were first counted before their permission check. Three sessions of a restricted credential
+could then make any directory hot, even one that they could not reach, and its owner saw a new
+modification time. A restricted writer now counts only if it holds the directory's access key and may
+change its entries.
+
 ## Measurements
 
 `epochfs bench` on one machine with 8 vCPUs: 5 servers, 200 client processes, sites at 30, 45 and

@@ -202,5 +202,46 @@ TEST_F(Integrity, AMoveOfADirectoryIntoItselfIsRejected) {
   expect_clean_file_system();
 }
 
+TEST(HotDirectoryTrust, PermittedWritersMakeADirectoryHot) {
+  TrustCluster trust;
+  const InodeId directory_id = trust.commit_directory(0, "/open", 0777);
+  for (int index = 0; index < 4; ++index) {
+    TestClient& user = trust.add_user();
+    ASSERT_OK(user.get_attributes("/open"));
+    ASSERT_OK(user.run_attempt([&](Operation& operation) {
+      return operation.create_object(directory_id, std::to_string(index), make_own_file())
+          .map([](const InodeView&) {});
+    }));
+  }
+  const auto is_snapshot = [&](Operation& operation) {
+    return operation.get_attributes(directory_id).map([](const InodeView& view) {
+      return view.expiry_time.has_value();
+    });
+  };
+  EXPECT_EQ(trust.administrators[0]->run_attempt(is_snapshot), true);
+}
+
+// The second directory is writable, but beneath one that the users cannot search.
+TEST(HotDirectoryTrust, RefusedWritersDoNotChangeTheTimesOfADirectory) {
+  TrustCluster trust;
+  const InodeId closed_id = trust.commit_directory(0, "/closed", 0700);
+  const InodeId hidden_id = trust.commit_directory(0, "/closed/hidden", 0777);
+  TestClient& owner = *trust.administrators[0];
+  for (const auto& [path, directory_id] :
+       {std::pair("/closed", closed_id), std::pair("/closed/hidden", hidden_id)}) {
+    const int64_t time_ns = owner.get_attributes(path).value().status.modification_time_ns();
+    for (int index = 0; index < 4; ++index) {
+      TestClient& user = trust.add_unchecked_user();
+      ASSERT_OK(user.get_attributes("/closed"));
+      EXPECT_THAT(user.run_attempt([inode_id = directory_id](Operation& operation) {
+        return operation.create_object(inode_id, "new", make_own_file()).map([](const InodeView&) {
+        });
+      }),
+                  FailsWith(kEacces));
+      EXPECT_EQ(owner.get_attributes(path).value().status.modification_time_ns(), time_ns) << path;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace epochfs

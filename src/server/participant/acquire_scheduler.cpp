@@ -47,9 +47,10 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   waiter.origin = origin;
   waiter.request = request.request().acquire();
   waiter.credential = request.credential();
-  hot_directories_.record_request(origin.waiter_session_id, waiter.request);
+  const CredentialRights rights(waiter.credential);
+  hot_directories_.record_request(origin.waiter_session_id, rights, waiter.request);
   hot_directories_.narrow_request(waiter.request);
-  if (CredentialRights(waiter.credential).is_restricted()) {
+  if (rights.is_restricted()) {
     waiter.paths = start_path_check(make_path_query(request));
   }
   admit_waiter(element);

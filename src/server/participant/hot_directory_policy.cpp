@@ -55,14 +55,15 @@ HotDirectoryPolicy::HotDirectoryPolicy(ShardContext& context, ShardTables& table
   }
 }
 
-void HotDirectoryPolicy::record_request(SessionId session_id,
+void HotDirectoryPolicy::record_request(SessionId session_id, CredentialRights rights,
                                         const proto::AcquireRequest& request) {
   for (const InodeId directory_id : request.entry_change_directory_ids()) {
     size_t holder_count = 0;
     tables_.leases.get_table().visit_conflicts(session_id, get_status_range(directory_id),
                                                proto::LEASE_MODE_EXCLUSIVE,
                                                [&](SessionId, const KeyRange&) { ++holder_count; });
-    if (holder_count != 0 || tables_.hot_directories.contains(directory_id)) {
+    if ((holder_count != 0 || tables_.hot_directories.contains(directory_id)) &&
+        may_change_entries(session_id, rights, directory_id)) {
       contention_.record_writer(directory_id, session_id, holder_count,
                                 context_.get_runtime().get_time());
     }
@@ -161,6 +162,20 @@ void HotDirectoryPolicy::add_snapshots(SessionId session_id, const proto::Acquir
     snapshot.set_applied_sequence(
         read_session_progress(context_.get_records(), session_id).applied_sequence);
   }
+}
+
+// A hot directory shows other times to its readers, so a request that will be refused must not
+// count. Its path is not checked yet, but a lease on the access key proves an earlier check.
+bool HotDirectoryPolicy::may_change_entries(SessionId session_id, CredentialRights rights,
+                                            InodeId directory_id) const {
+  if (!rights.is_restricted()) {
+    return true;
+  }
+  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
+  proto::Object record;
+  return is_readable(leases.get_value({directory_id, kAccessPosition})) &&
+         tables_.objects.read_inode(directory_id, record) &&
+         rights.authorize_entry_change(record.access());
 }
 
 bool HotDirectoryPolicy::should_be_hot(InodeId directory_id) const {

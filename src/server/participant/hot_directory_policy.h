@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "model/credential_rights.h"
 #include "server/participant/contention_tracker.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
@@ -22,7 +23,8 @@ class HotDirectoryPolicy {
                      ContentionTracker& contention);
 
   // Call it once for each request.
-  void record_request(SessionId session_id, const proto::AcquireRequest& request);
+  void record_request(SessionId session_id, CredentialRights rights,
+                      const proto::AcquireRequest& request);
   // Weakens or removes the required ranges that a hot directory makes unnecessary.
   void narrow_request(proto::AcquireRequest& request);
   // Call it before a narrowed request is granted. It changes the state of each directory that the
@@ -36,6 +38,8 @@ class HotDirectoryPolicy {
                      proto::AcquireReply& grant);
 
  private:
+  [[nodiscard]] bool may_change_entries(SessionId session_id, CredentialRights rights,
+                                        InodeId directory_id) const;
   [[nodiscard]] bool should_be_hot(InodeId directory_id) const;
   [[nodiscard]] bool is_status_held(InodeId directory_id) const;
   void set_hot(InodeId directory_id, bool is_hot);
