@@ -126,6 +126,14 @@ On the 8-core machine, one run each:
 | Read 4 GiB (one server) | 34.8, or 99% of the link | |
 | Aged by 8 clients and 16,000 rewritten files: `find -ls` | 4.2 (fresh: 2.9–4.5) | 0.53 (0.66–1.05) |
 | Aged: read all; `chmod -R`; `rm -rf` | 41.5 (fresh: 28.1); 9.8; 9.6 | 3.0 (1.6); 1.3; 1.4 |
+| Ten trees, nine of them with empty files: `find -ls` | 53.9 (one tree: 3.2) | 8.8 (0.83) |
+| Ten trees: `rm -rf` | 77.2 | 9.5 |
+
+For ten trees the waiting grows in proportion, and the peak resident size grows by 403 MiB instead of
+92. The time of `find` grows 17 times. The trees exceed both the metadata cache and the kernel's share of
+names, and a quarter more objects are fetched than used. A profile of the same situation at
+`memory_limit=128MiB` had 15% of the mount's time on the thread that plans, installs and evicts, and 14%
+on the one that invalidates the kernel's names. Reading all files and building were not run on ten trees.
 
 `warmup` lists the tree for about 3 s and then loads it in 3 s. Overlapping the two was not built: the
 total would then be unknown, and a tree that does not fit would be found only after it had evicted the cache.
