@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "fuse/background_process.h"
 #include "fuse/mount_daemon.h"
+#include "system/background_process.h"
 
 namespace epochfs {
 namespace {

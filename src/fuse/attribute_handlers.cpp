@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "fuse/attribute_conversion.h"
+#include "client/attribute_conversion.h"
 #include "fuse/handlers.h"
 #include "model/limits.h"
 #include "model/posix_acl.h"

@@ -14,7 +14,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
-#include "fuse/mount_table.h"
+#include "system/mount_table.h"
 
 // Commands reach the daemon of a mount through an abstract Unix socket that is named after the
 // device number of the mount. A connection carries one request and one reply, each a line of JSON.

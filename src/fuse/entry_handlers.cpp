@@ -5,7 +5,7 @@
 #include <cstdio>
 #include <string>
 
-#include "fuse/attribute_conversion.h"
+#include "client/attribute_conversion.h"
 #include "fuse/handlers.h"
 #include "model/limits.h"
 #include "model/range_map.h"

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "fuse/attribute_conversion.h"
+#include "client/attribute_conversion.h"
 #include "fuse/handlers.h"
 #include "model/range_map.h"
 

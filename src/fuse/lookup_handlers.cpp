@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/probe.h"
-#include "fuse/attribute_conversion.h"
+#include "client/attribute_conversion.h"
 #include "fuse/handlers.h"
 
 namespace epochfs {

@@ -2,20 +2,23 @@
 
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
+#include <sys/utsname.h>
 
 #include <atomic>
 #include <chrono>
+#include <sstream>
 
 #include "base/check.h"
 #include "fuse/control_handlers.h"
 #include "fuse/event_waiter.h"
-#include "fuse/host_resources.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/memory_budget.h"
 #include "fuse/mount_metrics.h"
 #include "fuse/state_directory.h"
 #include "fuse/sync_relay.h"
 #include "monitor/metrics_server.h"
+#include "system/loop_device.h"
+#include "system/mount_point.h"
 
 namespace epochfs {
 namespace {
@@ -31,6 +34,17 @@ tl::unexpected<Error> make_sync_error(std::string_view reason) {
                     "this mount cannot observe sync(2): {}. With -o sync=ignore it mounts anyway, "
                     "and only close, fsync and `epochfs flush` save",
                     reason);
+}
+
+// Whether the kernel sends SYNCFS to fuseblk mounts.
+bool has_syncfs_support() {
+  constexpr std::pair kFirstSyncfsRelease{6, 18};
+  utsname system{};
+  uname(&system);
+  std::pair release{0, 0};
+  char separator = 0;
+  std::istringstream(system.release) >> release.first >> separator >> release.second;
+  return release >= kFirstSyncfsRelease;
 }
 
 class MountDaemon {
@@ -297,7 +311,8 @@ void MountDaemon::stop_requests() {
 
 Result<void> run_mount_daemon(const MountDaemonOptions& options) {
   CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
-  ASSIGN_OR_RETURN(const std::filesystem::path mount_path, prepare_mount_point(options.mount_path));
+  ASSIGN_OR_RETURN(const std::filesystem::path mount_path,
+                   prepare_mount_point(options.mount_path, has_control_listener));
   ASSIGN_OR_RETURN(StateDirectory state,
                    StateDirectory::open_path(options.state_directory, kStateLockTimeout));
   MountDaemon daemon(options, std::move(state));

@@ -11,7 +11,8 @@
 #include <map>
 
 #include "fuse/handlers.h"
-#include "fuse/host_resources.h"
+#include "system/external_program.h"
+#include "system/loop_device.h"
 
 namespace epochfs {
 namespace {
@@ -51,8 +52,8 @@ Result<std::unique_ptr<SyncRelay>> SyncRelay::start(ThreadedRuntime& runtime,
   std::unique_ptr<SyncRelay> relay(new SyncRelay(adapter));
   ASSIGN_OR_RETURN(const FileDescriptor image, relay->open_image(runtime));
   ASSIGN_OR_RETURN(const LoopDevice device, attach_loop_device(image));
-  RETURN_IF_ERROR(run_program({"/sbin/mkfs.ext4", "-q", "-F", "-O", "^has_journal", "-E",
-                               "nodiscard,lazy_itable_init=0", device.path}));
+  RETURN_IF_ERROR(run_external_program({"/sbin/mkfs.ext4", "-q", "-F", "-O", "^has_journal", "-E",
+                                        "nodiscard,lazy_itable_init=0", device.path}));
   ASSIGN_OR_RETURN(const FileDescriptor mount,
                    make_detached_mount("ext4", {{"source", device.path}}));
   RETURN_IF_ERROR(relay->start_holder(mount));

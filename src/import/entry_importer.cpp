@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "fuse/attribute_conversion.h"
+#include "client/attribute_conversion.h"
 
 namespace epochfs {
 namespace {

@@ -13,8 +13,8 @@
 #include <memory>
 #include <span>
 
+#include "client/attribute_conversion.h"
 #include "client/operation/extended_attributes.h"
-#include "fuse/attribute_conversion.h"
 #include "model/attribute_namespace.h"
 #include "model/limits.h"
 

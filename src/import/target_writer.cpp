@@ -1,7 +1,7 @@
 #include "import/target_writer.h"
 
+#include "client/attribute_conversion.h"
 #include "client/operation/privileges.h"
-#include "fuse/attribute_conversion.h"
 #include "model/key.h"
 #include "model/posix_acl.h"
 

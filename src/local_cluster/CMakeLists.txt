@@ -1,1 +1,2 @@
-epochfs_add_library(local_cluster epochfs_client epochfs_config epochfs_fuse epochfs_net absl::cleanup)
+epochfs_add_library(local_cluster epochfs_client epochfs_config epochfs_net epochfs_system
+                    absl::cleanup)

@@ -13,9 +13,9 @@
 #include <utility>
 #include <vector>
 
-#include "fuse/host_resources.h"
 #include "local_cluster/process.h"
 #include "local_cluster/replica_monitor.h"
+#include "system/mount_point.h"
 
 namespace epochfs {
 namespace {

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "fuse/host_resources.h"
 #include "local_cluster/process.h"
+#include "system/mount_point.h"
 
 namespace epochfs {
 namespace {

@@ -29,7 +29,6 @@ class WorkloadClient {
 
   [[nodiscard]] uint32_t get_home_index() const { return home_index_; }
   [[nodiscard]] uint32_t get_site_index() const { return site_index_; }
-  [[nodiscard]] RecordingClient& get_recording_client() { return client_; }
   [[nodiscard]] TestClient& get_test_client() { return client_.get_test_client(); }
 
  private:

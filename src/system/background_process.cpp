@@ -1,4 +1,4 @@
-#include "fuse/background_process.h"
+#include "system/background_process.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

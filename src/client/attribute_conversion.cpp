@@ -1,4 +1,4 @@
-#include "fuse/attribute_conversion.h"
+#include "client/attribute_conversion.h"
 
 #include <algorithm>
 #include <array>

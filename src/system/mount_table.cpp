@@ -1,4 +1,4 @@
-#include "fuse/mount_table.h"
+#include "system/mount_table.h"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>

@@ -1,4 +1,4 @@
-#include "fuse/mount_table.h"
+#include "system/mount_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+epochfs_add_library(system epochfs_base absl::strings)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "base/result.h"
+#include "system/mount_table.h"
+
+namespace epochfs {
+
+// Unmounts the epochfs mount on exactly `resolved_path`, if any, even if it is busy or dead. As
+// root, also fails its pending requests.
+[[nodiscard]] Result<void> detach_mount(const std::filesystem::path& resolved_path);
+
+// Returns the resolved mount point. Removes an epochfs mount on it whose daemon is dead, and fails
+// if there is a live one.
+[[nodiscard]] Result<std::filesystem::path> prepare_mount_point(
+    const std::filesystem::path& path, const std::function<bool(const MountEntry&)>& has_daemon);
+
+}  // namespace epochfs

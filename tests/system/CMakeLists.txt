@@ -1,0 +1,1 @@
+epochfs_add_test(system epochfs_system epochfs_test_support)
