@@ -83,8 +83,8 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   memory_limit=SIZE        Limit on the daemon's resident size, from 64MiB (default: 1GiB)
   disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB)
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
-  entry_timeout=DURATION   How long the kernel keeps names, if longer than the lease. They stay
-                           coherent. Needs root (default: 0)
+  entry_timeout=DURATION   How long the kernel keeps names and the attributes of closed files.
+                           Needs root (default and minimum: the lease)
   busy_poll=DURATION       How long a thread polls for the next request (default: 1ms,
                            or 0 with fewer than 4 CPUs)
   local_replies=on|off     Whether idle-priority threads wake callers on their own CPUs.

@@ -18,7 +18,7 @@ struct TargetObject {
 };
 
 // Whether `target` is a finished copy of `source`, which is not a directory. The modification time
-// is the last thing that a copy gets, and the mutations of a session commit in order.
+// of a copy is set last, and the mutations of a session commit in order.
 [[nodiscard]] bool is_finished_copy(const TargetObject& target, const SourceObject& source);
 
 // The changes that an import makes. After each single mutation, an object grants no access that its

@@ -15,6 +15,9 @@
 
 namespace epochfs {
 
+// No session has this id, so the lease of every session can conflict with it.
+inline constexpr SessionId kNoSessionId = 0;
+
 // The leases of all sessions on one shard, indexed by session and by key. The cost of an operation
 // is proportional to the number of runs in its range. Performs no I/O.
 class LeaseIntervalTable {

@@ -134,7 +134,7 @@ Result<void> BuildGroup::remove_builds() const {
   const auto remove_files = [&](LoadClient& client, uint32_t index) {
     return remove_entries(client, get_directory_id(index));
   };
-  return context_.run_clients(client_count_, remove_files, divide_memory_limit(client_count_));
+  return context_.run_clients(client_count_, remove_files, make_client_options(client_count_));
 }
 
 BuildMixOptions BuildGroup::get_mix_options(uint32_t index) const {
@@ -144,7 +144,7 @@ BuildMixOptions BuildGroup::get_mix_options(uint32_t index) const {
   return options;
 }
 
-ClientOptions divide_memory_limit(uint32_t client_count) {
+ClientOptions make_client_options(uint32_t client_count) {
   return {.memory_limit_bytes = std::clamp(kTotalClientMemoryBytes / client_count, 32 * kMiB,
                                            ClientOptions().memory_limit_bytes)};
 }

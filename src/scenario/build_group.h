@@ -70,6 +70,6 @@ class BuildGroup {
 
 // The options for each of `client_count` clients that write faster than the servers commit, so that
 // their backlogs fit in the memory of a few load machines.
-[[nodiscard]] ClientOptions divide_memory_limit(uint32_t client_count);
+[[nodiscard]] ClientOptions make_client_options(uint32_t client_count);
 
 }  // namespace epochfs

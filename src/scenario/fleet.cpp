@@ -130,7 +130,7 @@ Result<void> run_fleet(const ScenarioContext& context, ScenarioReport& report) {
   BuildGroup group(context, client_count,
                    {.has_deletions = true, .retained_file_count = kRetainedFileCount});
   RETURN_IF_ERROR(group.start_builders("fleet", std::bind_front(&Fleet::run_client, &fleet),
-                                       divide_memory_limit(client_count)));
+                                       make_client_options(client_count)));
   LiveTraffic live(context);
   RETURN_IF_ERROR(live.start_traffic());
 

@@ -14,7 +14,7 @@ Result<void> load_tree(const ScenarioContext& context, BuildGroup& group, uint32
   const auto add_files = [&](LoadClient&, BuildMix& mix, uint32_t) {
     return mix.add_outputs_until(context.options.operation_count.value_or(default_operation_count));
   };
-  RETURN_IF_ERROR(group.start_builders("tree", add_files, divide_memory_limit(client_count)));
+  RETURN_IF_ERROR(group.start_builders("tree", add_files, make_client_options(client_count)));
   ASSIGN_OR_RETURN(const BuildGroup::Totals totals, group.run_builders());
   report["clients"] = client_count;
   report["files"] = totals.file_count;

@@ -18,8 +18,8 @@ class ContentionTracker {
   void record_conflict(InodeId inode_id, SessionId waiter_id, TimePoint now);
   [[nodiscard]] bool is_contended(InodeId inode_id, TimePoint now) const;
 
-  // Reports that `writer_id` wants to change entries of a directory that is hot, or whose status
-  // `holder_count` other sessions hold.
+  // Reports that `writer_id` has asked to change entries of a directory that is hot, or whose
+  // status `holder_count` other sessions hold.
   void record_writer(InodeId directory_id, SessionId writer_id, size_t holder_count, TimePoint now);
   void mark_hot(InodeId directory_id, TimePoint now);
   // Whether the directory recently had several writers, or one that kept recalling many readers.

@@ -190,7 +190,7 @@ bool HotDirectoryPolicy::should_be_hot(InodeId directory_id) const {
 }
 
 bool HotDirectoryPolicy::is_status_held(InodeId directory_id) const {
-  return tables_.leases.get_table().has_conflict(/*session_id=*/0, get_status_range(directory_id),
+  return tables_.leases.get_table().has_conflict(kNoSessionId, get_status_range(directory_id),
                                                  proto::LEASE_MODE_EXCLUSIVE);
 }
 
@@ -214,7 +214,7 @@ void HotDirectoryPolicy::cool_directory(InodeId directory_id) {
   LeaseLimits limits;
   limits.add_limit(get_status_range(directory_id), proto::LEASE_MODE_NONE);
   tables_.leases.get_table().visit_conflicts(
-      /*session_id=*/0, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE,
+      kNoSessionId, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE,
       [&](SessionId holder_id, const KeyRange&) {
         recalls_.share_or_start_recall(holder_id, limits, {.priority = UINT64_MAX});
       });

@@ -13,7 +13,7 @@
 
 namespace epochfs {
 
-// What one request of a restricted session wants to reach.
+// The objects that one request of a restricted session names.
 struct PathQuery {
   SessionId session_id = 0;
   proto::Credential credential;

@@ -7,9 +7,6 @@
 namespace epochfs {
 namespace {
 
-// No session has this id, so every lease of a sufficient mode conflicts with it.
-constexpr SessionId kNoSessionId = 0;
-
 void add_holders(const LeaseIntervalTable& leases, proto::PathReport& report) {
   const KeyRange range = make_object_range(report.inode_id());
   std::map<SessionId, bool> is_writer_by_session;
