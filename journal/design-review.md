@@ -8,7 +8,7 @@ newest protocol code, and checked the rest with scripts. It did not read every f
 | Code | Result |
 |---|---|
 | Hot directories | One defect, fixed: refused requests of a restricted credential made any directory hot, and its readers saw a new modification time. See [hot-directories.md](hot-directories.md). No path was found on which a hot directory is destroyed or its status is leased exclusively, so its two `CHECK`s hold. Snapshots are added only for required ranges, after the path check. |
-| The holder query | A restricted credential cannot resolve names with it, but learns which sessions lease any inode id. This was undocumented and is now a stated limit. A path check would recall the ancestors, and `status` must answer while a holder is unreachable. Requiring an own lease would hide the writer that the caller waits for. |
+| The holder query | A restricted credential cannot resolve names with it, but learns which sessions lease any inode id. A path check would recall the ancestors, and `status` must answer while a holder is unreachable. It now needs a lease of its own on the object. The writer that it waits for still appears among its blockers. |
 | Declined recalls | No defect found. A release can only lower leases, and a required recall that a declined one covered is sent again in the next pass. |
 | Sliced validation and credits | No defect found. Releases are held until the sliced part is applied. |
 | Folding | It runs on epochs that a client wrote to an edge, and its `CHECK`s require well-formed input. Both such callers parse each epoch first and check its sequences. |

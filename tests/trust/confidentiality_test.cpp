@@ -191,6 +191,26 @@ TEST_F(Confidentiality, StatusFollowsNoNameForARestrictedCredential) {
   EXPECT_EQ(count_resolved_names(user), 0);
 }
 
+TEST_F(Confidentiality, StatusNamesTheHoldersOfAnObjectOnlyToOneOfThem) {
+  commit_directory(0, "/private", 0700);
+  commit_file(0, "/private/file", 0644);
+  const InodeId file_id = administrators[0]->get_attributes("/private/file")->inode_id;
+  TestClient& user = add_user();
+  ASSERT_OK(user.get_attributes("/"));
+  const auto count_holders = [&](TestClient& client, InodeId inode_id) {
+    proto::Message request;
+    request.mutable_cluster_status_request()->mutable_path_query()->set_inode_id(inode_id);
+    return send_request(client, get_shard_id(client.get_status().session_id), request)
+        .cluster_status_reply()
+        .shards(0)
+        .path_report()
+        .holders_size();
+  };
+  EXPECT_EQ(count_holders(*administrators[2], file_id), 1);
+  EXPECT_EQ(count_holders(user, file_id), 0);
+  EXPECT_GE(count_holders(user, kRootInodeId), 2);
+}
+
 TEST_F(Confidentiality, StatusOmitsTheBlockersOfOtherCredentials) {
   commit_directory(0, "/private", 0700);
   commit_file(0, "/private/file", 0644);

@@ -47,6 +47,12 @@ void StatusQuery::finish_query() {
                                     return !is_waiter_visible_(blocker.waiter_session_id());
                                   }),
                    blockers.end());
+    // Only a credential that may act as root sees every id. Any other must be among the holders.
+    if (!is_waiter_visible_(kNoSessionId) &&
+        std::ranges::none_of(shard.path_report().holders(), is_waiter_visible_,
+                             &proto::LeaseHolder::session_id)) {
+      shard.clear_path_report();
+    }
   }
   proto::Message message;
   *message.mutable_cluster_status_reply() = std::move(reply_);
