@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <vector>
+
+#include "model/key.h"
 
 namespace epochfs {
 namespace {
@@ -26,6 +29,10 @@ std::string get_output_name(uint64_t index) { return fmt::format(FMT_COMPILE("un
 
 std::string get_directory_name(uint64_t index) {
   return fmt::to_string(index / kFilesPerDirectory);
+}
+
+uint64_t get_directory_end_index(uint64_t index) {
+  return ((index / kFilesPerDirectory) + 1) * kFilesPerDirectory;
 }
 
 }  // namespace
@@ -91,11 +98,17 @@ Result<void> BuildMix::remove_oldest_output() {
 
 Result<void> verify_build(LoadClient& client, const BuildMixOptions& options,
                           const BuildResult& result) {
+  // Each directory's first output, in the order of readdir, which the prefetch expects.
+  std::vector<uint64_t> first_indexes;
+  for (uint64_t index = result.first_index; index < result.end_index;
+       index = get_directory_end_index(index)) {
+    first_indexes.push_back(index);
+  }
+  std::ranges::sort(first_indexes, {},
+                    [](uint64_t index) { return get_entry_position(get_directory_name(index)); });
   std::string expected_content;
-  uint64_t directory_count = 0;
-  for (uint64_t index = result.first_index; index < result.end_index; ++directory_count) {
-    const uint64_t end_index =
-        std::min(result.end_index, ((index / kFilesPerDirectory) + 1) * kFilesPerDirectory);
+  for (uint64_t index : first_indexes) {
+    const uint64_t end_index = std::min(result.end_index, get_directory_end_index(index));
     ASSIGN_OR_RETURN(const InodeId directory_id,
                      client.look_up_entry(result.directory_id, get_directory_name(index)));
     RETURN_IF_ERROR(client.verify_entry_count(directory_id, end_index - index));
@@ -114,7 +127,7 @@ Result<void> verify_build(LoadClient& client, const BuildMixOptions& options,
       }));
     }
   }
-  return client.verify_entry_count(result.directory_id, directory_count);
+  return client.verify_entry_count(result.directory_id, first_indexes.size());
 }
 
 }  // namespace epochfs
