@@ -60,11 +60,21 @@ Each byte is then written an estimated 14 times.
 
 ## Two million files
 
-The goal of 4 minutes is not met. With 16 processes, five servers and one disk on 8 vCPUs, one million
-files took 164 s to create, 134 s to rename and 54 s to delete, before the change below. Creating is
-bound by the [durable close](close-durability.md).
+The goal of 4 minutes is not met. Single runs with 16 processes, five servers and one disk on 8 vCPUs:
+
+| Files | Create, s | Rename, s | Delete, s | Waiting for leases, s |
+|---|---|---|---|---|
+| 1 million, before the change below | 164 | 134 | 54 | 176 |
+| 2 million, after it | 314 | 338 | 240 | 380 |
+
+The mount's peak resident size grew by 600 MiB. Creating is bound by the
+[durable close](close-durability.md).
 
 Beyond about 400,000 objects the metadata cache evicts, so the renames and deletions fetch their leases
 again. The prefetcher followed one cursor, and 16 processes waited for each other's round trips. With one
 round per directory, a 256 MiB mount needs 8 requests per directory of 1,000 files instead of 17. Each
 renamed file is still fetched twice, first shared for its lookup and then exclusive.
+
+The time per file did not improve at full size. The mount's CPU time per rename rose from 172 to 282 µs
+between the two runs, and per deletion from 75 to 178 µs. That rise was not profiled. The runs differ in
+size and in other changes, and the larger one held over 120,000 separate lease ranges.
