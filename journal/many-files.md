@@ -61,3 +61,8 @@ rates, renaming and deleting them alone would take about 4 minutes, so the goal 
   shrink while its objects are evicted unused.
 - `client.prefetch_refused` counted over 100,000 roots in a run with no other client. The cause was not traced.
 - Only the order of inode ids is detected, and only if 32 of the last 64 entered directories are siblings.
+
+## State
+
+The change is commit f4e61a0. The next commit reverts it, because it was finished after the last promise
+check had started and has not run under the sanitizers or on the Linux tree. Apply it again with those.

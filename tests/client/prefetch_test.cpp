@@ -243,23 +243,6 @@ TEST(Prefetch, DirectoriesThatAreVisitedOutOfReaddirOrderAreFetchedAlthoughTheWi
   EXPECT_LT(reader.get_status().cache_miss_count, 50);
 }
 
-TEST(Prefetch, DirectoriesThatExceedTheCacheAreFetchedAboutOnceInTheOrderOfTheirCreation) {
-  SimulatedCluster cluster;
-  TestClient& writer = cluster.add_client();
-  const std::vector<std::string> paths =
-      create_tree(writer, "/tree", {.depth = 1, .subdirectory_count = 300, .file_count = 64});
-  ASSERT_OK(writer.shut_down());
-  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = 6 * kMiB}});
-
-  for (const std::string& path : paths) {
-    cluster.run_for(100us);
-    ASSERT_OK(reader.get_attributes(path));
-  }
-
-  EXPECT_LT(reader.get_status().prefetch.object_count, paths.size() * 3 / 2);
-  EXPECT_LE(count_waited_round_trips(reader), 150);
-}
-
 TEST(Prefetch, StaysWithinTheDirectoryOfAMissIfTreesAreDisabled) {
   SimulatedCluster cluster;
   TestClient& writer = cluster.add_client();

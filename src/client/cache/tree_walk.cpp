@@ -8,11 +8,6 @@ namespace {
 
 using Entry = EntryTable::Entry;
 
-bool is_later(const Entry& left, const Entry& right, VisitOrder order) {
-  return order == VisitOrder::kName ? left.name > right.name
-                                    : left.target.child_id > right.target.child_id;
-}
-
 // Each function returns false if `visitor` did.
 bool visit_cyclically(const EntryTable& entries, uint64_t first_position,
                       EntryTable::Visitor visitor) {
@@ -26,38 +21,32 @@ bool visit_cyclically(const EntryTable& entries, uint64_t first_position,
   return is_continued;
 }
 
-bool visit_sorted(const EntryTable& entries, VisitOrder order,
-                  absl::FunctionRef<bool(const Entry&)> is_included, EntryTable::Visitor visitor) {
-  const auto compare = [order](const Entry* left, const Entry* right) {
-    return is_later(*left, *right, order);
-  };
-  // The visitor usually stops long before the end, so a heap is cheaper than sorting.
-  std::vector<const Entry*> heap;
-  entries.visit_entries(0, [&](const Entry& entry) {
-    if (is_included(entry)) {
-      heap.push_back(&entry);
-    }
-    return true;
-  });
-  std::ranges::make_heap(heap, compare);
-  for (; !heap.empty(); heap.pop_back()) {
-    std::ranges::pop_heap(heap, compare);
-    if (!visitor(*heap.back())) {
-      return false;
-    }
-  }
-  return true;
-}
-
 bool visit_from_cursor(const EntryTable& entries, const WalkCursor& cursor,
                        EntryTable::Visitor visitor) {
   const Entry& first = cursor.get_entry();
   if (cursor.get_order() == VisitOrder::kPosition) {
     return entries.visit_entries(first.position, visitor);
   }
-  return visit_sorted(
-      entries, cursor.get_order(),
-      [&](const Entry& entry) { return !is_later(first, entry, cursor.get_order()); }, visitor);
+  const auto is_later = [is_by_name = cursor.get_order() == VisitOrder::kName](const Entry* left,
+                                                                               const Entry* right) {
+    return is_by_name ? left->name > right->name : left->target.child_id > right->target.child_id;
+  };
+  // The visitor usually stops long before the end, so a heap is cheaper than sorting.
+  std::vector<const Entry*> heap;
+  entries.visit_entries(0, [&](const Entry& entry) {
+    if (!is_later(&first, &entry)) {
+      heap.push_back(&entry);
+    }
+    return true;
+  });
+  std::ranges::make_heap(heap, is_later);
+  for (; !heap.empty(); heap.pop_back()) {
+    std::ranges::pop_heap(heap, is_later);
+    if (!visitor(*heap.back())) {
+      return false;
+    }
+  }
+  return true;
 }
 
 class OutwardWalk {
@@ -81,16 +70,6 @@ class OutwardWalk {
     const auto visit = [this](const Entry& entry) { return visit_entry(entry); };
     if (finished_id_ == 0 && options_.cursor != nullptr) {
       return visit_from_cursor(top.entries, *options_.cursor, visit);
-    }
-    if (top.inode_id == options_.ordered_directory_id) {
-      const InodeId first_id = finished_id_ == 0 ? options_.first_child_id : finished_id_;
-      return visit_sorted(
-          top.entries, VisitOrder::kInodeId,
-          [&](const Entry& entry) {
-            return entry.target.child_id >= first_id ||
-                   entry.target.child_type != proto::FILE_TYPE_DIRECTORY;
-          },
-          [this](const Entry& entry) { return visit_entry(entry) && visit_descendants(); });
     }
     const Entry* finished = finished_id_ == 0 ? nullptr : top.entries.find_child(finished_id_);
     return visit_cyclically(top.entries, finished == nullptr ? 0 : finished->position, visit);

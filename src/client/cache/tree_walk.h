@@ -16,10 +16,6 @@ struct WalkOptions {
   InodeId scope_id = 0;  // `directory_id` or an ancestor.
   // If it is set, the entries of `directory_id` are visited from here on, in the cursor's order.
   const WalkCursor* cursor = nullptr;
-  // The subtrees of this directory are visited one at a time, by ascending inode id, without
-  // wrapping around. If it is `directory_id`, they start at `first_child_id`.
-  InodeId ordered_directory_id = 0;
-  InodeId first_child_id = 0;
   // Bounds the time for which the walk holds the client.
   uint64_t max_visit_count = 200'000;
 };

@@ -21,8 +21,6 @@ constexpr uint64_t kLocalWindow = 1024;
 constexpr size_t kMaxLocalRoundCount = 32;
 // The next round starts when this fraction of the window is used.
 constexpr uint64_t kRefillDivisor = 16;
-// Each round walks the whole window, so a predictable program gets fewer of them.
-constexpr uint64_t kOrderedRefillDivisor = 4;
 // A walk passes cached objects, so it may visit only as many entries as the work has earned.
 constexpr uint64_t kVisitsPerMiss = 2048;
 constexpr uint64_t kVisitsPerObject = 32;  // Used or received.
@@ -51,16 +49,6 @@ void visit_ancestors(const ObjectCache& cache, InodeId directory_id, auto visito
        directory != nullptr && visitor(*directory);
        directory = cache.find_inode(directory->get_parent_id())) {
   }
-}
-
-// Whether `ancestor_id` is the cached directory or one of its cached ancestors.
-bool is_within(const ObjectCache& cache, InodeId directory_id, InodeId ancestor_id) {
-  bool is_found = false;
-  visit_ancestors(cache, directory_id, [&](const Inode& directory) {
-    is_found = directory.inode_id == ancestor_id;
-    return !is_found;
-  });
-  return is_found;
 }
 
 }  // namespace
@@ -96,9 +84,12 @@ void PrefetchStream::follow_cursor() {
     next_round_use_count_ = UINT64_MAX;
     return;
   }
-  const bool is_in_scope =
-      is_within(session_.cache, session_.cursor.get_directory_id(), scope_->directory_id);
-  next_round_use_count_ = use_count_ + 1 + (is_in_scope ? get_refill_count() : 0);
+  bool is_in_scope = false;
+  visit_ancestors(session_.cache, session_.cursor.get_directory_id(), [&](const Inode& directory) {
+    is_in_scope = directory.inode_id == scope_->directory_id;
+    return !is_in_scope;
+  });
+  next_round_use_count_ = use_count_ + 1 + (is_in_scope ? get_window() / kRefillDivisor : 0);
   if (is_in_scope) {
     start_rounds();
   }
@@ -130,7 +121,7 @@ void PrefetchStream::run_round() {
     return now > element.second.retry_time + kIdleTimeout;
   });
   const uint64_t window = get_window();
-  next_round_use_count_ = use_count_ + 1 + get_refill_count();
+  next_round_use_count_ = use_count_ + 1 + (window / kRefillDivisor);
   earned_visit_count_ +=
       kVisitsPerObject * (use_count_ - std::exchange(round_use_count_, use_count_));
   earned_visit_count_ = std::min(earned_visit_count_, kMaxVisitsPerWindowObject * window);
@@ -191,12 +182,7 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t 
   const WalkOptions options{.directory_id = directory_id,
                             .scope_id = scope_id,
                             .cursor = is_large ? &cursor_ : nullptr,
-                            .ordered_directory_id = session_.sibling_order.get_parent_id(),
-                            .first_child_id = cursor_.get_entry().target.child_id,
                             .max_visit_count = max_visit_count};
-  const uint64_t subtree_object_count =
-      std::max(kEstimatedSubtreeObjectCount,
-               is_in_ordered_directory() ? session_.sibling_order.get_entry_count() : 0);
   RoundPlan plan;
   const auto visit_target = [&](const EntryTarget& target) {
     if (is_leased(target)) {
@@ -210,7 +196,7 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t 
     }
     if (!is_refused(target.child_id)) {
       ShardPlan& shard = plan.shards[get_shard_id(target.child_id)];
-      const uint64_t object_count = is_directory(target) ? subtree_object_count : 1;
+      const uint64_t object_count = is_directory(target) ? kEstimatedSubtreeObjectCount : 1;
       shard.roots.push_back(target);
       shard.estimated_object_count += object_count;
       plan.estimated_object_count += object_count;
@@ -276,23 +262,10 @@ void PrefetchStream::record_refusal(InodeId inode_id) {
   refusal.retry_time = session_.context.runtime.get_time() + refusal.delay;
 }
 
-bool PrefetchStream::is_in_ordered_directory() const {
-  const InodeId ordered_id = session_.sibling_order.get_parent_id();
-  return ordered_id != 0 && is_within(session_.cache, cursor_.get_directory_id(), ordered_id);
-}
-
-uint64_t PrefetchStream::get_refill_count() const {
-  return get_window() / (is_in_ordered_directory() ? kOrderedRefillDivisor : kRefillDivisor);
-}
-
 uint64_t PrefetchStream::get_window() const {
-  // A program that changes what it looks up runs both streams over the same subtrees. If the one
-  // for changes stays ahead, no object is fetched twice.
-  const bool is_halved = !is_exclusive(last_miss_.mode) && is_in_ordered_directory();
   const uint64_t base_window = is_exclusive(last_miss_.mode) ? kBaseWriteWindow : kBaseReadWindow;
-  return std::min(is_halved ? window_limit_ / 2 : window_limit_,
-                  (base_window << std::min(scope_->miss_count, kMaxDoublingCount)) +
-                      (kWindowGrowthPerUse * (use_count_ - scope_start_use_count_)));
+  return std::min(window_limit_, (base_window << std::min(scope_->miss_count, kMaxDoublingCount)) +
+                                     (kWindowGrowthPerUse * (use_count_ - scope_start_use_count_)));
 }
 
 // A directory is taken whole if the cache could hold one such for each concurrent round.

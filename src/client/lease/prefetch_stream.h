@@ -12,7 +12,6 @@
 #include "base/lifetime.h"
 #include "client/cache/miss_tracker.h"
 #include "client/cache/object_cache.h"
-#include "client/cache/sibling_order.h"
 #include "client/cache/walk_cursor.h"
 #include "client/lease/lease_needs.h"
 #include "client/session_context.h"
@@ -36,7 +35,6 @@ class PrefetchStream {
     SessionContext& context;
     ObjectCache& cache;
     const WalkCursor& cursor;
-    const SiblingOrder& sibling_order;
     const Sender& sender;
   };
 
@@ -82,11 +80,7 @@ class PrefetchStream {
   void finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots);
   void record_refusal(InodeId inode_id);
 
-  // Whether the cursor is in or beneath a directory whose subdirectories are entered in order.
-  [[nodiscard]] bool is_in_ordered_directory() const;
   [[nodiscard]] uint64_t get_window() const;
-  // Returns the number of used objects after which the next round starts.
-  [[nodiscard]] uint64_t get_refill_count() const;
   [[nodiscard]] uint64_t get_local_window(InodeId directory_id) const;
   [[nodiscard]] bool is_leased(const EntryTarget& target) const;
   [[nodiscard]] bool is_candidate(const EntryTarget& target) const;

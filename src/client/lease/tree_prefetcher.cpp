@@ -35,9 +35,6 @@ void TreePrefetcher::record_lookup(InodeId directory_id, const EntryName& name, 
   if (const Inode* child = cache_.find_inode(child_id); child != nullptr && !child->is_prefetched) {
     return;
   }
-  if (const Inode* directory = cache_.find_inode(directory_id)) {
-    sibling_order_.record_visit(*directory);
-  }
   cursor_.move_to_child(directory_id, name, child_id);
   reads_.record_use_count(context_.counters.prefetch.used_object_count);
 }
@@ -45,7 +42,6 @@ void TreePrefetcher::record_lookup(InodeId directory_id, const EntryName& name, 
 void TreePrefetcher::record_listing(Inode& directory, uint64_t first_position) {
   directory.listing_time = context_.runtime.get_time();
   directory.listing_position = first_position;
-  sibling_order_.record_visit(directory);
   cursor_.move_to_position(directory.inode_id, first_position);
   reads_.record_use_count(context_.counters.prefetch.used_object_count);
 }

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "client/cache/object_cache.h"
-#include "client/cache/sibling_order.h"
 #include "client/cache/walk_cursor.h"
 #include "client/lease/lease_needs.h"
 #include "client/lease/prefetch_stream.h"
@@ -20,8 +19,8 @@ class TreePrefetcher {
       : context_(context),
         cache_(cache),
         sender_(std::move(sender)),
-        reads_({context, cache, cursor_, sibling_order_, sender_}),
-        writes_({context, cache, cursor_, sibling_order_, sender_}) {}
+        reads_({context, cache, cursor_, sender_}),
+        writes_({context, cache, cursor_, sender_}) {}
 
   void record_miss(const LeaseMiss& miss);
   // Reports a name that exists, before its object is read.
@@ -38,7 +37,6 @@ class TreePrefetcher {
   ObjectCache& cache_;
   PrefetchStream::Sender sender_;
   WalkCursor cursor_;
-  SiblingOrder sibling_order_;
   PrefetchStream reads_;
   PrefetchStream writes_;
   uint64_t changed_object_count_ = 0;
