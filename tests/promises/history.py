@@ -86,7 +86,7 @@ class Audit(Observation):
 
 @dataclass(frozen=True)
 class Retirement(Record):
-    """The start of the deletion of a stream's tree. Later reads of it are not judged."""
+    """The deletion of a stream's tree. Reads that end after its start are not judged."""
 
 
 @dataclass(frozen=True)

@@ -136,8 +136,14 @@ class Writer:
                 os.rmdir(f"{FINISHED}/{stream}", dir_fd=root)
 
     def _retire_stream(self, stream: str, root: int) -> None:
-        now_ns = time.time_ns()
-        self._history.append_record(Retirement(now_ns, now_ns, self._workload.mount_index, stream))
+        start_ns = time.time_ns()
+        try:
+            self._delete_tree(stream, root)
+        finally:
+            header = (start_ns, time.time_ns(), self._workload.mount_index, stream)
+            self._history.append_record(Retirement(*header))
+
+    def _delete_tree(self, stream: str, root: int) -> None:
         for entry in layout.list_shared_entries(stream, self._workload.mount_count):
             path = "/".join(entry)
             with suppress(FileNotFoundError):
