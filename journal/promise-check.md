@@ -19,9 +19,9 @@ It uses real mounts, system calls and the `epochfs` command. `tests/promises/REA
 | P4: access recalls, failed lookups and listings included; a paused mount serves nothing stale | A read includes every earlier mutation that survives |
 | P4: a loss gives `EIO` until `recover`, which reports it; no error without a loss | Calls after each failure, and the report |
 | An office cut loses nothing | No loss in a tree that no other mount names, with edges |
-| P5: `ENOSPC` only up front; deletion works when full; 80% is usable | Writers fill a small file system. No epoch is ever rejected. Usage is counted, not required. |
+| P5: `ENOSPC` only up front; deletion works when full; 80% is usable | Writers fill a small file system. No epoch is ever rejected. The usage after `ENOSPC` must be 80% unless a deletion or fault interferes. |
 | `fsck` is clean; no node crashes; everything resumes | At the end of each run, and after each fault |
-| Not checked here | Shared mappings, locks, `link` as a change of access, credentials, the memory limit, eviction, a full real disk, the listed paths of a discard, and progress elsewhere during an office cut |
+| Not checked here | Shared mappings, locks, `link` as a change of access, credentials, the memory limit, eviction, a full real disk, and the listed paths of a discard. Progress elsewhere during an office cut has only a scripted test. |
 
 ## Options
 
@@ -109,3 +109,42 @@ Each ran for one round of faults. The unit tests also give each check a scripted
 | An epoch omits some writes | P1 and P2, 101 times |
 | Large writes are not charged | P5: rejected epochs, 18 times |
 | A discard is not reported | P2: the final state is no prefix, 6 times |
+
+## Second round: membership, hot directories and the faster mount
+
+The check now also requires `EIO` as the only error after a discard and 80% usage at `ENOSPC`, changes the
+membership just before faults, and tolerates no exit of a server. Each cluster had its own 4-vCPU machine.
+
+| Run | Code | Minutes | Faults | Membership changes | Mutations | Saves | Values read | Losses | Findings |
+|---|---|---|---|---|---|---|---|---|---|
+| Edges | 6a909c1 | 60 | 1,289 | | 246,537 | 15,461 | 1,035,854 | 71 | none |
+| No edges, 48 MiB | 6a909c1 | 60 | 1,156 | | 275,149 | 13,374 | 1,081,611 | 153 | check bug A |
+| 35 runs on the newest code | up to 9a0cb55 | 269 | 6,316 | 255 | 2,262,911 | 122,411 | 5,178,021 | 712 | 10, 11, check bug B |
+| Edges, spares | 27e4755 | 41 of 60 | 1,126 | 103 | 372,014 | 21,847 | 749,666 | 68 | 12 |
+| No edges, 48 MiB | 27e4755 | 2 of 60 | 34 | | 21,586 | 1,137 | 217,193 | 5 | 12 |
+| **Four final runs** | 510ca88 | 120 | 2,808 | 92 | 1,077,550 | 57,712 | 2,394,946 | 357 | none |
+| 11 machines | 943cc8a | 9 | | | 58,053 | 3,263 | 144,240 | 2 | none |
+| 11 machines: mounts lost, then all edges lose power | a68fa14 | 5 | | | 37,905 | 2,212 | 78,012 | 7 | none |
+| **11 machines** | 510ca88 | 11 | | | 90,145 | 4,858 | 177,137 | 4 | none |
+
+No full hour has passed on the final code. The simulation ran 81,000 seeds on 510ca88 and 57,000 on
+65b9888 without a failure, and 41,000 on earlier commits with findings 13 and 14.
+
+| | Finding | Cause | State |
+|---|---|---|---|
+| 10 | `ESTALE` from `open` of a moved directory, without a fault | As finding 2, while a rename on the same mount waited for the lookup | Fixed, 73fd3d7: 0 of 12,000 opens in a directed run. If the directory is still open on that mount, 12 of 1,700 fail; documented. |
+| 11 | An office cut discarded 107 unsaved mutations of a new tree | Its `mkdir` used a lease on the parent that was not edge-backed | **Open**: [office-cut.md](office-cut.md) |
+| 12 | **A mount's daemon survived `SIGKILL`**, and its callers hung until `cluster down`; 2 of about 1,200 kills | Both kernel logs show a `fuse-invalidate` thread in `statx`, waiting for a page lock in `invalidate_inode_pages2_range`. That is `request_attributes`, from 9efc44d. Inferred: a queued READ holds the page, and the thread's own clone of `/dev/fuse` keeps the connection from being aborted. | **Open.** Untried: run these jobs on threads that hold no FUSE descriptor. |
+| 13 | Seed 1301634: replicas disagree | A drained server had briefly been a target, and never erased that replica. The voters agreed. | Fixed, 320e9bf |
+| 14 | Two seeds: a shard could not be checked. Two others: an expiry without a fault. | Inferred: its replicas had moved. The check took a session's move for an expiry. | The first two pass since 7736943; the check is corrected in f861200. |
+
+The two open questions of the first round are answered. Every error after a discard was `EIO` once
+lookups report it (289f869). The early `ENOSPC` was a race in the measurement: in all four low samples of
+the one-hour run, another thread had deleted 14 to 21 files of 1 MiB between the error and `statfs`.
+
+Two reports were bugs of the check. A model that did not write the fixes accepted B, and was asked to review A.
+
+- A: the model kept the name of a create that had failed with `ENOSPC`, so a correct listing looked like
+  a loss. With that name removed, the recorded hour has no violation.
+- B: a tree's deletion was recorded as an instant, so the new capacity check judged a usage that a running
+  deletion had lowered.
