@@ -41,7 +41,7 @@ figures: from 510ca88, except the 4 GiB rows and the stopped run of 2 million fi
 | Write 4 GiB | 34.4 s at 1 Gbit/s | Probably the one disk under five replicas: [write-throughput.md](write-throughput.md) |
 | 2 million files | Durable closes: 200 s at 10,000 per second | Renames and deletions wait 266 s for evicted leases |
 
-The speed has a price in CPU: polling raises the mount's time per build from 32 to 78 s on 32 vCPUs. Five
+The mount's CPU time per build rose from 32 to 78 s on 32 vCPUs, presumably from polling. Five
 idle servers and three edges use 0.23 CPUs, which was not profiled.
 
 The 8-vCPU machines are too noisy to rank the deployments' builds, apart from `--edges 0`.

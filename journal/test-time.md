@@ -22,6 +22,9 @@ run alone. No test's limits or timing changed.
 
 Only compilers run at idle priority. Unit tests with real sockets have timeouts, and could starve.
 
+The whole script was not timed after the batching, and never on 2 cores. The 184 CPU minutes would be 92
+minutes there; the batching should save about 25 of them, and the code has grown since.
+
 ## Rejected
 
 | Option | Reason |
