@@ -149,9 +149,14 @@ void KernelNotifier::prune_inodes(std::vector<InodeId> inode_ids) {
 
 void KernelNotifier::request_attributes(pid_t thread_id, InodeId inode_id, Task on_done) {
   Task work = [this, thread_id, inode_id] {
-    if (!stat_descriptor(thread_id, inode_id)) {
-      stat_cached_inode(channel_.get_mount_path(), inode_id);
-    }
+    // The call can wait, unkillably, for a page whose READ is still queued. That READ fails only
+    // once every clone of the FUSE device is closed, so the waiting thread must hold none.
+    std::thread([&] {
+      close_range(STDERR_FILENO + 1, UINT32_MAX, CLOSE_RANGE_UNSHARE);
+      if (!stat_descriptor(thread_id, inode_id)) {
+        stat_cached_inode(channel_.get_mount_path(), inode_id);
+      }
+    }).join();
   };
   submit_blocking_job({std::move(work), std::move(on_done)}, /*is_urgent=*/true);
 }
