@@ -141,6 +141,9 @@ refreshes now stop while four earlier ones wait for such a page.
   is in use for a moment longer, if a rename holds the rename lock and waits for the LOOKUP's
   directory: the kernel's retry overtakes the rename and fails too. The reply now waits up to 500 ms
   for the FORGET. The test fails 4 of 4 times without that.
+- If that dentry is in use, the reply waits for the blocked renames. It still failed once with `ESTALE`
+  in a loaded test run, probably because the rename's caller had not run yet and kept its lock. The reply
+  now waits 200 ms longer. The failure did not recur in 48 runs with or without that change.
 - Dropping the dentry of an open file marks it `(deleted)` in `/proc/PID/exe`. It is expired, and
   dropped after the last close.
 - `fchmod` trusts the cached owner even after an invalidation, so the adapter checks non-owners.

@@ -24,6 +24,8 @@ constexpr Duration kAliasPollInterval = std::chrono::milliseconds(1);
 constexpr Duration kAliasDropTimeout = std::chrono::milliseconds(500);
 // The blocked requests may be unrelated, and wait for a disconnected office.
 constexpr Duration kUsedAliasTimeout = std::chrono::seconds(30);
+// The caller of a blocked request keeps its locks after the reply, until it has run again.
+constexpr Duration kUnlockDelay = std::chrono::milliseconds(200);
 
 // Assembles the reply to one READDIR or READDIRPLUS.
 class ListingBuilder {
@@ -169,14 +171,16 @@ struct NameResolver {
     }
     const Duration wait_duration = now - *drop_start_time;
     if (adapter.get_invalidator().has_blocked_requests()) {
+      unlock_time = now + kUnlockDelay;
       return !is_drop_complete || wait_duration < kUsedAliasTimeout;
     }
-    return wait_duration < kAliasDropTimeout;
+    return wait_duration < kAliasDropTimeout || now < unlock_time;
   }
 
   InodeId parent_id = 0;
   std::string name;
   std::optional<TimePoint> drop_start_time;
+  TimePoint unlock_time;
   bool is_drop_complete = false;
 };
 
