@@ -7,16 +7,16 @@
 #include <atomic>
 #include <map>
 
-#include "fuse/event_waiter.h"
-#include "fuse/fuse_channel.h"
+#include "fuse/transport/fuse_channel.h"
 #include "memory_file_system.h"
+#include "mount/event_waiter.h"
 
 namespace epochfs {
 namespace {
 
 Result<void> serve_mount(const std::string& mount_path, OpenStrategy open_strategy,
-                         FuseChannelOptions options) {
-  const EventWaiter waiter;
+                         fuse::FuseChannelOptions options) {
+  const mount::EventWaiter waiter;
   MemoryFileSystem file_system(open_strategy);
   std::atomic_flag is_locked;
   const auto run_serialized = [&](absl::FunctionRef<void()> function) {
@@ -25,9 +25,9 @@ Result<void> serve_mount(const std::string& mount_path, OpenStrategy open_strate
     function();
     is_locked.clear();
   };
-  ASSIGN_OR_RETURN(
-      const std::unique_ptr<FuseChannel> channel,
-      FuseChannel::create(run_serialized, MemoryFileSystem::make_operations(), std::move(options)));
+  ASSIGN_OR_RETURN(const std::unique_ptr<fuse::FuseChannel> channel,
+                   fuse::FuseChannel::create(run_serialized, MemoryFileSystem::make_operations(),
+                                             std::move(options)));
   RETURN_IF_ERROR(channel->mount_at(mount_path, &file_system));
   fmt::print("mounted\n");
   std::fflush(stdout);
@@ -40,9 +40,9 @@ int run_program(int argument_count, char** arguments) {
   CLI::App app("Serves an in-memory file system until SIGTERM, then prints its request counts.");
   std::string mount_path;
   OpenStrategy open_strategy = OpenStrategy::kOpen;
-  FuseChannelOptions options{.mount_options = "default_permissions,noatime",
-                             .max_worker_count = get_default_worker_count()};
-  int64_t busy_poll_us = get_default_busy_poll_duration() / std::chrono::microseconds(1);
+  fuse::FuseChannelOptions options{.mount_options = "default_permissions,noatime",
+                                   .max_worker_count = fuse::get_default_worker_count()};
+  int64_t busy_poll_us = fuse::get_default_busy_poll_duration() / std::chrono::microseconds(1);
   const std::map<std::string, OpenStrategy> strategies{{"open", OpenStrategy::kOpen},
                                                        {"flush-only", OpenStrategy::kFlushOnly},
                                                        {"none", OpenStrategy::kNoRequests}};

@@ -7,8 +7,8 @@
 #include <cerrno>
 #include <utility>
 
-#include "fuse/fuse_channel.h"
-#include "fuse/kernel_protocol.h"
+#include "fuse/transport/fuse_channel.h"
+#include "fuse/transport/kernel_protocol.h"
 #include "model/key.h"
 #include "model/limits.h"
 
@@ -20,7 +20,7 @@ using Node = MemoryFileSystem::Node;
 constexpr double kTimeoutSeconds = 86400;
 
 MemoryFileSystem& get_file_system(fuse_req_t request) {
-  return *static_cast<MemoryFileSystem*>(FuseChannel::get_handler_context(request));
+  return *static_cast<MemoryFileSystem*>(fuse::FuseChannel::get_handler_context(request));
 }
 
 Node& get_node(fuse_req_t request, fuse_ino_t inode_id) {
@@ -221,7 +221,7 @@ fuse_lowlevel_ops MemoryFileSystem::make_operations() {
   fuse_lowlevel_ops operations{};
   // Without OPEN requests, a truncation must arrive as a SETATTR.
   operations.init = [](void* context, fuse_conn_info* connection) {
-    negotiate_capabilities(context, connection);
+    fuse::negotiate_capabilities(context, connection);
     connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS |
                           FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   };

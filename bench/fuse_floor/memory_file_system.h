@@ -6,7 +6,7 @@
 #include <deque>
 #include <string>
 
-#include "fuse/libfuse.h"
+#include "fuse/transport/libfuse.h"
 
 namespace epochfs {
 

@@ -8,7 +8,7 @@
 #include "replica_pipeline.h"
 #include "storage/binary_struct.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
 constexpr uint64_t kClientCount = 600;
@@ -26,7 +26,7 @@ struct FileId {
 };
 
 std::string encode_number(uint64_t number) {
-  return std::string(storage::get_struct_bytes(__builtin_bswap64(number)));
+  return std::string(get_struct_bytes(__builtin_bswap64(number)));
 }
 
 // Each client allocates ascending inode ids, in which a directory precedes its files.
@@ -75,7 +75,7 @@ class Workload {
   std::string make_attributes() {
     std::string attributes(68, 'a');
     for (int count = 0; count < 4; ++count) {
-      attributes += storage::get_struct_bytes(random_.draw_number());
+      attributes += get_struct_bytes(random_.draw_number());
     }
     return attributes;
   }
@@ -182,7 +182,7 @@ class Workload {
 };
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::storage
 
 int main(int argc, char** argv) {
   CLI::App app("Compares record layouts on the write path of a shard");
@@ -197,9 +197,9 @@ int main(int argc, char** argv) {
   app.add_option("--page-bytes", page_sizes, "Page sizes; 0 is one record per key");
   CLI11_PARSE(app, argc, argv);
 
-  epochfs::ReplicaPipeline::print_table_header();
+  epochfs::storage::ReplicaPipeline::print_table_header();
   for (const uint64_t page_bytes : page_sizes) {
-    epochfs::Workload(directory, page_bytes).run_phases(file_count);
+    epochfs::storage::Workload(directory, page_bytes).run_phases(file_count);
     std::filesystem::remove_all(directory);
   }
 }

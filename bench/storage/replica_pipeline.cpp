@@ -8,7 +8,7 @@
 #include "storage/paged_record_store.h"
 #include "unpaged_record_store.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
 constexpr uint64_t kCacheBytes = 128 * kMiB;
@@ -24,9 +24,8 @@ double read_clock_seconds(clockid_t clock) {
 
 ReplicaPipeline::ReplicaPipeline(const std::filesystem::path& directory, uint64_t page_bytes)
     : page_bytes_(page_bytes),
-      storage_(storage::get_or_abort(
-          open_storage_directory(world_.add_process({.address = "bench:1"}),
-                                 {.path = directory, .is_sync_inline = true}))) {
+      storage_(get_or_abort(open_storage_directory(world_.add_process({.address = "bench:1"}),
+                                                   {.path = directory, .is_sync_inline = true}))) {
   storage_->get_log().replay_records([](AppendLog::Position, std::string_view) {});
   reset_records();
 }
@@ -87,4 +86,4 @@ void ReplicaPipeline::flush_store() {
   storage_->get_log().trim_records(flushed_position_);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -8,7 +8,7 @@
 #include "storage/storage_directory.h"
 #include "support/simulated_world.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 // The storage work of one leader and one follower on a real disk, without consensus or network.
 class ReplicaPipeline {
@@ -39,4 +39,4 @@ class ReplicaPipeline {
   double leader_cpu_seconds_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

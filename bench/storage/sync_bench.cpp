@@ -11,10 +11,8 @@
 #include "storage/file_append_log.h"
 #include "support/simulated_world.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
-
-using storage::get_or_abort;
 
 void measure_latency(std::string_view name, uint64_t sync_count, const Task& append_and_sync) {
   std::vector<std::chrono::microseconds> latencies;
@@ -38,8 +36,7 @@ void run_benchmark(const std::filesystem::path& directory, uint64_t record_bytes
   const std::unique_ptr<AppendLog> log = get_or_abort(open_file_append_log(
       world.add_process({.address = "bench:1"}), directory, {.is_sync_inline = true}));
   log->replay_records([](AppendLog::Position, std::string_view) {});
-  const storage::File file =
-      get_or_abort(storage::File::open_path(directory / "plain", O_WRONLY | O_CREAT));
+  const File file = get_or_abort(File::open_path(directory / "plain", O_WRONLY | O_CREAT));
 
   uint64_t offset = 0;
   const Task append_to_file = [&] {
@@ -60,7 +57,7 @@ void run_benchmark(const std::filesystem::path& directory, uint64_t record_bytes
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::storage
 
 int main(int argc, char** argv) {
   CLI::App app("Measures the latency of one append and sync");
@@ -72,6 +69,6 @@ int main(int argc, char** argv) {
   app.add_option("--record-bytes", record_bytes, "Size of a record")->check(CLI::Range(1, 1 << 22));
   CLI11_PARSE(app, argc, argv);
 
-  epochfs::run_benchmark(std::filesystem::absolute(directory), record_bytes);
+  epochfs::storage::run_benchmark(std::filesystem::absolute(directory), record_bytes);
   std::filesystem::remove_all(directory);
 }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
 class UnpagedRecordStore final : public RecordStore {
@@ -55,4 +55,4 @@ std::unique_ptr<RecordStore> make_unpaged_record_store(const KeyValueReader& sto
   return std::make_unique<UnpagedRecordStore>(store);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -6,7 +6,7 @@
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(30);
@@ -16,16 +16,17 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 
 Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
     proto::ClusterMap file_map, const std::filesystem::path& credential_path) {
-  ASSIGN_OR_RETURN(std::unique_ptr<NetworkNode> network,
-                   NetworkNode::create({.credential_path = credential_path}));
+  ASSIGN_OR_RETURN(std::unique_ptr<net::NetworkNode> network,
+                   net::NetworkNode::create({.credential_path = credential_path}));
   std::unique_ptr<AdminConnection> connection(
       new AdminConnection(std::move(file_map), std::move(network)));
   const auto& addresses = connection->cluster_map_.server_addresses();
   proto::Message request;
   request.mutable_cluster_map_request();
-  ASSIGN_OR_RETURN(const proto::Message reply,
-                   connection->send_request(
-                       make_bootstrap_options({addresses.begin(), addresses.end()}), request));
+  ASSIGN_OR_RETURN(
+      const proto::Message reply,
+      connection->send_request(client::make_bootstrap_options({addresses.begin(), addresses.end()}),
+                               request));
   if (!is_valid_cluster_map(reply.cluster_map())) {
     return make_error(std::errc::protocol_error, "the server sent an invalid cluster map");
   }
@@ -34,7 +35,7 @@ Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
 }
 
 AdminConnection::AdminConnection(proto::ClusterMap cluster_map,
-                                 std::unique_ptr<NetworkNode> network)
+                                 std::unique_ptr<net::NetworkNode> network)
     : cluster_map_(std::move(cluster_map)),
       network_(std::move(network)),
       runtime_(network_->create_runtime(0)) {}
@@ -54,17 +55,17 @@ Result<proto::Message> AdminConnection::call_shard(ShardId shard_id, proto::Mess
     return make_error(std::errc::invalid_argument, "shard_id={} is not below shard_count={}",
                       shard_id, cluster_map_.shards_size());
   }
-  return send_request(make_link_options(cluster_map_, shard_id), std::move(request));
+  return send_request(client::make_link_options(cluster_map_, shard_id), std::move(request));
 }
 
-Result<proto::Message> AdminConnection::send_request(ShardLinkOptions options,
+Result<proto::Message> AdminConnection::send_request(client::ShardLinkOptions options,
                                                      proto::Message request) {
   std::promise<proto::Message> promise;
   std::future<proto::Message> future = promise.get_future();
-  std::unique_ptr<ShardLink> link;
+  std::unique_ptr<client::ShardLink> link;
   runtime_.run_serialized([&] {
-    link = std::make_unique<ShardLink>(runtime_, options);
-    link->send_request(std::move(request), Channel::kControl,
+    link = std::make_unique<client::ShardLink>(runtime_, options);
+    link->send_request(std::move(request), client::Channel::kControl,
                        [&](proto::Message reply) { promise.set_value(std::move(reply)); });
   });
   const bool has_reply = future.wait_for(kTimeout) == std::future_status::ready;
@@ -79,27 +80,29 @@ Result<proto::Message> AdminConnection::send_request(ShardLinkOptions options,
   }
   proto::Message reply = future.get();
   if (reply.has_failure()) {
-    return tl::unexpected(get_reply_error(reply));
+    return tl::unexpected(client::get_reply_error(reply));
   }
   return reply;
 }
 
-Result<void> AdminConnection::run_operation(std::function<Result<void>(Operation&)> attempt) {
+Result<void> AdminConnection::run_operation(
+    std::function<Result<void>(client::Operation&)> attempt) {
   std::promise<Result<void>> promise;
   std::future<Result<void>> future = promise.get_future();
-  Client::OperationId operation_id = 0;
+  client::Client::OperationId operation_id = 0;
   runtime_.run_serialized([&] {
     if (client_ == nullptr) {
       const auto& addresses = cluster_map_.server_addresses();
       // Only a disk cache can make it fail.
-      client_ = make_client(runtime_,
-                            {.server_addresses = {addresses.begin(), addresses.end()},
-                             .client_name = "admin"},
-                            {})
+      client_ = client::make_client(runtime_,
+                                    {.server_addresses = {addresses.begin(), addresses.end()},
+                                     .client_name = "admin"},
+                                    {})
                     .value();
     }
-    operation_id = client_->run_operation([&](Operation& operation) {
-      if (Result<void> result = attempt(operation); result || result.error().code != kWouldBlock) {
+    operation_id = client_->run_operation([&](client::Operation& operation) {
+      if (Result<void> result = attempt(operation);
+          result || result.error().code != client::kWouldBlock) {
         promise.set_value(std::move(result));
       }
     });
@@ -113,4 +116,4 @@ Result<void> AdminConnection::run_operation(std::function<Result<void>(Operation
   return future.get();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

@@ -9,7 +9,7 @@
 #include "client/link/shard_link.h"
 #include "net/network_node.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 
 // Blocking access to a cluster for an administrative command. Used from one thread, which is not a
 // task of any runtime. Every call fails with ETIMEDOUT if the cluster does not answer.
@@ -24,17 +24,17 @@ class AdminConnection {
   // Sends an idempotent request to the shard's leader. Returns a Failure as an error.
   Result<proto::Message> call_shard(ShardId shard_id, proto::Message request);
   // Runs `attempt` until it returns anything but kWouldBlock. The first call opens a session.
-  Result<void> run_operation(std::function<Result<void>(Operation&)> attempt);
+  Result<void> run_operation(std::function<Result<void>(client::Operation&)> attempt);
 
  private:
-  AdminConnection(proto::ClusterMap cluster_map, std::unique_ptr<NetworkNode> network);
+  AdminConnection(proto::ClusterMap cluster_map, std::unique_ptr<net::NetworkNode> network);
 
-  Result<proto::Message> send_request(ShardLinkOptions options, proto::Message request);
+  Result<proto::Message> send_request(client::ShardLinkOptions options, proto::Message request);
 
   proto::ClusterMap cluster_map_;
-  std::unique_ptr<NetworkNode> network_;
-  ThreadedRuntime& runtime_;
-  std::unique_ptr<Client> client_;
+  std::unique_ptr<net::NetworkNode> network_;
+  net::ThreadedRuntime& runtime_;
+  std::unique_ptr<client::Client> client_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

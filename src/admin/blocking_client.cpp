@@ -2,10 +2,10 @@
 
 #include <tuple>
 
-namespace epochfs {
+namespace epochfs::admin {
 
-Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ThreadedRuntime& runtime,
-                                                               ClientOptions options) {
+Result<std::unique_ptr<BlockingClient>> BlockingClient::create(net::ThreadedRuntime& runtime,
+                                                               client::ClientOptions options) {
   std::unique_ptr<BlockingClient> client(new BlockingClient(runtime));
   const auto report_session = [self = client.get()](Result<void> result) {
     if (!self->first_session_result_) {
@@ -13,16 +13,16 @@ Result<std::unique_ptr<BlockingClient>> BlockingClient::create(ThreadedRuntime& 
       self->first_session_completion_.release();
     }
   };
-  Result<std::unique_ptr<Client>> library;
+  Result<std::unique_ptr<client::Client>> library;
   runtime.run_serialized([&] {
-    library =
-        make_client(runtime, std::move(options),
-                    {.on_session_opened = [=](SessionId) { report_session({}); },
-                     .on_session_refused =
-                         [=](const Error& error) {
-                           report_session(make_error(
-                               error.code, "the servers refused a session: {}", error.message));
-                         }});
+    library = client::make_client(
+        runtime, std::move(options),
+        {.on_session_opened = [=](SessionId) { report_session({}); },
+         .on_session_refused =
+             [=](const Error& error) {
+               report_session(
+                   make_error(error.code, "the servers refused a session: {}", error.message));
+             }});
   });
   ASSIGN_OR_RETURN(client->client_, std::move(library));
   return client;
@@ -44,11 +44,11 @@ Result<void> BlockingClient::wait_for_session(Duration timeout) {
 }
 
 Result<void> BlockingClient::flush_mutations() {
-  return run_attempt([](Operation& operation) { return operation.flush_mutations(); });
+  return run_attempt([](client::Operation& operation) { return operation.flush_mutations(); });
 }
 
-ClientStatus BlockingClient::get_status() {
-  ClientStatus status;
+client::ClientStatus BlockingClient::get_status() {
+  client::ClientStatus status;
   runtime_.run_serialized([&] { status = client_->get_status(); });
   return status;
 }
@@ -77,14 +77,15 @@ Result<proto::ClusterStatusReply> BlockingClient::get_cluster_status() {
       [&](auto on_done) { client_->get_cluster_status(on_done); });
 }
 
-Result<CheckReport> BlockingClient::check_file_system() {
+Result<client::CheckReport> BlockingClient::check_file_system() {
   RETURN_IF_ERROR(
-      run_attempt([](Operation& operation) { return operation.get_access(kRootInodeId); }));
-  return wait_for_callback<CheckReport>([&](auto on_done) { client_->check_file_system(on_done); });
+      run_attempt([](client::Operation& operation) { return operation.get_access(kRootInodeId); }));
+  return wait_for_callback<client::CheckReport>(
+      [&](auto on_done) { client_->check_file_system(on_done); });
 }
 
 Result<void> BlockingClient::shut_down() {
   return wait_for_callback<void>([&](auto on_done) { client_->shut_down(on_done); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

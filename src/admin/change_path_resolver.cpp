@@ -5,7 +5,7 @@
 #include "model/key.h"
 #include "model/name.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 
 ChangePathResolver::ChangePathResolver(AdminConnection& connection, const proto::ChangeSet& changes)
     : connection_(connection) {
@@ -53,7 +53,7 @@ void ChangePathResolver::add_link(InodeId child_id, InodeId parent_id, std::stri
 
 Result<void> ChangePathResolver::load_committed_links(InodeId inode_id) {
   InodeId parent_id = 0;
-  RETURN_IF_ERROR(connection_.run_operation([&](Operation& operation) -> Result<void> {
+  RETURN_IF_ERROR(connection_.run_operation([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     parent_id = access->parent_ids().empty() ? 0 : access->parent_ids(0);
     return {};
@@ -63,8 +63,8 @@ Result<void> ChangePathResolver::load_committed_links(InodeId inode_id) {
   }
   for (uint64_t position = kFirstEntryPosition, previous = 0; position != previous;) {
     previous = position;
-    RETURN_IF_ERROR(connection_.run_operation([&](Operation& operation) {
-      return operation.list_entries(parent_id, position, [&](const EntryView& entry) {
+    RETURN_IF_ERROR(connection_.run_operation([&](client::Operation& operation) {
+      return operation.list_entries(parent_id, position, [&](const client::EntryView& entry) {
         add_link(entry.child_id, parent_id, entry.name);
         position = entry.position + 1;
         return true;
@@ -74,4 +74,4 @@ Result<void> ChangePathResolver::load_committed_links(InodeId inode_id) {
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

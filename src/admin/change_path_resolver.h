@@ -7,7 +7,7 @@
 
 #include "admin/admin_connection.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 
 // Finds the paths that objects had for the writer of a change set: from its entries where it names
 // them, and from the committed tree otherwise.
@@ -34,4 +34,4 @@ class ChangePathResolver {
   std::set<InodeId> listed_directory_ids_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

@@ -11,7 +11,7 @@
 #include "admin/change_path_resolver.h"
 #include "storage/file.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 namespace {
 
 namespace fs = std::filesystem;
@@ -112,18 +112,18 @@ class ChangeExporter {
     if (change.has_truncation_offset()) {
       base_bytes = std::min(base_bytes, change.truncation_offset());
     }
-    for (uint64_t offset = 0; offset < base_bytes; offset += kMaxTransferBytes) {
+    for (uint64_t offset = 0; offset < base_bytes; offset += client::kMaxTransferBytes) {
       std::string data;
-      RETURN_IF_ERROR(connection_.run_operation([&](Operation& operation) -> Result<void> {
-        ASSIGN_OR_RETURN(const InodeView view, operation.get_attributes(change.inode_id()));
+      RETURN_IF_ERROR(connection_.run_operation([&](client::Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(change.inode_id()));
         if (!google::protobuf::util::MessageDifferencer::Equals(view.status->version(),
                                                                 change.expected_version())) {
           return make_error(std::errc::invalid_argument, "the file has another version");
         }
         base_bytes = std::min(base_bytes, std::max(view.status->size_bytes(), offset));
-        ASSIGN_OR_RETURN(data,
-                         operation.read_data(change.inode_id(), offset,
-                                             std::min(kMaxTransferBytes, base_bytes - offset)));
+        ASSIGN_OR_RETURN(
+            data, operation.read_data(change.inode_id(), offset,
+                                      std::min(client::kMaxTransferBytes, base_bytes - offset)));
         return {};
       }));
       RETURN_IF_ERROR(file.write_range(offset, data));
@@ -153,4 +153,4 @@ Result<ExportSummary> export_changes(AdminConnection& connection, const proto::C
   return exporter.write_manifest();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

@@ -5,7 +5,7 @@
 
 #include "admin/admin_connection.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 
 struct ExportSummary {
   uint64_t change_count = 0;
@@ -19,4 +19,4 @@ struct ExportSummary {
                                                    const proto::ChangeSet& changes,
                                                    const std::filesystem::path& output_directory);
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

@@ -7,7 +7,7 @@
 
 #include "model/fold.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 namespace {
 
 constexpr int kMaxEvictionAttemptCount = 50;
@@ -89,4 +89,4 @@ Result<void> discard_evicted_epochs(AdminConnection& connection, SessionId sessi
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

@@ -5,7 +5,7 @@
 #include "admin/admin_connection.h"
 
 // The administrator's side of EvictionRequest (proto/session.proto).
-namespace epochfs {
+namespace epochfs::admin {
 
 struct SessionList {
   // Those that are not ended, and the evicted ones whose epochs are kept.
@@ -29,4 +29,4 @@ struct EvictedEpochs {
 [[nodiscard]] Result<void> discard_evicted_epochs(AdminConnection& connection,
                                                   SessionId session_id);
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

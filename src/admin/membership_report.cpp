@@ -9,7 +9,7 @@
 #include "config/quantity.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -119,11 +119,12 @@ std::string format_shard(const Json& shard) {
     replicas += "; leaving " + format_value(shard["leaving_servers"]);
   }
   if (shard["copied_bytes"] != 0) {
-    replicas += "; copied " + format_size_bytes(shard["copied_bytes"]);
+    replicas += "; copied " + config::format_size_bytes(shard["copied_bytes"]);
   }
   return fmt::format("{:<7}{:<12}{:<8}{:<10}{:<12}{:<18}{}\n", format_value(shard["id"]),
                      format_value(shard["state"]), format_value(shard["leader"]),
-                     format_value(shard["session_count"]), format_size_bytes(shard["used_bytes"]),
+                     format_value(shard["session_count"]),
+                     config::format_size_bytes(shard["used_bytes"]),
                      format_value(shard["healthy_servers"]), replicas);
 }
 
@@ -148,11 +149,11 @@ Json make_membership_report(const proto::MembershipStatus& status) {
 std::string format_membership_report(const Json& report) {
   std::string text = "SERVER STATE     REPLICAS LEADERS USED        CAPACITY    ADDRESS\n";
   for (const Json& server : report["servers"]) {
-    text +=
-        fmt::format("{:<7}{:<10}{:<9}{:<8}{:<12}{:<12}{}\n", format_value(server["id"]),
-                    format_value(server["state"]), format_value(server["replica_count"]),
-                    format_value(server["leader_count"]), format_size_bytes(server["used_bytes"]),
-                    format_size_bytes(server["capacity_bytes"]), format_value(server["address"]));
+    text += fmt::format(
+        "{:<7}{:<10}{:<9}{:<8}{:<12}{:<12}{}\n", format_value(server["id"]),
+        format_value(server["state"]), format_value(server["replica_count"]),
+        format_value(server["leader_count"]), config::format_size_bytes(server["used_bytes"]),
+        config::format_size_bytes(server["capacity_bytes"]), format_value(server["address"]));
   }
   text += "\nSHARD  STATE       LEADER  SESSIONS  USED        HEALTHY           REPLICAS\n";
   for (const Json& shard : report["shards"]) {
@@ -168,4 +169,4 @@ std::string format_membership_report(const Json& report) {
                             report["settled"] ? "settled" : "changes are in progress");
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

@@ -6,11 +6,11 @@
 #include "proto/placement.pb.h"
 
 // The output of `epochfs admin status`.
-namespace epochfs {
+namespace epochfs::admin {
 
 // `status` has a valid map, and an element for each of its servers and shards.
 [[nodiscard]] nlohmann::ordered_json make_membership_report(const proto::MembershipStatus& status);
 // Formats that report as tables.
 [[nodiscard]] std::string format_membership_report(const nlohmann::ordered_json& report);
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

@@ -6,7 +6,7 @@
 #include "base/whole_file.h"
 #include "net/node_credentials.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 namespace {
 
 namespace fs = std::filesystem;
@@ -43,12 +43,12 @@ NodeBundle make_edge_bundle(const std::string& site_name, uint32_t edge_id,
 Result<void> write_node_bundles(const fs::path& directory, const fs::path& config_path,
                                 std::span<const NodeBundle> bundles) {
   ASSIGN_OR_RETURN(const std::string config_text, read_whole_file(config_path));
-  std::vector<NodeCredentialFile> credentials = {
+  std::vector<net::NodeCredentialFile> credentials = {
       {"admin", proto::ROLE_CLIENT, directory / "admin.pem"}};
   for (const NodeBundle& bundle : bundles) {
     credentials.push_back({bundle.name, bundle.role, directory / bundle.name / "credential.pem"});
   }
-  RETURN_IF_ERROR(issue_missing_credentials(directory / "authority", credentials));
+  RETURN_IF_ERROR(net::issue_missing_credentials(directory / "authority", credentials));
 
   for (const NodeBundle& bundle : bundles) {
     const fs::path path = directory / bundle.name;
@@ -68,4 +68,4 @@ Result<void> write_node_bundles(const fs::path& directory, const fs::path& confi
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

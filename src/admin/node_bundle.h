@@ -8,7 +8,7 @@
 #include "model/identifiers.h"
 #include "proto/cluster.pb.h"
 
-namespace epochfs {
+namespace epochfs::admin {
 
 // The content of one node's directory, as the systemd units in packaging/ read it.
 struct NodeBundle {
@@ -31,4 +31,4 @@ struct NodeBundle {
                                               const std::filesystem::path& config_path,
                                               std::span<const NodeBundle> bundles);
 
-}  // namespace epochfs
+}  // namespace epochfs::admin

@@ -12,7 +12,7 @@
 #include "config/cluster_config.h"
 #include "model/session_phase.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 struct AdminOptions {
@@ -23,9 +23,9 @@ struct AdminOptions {
   std::filesystem::path output_directory;
 };
 
-using AdminAction = Result<void> (*)(AdminConnection&, const AdminOptions&);
+using AdminAction = Result<void> (*)(admin::AdminConnection&, const AdminOptions&);
 
-Result<void> check_all_shards_answered(const SessionList& list) {
+Result<void> check_all_shards_answered(const admin::SessionList& list) {
   if (!list.unanswered_shard_ids.empty()) {
     return make_error(std::errc::timed_out,
                       "the sessions of shards {} are unknown: no leader answers",
@@ -34,8 +34,8 @@ Result<void> check_all_shards_answered(const SessionList& list) {
   return {};
 }
 
-Result<void> print_sessions(AdminConnection& connection, const AdminOptions& /*options*/) {
-  ASSIGN_OR_RETURN(const SessionList list, list_sessions(connection));
+Result<void> print_sessions(admin::AdminConnection& connection, const AdminOptions& /*options*/) {
+  ASSIGN_OR_RETURN(const admin::SessionList list, admin::list_sessions(connection));
   fmt::print("{:<20} {:<10} {:<16} {}\n", "SESSION", "PHASE", "SITE", "CLIENT");
   for (const proto::SessionSummary& session : list.sessions) {
     fmt::print("{:<20} {:<10} {:<16?} {:?}\n", session.state().session_id(),
@@ -44,8 +44,8 @@ Result<void> print_sessions(AdminConnection& connection, const AdminOptions& /*o
   return check_all_shards_answered(list);
 }
 
-Result<void> evict_and_report(AdminConnection& connection, SessionId session_id) {
-  ASSIGN_OR_RETURN(const proto::SessionState state, evict_session(connection, session_id));
+Result<void> evict_and_report(admin::AdminConnection& connection, SessionId session_id) {
+  ASSIGN_OR_RETURN(const proto::SessionState state, admin::evict_session(connection, session_id));
   if (state.is_evicted()) {
     fmt::print(
         "Evicted session {} after mutation {}. Its edges keep any later ones for `epochfs "
@@ -57,7 +57,7 @@ Result<void> evict_and_report(AdminConnection& connection, SessionId session_id)
   return {};
 }
 
-Result<void> evict_sessions(AdminConnection& connection, const AdminOptions& options) {
+Result<void> evict_sessions(admin::AdminConnection& connection, const AdminOptions& options) {
   if (options.site_name.empty()) {
     return evict_and_report(connection, options.session_id);
   }
@@ -65,7 +65,7 @@ Result<void> evict_sessions(AdminConnection& connection, const AdminOptions& opt
     return make_error(std::errc::invalid_argument, "--site {:?} is not a site of {}",
                       options.site_name, options.config_path.string());
   }
-  ASSIGN_OR_RETURN(const SessionList list, list_sessions(connection));
+  ASSIGN_OR_RETURN(const admin::SessionList list, admin::list_sessions(connection));
   size_t failure_count = 0;
   for (const proto::SessionSummary& session : list.sessions) {
     if (session.site_name() != options.site_name) {
@@ -83,8 +83,8 @@ Result<void> evict_sessions(AdminConnection& connection, const AdminOptions& opt
   return check_all_shards_answered(list);
 }
 
-Result<void> export_session(AdminConnection& connection, const AdminOptions& options) {
-  ASSIGN_OR_RETURN(const SessionList list, list_sessions(connection));
+Result<void> export_session(admin::AdminConnection& connection, const AdminOptions& options) {
+  ASSIGN_OR_RETURN(const admin::SessionList list, admin::list_sessions(connection));
   const auto session = std::ranges::find_if(list.sessions, [&](const auto& summary) {
     return summary.state().session_id() == options.session_id && summary.state().is_evicted();
   });
@@ -93,14 +93,16 @@ Result<void> export_session(AdminConnection& connection, const AdminOptions& opt
     return make_error(std::errc::invalid_argument, "--session {} keeps no evicted epochs",
                       options.session_id);
   }
-  ASSIGN_OR_RETURN(const EvictedEpochs epochs, read_evicted_epochs(connection, session->state()));
+  ASSIGN_OR_RETURN(const admin::EvictedEpochs epochs,
+                   admin::read_evicted_epochs(connection, session->state()));
   if (epochs.epoch_count != 0 || epochs.is_complete) {
     if (::mkdir(options.output_directory.c_str(), S_IRWXU) != 0) {
       return make_system_error(
           fmt::format("cannot create --output {:?}", options.output_directory.string()));
     }
-    ASSIGN_OR_RETURN(const ExportSummary summary,
-                     export_changes(connection, epochs.net_effect, options.output_directory));
+    ASSIGN_OR_RETURN(
+        const admin::ExportSummary summary,
+        admin::export_changes(connection, epochs.net_effect, options.output_directory));
     fmt::print("Exported {} epochs: {} changed objects, {} complete and {} partial files.\n",
                epochs.epoch_count, summary.change_count, summary.complete_file_count,
                summary.partial_file_count);
@@ -113,8 +115,8 @@ Result<void> export_session(AdminConnection& connection, const AdminOptions& opt
   return {};
 }
 
-Result<void> discard_session(AdminConnection& connection, const AdminOptions& options) {
-  RETURN_IF_ERROR(discard_evicted_epochs(connection, options.session_id));
+Result<void> discard_session(admin::AdminConnection& connection, const AdminOptions& options) {
+  RETURN_IF_ERROR(admin::discard_evicted_epochs(connection, options.session_id));
   fmt::print("Each edge discards the epochs of session {} once it is reachable.\n",
              options.session_id);
   return {};
@@ -122,9 +124,11 @@ Result<void> discard_session(AdminConnection& connection, const AdminOptions& op
 
 CLI::App& add_action(CLI::App& parent, const std::shared_ptr<AdminOptions>& options,
                      const std::string& name, const std::string& description, AdminAction action) {
-  return add_admin_subcommand(
-      parent, name, description, options->config_path, options->credential_path,
-      [options, action](AdminConnection& connection) { return action(connection, *options); });
+  return add_admin_subcommand(parent, name, description, options->config_path,
+                              options->credential_path,
+                              [options, action](admin::AdminConnection& connection) {
+                                return action(connection, *options);
+                              });
 }
 
 }  // namespace
@@ -132,13 +136,14 @@ CLI::App& add_action(CLI::App& parent, const std::shared_ptr<AdminOptions>& opti
 CLI::App& add_admin_subcommand(CLI::App& admin, const std::string& name,
                                const std::string& description, std::filesystem::path& config_path,
                                std::filesystem::path& credential_path,
-                               std::function<Result<void>(AdminConnection&)> action) {
+                               std::function<Result<void>(admin::AdminConnection&)> action) {
   CLI::App& command = *admin.add_subcommand(name, description);
   add_administrator_options(command, config_path, credential_path);
   set_command_action(command, [&, action = std::move(action)]() -> Result<void> {
-    ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(config_path));
-    ASSIGN_OR_RETURN(const std::unique_ptr<AdminConnection> connection,
-                     AdminConnection::create(std::move(config.cluster_map), credential_path));
+    ASSIGN_OR_RETURN(config::ClusterConfig config, config::load_cluster_config(config_path));
+    ASSIGN_OR_RETURN(
+        const std::unique_ptr<admin::AdminConnection> connection,
+        admin::AdminConnection::create(std::move(config.cluster_map), credential_path));
     return action(*connection);
   });
   return command;
@@ -178,4 +183,4 @@ void add_admin_command(CLI::App& parent) {
       ->required();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -11,7 +11,7 @@
 #include "cli/admin_command.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
@@ -31,7 +31,7 @@ struct MembershipOptions {
   bool is_json = false;
 };
 
-Result<proto::MembershipStatus> send_request(AdminConnection& connection,
+Result<proto::MembershipStatus> send_request(admin::AdminConnection& connection,
                                              const proto::MembershipRequest& request) {
   proto::Message message;
   *message.mutable_membership_request() = request;
@@ -45,18 +45,19 @@ Result<proto::MembershipStatus> send_request(AdminConnection& connection,
   return status;
 }
 
-Result<void> print_status(AdminConnection& connection, const MembershipOptions& options) {
+Result<void> print_status(admin::AdminConnection& connection, const MembershipOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + options.wait_timeout;
   nlohmann::ordered_json report;
   for (int settled_count = 0;; std::this_thread::sleep_for(kPollInterval)) {
     ASSIGN_OR_RETURN(const proto::MembershipStatus status, send_request(connection, {}));
-    report = make_membership_report(status);
+    report = admin::make_membership_report(status);
     settled_count = report["settled"] ? settled_count + 1 : 0;
     if (settled_count == kSettledPollCount || std::chrono::steady_clock::now() >= deadline) {
       break;
     }
   }
-  fmt::print("{}", options.is_json ? report.dump() + "\n" : format_membership_report(report));
+  fmt::print("{}",
+             options.is_json ? report.dump() + "\n" : admin::format_membership_report(report));
   if (options.wait_timeout != Duration::zero() && !report["settled"]) {
     return make_error(std::errc::timed_out, "changes are still in progress after --wait");
   }
@@ -64,26 +65,27 @@ Result<void> print_status(AdminConnection& connection, const MembershipOptions& 
 }
 
 // Those of the options' added nodes that `map` lists.
-std::vector<NodeBundle> list_added_bundles(const proto::ClusterMap& map,
-                                           const MembershipOptions& options) {
-  std::vector<NodeBundle> bundles;
+std::vector<admin::NodeBundle> list_added_bundles(const proto::ClusterMap& map,
+                                                  const MembershipOptions& options) {
+  std::vector<admin::NodeBundle> bundles;
   for (const std::string& address : options.added_server_addresses) {
     if (const std::optional<ServerId> server_id = find_server(map, address)) {
-      bundles.push_back(make_server_bundle(*server_id, address, /*is_added=*/true));
+      bundles.push_back(admin::make_server_bundle(*server_id, address, /*is_added=*/true));
     }
   }
   const std::vector<std::string> addresses = list_edge_addresses(map, options.site_name);
   for (uint32_t index = 0; index < addresses.size(); ++index) {
     if (std::ranges::count(options.added_edge_addresses, addresses[index]) != 0) {
       bundles.push_back(
-          make_edge_bundle(options.site_name, index, addresses[index], /*is_added=*/true));
+          admin::make_edge_bundle(options.site_name, index, addresses[index], /*is_added=*/true));
     }
   }
   return bundles;
 }
 
 // The servers accept an unknown address, so that a request can be repeated. Here it is a typo.
-Result<void> check_removed_edges(AdminConnection& connection, const MembershipOptions& options) {
+Result<void> check_removed_edges(admin::AdminConnection& connection,
+                                 const MembershipOptions& options) {
   ASSIGN_OR_RETURN(const proto::MembershipStatus status, send_request(connection, {}));
   const auto addresses = list_edge_addresses(status.cluster_map(), options.site_name);
   for (const std::string& address : options.removed_edge_addresses) {
@@ -95,7 +97,8 @@ Result<void> check_removed_edges(AdminConnection& connection, const MembershipOp
   return {};
 }
 
-Result<void> change_membership(AdminConnection& connection, const MembershipOptions& options) {
+Result<void> change_membership(admin::AdminConnection& connection,
+                               const MembershipOptions& options) {
   const std::filesystem::path& directory = options.setup_directory;
   if (!directory.empty() && !std::filesystem::is_directory(directory / "authority")) {
     return make_error(std::errc::invalid_argument,
@@ -112,12 +115,12 @@ Result<void> change_membership(AdminConnection& connection, const MembershipOpti
   assign(request.mutable_removed_edge_addresses(), options.removed_edge_addresses);
   request.set_site_name(options.site_name);
   ASSIGN_OR_RETURN(const proto::MembershipStatus status, send_request(connection, request));
-  const std::vector<NodeBundle> bundles = list_added_bundles(status.cluster_map(), options);
-  for (const NodeBundle& bundle : bundles) {
+  const std::vector<admin::NodeBundle> bundles = list_added_bundles(status.cluster_map(), options);
+  for (const admin::NodeBundle& bundle : bundles) {
     fmt::print("Added {}. It runs with: {}\n", bundle.address, bundle.arguments);
   }
   if (!directory.empty()) {
-    RETURN_IF_ERROR(write_node_bundles(directory, options.config_path, bundles));
+    RETURN_IF_ERROR(admin::write_node_bundles(directory, options.config_path, bundles));
   }
   fmt::print("The cluster map has version {}. `epochfs admin status` shows the progress.\n",
              status.cluster_map().version());
@@ -183,4 +186,4 @@ void add_membership_commands(CLI::App& admin) {
   add_setup_option(replace_edge);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

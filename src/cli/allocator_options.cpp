@@ -9,7 +9,7 @@ extern "C" {
 const char* malloc_conf = nullptr;
 }
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 // By default each thread has its own arena, whose free pages no other thread can use, so the
@@ -30,4 +30,4 @@ void select_allocator_options(int argument_count, char** arguments, char** /*env
     select_allocator_options;
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -10,45 +10,45 @@
 #include "local_cluster/lifecycle.h"
 #include "scenario/scenario.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 constexpr uint32_t kFullSizeMountCount = 10;
 
 struct NamedScenario {
-  Scenario run;
+  scenario::Scenario run;
   bool uses_mounts = false;
 };
 
 const std::map<std::string, NamedScenario>& get_scenarios() {
   static const std::map<std::string, NamedScenario> scenarios = {
-      {"fleet", {run_fleet, true}},
-      {"hot-file", {run_hot_file}},
-      {"hot-recall", {run_hot_recall, true}},
-      {"load-tree", {run_load_tree}},
-      {"mass-deletion", {run_mass_deletion, true}},
-      {"memory-pressure", {run_memory_pressure}},
-      {"replay-storm", {run_replay_storm, true}},
-      {"shared-directory", {run_shared_directory}},
-      {"shared-parent", {run_shared_parent, true}}};
+      {"fleet", {scenario::run_fleet, true}},
+      {"hot-file", {scenario::run_hot_file}},
+      {"hot-recall", {scenario::run_hot_recall, true}},
+      {"load-tree", {scenario::run_load_tree}},
+      {"mass-deletion", {scenario::run_mass_deletion, true}},
+      {"memory-pressure", {scenario::run_memory_pressure}},
+      {"replay-storm", {scenario::run_replay_storm, true}},
+      {"shared-directory", {scenario::run_shared_directory}},
+      {"shared-parent", {scenario::run_shared_parent, true}}};
   return scenarios;
 }
 
 struct BenchArguments {
   std::string scenario_name;
-  ScenarioOptions options;
+  scenario::ScenarioOptions options;
   bool is_json = false;
-  LocalClusterOptions local_options{
+  local_cluster::LocalClusterOptions local_options{
       .site_count = 3, .mount_count = 0, .round_trip_time = "30ms,45ms,60ms"};
   std::filesystem::path local_directory;
-  TargetCluster existing_cluster;
+  scenario::TargetCluster existing_cluster;
   std::string site_name;
-  MachineGroupOptions machines;
+  scenario::MachineGroupOptions machines;
 };
 
 // Covers the options that select the steps of a scenario, on which all load machines must agree.
 uint64_t compute_fingerprint(const BenchArguments& arguments) {
-  const ScenarioOptions& options = arguments.options;
+  const scenario::ScenarioOptions& options = arguments.options;
   return std::hash<std::string>()(fmt::format(
       "{} {} {} {} {} {} {} {} {} {}", arguments.scenario_name, options.client_count.value_or(0),
       options.operation_count.value_or(0), options.file_bytes, options.duration.count(),
@@ -56,11 +56,11 @@ uint64_t compute_fingerprint(const BenchArguments& arguments) {
       options.baseline_duration.count(), options.removes_files));
 }
 
-Result<void> run_on_cluster(const BenchArguments& arguments, const TargetCluster& cluster,
-                            MachineGroup& machines) {
-  ScenarioReport report;
-  Result<void> result = run_scenario(get_scenarios().at(arguments.scenario_name).run,
-                                     arguments.options, cluster, machines, report);
+Result<void> run_on_cluster(const BenchArguments& arguments, const scenario::TargetCluster& cluster,
+                            scenario::MachineGroup& machines) {
+  scenario::ScenarioReport report;
+  Result<void> result = scenario::run_scenario(get_scenarios().at(arguments.scenario_name).run,
+                                               arguments.options, cluster, machines, report);
   if (arguments.is_json) {
     fmt::print("{}\n", report.dump());
   } else {
@@ -72,7 +72,8 @@ Result<void> run_on_cluster(const BenchArguments& arguments, const TargetCluster
   return result;
 }
 
-Result<void> run_on_local_cluster(const BenchArguments& arguments, MachineGroup& machines) {
+Result<void> run_on_local_cluster(const BenchArguments& arguments,
+                                  scenario::MachineGroup& machines) {
   const bool is_temporary = arguments.local_directory.empty();
   std::string directory = is_temporary
                               ? std::filesystem::temp_directory_path() / "epochfs-bench.XXXXXX"
@@ -80,15 +81,16 @@ Result<void> run_on_local_cluster(const BenchArguments& arguments, MachineGroup&
   if (is_temporary && mkdtemp(directory.data()) == nullptr) {
     return make_system_error(fmt::format("cannot create {:?}", directory));
   }
-  const ClusterLayout layout = make_cluster_layout(directory);
-  RETURN_IF_ERROR(start_cluster_from_child_process(machines, layout, arguments.local_options));
-  ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(layout));
+  const local_cluster::ClusterLayout layout = local_cluster::make_cluster_layout(directory);
+  RETURN_IF_ERROR(
+      scenario::start_cluster_from_child_process(machines, layout, arguments.local_options));
+  ASSIGN_OR_RETURN(local_cluster::LocalCluster cluster, local_cluster::load_local_cluster(layout));
   Result<void> result =
-      run_on_cluster(arguments, make_target_cluster(std::move(cluster)), machines);
+      run_on_cluster(arguments, scenario::make_target_cluster(std::move(cluster)), machines);
   if (!is_temporary) {
     return result;
   }
-  RETURN_IF_ERROR(stop_local_cluster(layout, std::chrono::seconds(10)));
+  RETURN_IF_ERROR(local_cluster::stop_local_cluster(layout, std::chrono::seconds(10)));
   if (!result) {
     return make_error(result.error().code, "{}; the logs are in {:?}", result.error().message,
                       directory);
@@ -98,12 +100,13 @@ Result<void> run_on_local_cluster(const BenchArguments& arguments, MachineGroup&
 }
 
 Result<void> run_bench(const CLI::App& command, BenchArguments arguments) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<MachineGroup> machines,
-                   MachineGroup::join_machines(arguments.machines, compute_fingerprint(arguments)));
-  TargetCluster& cluster = arguments.existing_cluster;
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<scenario::MachineGroup> machines,
+      scenario::MachineGroup::join_machines(arguments.machines, compute_fingerprint(arguments)));
+  scenario::TargetCluster& cluster = arguments.existing_cluster;
   if (!cluster.server_addresses.empty()) {
     ASSIGN_OR_RETURN(const double round_trip_seconds,
-                     measure_round_trip_seconds(cluster.server_addresses.front()));
+                     scenario::measure_round_trip_seconds(cluster.server_addresses.front()));
     cluster.sites = {{arguments.site_name, round_trip_seconds}};
     return run_on_cluster(arguments, cluster, *machines);
   }
@@ -117,7 +120,7 @@ Result<void> run_bench(const CLI::App& command, BenchArguments arguments) {
   return run_on_local_cluster(arguments, *machines);
 }
 
-void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
+void add_scenario_options(CLI::App& command, scenario::ScenarioOptions& options) {
   command.add_option("--clients", options.client_count, "Client processes (default: full size)")
       ->check(CLI::Range(1, 10000));
   command
@@ -153,7 +156,7 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
 }
 
 void add_existing_cluster_options(CLI::App& command, BenchArguments& arguments) {
-  TargetCluster& cluster = arguments.existing_cluster;
+  scenario::TargetCluster& cluster = arguments.existing_cluster;
   CLI::Option* server =
       command
           .add_option("--server", cluster.server_addresses,
@@ -207,4 +210,4 @@ void add_bench_command(CLI::App& parent) {
   set_command_action(command, [&command, arguments] { return run_bench(command, *arguments); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -12,25 +12,27 @@
 #include "local_cluster/process.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 struct ClusterArguments {
   std::string directory;
-  LocalClusterOptions options;
+  local_cluster::LocalClusterOptions options;
   Duration flush_timeout = std::chrono::minutes(2);
   std::vector<std::string> names;
   bool is_json = false;
 };
 
 Result<void> start_cluster(const ClusterArguments& arguments, bool has_options) {
-  const ClusterLayout layout = make_cluster_layout(arguments.directory);
+  const local_cluster::ClusterLayout layout =
+      local_cluster::make_cluster_layout(arguments.directory);
   if (has_options && std::filesystem::exists(layout.get_settings_path())) {
     fmt::print(stderr, "epochfs: the cluster exists, so the settings saved in {} and {} apply\n",
                layout.get_config_path().string(), layout.get_settings_path().string());
   }
-  ASSIGN_OR_RETURN(const LocalCluster cluster, start_local_cluster(layout, arguments.options));
-  for (const LocalNode& node : cluster.nodes) {
+  ASSIGN_OR_RETURN(const local_cluster::LocalCluster cluster,
+                   local_cluster::start_local_cluster(layout, arguments.options));
+  for (const local_cluster::LocalNode& node : cluster.nodes) {
     if (node.role == proto::ROLE_CLIENT) {
       fmt::print("{} is mounted at {}\n", node.name, node.mount_point.string());
     }
@@ -39,19 +41,20 @@ Result<void> start_cluster(const ClusterArguments& arguments, bool has_options) 
 }
 
 Result<void> partition_cluster(const ClusterArguments& arguments) {
-  ASSIGN_OR_RETURN(const LocalCluster cluster,
-                   load_local_cluster(make_cluster_layout(arguments.directory)));
-  const LinkTopology& topology = cluster.topology;
+  ASSIGN_OR_RETURN(
+      const local_cluster::LocalCluster cluster,
+      local_cluster::load_local_cluster(local_cluster::make_cluster_layout(arguments.directory)));
+  const net::LinkTopology& topology = cluster.topology;
   for (const std::string& name : arguments.names) {
-    if (std::ranges::count(topology.nodes, name, &LinkTopology::Node::name) == 0 &&
-        std::ranges::count(topology.sites, name, &LinkTopology::Site::name) == 0) {
+    if (std::ranges::count(topology.nodes, name, &net::LinkTopology::Node::name) == 0 &&
+        std::ranges::count(topology.sites, name, &net::LinkTopology::Site::name) == 0) {
       return make_error(std::errc::invalid_argument,
                         "the cluster has no node or site {:?} (see `epochfs cluster status`)",
                         name);
     }
   }
-  ASSIGN_OR_RETURN(const LinkConditions links,
-                   LinkConditions::open(cluster.layout.get_links_path()));
+  ASSIGN_OR_RETURN(const net::LinkConditions links,
+                   net::LinkConditions::open(cluster.layout.get_links_path()));
   for (const std::string& name : arguments.names) {
     RETURN_IF_ERROR(links.set_partition(name));
   }
@@ -59,22 +62,24 @@ Result<void> partition_cluster(const ClusterArguments& arguments) {
 }
 
 Result<void> heal_cluster(const ClusterArguments& arguments) {
-  ASSIGN_OR_RETURN(const LocalCluster cluster,
-                   load_local_cluster(make_cluster_layout(arguments.directory)));
-  return LinkConditions::open(cluster.layout.get_links_path()).map([](const LinkConditions& links) {
-    links.clear_partitions();
-  });
+  ASSIGN_OR_RETURN(
+      const local_cluster::LocalCluster cluster,
+      local_cluster::load_local_cluster(local_cluster::make_cluster_layout(arguments.directory)));
+  return net::LinkConditions::open(cluster.layout.get_links_path())
+      .map([](const net::LinkConditions& links) { links.clear_partitions(); });
 }
 
 Result<void> print_cluster_status(const ClusterArguments& arguments) {
-  ASSIGN_OR_RETURN(const LocalCluster cluster,
-                   load_local_cluster(make_cluster_layout(arguments.directory)));
-  ASSIGN_OR_RETURN(const LinkConditions links,
-                   LinkConditions::open(cluster.layout.get_links_path()));
+  ASSIGN_OR_RETURN(
+      const local_cluster::LocalCluster cluster,
+      local_cluster::load_local_cluster(local_cluster::make_cluster_layout(arguments.directory)));
+  ASSIGN_OR_RETURN(const net::LinkConditions links,
+                   net::LinkConditions::open(cluster.layout.get_links_path()));
   nlohmann::ordered_json json;
   std::string text;
-  for (const LocalNode& node : cluster.nodes) {
-    const std::optional<Process> process = Process::find(node.pid_path);
+  for (const local_cluster::LocalNode& node : cluster.nodes) {
+    const std::optional<local_cluster::Process> process =
+        local_cluster::Process::find(node.pid_path);
     json["nodes"][node.name] = {{"running", process.has_value()}};
     if (!node.address.empty()) {
       json["nodes"][node.name]["address"] = node.address;
@@ -82,13 +87,13 @@ Result<void> print_cluster_status(const ClusterArguments& arguments) {
     text += fmt::format("{:<12}{:<24}{}\n", node.name, node.address,
                         process ? fmt::format("running as PID {}", process->get_pid()) : "stopped");
   }
-  for (const LinkTopology::Site& site : cluster.topology.sites) {
-    ASSIGN_OR_RETURN(const WanByteCounts counts, links.get_wan_byte_counts(site.name));
+  for (const net::LinkTopology::Site& site : cluster.topology.sites) {
+    ASSIGN_OR_RETURN(const net::WanByteCounts counts, links.get_wan_byte_counts(site.name));
     json["sites"][site.name] = {{"uploaded_bytes", counts.uploaded_bytes},
                                 {"downloaded_bytes", counts.downloaded_bytes}};
     text += fmt::format("{:<12}uploaded {}, downloaded {}\n", site.name,
-                        format_size_bytes(counts.uploaded_bytes),
-                        format_size_bytes(counts.downloaded_bytes));
+                        config::format_size_bytes(counts.uploaded_bytes),
+                        config::format_size_bytes(counts.downloaded_bytes));
   }
   fmt::print("{}", arguments.is_json ? json.dump() + "\n" : text);
   return {};
@@ -124,7 +129,8 @@ void add_cluster_command(CLI::App& parent) {
   add_duration_option(*down, "--timeout", arguments->flush_timeout, "Limit on the flush")
       ->default_str("2min");
   set_command_action(*down, [arguments] {
-    return stop_local_cluster(make_cluster_layout(arguments->directory), arguments->flush_timeout);
+    return local_cluster::stop_local_cluster(
+        local_cluster::make_cluster_layout(arguments->directory), arguments->flush_timeout);
   });
 
   CLI::App* partition = add_subcommand("partition", "Drop the traffic of nodes or sites");
@@ -140,4 +146,4 @@ void add_cluster_command(CLI::App& parent) {
   set_command_action(*status, [arguments] { return print_cluster_status(*arguments); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

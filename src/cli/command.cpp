@@ -4,7 +4,7 @@
 
 #include "config/quantity.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 template <typename Value>
@@ -34,13 +34,13 @@ void set_command_action(CLI::App& command, std::function<Result<void>()> action)
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size_bytes,
                              const std::string& description) {
-  return add_parsed_option(command, name, size_bytes, parse_size_bytes, description)
+  return add_parsed_option(command, name, size_bytes, config::parse_size_bytes, description)
       ->type_name("SIZE");
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
                                  const std::string& description) {
-  return add_parsed_option(command, name, duration, parse_duration, description)
+  return add_parsed_option(command, name, duration, config::parse_duration, description)
       ->type_name("DURATION");
 }
 
@@ -63,4 +63,4 @@ void add_administrator_options(CLI::App& command, std::filesystem::path& config_
       ->required();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

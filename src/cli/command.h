@@ -9,7 +9,7 @@
 #include "base/result.h"
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 
 // Each subcommand has one file, NAME_command.cpp, that defines its function below. The function
 // adds the subcommand to `parent`, binds the options to variables that the action shares, and calls
@@ -48,4 +48,4 @@ void add_metrics_option(CLI::App& command, std::string& address);
 void add_administrator_options(CLI::App& command, std::filesystem::path& config_path,
                                std::filesystem::path& credential_path);
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

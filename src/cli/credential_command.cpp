@@ -10,7 +10,7 @@
 #include "config/cluster_config.h"
 #include "net/certificate_authority.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 struct IssueOptions {
@@ -64,13 +64,14 @@ Result<proto::Credential> make_credential(const IssueOptions& options) {
 
 Result<void> issue_credential(const IssueOptions& options) {
   ASSIGN_OR_RETURN(proto::Credential credential, make_credential(options));
-  ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::open(options.authority_directory));
+  ASSIGN_OR_RETURN(const auto authority,
+                   net::CertificateAuthority::open(options.authority_directory));
   ASSIGN_OR_RETURN(credential, authority.issue_credential(credential, options.output_path));
   fmt::print("Issued credential {} to {:?}.\n", credential.credential_id(), options.output_path);
   return {};
 }
 
-void print_table(const CertificateAuthority& authority,
+void print_table(const net::CertificateAuthority& authority,
                  const std::vector<proto::Credential>& credentials) {
   constexpr std::string_view kRowFormat = "{:<19}  {:<6}  {:<20}  {}\n";
   fmt::print(kRowFormat, "ID", "ROLE", "NAME", "ACTS FOR");
@@ -89,7 +90,7 @@ void print_table(const CertificateAuthority& authority,
   }
 }
 
-void print_json(const CertificateAuthority& authority,
+void print_json(const net::CertificateAuthority& authority,
                 const std::vector<proto::Credential>& credentials) {
   nlohmann::json rows = nlohmann::json::array();
   for (const proto::Credential& credential : credentials) {
@@ -108,14 +109,16 @@ void print_json(const CertificateAuthority& authority,
 }
 
 Result<void> list_credentials(const ListOptions& options) {
-  ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::open(options.authority_directory));
+  ASSIGN_OR_RETURN(const auto authority,
+                   net::CertificateAuthority::open(options.authority_directory));
   ASSIGN_OR_RETURN(const auto credentials, authority.list_credentials());
   (options.is_json ? print_json : print_table)(authority, credentials);
   return {};
 }
 
 Result<void> revoke_credential(const RevokeOptions& options) {
-  ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::open(options.authority_directory));
+  ASSIGN_OR_RETURN(const auto authority,
+                   net::CertificateAuthority::open(options.authority_directory));
   ASSIGN_OR_RETURN(const auto credentials, authority.list_credentials());
   const auto revoked =
       std::ranges::find(credentials, options.credential_id, &proto::Credential::credential_id);
@@ -128,9 +131,10 @@ Result<void> revoke_credential(const RevokeOptions& options) {
                       "ID {} has the role {}, and only a client's credential can be revoked",
                       options.credential_id, format_role(revoked->role()));
   }
-  ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(options.config_path));
-  ASSIGN_OR_RETURN(const std::unique_ptr<AdminConnection> connection,
-                   AdminConnection::create(std::move(config.cluster_map), options.credential_path));
+  ASSIGN_OR_RETURN(config::ClusterConfig config, config::load_cluster_config(options.config_path));
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<admin::AdminConnection> connection,
+      admin::AdminConnection::create(std::move(config.cluster_map), options.credential_path));
   proto::Message request;
   request.mutable_revocations()->add_credential_ids(options.credential_id);
   RETURN_IF_ERROR(connection->call_shard(kRootShardId, std::move(request)));
@@ -148,7 +152,7 @@ void add_authority_command(CLI::App& parent) {
   const auto directory = std::make_shared<std::string>();
   add_directory_argument(command, *directory);
   set_command_action(command, [directory]() -> Result<void> {
-    RETURN_IF_ERROR(CertificateAuthority::create(*directory));
+    RETURN_IF_ERROR(net::CertificateAuthority::create(*directory));
     fmt::print("Created a certificate authority in {:?}.\n", *directory);
     return {};
   });
@@ -205,4 +209,4 @@ void add_credential_command(CLI::App& parent) {
   add_revoke_command(command);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

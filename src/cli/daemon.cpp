@@ -13,7 +13,7 @@
 #include "base/descriptor_limit.h"
 #include "base/whole_file.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 sigset_t get_termination_signals() {
@@ -76,33 +76,34 @@ void add_daemon_options(CLI::App& command, DaemonOptions& options) {
 }
 
 Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
-                            proto::Role role, const NodeIdentity& identity) {
+                            proto::Role role, const config::NodeIdentity& identity) {
   configure_process();
-  NetworkNodeOptions network_options = options.network;
+  net::NetworkNodeOptions network_options = options.network;
   if (network_options.listen_address.empty()) {
     network_options.listen_address = address;
   }
-  ASSIGN_OR_RETURN(std::unique_ptr<NetworkNode> network, NetworkNode::create(network_options));
+  ASSIGN_OR_RETURN(std::unique_ptr<net::NetworkNode> network,
+                   net::NetworkNode::create(network_options));
   if (const proto::Role actual_role = network->get_credential().role(); actual_role != role) {
     return make_error(std::errc::permission_denied, "credential {:?} has role {}; expected {}",
                       network_options.credential_path.string(), proto::Role_Name(actual_role),
                       proto::Role_Name(role));
   }
   ASSIGN_OR_RETURN(const uint64_t free_bytes,
-                   claim_data_directory(options.data_directory, identity));
+                   config::claim_data_directory(options.data_directory, identity));
   spdlog::info("node={:?} of cluster={:?} listens on address={}", identity.node_name,
                identity.cluster_name, network->get_listen_address());
   const uint64_t disk_bytes = std::min(free_bytes, options.disk_limit_bytes);
   // A full edge only has to store fences: its clients turn to the datacenter.
   const uint64_t max_ballast_bytes = role == proto::ROLE_EDGE ? 32 * kMiB : 256 * kMiB;
-  ASSIGN_OR_RETURN(
-      std::unique_ptr<MetricsServer> metrics_server,
-      start_metrics_server(
-          {.address = options.metrics_address,
-           .default_port = role == proto::ROLE_EDGE ? kEdgeMetricsPort : kServerMetricsPort,
-           .directory = options.data_directory}));
+  ASSIGN_OR_RETURN(std::unique_ptr<monitor::MetricsServer> metrics_server,
+                   monitor::start_metrics_server({.address = options.metrics_address,
+                                                  .default_port = role == proto::ROLE_EDGE
+                                                                      ? monitor::kEdgeMetricsPort
+                                                                      : monitor::kServerMetricsPort,
+                                                  .directory = options.data_directory}));
   return Daemon{
-      std::make_unique<DiskMonitor>(options.data_directory, disk_bytes, max_ballast_bytes),
+      std::make_unique<storage::DiskMonitor>(options.data_directory, disk_bytes, max_ballast_bytes),
       std::move(network), disk_bytes, std::move(metrics_server)};
 }
 
@@ -132,4 +133,4 @@ void wait_for_termination_signal(const Daemon& daemon) {
   daemon.disk_monitor->begin_shutdown();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -14,7 +14,7 @@
 #include "net/network_node.h"
 #include "storage/disk_monitor.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 
 // The options that `epochfs server` and `epochfs edge` share.
 struct DaemonOptions {
@@ -22,23 +22,23 @@ struct DaemonOptions {
   uint32_t id = 0;
   std::filesystem::path data_directory;
   uint64_t disk_limit_bytes = std::numeric_limits<uint64_t>::max();
-  NetworkNodeOptions network;
+  net::NetworkNodeOptions network;
   std::string metrics_address;
 };
 
 void add_daemon_options(CLI::App& command, DaemonOptions& options);
 
 struct Daemon {
-  std::unique_ptr<DiskMonitor> disk_monitor;
-  std::unique_ptr<NetworkNode> network;
+  std::unique_ptr<storage::DiskMonitor> disk_monitor;
+  std::unique_ptr<net::NetworkNode> network;
   uint64_t disk_bytes = 0;  // The disk space that the node may use.
-  std::unique_ptr<MetricsServer> metrics_server;
+  std::unique_ptr<monitor::MetricsServer> metrics_server;
 };
 
 // Listens on `address` unless the options name another, checks that the credential has `role`, and
 // claims the data directory. Must be called before any other thread starts.
 [[nodiscard]] Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
-                                          proto::Role role, const NodeIdentity& identity);
+                                          proto::Role role, const config::NodeIdentity& identity);
 
 // Replaces the process with a new run of the same command, as after a crash. Returns if that fails.
 // May be called from any thread.
@@ -48,4 +48,4 @@ void restart_process();
 // SIGTERM or SIGINT.
 void wait_for_termination_signal(const Daemon& daemon);
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

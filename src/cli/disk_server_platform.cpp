@@ -12,7 +12,7 @@
 #include "storage/file.h"
 #include "storage/periodic_thread.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 constexpr Duration kGarbageCollectionInterval = std::chrono::seconds(1);
@@ -43,35 +43,36 @@ void DiskServerPlatform::post_task(Task task, Duration delay) {
 
 void DiskServerPlatform::run_on_shard(ShardId shard_id,
                                       absl::FunctionRef<void(Runtime&)> function) {
-  ThreadedRuntime& runtime = get_runtime(shard_id);
+  net::ThreadedRuntime& runtime = get_runtime(shard_id);
   runtime.run_serialized([&] { function(runtime); });
 }
 
 Result<void> DiskServerPlatform::store_map(const proto::ClusterMap& map) {
-  return store_cluster_map(options_.data_directory, map);
+  return config::store_cluster_map(options_.data_directory, map);
 }
 
 bool DiskServerPlatform::has_storage(ShardId shard_id) const {
   return storage::check_existence(get_storage_path(shard_id)).value_or(false);
 }
 
-Result<ServerPlatform::Storage> DiskServerPlatform::open_storage(ShardNodeOptions& options) {
+Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
+    server::ShardNodeOptions& options) {
   const size_t replica_count = std::max(
       options_.min_replica_count, count_hosted_replicas(options.cluster_map, options.server_id));
-  const DiskBudget budget = make_disk_budget(daemon_.disk_bytes, replica_count);
+  const storage::DiskBudget budget = storage::make_disk_budget(daemon_.disk_bytes, replica_count);
   // The store and the shard's own cache get one half each.
   options.cache_bytes =
       std::max(options_.cache_bytes / replica_count, kMinCacheBytesPerReplica) / 2;
   options.replica.flush_interval_bytes = budget.flush_interval_bytes;
   options.replica.max_log_bytes = budget.max_log_bytes;
-  const StorageDirectoryOptions storage_options{
+  const storage::StorageDirectoryOptions storage_options{
       .path = get_storage_path(options.shard_id),
       .store_memory_bytes = options.cache_bytes,
       .segment_bytes = budget.segment_bytes,
       .on_disk_full = [&disk = *daemon_.disk_monitor] { disk.wait_for_space(); },
       .on_damage = restart_process};
-  ASSIGN_OR_RETURN(std::unique_ptr<StorageDirectory> directory,
-                   open_storage_directory(get_runtime(options.shard_id), storage_options));
+  ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,
+                   storage::open_storage_directory(get_runtime(options.shard_id), storage_options));
   const Storage storage{directory->get_log(), directory->get_store()};
   collector_ = {};
   storages_[options.shard_id] = std::move(directory);
@@ -90,8 +91,8 @@ Result<void> DiskServerPlatform::erase_storage(ShardId shard_id) {
   return storage::remove_durably(erased_path);
 }
 
-ThreadedRuntime& DiskServerPlatform::get_runtime(ShardId shard_id) {
-  ThreadedRuntime*& runtime = runtimes_[shard_id];
+net::ThreadedRuntime& DiskServerPlatform::get_runtime(ShardId shard_id) {
+  net::ThreadedRuntime*& runtime = runtimes_[shard_id];
   if (runtime == nullptr) {
     runtime = &daemon_.network->create_runtime(shard_id);
   }
@@ -103,13 +104,13 @@ std::filesystem::path DiskServerPlatform::get_storage_path(ShardId shard_id) con
 }
 
 void DiskServerPlatform::start_collector() {
-  collector_ = start_periodic_thread(kGarbageCollectionInterval,
-                                     std::bind_front(&DiskServerPlatform::collect_garbage, this));
+  collector_ = storage::start_periodic_thread(
+      kGarbageCollectionInterval, std::bind_front(&DiskServerPlatform::collect_garbage, this));
 }
 
 // One replica at a time, so that only one compaction needs temporary space.
 void DiskServerPlatform::collect_garbage(const std::stop_token& stop_token) {
-  const DiskMonitor& disk = *daemon_.disk_monitor;
+  const storage::DiskMonitor& disk = *daemon_.disk_monitor;
   for (const auto& [shard_id, directory] : storages_) {
     directory->get_store().collect_garbage({.temporary_bytes = disk.get_free_bytes() / 2,
                                             .is_space_scarce = disk.is_space_scarce(),
@@ -117,4 +118,4 @@ void DiskServerPlatform::collect_garbage(const std::stop_token& stop_token) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -12,10 +12,10 @@
 #include "server/host/server_host.h"
 #include "storage/storage_directory.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 
 // A server's threads and its data directory, with one subdirectory for each replica.
-class DiskServerPlatform final : public ServerPlatform {
+class DiskServerPlatform final : public server::ServerPlatform {
  public:
   struct Options {
     std::filesystem::path data_directory;
@@ -33,11 +33,11 @@ class DiskServerPlatform final : public ServerPlatform {
   void run_on_shard(ShardId shard_id, absl::FunctionRef<void(Runtime&)> function) override;
   [[nodiscard]] Result<void> store_map(const proto::ClusterMap& map) override;
   [[nodiscard]] bool has_storage(ShardId shard_id) const override;
-  [[nodiscard]] Result<Storage> open_storage(ShardNodeOptions& options) override;
+  [[nodiscard]] Result<Storage> open_storage(server::ShardNodeOptions& options) override;
   [[nodiscard]] Result<void> erase_storage(ShardId shard_id) override;
 
  private:
-  ThreadedRuntime& get_runtime(ShardId shard_id);
+  net::ThreadedRuntime& get_runtime(ShardId shard_id);
   [[nodiscard]] std::filesystem::path get_storage_path(ShardId shard_id) const;
   void start_collector();
   void collect_garbage(const std::stop_token& stop_token);
@@ -46,10 +46,10 @@ class DiskServerPlatform final : public ServerPlatform {
   const Options options_;
   // The server host serializes its calls. It changes `storages_` only while `collector_` is
   // stopped.
-  std::map<ShardId, ThreadedRuntime*> runtimes_;
-  std::map<ShardId, std::unique_ptr<StorageDirectory>> storages_;
+  std::map<ShardId, net::ThreadedRuntime*> runtimes_;
+  std::map<ShardId, std::unique_ptr<storage::StorageDirectory>> storages_;
   std::jthread collector_;
   boost::asio::thread_pool task_thread_{1};
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

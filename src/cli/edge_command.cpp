@@ -12,7 +12,7 @@
 #include "storage/disk_budget.h"
 #include "storage/storage_directory.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 struct EdgeOptions {
@@ -40,37 +40,40 @@ Result<std::string> find_edge_address(const proto::ClusterMap& map, const EdgeOp
 }
 
 // The log takes up to twice the capacity plus the slack, and the ballast an eighth of the disk.
-EdgeNodeOptions fit_edge_to_disk(uint64_t disk_bytes) {
-  EdgeNodeOptions options;
+edge::EdgeNodeOptions fit_edge_to_disk(uint64_t disk_bytes) {
+  edge::EdgeNodeOptions options;
   options.capacity_bytes = std::min(options.capacity_bytes, disk_bytes / 4);
   options.log_slack_bytes = std::min(options.log_slack_bytes, disk_bytes / 6);
   return options;
 }
 
 Result<void> run_edge(const EdgeOptions& options) {
-  ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.daemon.config_path));
+  ASSIGN_OR_RETURN(const config::ClusterConfig config,
+                   config::load_cluster_config(options.daemon.config_path));
   ASSIGN_OR_RETURN(const std::string address, find_edge_address(config.cluster_map, options));
-  const NodeIdentity identity{.cluster_name = config.name,
-                              .node_name = fmt::format("edge {}", options.daemon.id),
-                              .placement = fmt::format("site {}", options.site_name)};
+  const config::NodeIdentity identity{.cluster_name = config.name,
+                                      .node_name = fmt::format("edge {}", options.daemon.id),
+                                      .placement = fmt::format("site {}", options.site_name)};
   ASSIGN_OR_RETURN(const Daemon daemon,
                    start_daemon(options.daemon, address, proto::ROLE_EDGE, identity));
 
-  ThreadedRuntime& runtime = daemon.network->create_runtime(0);
-  DiskMonitor& disk = *daemon.disk_monitor;
-  const StorageDirectoryOptions storage_options{
+  net::ThreadedRuntime& runtime = daemon.network->create_runtime(0);
+  storage::DiskMonitor& disk = *daemon.disk_monitor;
+  const storage::StorageDirectoryOptions storage_options{
       .path = options.daemon.data_directory / "epochs",
       .has_store = false,
       .is_sync_inline = true,
-      .segment_bytes = make_disk_budget(daemon.disk_bytes, 1).segment_bytes,
+      .segment_bytes = storage::make_disk_budget(daemon.disk_bytes, 1).segment_bytes,
       .on_disk_full = [&disk] { disk.wait_for_space(); }};
-  ASSIGN_OR_RETURN(const std::unique_ptr<StorageDirectory> storage,
-                   open_storage_directory(runtime, storage_options));
-  EdgeNodeOptions node_options = fit_edge_to_disk(daemon.disk_bytes);
+  ASSIGN_OR_RETURN(const std::unique_ptr<storage::StorageDirectory> storage,
+                   storage::open_storage_directory(runtime, storage_options));
+  edge::EdgeNodeOptions node_options = fit_edge_to_disk(daemon.disk_bytes);
   node_options.is_disk_full = [&disk] { return disk.get_headroom_bytes() == 0; };
-  spdlog::info("storing up to {} of epochs", format_size_bytes(node_options.capacity_bytes));
-  std::unique_ptr<EdgeNode> node;
-  runtime.run_serialized([&] { node = make_edge_node(runtime, storage->get_log(), node_options); });
+  spdlog::info("storing up to {} of epochs",
+               config::format_size_bytes(node_options.capacity_bytes));
+  std::unique_ptr<edge::EdgeNode> node;
+  runtime.run_serialized(
+      [&] { node = edge::make_edge_node(runtime, storage->get_log(), node_options); });
   const absl::Cleanup stop_network = [&daemon] { daemon.network->stop(); };
   const MetricSource metrics([&](MetricList& list) {
     runtime.run_serialized([&] {
@@ -94,4 +97,4 @@ void add_edge_command(CLI::App& parent) {
   set_command_action(command, [options] { return run_edge(*options); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

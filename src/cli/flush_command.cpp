@@ -1,9 +1,9 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "fuse/control_socket.h"
+#include "mount/control_socket.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 
 void add_flush_command(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand(
@@ -11,10 +11,10 @@ void add_flush_command(CLI::App& parent) {
   const auto path = std::make_shared<std::filesystem::path>();
   command->add_option("path", *path, "A path in the mount")->type_name("PATH")->required();
   set_command_action(*command, [path]() -> Result<void> {
-    ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(*path));
-    RETURN_IF_ERROR(send_control_request(mount, "flush"));
+    ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(*path));
+    RETURN_IF_ERROR(mount::send_control_request(mount, "flush"));
     return {};
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -2,14 +2,14 @@
 #include <string>
 
 #include "cli/command.h"
-#include "fuse/control_socket.h"
+#include "mount/control_socket.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 Result<void> check_file_system(const std::filesystem::path& path, bool is_json) {
-  ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(path));
-  ASSIGN_OR_RETURN(const nlohmann::json report, send_control_request(mount, "fsck"));
+  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(path));
+  ASSIGN_OR_RETURN(const nlohmann::json report, mount::send_control_request(mount, "fsck"));
   const nlohmann::json& defects = report.at("defects");
   if (is_json) {
     fmt::print("{}\n", report.dump());
@@ -44,4 +44,4 @@ void add_fsck_command(CLI::App& parent) {
   set_command_action(*command, [path, is_json] { return check_file_system(*path, *is_json); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

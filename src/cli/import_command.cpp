@@ -13,7 +13,7 @@
 #include "config/quantity.h"
 #include "import/tree_import.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 constexpr uint32_t kMaxSessionCount = 256;
@@ -22,7 +22,7 @@ constexpr uint64_t kUpdatesPerLoggedLine = 10;
 
 struct ImportArguments {
   std::filesystem::path config_path;
-  ImportOptions options;
+  tree_import::ImportOptions options;
 };
 
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): set by a signal handler.
@@ -40,7 +40,7 @@ void install_signal_handlers() {
 // On a terminal, each update replaces the previous one.
 class ProgressDisplay {
  public:
-  void show_update(const ImportProgress& progress) {
+  void show_update(const tree_import::ImportProgress& progress) {
     if (is_terminal_) {
       fmt::print(stderr, "\r\033[K{}", describe_progress(progress));
     } else if (++update_count_ % kUpdatesPerLoggedLine == 0) {
@@ -50,13 +50,13 @@ class ProgressDisplay {
 
   void erase_update() const { fmt::print(stderr, "{}", is_terminal_ ? "\r\033[K" : ""); }
 
-  [[nodiscard]] std::string describe_progress(const ImportProgress& progress) const {
+  [[nodiscard]] std::string describe_progress(const tree_import::ImportProgress& progress) const {
     const double seconds =
         std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time_).count();
     return fmt::format(
         "{} copied ({}), {} unchanged, {} failed in {:.1f} s; {:.0f} files/s",
-        progress.copied_count, format_size_bytes(progress.copied_bytes), progress.unchanged_count,
-        progress.failure_count, seconds,
+        progress.copied_count, config::format_size_bytes(progress.copied_bytes),
+        progress.unchanged_count, progress.failure_count, seconds,
         static_cast<double>(progress.copied_count + progress.unchanged_count) / seconds);
   }
 
@@ -68,15 +68,16 @@ class ProgressDisplay {
 
 // The cluster may have more shards than its file describes.
 Result<proto::ClusterMap> fetch_cluster_map(const ImportArguments& arguments) {
-  ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(arguments.config_path));
-  ASSIGN_OR_RETURN(
-      const std::unique_ptr<AdminConnection> connection,
-      AdminConnection::create(std::move(config.cluster_map), arguments.options.credential_path));
+  ASSIGN_OR_RETURN(config::ClusterConfig config,
+                   config::load_cluster_config(arguments.config_path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<admin::AdminConnection> connection,
+                   admin::AdminConnection::create(std::move(config.cluster_map),
+                                                  arguments.options.credential_path));
   return connection->get_cluster_map();
 }
 
 Result<void> run_import(ImportArguments& arguments) {
-  ImportOptions& options = arguments.options;
+  tree_import::ImportOptions& options = arguments.options;
   ASSIGN_OR_RETURN(options.cluster_map, fetch_cluster_map(arguments));
   if (spdlog::get_level() == spdlog::level::info) {
     spdlog::set_level(spdlog::level::warn);  // Each session would log its start.
@@ -86,12 +87,12 @@ Result<void> run_import(ImportArguments& arguments) {
     display.erase_update();
     fmt::print(stderr, "epochfs: skipping {:?}: {}\n", source_path, error.message);
   };
-  options.on_progress = [&display](const ImportProgress& progress) {
+  options.on_progress = [&display](const tree_import::ImportProgress& progress) {
     display.show_update(progress);
     return !is_interrupted;
   };
   install_signal_handlers();
-  const Result<ImportProgress> progress = import_tree(options);
+  const Result<tree_import::ImportProgress> progress = tree_import::import_tree(options);
   display.erase_update();
   RETURN_IF_ERROR(progress);
   fmt::print("{}\n", display.describe_progress(*progress));
@@ -114,7 +115,7 @@ void add_import_command(CLI::App& parent) {
       "Example: epochfs import /srv/projects /projects --config cluster.toml --credential "
       "admin.pem");
   const auto arguments = std::make_shared<ImportArguments>();
-  ImportOptions& options = arguments->options;
+  tree_import::ImportOptions& options = arguments->options;
   command.add_option("SOURCE", options.source_path, "A local directory")->required();
   command
       .add_option("DESTINATION", options.destination_path,
@@ -128,4 +129,4 @@ void add_import_command(CLI::App& parent) {
   set_command_action(command, [arguments] { return run_import(*arguments); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -7,7 +7,7 @@
 #include "cli/command.h"
 #include "config/cluster_config.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 namespace fs = std::filesystem;
@@ -17,25 +17,26 @@ struct InitOptions {
   fs::path directory;
 };
 
-std::vector<NodeBundle> list_bundles(const proto::ClusterMap& map) {
-  std::vector<NodeBundle> bundles;
+std::vector<admin::NodeBundle> list_bundles(const proto::ClusterMap& map) {
+  std::vector<admin::NodeBundle> bundles;
   bundles.reserve(map.server_addresses_size());
   for (int id = 0; id < map.server_addresses_size(); ++id) {
-    bundles.push_back(make_server_bundle(id, map.server_addresses(id), /*is_added=*/false));
+    bundles.push_back(admin::make_server_bundle(id, map.server_addresses(id), /*is_added=*/false));
   }
   for (const proto::Site& site : map.sites()) {
     for (int id = 0; id < site.edge_addresses_size(); ++id) {
       bundles.push_back(
-          make_edge_bundle(site.name(), id, site.edge_addresses(id), /*is_added=*/false));
+          admin::make_edge_bundle(site.name(), id, site.edge_addresses(id), /*is_added=*/false));
     }
   }
   return bundles;
 }
 
 Result<void> initialize_cluster(const InitOptions& options) {
-  ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.config_path));
-  RETURN_IF_ERROR(
-      write_node_bundles(options.directory, options.config_path, list_bundles(config.cluster_map)));
+  ASSIGN_OR_RETURN(const config::ClusterConfig config,
+                   config::load_cluster_config(options.config_path));
+  RETURN_IF_ERROR(admin::write_node_bundles(options.directory, options.config_path,
+                                            list_bundles(config.cluster_map)));
   fmt::print("{} is a client credential that may act as root.\n",
              (options.directory / "admin.pem").string());
   return {};
@@ -56,4 +57,4 @@ void add_init_command(CLI::App& parent) {
   set_command_action(command, [options] { return initialize_cluster(*options); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

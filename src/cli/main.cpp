@@ -7,7 +7,7 @@
 #include "cli/command.h"
 #include "monitor/log_format.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 constexpr int kUsageErrorStatus = 2;
@@ -15,7 +15,8 @@ constexpr int kUsageErrorStatus = 2;
 void configure_logging(CLI::App& app) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("epochfs"));
   const auto set_format = [](const std::string& name) {
-    spdlog::set_formatter(make_log_formatter(name == "json" ? LogFormat::kJson : LogFormat::kText));
+    spdlog::set_formatter(monitor::make_log_formatter(name == "json" ? monitor::LogFormat::kJson
+                                                                     : monitor::LogFormat::kText));
   };
   set_format("text");
   app.add_option_function<std::string>("--log-format", set_format, "Form of each line of the log")
@@ -74,11 +75,11 @@ int run_program(int argument_count, char** arguments) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::cli
 
 int main(int argument_count, char** arguments) {
   try {
-    return epochfs::run_program(argument_count, arguments);
+    return epochfs::cli::run_program(argument_count, arguments);
   } catch (const std::exception& error) {
     fmt::print(stderr, "epochfs: {}\n", error.what());
     return EXIT_FAILURE;

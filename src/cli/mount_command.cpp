@@ -6,14 +6,14 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "fuse/mount_daemon.h"
+#include "mount/mount_daemon.h"
 #include "system/background_process.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 struct MountArguments {
-  MountDaemonOptions daemon;
+  mount::MountDaemonOptions daemon;
   std::vector<std::string> option_lists;
   bool is_foreground = false;
 };
@@ -25,8 +25,8 @@ std::string get_host_name() {
 }
 
 Result<void> run_mount(MountArguments arguments) {
-  MountDaemonOptions& options = arguments.daemon;
-  ASSIGN_OR_RETURN(options.mount, parse_mount_options(arguments.option_lists));
+  mount::MountDaemonOptions& options = arguments.daemon;
+  ASSIGN_OR_RETURN(options.mount, mount::parse_mount_options(arguments.option_lists));
   if (options.client.client_name.empty()) {
     options.client.client_name = get_host_name();
   }
@@ -35,23 +35,23 @@ Result<void> run_mount(MountArguments arguments) {
            .empty()) {  // It is read again after the daemon's chdir.
     options.network.link_conditions_path = absolute(options.network.link_conditions_path);
   }
-  const auto run_daemon = [&](ReadinessCallback on_ready) {
+  const auto run_daemon = [&](system::ReadinessCallback on_ready) {
     options.on_mounted = std::move(on_ready);
-    return run_mount_daemon(options);
+    return mount::run_mount_daemon(options);
   };
   if (arguments.is_foreground) {
     return run_daemon([](const std::filesystem::path&) { sd_notify(0, "READY=1"); });
   }
-  return run_in_background_process(run_daemon);
+  return system::run_in_background_process(run_daemon);
 }
 
 }  // namespace
 
 void add_mount_command(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand("mount", "Mount the file system");
-  command->footer(kMountOptionsHelp);
+  command->footer(mount::kMountOptionsHelp);
   const auto arguments = std::make_shared<MountArguments>();
-  MountDaemonOptions& options = arguments->daemon;
+  mount::MountDaemonOptions& options = arguments->daemon;
   command->add_option("mountpoint", options.mount_path, "An existing directory")
       ->type_name("DIR")
       ->required();
@@ -89,4 +89,4 @@ void add_mount_command(CLI::App& parent) {
   set_command_action(*command, [arguments] { return run_mount(*arguments); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

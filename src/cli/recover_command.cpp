@@ -1,20 +1,20 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "fuse/control_socket.h"
-#include "fuse/status_text.h"
+#include "mount/control_socket.h"
+#include "mount/status_text.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 Result<void> recover_mount(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(path));
-  ASSIGN_OR_RETURN(const nlohmann::json report, send_control_request(mount, "recover"));
+  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(path));
+  ASSIGN_OR_RETURN(const nlohmann::json report, mount::send_control_request(mount, "recover"));
   if (const nlohmann::json& discarded = report.at("discarded"); discarded.is_null()) {
     fmt::print("No epoch was discarded.\n");
   } else {
     fmt::print("{}The mount is writable again. Files that were open must be reopened.\n",
-               format_discarded_epochs(discarded));
+               mount::format_discarded_epochs(discarded));
   }
   return {};
 }
@@ -29,4 +29,4 @@ void add_recover_command(CLI::App& parent) {
   set_command_action(*command, [path] { return recover_mount(*path); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -15,7 +15,7 @@
 #include "server/shard_metrics.h"
 #include "storage/disk_budget.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
@@ -26,15 +26,16 @@ struct ServerOptions {
   uint64_t cache_bytes = 1280 * kMiB;
 };
 
-void hand_over_leaderships(ServerHost& host) {
+void hand_over_leaderships(server::ServerHost& host) {
   const auto deadline = std::chrono::steady_clock::now() + kHandoverTimeout;
-  host.visit_replicas([](ShardId, ShardNode& node) { node.begin_shutdown(); });
+  host.visit_replicas([](ShardId, server::ShardNode& node) { node.begin_shutdown(); });
   for (bool is_transferring = true;
        is_transferring && std::chrono::steady_clock::now() < deadline;) {
     std::this_thread::sleep_for(kHandoverPollInterval);
     is_transferring = false;
-    host.visit_replicas(
-        [&](ShardId, ShardNode& node) { is_transferring |= node.is_transferring_leadership(); });
+    host.visit_replicas([&](ShardId, server::ShardNode& node) {
+      is_transferring |= node.is_transferring_leadership();
+    });
   }
 }
 
@@ -46,7 +47,7 @@ size_t get_mean_replica_count(const proto::ClusterMap& map) {
   return (total_count + server_count - 1) / server_count;
 }
 
-NodeIdentity make_identity(const ClusterConfig& config, ServerId server_id) {
+config::NodeIdentity make_identity(const config::ClusterConfig& config, ServerId server_id) {
   const proto::ClusterMap& map = config.cluster_map;
   return {.cluster_name = config.name,
           .node_name = fmt::format("server {}", server_id),
@@ -56,7 +57,8 @@ NodeIdentity make_identity(const ClusterConfig& config, ServerId server_id) {
 }
 
 Result<void> run_server(const ServerOptions& options) {
-  ASSIGN_OR_RETURN(const ClusterConfig config, load_cluster_config(options.daemon.config_path));
+  ASSIGN_OR_RETURN(const config::ClusterConfig config,
+                   config::load_cluster_config(options.daemon.config_path));
   const proto::ClusterMap& map = config.cluster_map;
   const ServerId server_id = options.daemon.id;
   const bool is_founder = std::cmp_less(server_id, map.server_addresses_size());
@@ -71,28 +73,30 @@ Result<void> run_server(const ServerOptions& options) {
                    start_daemon(options.daemon, is_founder ? map.server_addresses(server_id) : "",
                                 proto::ROLE_SERVER, make_identity(config, server_id)));
   ASSIGN_OR_RETURN(const std::optional<proto::ClusterMap> stored_map,
-                   load_stored_cluster_map(options.daemon.data_directory));
+                   config::load_stored_cluster_map(options.daemon.data_directory));
 
   const size_t replica_count = get_mean_replica_count(map);
-  const uint64_t capacity_bytes = make_disk_budget(daemon.disk_bytes, replica_count).capacity_bytes;
+  const uint64_t capacity_bytes =
+      storage::make_disk_budget(daemon.disk_bytes, replica_count).capacity_bytes;
   spdlog::info("hosting {} replicas with a capacity of {}",
                count_hosted_replicas(stored_map.value_or(map), server_id),
-               format_size_bytes(capacity_bytes));
+               config::format_size_bytes(capacity_bytes));
   DiskServerPlatform platform(daemon, {.data_directory = options.daemon.data_directory,
                                        .cache_bytes = options.cache_bytes,
                                        .min_replica_count = replica_count});
-  ServerHost host(platform, {.cluster_map = stored_map.value_or(map),
-                             .file_map = map,
-                             .server_id = server_id,
-                             .server_capacity_bytes = capacity_bytes,
-                             .get_disk_headroom_bytes = [&disk = *daemon.disk_monitor] {
-                               return disk.get_headroom_bytes();
-                             }});
+  server::ServerHost host(platform, {.cluster_map = stored_map.value_or(map),
+                                     .file_map = map,
+                                     .server_id = server_id,
+                                     .server_capacity_bytes = capacity_bytes,
+                                     .get_disk_headroom_bytes = [&disk = *daemon.disk_monitor] {
+                                       return disk.get_headroom_bytes();
+                                     }});
   const absl::Cleanup stop_threads = [&platform] { platform.stop_threads(); };
   RETURN_IF_ERROR(host.start_nodes());
   const MetricSource metrics([&](MetricList& list) {
-    host.visit_replicas(
-        [&](ShardId shard_id, ShardNode& node) { add_shard_metrics(node, shard_id, list); });
+    host.visit_replicas([&](ShardId shard_id, server::ShardNode& node) {
+      server::add_shard_metrics(node, shard_id, list);
+    });
   });
   wait_for_termination_signal(daemon);
   hand_over_leaderships(host);
@@ -111,4 +115,4 @@ void add_server_command(CLI::App& parent) {
   set_command_action(command, [options] { return run_server(*options); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -6,9 +6,9 @@
 
 #include "cli/command.h"
 #include "config/quantity.h"
-#include "fuse/control_socket.h"
+#include "mount/control_socket.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -83,7 +83,7 @@ std::string format_cell(const Column& column, std::optional<double> value) {
     return "-";
   }
   if (column.is_size) {
-    return format_size_bytes(static_cast<uint64_t>(*value));
+    return config::format_size_bytes(static_cast<uint64_t>(*value));
   }
   return fmt::format("{:.{}f}", *value, column.kind == ColumnKind::kHitPercentage ? 1 : 0);
 }
@@ -107,8 +107,8 @@ void print_json_row(const Interval& interval) {
   fmt::print("{}\n", row.dump());
 }
 
-Result<Sample> take_sample(const MountEntry& mount) {
-  ASSIGN_OR_RETURN(nlohmann::json metrics, send_control_request(mount, "metrics"));
+Result<Sample> take_sample(const system::MountEntry& mount) {
+  ASSIGN_OR_RETURN(nlohmann::json metrics, mount::send_control_request(mount, "metrics"));
   return Sample{Clock::now(), std::move(metrics)};
 }
 
@@ -116,7 +116,7 @@ Result<void> print_statistics(const StatsArguments& arguments) {
   if (arguments.interval <= Duration::zero()) {
     return make_error(std::errc::invalid_argument, "--interval must be positive");
   }
-  ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(arguments.path));
+  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(arguments.path));
   ASSIGN_OR_RETURN(Sample start, take_sample(mount));
   for (uint64_t index = 0; arguments.row_count == 0 || index < arguments.row_count; ++index) {
     std::this_thread::sleep_until(start.time + arguments.interval);
@@ -148,4 +148,4 @@ void add_stats_command(CLI::App& parent) {
   set_command_action(command, [arguments] { return print_statistics(*arguments); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

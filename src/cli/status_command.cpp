@@ -3,10 +3,10 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "fuse/control_socket.h"
-#include "fuse/status_text.h"
+#include "mount/control_socket.h"
+#include "mount/status_text.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 struct StatusArguments {
@@ -15,14 +15,14 @@ struct StatusArguments {
 };
 
 Result<void> print_status(const StatusArguments& arguments) {
-  ASSIGN_OR_RETURN(const MountEntry mount, find_epochfs_mount(arguments.path));
-  ASSIGN_OR_RETURN(const std::vector<MountEntry> table, read_mount_table());
-  ASSIGN_OR_RETURN(const std::filesystem::path path, resolve_path(table, arguments.path));
+  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(arguments.path));
+  ASSIGN_OR_RETURN(const std::vector<system::MountEntry> table, system::read_mount_table());
+  ASSIGN_OR_RETURN(const std::filesystem::path path, system::resolve_path(table, arguments.path));
   const std::filesystem::path relative_path = path.lexically_relative(mount.mount_path);
-  ASSIGN_OR_RETURN(
-      const nlohmann::json status,
-      send_control_request(mount, "status", {{"path", absl::CEscape(relative_path.string())}}));
-  fmt::print("{}", arguments.is_json ? status.dump() + '\n' : format_status(status));
+  ASSIGN_OR_RETURN(const nlohmann::json status,
+                   mount::send_control_request(mount, "status",
+                                               {{"path", absl::CEscape(relative_path.string())}}));
+  fmt::print("{}", arguments.is_json ? status.dump() + '\n' : mount::format_status(status));
   return {};
 }
 
@@ -40,4 +40,4 @@ void add_status_command(CLI::App& parent) {
   set_command_action(*command, [arguments] { return print_status(*arguments); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

@@ -6,9 +6,9 @@
 
 #include "cli/command.h"
 #include "config/quantity.h"
-#include "fuse/warmup.h"
+#include "mount/warmup.h"
 
-namespace epochfs {
+namespace epochfs::cli {
 namespace {
 
 // Rewrites one line on a terminal, and otherwise prints a line less often.
@@ -20,7 +20,7 @@ class ProgressPrinter {
     }
   }
 
-  void print_progress(const WarmupProgress& progress) {
+  void print_progress(const mount::WarmupProgress& progress) {
     using namespace std::chrono_literals;
     const auto now = std::chrono::steady_clock::now();
     if (now - last_time_ < (is_terminal_ ? 100ms : 2000ms)) {
@@ -30,9 +30,9 @@ class ProgressPrinter {
     const std::string text =
         progress.loaded_bytes == 0
             ? fmt::format("Listed {} paths with {}", progress.path_count,
-                          format_size_bytes(progress.total_bytes))
-            : fmt::format("Loaded {} of {} ({}%)", format_size_bytes(progress.loaded_bytes),
-                          format_size_bytes(progress.total_bytes),
+                          config::format_size_bytes(progress.total_bytes))
+            : fmt::format("Loaded {} of {} ({}%)", config::format_size_bytes(progress.loaded_bytes),
+                          config::format_size_bytes(progress.total_bytes),
                           100 * progress.loaded_bytes / progress.total_bytes);
     fmt::print(stderr, "{}{}{}", is_terminal_ ? "\r" : "", text, is_terminal_ ? "\033[K" : "\n");
   }
@@ -42,18 +42,18 @@ class ProgressPrinter {
   std::chrono::steady_clock::time_point last_time_ = std::chrono::steady_clock::now();
 };
 
-Result<WarmupProgress> warm_up_with_progress(const WarmupOptions& options) {
+Result<mount::WarmupProgress> warm_up_with_progress(const mount::WarmupOptions& options) {
   ProgressPrinter printer;
-  return warm_up_tree(options,
-                      [&](const WarmupProgress& progress) { printer.print_progress(progress); });
+  return mount::warm_up_tree(
+      options, [&](const mount::WarmupProgress& progress) { printer.print_progress(progress); });
 }
 
-Result<void> run_warmup(const WarmupOptions& options) {
+Result<void> run_warmup(const mount::WarmupOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
-  ASSIGN_OR_RETURN(const WarmupProgress result, warm_up_with_progress(options));
+  ASSIGN_OR_RETURN(const mount::WarmupProgress result, warm_up_with_progress(options));
   const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
   fmt::print("Cached {} paths and {} of data in {:.1f} s\n", result.path_count,
-             format_size_bytes(result.loaded_bytes), duration.count());
+             config::format_size_bytes(result.loaded_bytes), duration.count());
   if (result.first_error) {
     return make_error(result.first_error->code, "skipped {} paths; the first: {}",
                       result.skipped_path_count, result.first_error->message);
@@ -66,7 +66,7 @@ Result<void> run_warmup(const WarmupOptions& options) {
 void add_warmup_command(CLI::App& parent) {
   CLI::App* command = parent.add_subcommand(
       "warmup", "Load the metadata and data of a subtree into a mount's cache");
-  const auto options = std::make_shared<WarmupOptions>();
+  const auto options = std::make_shared<mount::WarmupOptions>();
   command->add_option("path", options->path, "A directory or file in the mount")
       ->type_name("PATH")
       ->required();
@@ -74,4 +74,4 @@ void add_warmup_command(CLI::App& parent) {
   set_command_action(*command, [options] { return run_warmup(*options); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::cli

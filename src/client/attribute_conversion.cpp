@@ -7,7 +7,7 @@
 #include "model/file_allocation.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
@@ -73,4 +73,4 @@ struct stat make_stat(const InodeView& inode) {
   return attributes;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -7,7 +7,7 @@
 
 #include "client/operation.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Returns the S_IFMT bits of `type`.
 [[nodiscard]] mode_t get_type_bits(proto::FileType type);
@@ -20,4 +20,4 @@ namespace epochfs {
 
 [[nodiscard]] struct stat make_stat(const InodeView& inode);
 
-}  // namespace epochfs
+}  // namespace epochfs::client

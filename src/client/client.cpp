@@ -9,7 +9,7 @@
 #include "client/link/cluster_status_query.h"
 #include "client/session_life_cycle.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Counts the references to objects, and passes each call to the current session.
@@ -127,4 +127,4 @@ Result<std::unique_ptr<Client>> make_client(Runtime& runtime, ClientOptions opti
                                          std::move(disk_cache));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

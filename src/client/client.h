@@ -17,7 +17,7 @@
 #include "model/key.h"
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 struct ClientOptions {
   std::vector<std::string> server_addresses;  // One reachable server is enough.
@@ -133,4 +133,4 @@ struct ClientCallbacks {
 [[nodiscard]] Result<std::unique_ptr<Client>> make_client(Runtime& runtime, ClientOptions options,
                                                           ClientCallbacks callbacks);
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -10,7 +10,7 @@
 #include "model/space.h"
 #include "proto/session.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Mutations that were accepted locally and will never be visible.
 struct DiscardedEpochs {
@@ -72,4 +72,4 @@ struct ClientStatus {
   std::optional<proto::SessionState> previous_session;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 HomeShardMover::HomeShardMover(Session& session, uint32_t shard_count, Handlers handlers)
     : session_(session),
@@ -38,4 +38,4 @@ void HomeShardMover::move_if_idle() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

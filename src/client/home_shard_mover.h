@@ -6,7 +6,7 @@
 #include "client/session.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Spreads existing sessions over the shards that a growing cluster adds. A session cannot change
 // its shard, so an idle one is closed, and the servers choose the home of its successor.
@@ -33,4 +33,4 @@ class HomeShardMover {
   Timer timer_;  // Pending once the session is selected to move.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

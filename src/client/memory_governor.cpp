@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // An eviction frees this fraction of the limit beyond the excess.
@@ -57,4 +57,4 @@ void MemoryGovernor::evict_objects(const std::function<bool(InodeId)>& is_needed
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

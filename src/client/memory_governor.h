@@ -7,7 +7,7 @@
 #include "client/epoch/epoch_pipeline.h"
 #include "client/lease/lease_acquirer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Keeps a session within its memory limit: it drops clean records, then pushes out the oldest
 // epochs, then blocks writers.
@@ -39,4 +39,4 @@ class MemoryGovernor {
   uint64_t next_eviction_bytes_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -16,7 +16,7 @@
 #include "model/space.h"
 #include "proto/model.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The error of a call that must wait. Such a call has changed nothing.
 inline constexpr std::errc kWouldBlock = std::errc::operation_would_block;
@@ -166,4 +166,4 @@ class Operation {
   virtual Result<void> flush_mutations() = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::client {
 
 Session::Session(const SessionEnvironment& environment, OpenedSession opened)
     : credential(std::move(opened.credential)),
@@ -81,4 +81,4 @@ void Session::add_status(ClientStatus& status) const {
   status.wan_received_bytes += link->get_received_bytes();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

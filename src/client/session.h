@@ -24,7 +24,7 @@
 #include "client/session_context.h"
 #include "model/credential_rights.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // What a session needs from the client, which outlives it.
 struct SessionEnvironment {
@@ -73,4 +73,4 @@ struct Session {
   const ReferenceTable& references;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -8,7 +8,7 @@
 #include "model/limits.h"
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Totals over all sessions of a client.
 struct ClientCounters {
@@ -38,4 +38,4 @@ struct SessionContext {
   [[nodiscard]] uint64_t get_backlog_limit_bytes() const { return options.memory_limit_bytes / 5; }
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

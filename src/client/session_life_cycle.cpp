@@ -14,7 +14,7 @@
 #include "client/epoch/discard_report.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr size_t kMaxLoggedPathCount = 100;
@@ -263,4 +263,4 @@ void SessionLifeCycle::finish_shutdown() {
   std::exchange(on_shut_down_, nullptr)(gate_.check_nothing_discarded());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -15,7 +15,7 @@
 #include "client/operation/operation_queue.h"
 #include "client/session.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Opens a session at once, and a new one whenever a session ends. Owns what outlives the sessions:
 // the waiting operations, and the record of what was lost. The methods that Client also has are
@@ -78,4 +78,4 @@ class SessionLifeCycle {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 #include "config/config_table.h"
 #include "config/quantity.h"
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 constexpr uint64_t kFormatVersion = 1;
@@ -98,6 +98,7 @@ Result<void> read_file_system_settings(const ConfigTable& table, proto::ClusterM
     return table.make_value_error("lease", "expected a duration from 1s to 1h");
   }
   map.set_lease_duration_ms(std::chrono::round<std::chrono::milliseconds>(lease).count());
+  map.set_format_version(kLatestFormatVersion);
 
   ASSIGN_OR_RETURN(const Duration rebuild_delay,
                    table.get_quantity("rebuild_delay", parse_duration, "10min"));
@@ -136,4 +137,4 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   return config;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::config

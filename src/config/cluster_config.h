@@ -6,7 +6,7 @@
 #include "base/result.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::config {
 
 // The content of the cluster file, which every server and edge reads. Its map founds the cluster.
 // docs/cluster.example.toml
@@ -20,4 +20,4 @@ struct ClusterConfig {
 // servers, shards and replicas.
 [[nodiscard]] Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
 
-}  // namespace epochfs
+}  // namespace epochfs::config

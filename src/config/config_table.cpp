@@ -8,7 +8,7 @@
 
 #include "base/whole_file.h"
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 std::string format_node(const toml::node& node) {
@@ -146,4 +146,4 @@ std::string quote_toml_string(std::string_view text) {
   return format_node(toml::value<std::string>(text));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::config

@@ -11,7 +11,7 @@
 
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::config {
 
 // A table of a TOML file. Every error names the file, the line, the key and its value. A getter
 // without a default fails if its key is absent.
@@ -63,4 +63,4 @@ class ConfigTable {
 // Returns `text` as a quoted TOML string.
 [[nodiscard]] std::string quote_toml_string(std::string_view text);
 
-}  // namespace epochfs
+}  // namespace epochfs::config

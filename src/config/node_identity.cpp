@@ -9,7 +9,7 @@
 #include "base/whole_file.h"
 #include "config/config_table.h"
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 namespace fs = std::filesystem;
@@ -78,4 +78,4 @@ Result<uint64_t> claim_data_directory(const fs::path& directory, const NodeIdent
   return table.get_integer("disk_bytes", 0, std::numeric_limits<int64_t>::max());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::config

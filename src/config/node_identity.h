@@ -6,7 +6,7 @@
 
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::config {
 
 // What a data directory belongs to.
 struct NodeIdentity {
@@ -21,4 +21,4 @@ struct NodeIdentity {
 [[nodiscard]] Result<uint64_t> claim_data_directory(const std::filesystem::path& directory,
                                                     const NodeIdentity& identity);
 
-}  // namespace epochfs
+}  // namespace epochfs::config

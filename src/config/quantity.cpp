@@ -10,7 +10,7 @@
 #include <span>
 #include <vector>
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 struct Unit {
@@ -122,4 +122,4 @@ std::string format_size_bytes(uint64_t size_bytes) {
   return fmt::format("{} B", size_bytes);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::config

@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::config {
 
 // Each parser takes a non-negative decimal number, such as 4 or 1.5, followed by a unit. Zero needs
 // no unit. The error message quotes `text` and lists the valid units.
@@ -25,4 +25,4 @@ namespace epochfs {
 // Rounds for display, as in "1.5 GiB".
 [[nodiscard]] std::string format_size_bytes(uint64_t size_bytes);
 
-}  // namespace epochfs
+}  // namespace epochfs::config

@@ -9,7 +9,7 @@
 #include "base/whole_file.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 constexpr std::string_view kFileName = "cluster-map";
@@ -53,4 +53,4 @@ Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
   return map;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::config

@@ -7,7 +7,7 @@
 #include "proto/cluster.pb.h"
 
 // The newest cluster map that a server has seen, in a file of its data directory.
-namespace epochfs {
+namespace epochfs::config {
 
 [[nodiscard]] Result<void> store_cluster_map(const std::filesystem::path& data_directory,
                                              const proto::ClusterMap& map);
@@ -16,4 +16,4 @@ namespace epochfs {
 [[nodiscard]] Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
     const std::filesystem::path& data_directory);
 
-}  // namespace epochfs
+}  // namespace epochfs::config

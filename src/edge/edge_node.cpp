@@ -14,13 +14,12 @@
 #include "edge/epoch_store.h"
 #include "model/limits.h"
 
-namespace epochfs {
-namespace edge {
+namespace epochfs::edge {
 namespace {
 
 class EdgeService final : public EdgeNode {
  public:
-  EdgeService(Runtime& runtime, AppendLog& log, EdgeNodeOptions options)
+  EdgeService(Runtime& runtime, storage::AppendLog& log, EdgeNodeOptions options)
       : runtime_(runtime), store_(log, std::move(options)) {
     runtime.set_accept_handler(lifetime_.guard_callback(
         [this](std::unique_ptr<Connection> connection) { add_peer(std::move(connection)); }));
@@ -252,11 +251,10 @@ class EdgeService final : public EdgeNode {
 };
 
 }  // namespace
-}  // namespace edge
 
-std::unique_ptr<EdgeNode> make_edge_node(Runtime& runtime, AppendLog& log,
+std::unique_ptr<EdgeNode> make_edge_node(Runtime& runtime, storage::AppendLog& log,
                                          EdgeNodeOptions options) {
-  return std::make_unique<edge::EdgeService>(runtime, log, std::move(options));
+  return std::make_unique<EdgeService>(runtime, log, std::move(options));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::edge

@@ -8,7 +8,7 @@
 #include "runtime/runtime.h"
 #include "storage/append_log.h"
 
-namespace epochfs {
+namespace epochfs::edge {
 
 struct EdgeNodeOptions {
   // Limit on the stored epochs of all sessions. The log on disk takes up to about twice this, plus
@@ -36,7 +36,7 @@ class EdgeNode {
 };
 
 // Replays `log`. Must be called from a task of `runtime`. Both must outlive the result.
-[[nodiscard]] std::unique_ptr<EdgeNode> make_edge_node(Runtime& runtime, AppendLog& log,
+[[nodiscard]] std::unique_ptr<EdgeNode> make_edge_node(Runtime& runtime, storage::AppendLog& log,
                                                        EdgeNodeOptions options);
 
-}  // namespace epochfs
+}  // namespace epochfs::edge

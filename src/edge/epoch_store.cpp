@@ -32,7 +32,7 @@ Sequence SessionLog::get_durable_sequence() const {
   return std::clamp(synced_sequence, committed_sequence, get_end_sequence());
 }
 
-EpochStore::EpochStore(AppendLog& log, EdgeNodeOptions options)
+EpochStore::EpochStore(storage::AppendLog& log, EdgeNodeOptions options)
     : append_log_(log), options_(std::move(options)) {
   append_log_.replay_records(
       [this](Position position, std::string_view bytes) { replay_record(position, bytes); });

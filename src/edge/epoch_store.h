@@ -26,7 +26,7 @@ struct SessionLogKey {
 struct SessionLog {
   struct StoredEpoch {
     Sequence last_sequence = 0;
-    AppendLog::Position position = 0;
+    storage::AppendLog::Position position = 0;
   };
 
   // Returns the sequence up to which every epoch is in the log or committed.
@@ -41,7 +41,7 @@ struct SessionLog {
   bool is_discarded = false;
   std::map<Sequence, StoredEpoch> epochs;  // By first sequence.
   // The latest record without an epoch.
-  std::optional<AppendLog::Position> state_position;
+  std::optional<storage::AppendLog::Position> state_position;
 
   // Lost in a restart.
   Sequence synced_sequence = 0;
@@ -59,7 +59,7 @@ struct SessionLog {
 class EpochStore {
  public:
   // Replays `log`, which must outlive this object.
-  EpochStore(AppendLog& log, EdgeNodeOptions options);
+  EpochStore(storage::AppendLog& log, EdgeNodeOptions options);
 
   // A result stays valid until the next sync completes, or while it has connections.
   [[nodiscard]] SessionLog* find_log(SessionLogKey key);
@@ -82,7 +82,7 @@ class EpochStore {
                                                           Sequence after_sequence) const;
 
  private:
-  using Position = AppendLog::Position;
+  using Position = storage::AppendLog::Position;
 
   struct LiveRecord {
     SessionLog* log = nullptr;
@@ -105,7 +105,7 @@ class EpochStore {
   void start_compaction_if_needed();
   void relocate_oldest_records();
 
-  AppendLog& append_log_;
+  storage::AppendLog& append_log_;
   const EdgeNodeOptions options_;
   std::map<SessionLogKey, SessionLog> logs_;
   std::map<Position, LiveRecord> live_records_;

@@ -4,7 +4,7 @@
 
 #include "client/attribute_conversion.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 namespace {
 
 constexpr uint64_t kChunkBytes = kMiB;
@@ -15,7 +15,7 @@ std::string get_source_path(const TargetDirectory& parent, const std::string& na
   return std::filesystem::path(parent.source_path) / name;
 }
 
-EntryImporter::EntryImporter(BlockingClient& client, ImportState& state, size_t worker_index)
+EntryImporter::EntryImporter(admin::BlockingClient& client, ImportState& state, size_t worker_index)
     : writer_(client), state_(state), worker_index_(worker_index), buffer_(kChunkBytes, '\0') {}
 
 Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, const std::string& name,
@@ -34,7 +34,7 @@ Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, cons
   } else {
     target->inode_id = existing->inode_id;
     target->has_final_times =
-        existing->modification_time_ns == get_time_ns(target->modification_time);
+        existing->modification_time_ns == client::get_time_ns(target->modification_time);
     RETURN_IF_ERROR(writer_.replace_access(existing->inode_id, existing->access, source.access));
   }
   state_.count_entry(target->is_new);
@@ -160,4 +160,4 @@ Result<void> EntryImporter::create_link(const ImportState::PendingLink& link) {
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

@@ -7,14 +7,14 @@
 #include "import/import_state.h"
 #include "import/target_writer.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 // Imports single directory entries through one session. An entry that cannot be imported is
 // reported to the ImportState. A returned error concerns the target, and ends the import.
 class EntryImporter {
  public:
   // The references must outlive this object.
-  EntryImporter(BlockingClient& client, ImportState& state, size_t worker_index);
+  EntryImporter(admin::BlockingClient& client, ImportState& state, size_t worker_index);
 
   // Gives directory `name`, or `parent_id` itself if `name` is empty, the owner and permissions of
   // `source`, and creates it if necessary. Returns it as a group without entries.
@@ -51,4 +51,4 @@ class EntryImporter {
 
 [[nodiscard]] std::string get_source_path(const TargetDirectory& parent, const std::string& name);
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 bool ImportState::claim_file(const PendingLink& link, size_t worker_index) {
   const std::scoped_lock lock(mutex_);
@@ -51,4 +51,4 @@ void ImportState::report_unsupported_attribute(const std::string& source_path,
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

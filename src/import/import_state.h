@@ -12,7 +12,7 @@
 
 #include "import/work_queue.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 struct ImportProgress {
   uint64_t copied_count = 0;  // Of directory entries of any type.
@@ -77,4 +77,4 @@ class ImportState {
   std::set<std::string> unsupported_attribute_names_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

@@ -7,7 +7,7 @@
 
 #include "model/key.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 namespace {
 
 // The copy of such a file takes longer than the transfer of its directory to another session.
@@ -166,4 +166,4 @@ void ImportWorker::share_postponed_entries() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

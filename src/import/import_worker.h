@@ -5,7 +5,7 @@
 
 #include "import/entry_importer.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 // Walks parts of the source depth first, for one session. Errors are as in EntryImporter.
 class ImportWorker {
@@ -42,4 +42,4 @@ class ImportWorker {
   std::deque<PostponedGroup> postponed_groups_;  // From the shallowest. None is empty.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

@@ -18,7 +18,7 @@
 #include "model/attribute_namespace.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 namespace {
 
 // An O_PATH descriptor has no f*xattr calls, but its link in /proc leads to the object itself.
@@ -65,8 +65,8 @@ Result<void> read_extended_attributes(const AttributeReader& reader, SourceObjec
     if (size_bytes < 0) {
       return make_system_error(fmt::format("cannot read extended attribute {:?}", name));
     }
-    RETURN_IF_ERROR(change_extended_attribute({name, std::string_view(buffer.data(), size_bytes)},
-                                              object.access));
+    RETURN_IF_ERROR(client::change_extended_attribute(
+        {name, std::string_view(buffer.data(), size_bytes)}, object.access));
   }
   return {};
 }
@@ -138,7 +138,7 @@ Result<SourceObject> open_source_object(int directory_descriptor, const SourceEn
                       "its type changed during the import");
   }
   proto::Access& access = object.access;
-  access.set_type(get_file_type(attributes.st_mode));
+  access.set_type(client::get_file_type(attributes.st_mode));
   access.set_mode(attributes.st_mode & kModeMask);
   access.set_user_id(attributes.st_uid);
   access.set_group_id(attributes.st_gid);
@@ -200,4 +200,4 @@ Result<void> SourceReader::find_next_extent() {
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

@@ -14,7 +14,7 @@
 // Reads the tree that is imported. Every access is relative to an open directory and follows no
 // symbolic link, so a user who changes the source cannot redirect it. Errors name no path.
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 struct SourceEntry {
   std::string name;
@@ -60,4 +60,4 @@ class SourceReader {
   uint64_t extent_end_offset_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

@@ -5,7 +5,7 @@
 #include "model/key.h"
 #include "model/posix_acl.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 namespace {
 
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
@@ -14,7 +14,7 @@ bool are_equal(const proto::Access& left, const proto::Access& right) {
   return left.SerializeAsString() == right.SerializeAsString();
 }
 
-TargetObject copy_view(const InodeView& view) {
+TargetObject copy_view(const client::InodeView& view) {
   TargetObject object{view.inode_id, *view.access, view.get_link_count(), view.get_size_bytes(),
                       view.status->modification_time_ns()};
   object.access.clear_parent_ids();
@@ -22,7 +22,7 @@ TargetObject copy_view(const InodeView& view) {
 }
 
 proto::Access get_unprivileged_access(proto::Access access) {
-  remove_privileges(access, kSetIdBits);
+  client::remove_privileges(access, kSetIdBits);
   return access;
 }
 
@@ -33,16 +33,17 @@ bool is_privileged_file(const proto::Access& access) {
 }
 
 // Returns the change that gives attribute `name` the value that it has in `access`, or removes it.
-ExtendedAttributeChange make_attribute_change(const proto::Access& access, std::string_view name) {
+client::ExtendedAttributeChange make_attribute_change(const proto::Access& access,
+                                                      std::string_view name) {
   const proto::ExtendedAttribute* attribute = find_extended_attribute(access, name);
   return {name, attribute == nullptr ? std::nullopt
                                      : std::optional<std::string_view>(attribute->value())};
 }
 
 // Returns no change unless `access` has attribute `name`.
-std::optional<ExtendedAttributeChange> copy_attribute(const proto::Access& access,
-                                                      std::string_view name) {
-  const ExtendedAttributeChange change = make_attribute_change(access, name);
+std::optional<client::ExtendedAttributeChange> copy_attribute(const proto::Access& access,
+                                                              std::string_view name) {
+  const client::ExtendedAttributeChange change = make_attribute_change(access, name);
   return change.value ? std::optional(change) : std::nullopt;
 }
 
@@ -50,17 +51,18 @@ std::optional<ExtendedAttributeChange> copy_attribute(const proto::Access& acces
 
 bool is_finished_copy(const TargetObject& target, const SourceObject& source) {
   const struct stat& attributes = source.attributes;
-  return target.modification_time_ns == get_time_ns(attributes.st_mtim) &&
+  return target.modification_time_ns == client::get_time_ns(attributes.st_mtim) &&
          (!S_ISREG(attributes.st_mode) || std::cmp_equal(target.size_bytes, attributes.st_size)) &&
          target.link_count <= attributes.st_nlink && are_equal(target.access, source.access);
 }
 
 Result<std::optional<TargetObject>> TargetWriter::find_entry(InodeId parent_id,
                                                              std::string_view name) {
-  Result<TargetObject> object = client_.run_attempt([&](Operation& operation) {
+  Result<TargetObject> object = client_.run_attempt([&](client::Operation& operation) {
     // A lookup in a large directory fetches one entry, and a listing also the following ones.
     return operation
-        .list_entries(parent_id, get_entry_position(name), [](const EntryView&) { return false; })
+        .list_entries(parent_id, get_entry_position(name),
+                      [](const client::EntryView&) { return false; })
         .and_then([&] { return operation.look_up_entry(parent_id, name); })
         .map(copy_view);
   });
@@ -71,13 +73,14 @@ Result<std::optional<TargetObject>> TargetWriter::find_entry(InodeId parent_id,
 }
 
 Result<TargetObject> TargetWriter::get_object(InodeId inode_id) {
-  return client_.run_attempt(
-      [&](Operation& operation) { return operation.get_attributes(inode_id).map(copy_view); });
+  return client_.run_attempt([&](client::Operation& operation) {
+    return operation.get_attributes(inode_id).map(copy_view);
+  });
 }
 
 Result<void> TargetWriter::remove_entry(InodeId parent_id, std::string_view name,
                                         const TargetObject& object) {
-  return client_.run_attempt([&](Operation& operation) {
+  return client_.run_attempt([&](client::Operation& operation) {
     return object.access.type() == proto::FILE_TYPE_DIRECTORY
                ? operation.remove_directory(parent_id, name)
                : operation.unlink_file(parent_id, name);
@@ -85,8 +88,8 @@ Result<void> TargetWriter::remove_entry(InodeId parent_id, std::string_view name
 }
 
 Result<void> TargetWriter::link_object(InodeId inode_id, InodeId parent_id, std::string_view name) {
-  return client_.run_attempt([&](Operation& operation) {
-    return operation.link_object(inode_id, parent_id, name).map([](const InodeView&) {});
+  return client_.run_attempt([&](client::Operation& operation) {
+    return operation.link_object(inode_id, parent_id, name).map([](const client::InodeView&) {});
   });
 }
 
@@ -96,20 +99,20 @@ Result<InodeId> TargetWriter::create_object(InodeId parent_id, std::string_view 
   if (is_privileged_file(access)) {
     return create_object(parent_id, name, get_unprivileged_access(access), is_parent_set_group_id);
   }
-  CreateOptions options{.type = access.type(),
-                        .mode = 0,
-                        .user_id = access.user_id(),
-                        .group_id = access.group_id(),
-                        .symlink_target = access.symlink_target(),
-                        .device_number = access.device_number()};
+  client::CreateOptions options{.type = access.type(),
+                                .mode = 0,
+                                .user_id = access.user_id(),
+                                .group_id = access.group_id(),
+                                .symlink_target = access.symlink_target(),
+                                .device_number = access.device_number()};
   // Such a parent imposes its group, which must get no permission meanwhile.
   if (!is_parent_set_group_id) {
     options.mode = access.mode();
     options.extended_attributes = {access.extended_attributes().begin(),
                                    access.extended_attributes().end()};
   }
-  ASSIGN_OR_RETURN(const InodeId inode_id, client_.run_attempt([&](Operation& operation) {
-    return operation.create_object(parent_id, name, options).map([](const InodeView& view) {
+  ASSIGN_OR_RETURN(const InodeId inode_id, client_.run_attempt([&](client::Operation& operation) {
+    return operation.create_object(parent_id, name, options).map([](const client::InodeView& view) {
       return view.inode_id;
     });
   }));
@@ -120,15 +123,15 @@ Result<InodeId> TargetWriter::create_object(InodeId parent_id, std::string_view 
 }
 
 Result<void> TargetWriter::write_data(InodeId inode_id, uint64_t offset, std::string_view data) {
-  return client_.run_attempt([&](Operation& operation) {
+  return client_.run_attempt([&](client::Operation& operation) {
     return operation.write_data(inode_id, offset, data, {}).map([](uint64_t /*offset*/) {});
   });
 }
 
 Result<void> TargetWriter::finish_object(InodeId inode_id, const SourceObject& source) {
   const struct stat& attributes = source.attributes;
-  AttributeChanges changes{.access_time_ns = get_time_ns(attributes.st_atim),
-                           .modification_time_ns = get_time_ns(attributes.st_mtim)};
+  client::AttributeChanges changes{.access_time_ns = client::get_time_ns(attributes.st_atim),
+                                   .modification_time_ns = client::get_time_ns(attributes.st_mtim)};
   if (S_ISREG(attributes.st_mode)) {
     changes.size_bytes = attributes.st_size;  // The file may end with a hole.
   }
@@ -145,7 +148,8 @@ Result<void> TargetWriter::replace_access(InodeId inode_id, const proto::Access&
   if (are_equal(current, access)) {
     return {};
   }
-  AttributeChanges closing{.mode = 0, .user_id = access.user_id(), .group_id = access.group_id()};
+  client::AttributeChanges closing{
+      .mode = 0, .user_id = access.user_id(), .group_id = access.group_id()};
   if (find_extended_attribute(current, kAccessAclName) != nullptr) {
     closing.extended_attribute = {kAccessAclName, std::nullopt};
   }
@@ -164,14 +168,15 @@ Result<void> TargetWriter::replace_access(InodeId inode_id, const proto::Access&
 
 Result<void> TargetWriter::set_times(InodeId inode_id, const timespec& access_time,
                                      const timespec& modification_time) {
-  return set_attributes(inode_id, {.access_time_ns = get_time_ns(access_time),
-                                   .modification_time_ns = get_time_ns(modification_time)});
+  return set_attributes(inode_id, {.access_time_ns = client::get_time_ns(access_time),
+                                   .modification_time_ns = client::get_time_ns(modification_time)});
 }
 
-Result<void> TargetWriter::set_attributes(InodeId inode_id, const AttributeChanges& changes) {
-  return client_.run_attempt([&](Operation& operation) {
-    return operation.set_attributes(inode_id, changes).map([](const InodeView&) {});
+Result<void> TargetWriter::set_attributes(InodeId inode_id,
+                                          const client::AttributeChanges& changes) {
+  return client_.run_attempt([&](client::Operation& operation) {
+    return operation.set_attributes(inode_id, changes).map([](const client::InodeView&) {});
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

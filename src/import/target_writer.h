@@ -6,7 +6,7 @@
 #include "admin/blocking_client.h"
 #include "import/source_object.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 // A copy of what an InodeView shows.
 struct TargetObject {
@@ -25,7 +25,7 @@ struct TargetObject {
 // source does not grant.
 class TargetWriter {
  public:
-  explicit TargetWriter(BlockingClient& client) : client_(client) {}
+  explicit TargetWriter(admin::BlockingClient& client) : client_(client) {}
 
   // Fastest for names in the order of their positions.
   Result<std::optional<TargetObject>> find_entry(InodeId parent_id, std::string_view name);
@@ -48,9 +48,9 @@ class TargetWriter {
                          const timespec& modification_time);
 
  private:
-  Result<void> set_attributes(InodeId inode_id, const AttributeChanges& changes);
+  Result<void> set_attributes(InodeId inode_id, const client::AttributeChanges& changes);
 
-  BlockingClient& client_;
+  admin::BlockingClient& client_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

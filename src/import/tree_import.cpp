@@ -10,7 +10,7 @@
 #include "model/cluster_map.h"
 #include "net/network_node.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 namespace {
 
 namespace fs = std::filesystem;
@@ -23,7 +23,7 @@ constexpr uint64_t kSessionMemoryBytes = 128 * kMiB;
 constexpr uint64_t kMaxShareEntryCount = 1024;
 
 struct ImportSession {
-  std::unique_ptr<BlockingClient> client;
+  std::unique_ptr<admin::BlockingClient> client;
   std::unique_ptr<EntryImporter> importer;
 };
 
@@ -69,7 +69,7 @@ Result<InodeId> prepare_destination(TargetWriter writer, const fs::path& path,
 
 class TreeImport {
  public:
-  TreeImport(const ImportOptions& options, NetworkNode& network)
+  TreeImport(const ImportOptions& options, net::NetworkNode& network)
       : options_(options),
         network_(network),
         sessions_(get_session_count(options)),
@@ -84,15 +84,15 @@ class TreeImport {
       ImportSession& session = sessions_[index];
       // No later mutation cancels an earlier one, so there is nothing to fold. A prefetched
       // tree would mostly belong to other sessions.
-      ASSIGN_OR_RETURN(
-          session.client,
-          BlockingClient::create(network_.create_runtime(index),
-                                 {.server_addresses = {addresses.begin(), addresses.end()},
-                                  .client_name = fmt::format("import-{}", index),
-                                  .home_shard_id = index % count_open_shards(options_.cluster_map),
-                                  .memory_limit_bytes = kSessionMemoryBytes,
-                                  .prefetches_trees = false,
-                                  .fold_duration = Duration::zero()}));
+      ASSIGN_OR_RETURN(session.client,
+                       admin::BlockingClient::create(
+                           network_.create_runtime(index),
+                           {.server_addresses = {addresses.begin(), addresses.end()},
+                            .client_name = fmt::format("import-{}", index),
+                            .home_shard_id = index % count_open_shards(options_.cluster_map),
+                            .memory_limit_bytes = kSessionMemoryBytes,
+                            .prefetches_trees = false,
+                            .fold_duration = Duration::zero()}));
       session.importer = std::make_unique<EntryImporter>(*session.client, state_, index);
     }
     for (const ImportSession& session : sessions_) {
@@ -166,7 +166,7 @@ class TreeImport {
   }
 
   const ImportOptions& options_;
-  NetworkNode& network_;
+  net::NetworkNode& network_;
   std::vector<ImportSession> sessions_;
   ImportState state_;
   std::chrono::steady_clock::time_point next_progress_time_ =
@@ -179,8 +179,8 @@ class TreeImport {
 
 Result<ImportProgress> import_tree(const ImportOptions& options) {
   ASSIGN_OR_RETURN(SourceObject source, open_source_root(options.source_path));
-  ASSIGN_OR_RETURN(const std::unique_ptr<NetworkNode> network,
-                   NetworkNode::create({.credential_path = options.credential_path}));
+  ASSIGN_OR_RETURN(const std::unique_ptr<net::NetworkNode> network,
+                   net::NetworkNode::create({.credential_path = options.credential_path}));
   if (!network->get_credential().may_act_as_root()) {
     return make_error(std::errc::operation_not_permitted,
                       "credential {:?} was not issued with --root, so it cannot keep the owners",
@@ -195,4 +195,4 @@ Result<ImportProgress> import_tree(const ImportOptions& options) {
   return tree_import.get_progress();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

@@ -7,7 +7,7 @@
 #include "import/import_state.h"
 #include "proto/cluster.pb.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 struct ImportOptions {
   std::filesystem::path source_path;
@@ -28,4 +28,4 @@ struct ImportOptions {
 // source lacks. Fails with EINTR if `on_progress` stopped it.
 [[nodiscard]] Result<ImportProgress> import_tree(const ImportOptions& options);
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

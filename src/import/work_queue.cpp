@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 void WorkQueue::add_group(EntryGroup group) {
   const std::scoped_lock lock(mutex_);
@@ -44,4 +44,4 @@ void WorkQueue::stop() {
   condition_.notify_all();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

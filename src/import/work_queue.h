@@ -12,7 +12,7 @@
 #include "import/source_object.h"
 #include "model/identifiers.h"
 
-namespace epochfs {
+namespace epochfs::tree_import {
 
 // A directory whose entries are being imported, possibly by several workers.
 struct TargetDirectory {
@@ -63,4 +63,4 @@ class WorkQueue {
   std::atomic<bool> is_stopped_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::tree_import

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 
-namespace epochfs {
+namespace epochfs::lease {
 
 void LeaseIntervalTable::raise_lease(SessionId session_id, const KeyRange& range, LeaseMode mode) {
   CHECK(!has_conflict(session_id, range, mode), "session_id={} inode_id={}", session_id,
@@ -106,4 +106,4 @@ bool LeaseIntervalTable::has_other_member(const SlotSet& slots, SessionId sessio
   return slots.find_member([&](size_t slot) { return slot_owners_[slot] != session_id; });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::lease

@@ -13,7 +13,7 @@
 #include "model/lease_mode.h"
 #include "model/range_map.h"
 
-namespace epochfs {
+namespace epochfs::lease {
 
 // No session has this id, so the lease of every session can conflict with it.
 inline constexpr SessionId kNoSessionId = 0;
@@ -68,4 +68,4 @@ class LeaseIntervalTable {
   RangeMap<LeaseMode> no_leases_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::lease

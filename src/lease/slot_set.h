@@ -6,7 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace epochfs {
+namespace epochfs::lease {
 
 // A set of small integers. 1,000 members take 128 bytes, so a copy or a comparison is cheap.
 class SlotSet {
@@ -48,4 +48,4 @@ class SlotSet {
   absl::InlinedVector<uint64_t, 2> words_;  // The last word is not zero.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::lease

@@ -12,7 +12,7 @@
 #include "config/config_table.h"
 #include "local_cluster/local_cluster.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 namespace {
 
 // Below the ephemeral range, so that no outgoing connection occupies the port of a stopped node.
@@ -50,7 +50,7 @@ Result<std::vector<std::string>> allocate_addresses(uint32_t count) {
 std::string format_array(std::span<const std::string> strings) {
   std::vector<std::string> quoted_strings;
   for (const std::string& text : strings) {
-    quoted_strings.push_back(quote_toml_string(text));
+    quoted_strings.push_back(config::quote_toml_string(text));
   }
   return fmt::format("[{}]", fmt::join(quoted_strings, ", "));
 }
@@ -62,8 +62,8 @@ std::string format_config(const LocalClusterOptions& options,
       "format_version = 1\nname = \"local-{:08x}\"\nservers = {}\nlease = {}\ncapacity = {}\n"
       "rebuild_delay = {}\nroot_uid = {}\nroot_gid = {}\n",
       std::random_device()(), format_array(addresses.first(options.server_count)),
-      quote_toml_string(options.lease), quote_toml_string(options.capacity),
-      quote_toml_string(options.rebuild_delay), geteuid(), getegid());
+      config::quote_toml_string(options.lease), config::quote_toml_string(options.capacity),
+      config::quote_toml_string(options.rebuild_delay), geteuid(), getegid());
   if (options.shard_count != 0) {
     text += fmt::format("shard_count = {}\n", options.shard_count);
   }
@@ -86,7 +86,8 @@ std::string format_settings(const LocalClusterOptions& options,
       "spare_servers = {}\nspare_edges = {}\n"
       "# The nodes share one disk, so each gets a part of it.\ndisk_limit = \"{}MiB\"\n",
       options.mount_count, format_array(options.mount_options),
-      quote_toml_string(options.round_trip_time), quote_toml_string(options.bandwidth),
+      config::quote_toml_string(options.round_trip_time),
+      config::quote_toml_string(options.bandwidth),
       format_array(spare_addresses.first(options.spare_server_count)),
       format_array(spare_addresses.last(options.spare_edge_count)),
       free_bytes / (options.server_count + options.spare_server_count) / kMiB);
@@ -105,4 +106,4 @@ Result<void> write_cluster_files(const ClusterLayout& layout, const LocalCluster
                                       std::filesystem::space(layout.directory).available));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -12,7 +12,7 @@
 #include "local_cluster/node_shutdown.h"
 #include "net/node_credentials.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -29,9 +29,9 @@ Result<FileDescriptor> lock_directory(const fs::path& directory) {
   return descriptor;
 }
 
-std::vector<NodeCredentialFile> list_credential_files(const LocalCluster& cluster) {
-  std::vector<NodeCredentialFile> files = {{std::string(kAdminName), proto::ROLE_CLIENT,
-                                            cluster.layout.get_credential_path(kAdminName)}};
+std::vector<net::NodeCredentialFile> list_credential_files(const LocalCluster& cluster) {
+  std::vector<net::NodeCredentialFile> files = {{std::string(kAdminName), proto::ROLE_CLIENT,
+                                                 cluster.layout.get_credential_path(kAdminName)}};
   for (const LocalNode& node : cluster.nodes) {
     files.push_back({node.name, node.role, cluster.layout.get_credential_path(node.name)});
   }
@@ -40,10 +40,10 @@ std::vector<NodeCredentialFile> list_credential_files(const LocalCluster& cluste
 
 Result<LocalCluster> start_existing_cluster(const ClusterLayout& layout) {
   ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(layout));
-  RETURN_IF_ERROR(
-      issue_missing_credentials(layout.get_authority_directory(), list_credential_files(cluster)));
+  RETURN_IF_ERROR(net::issue_missing_credentials(layout.get_authority_directory(),
+                                                 list_credential_files(cluster)));
   fs::create_directories(layout.get_links_path().parent_path());
-  RETURN_IF_ERROR(LinkConditions::create(layout.get_links_path(), cluster.topology));
+  RETURN_IF_ERROR(net::LinkConditions::create(layout.get_links_path(), cluster.topology));
   RETURN_IF_ERROR(start_missing_nodes(cluster));
   return cluster;
 }
@@ -91,4 +91,4 @@ Result<void> stop_local_cluster(const ClusterLayout& layout, Duration flush_time
   return stop_nodes(cluster, flush_timeout);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "local_cluster/local_cluster.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 
 // Both functions wait for any other call on the same directory to finish.
 
@@ -18,4 +18,4 @@ namespace epochfs {
 // Heals the network, gives the mounts up to `flush_timeout` to flush, and stops every node.
 [[nodiscard]] Result<void> stop_local_cluster(const ClusterLayout& layout, Duration flush_timeout);
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -10,7 +10,7 @@
 #include "config/quantity.h"
 #include "config/stored_cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -28,17 +28,19 @@ struct Settings {
 };
 
 Result<Settings> load_settings(const fs::path& path) {
-  ASSIGN_OR_RETURN(const ConfigTable table, ConfigTable::load(path));
+  ASSIGN_OR_RETURN(const config::ConfigTable table, config::ConfigTable::load(path));
   RETURN_IF_ERROR(table.check_format_version(kFormatVersion));
   RETURN_IF_ERROR(table.check_keys({"format_version", "mounts", "mount_options", "rtt", "bandwidth",
                                     "disk_limit", "spare_servers", "spare_edges"}));
   Settings settings;
   ASSIGN_OR_RETURN(settings.mount_count, table.get_integer("mounts", 0, kMaxLocalMountCount));
   ASSIGN_OR_RETURN(settings.mount_options, table.get_strings("mount_options"));
-  ASSIGN_OR_RETURN(settings.round_trip_times, table.get_quantity("rtt", parse_duration_list));
+  ASSIGN_OR_RETURN(settings.round_trip_times,
+                   table.get_quantity("rtt", config::parse_duration_list));
   ASSIGN_OR_RETURN(settings.bandwidth_bits_per_second,
-                   table.get_quantity("bandwidth", parse_bits_per_second));
-  ASSIGN_OR_RETURN(settings.disk_limit_bytes, table.get_quantity("disk_limit", parse_size_bytes));
+                   table.get_quantity("bandwidth", config::parse_bits_per_second));
+  ASSIGN_OR_RETURN(settings.disk_limit_bytes,
+                   table.get_quantity("disk_limit", config::parse_size_bytes));
   ASSIGN_OR_RETURN(settings.spare_server_addresses, table.get_strings("spare_servers"));
   ASSIGN_OR_RETURN(settings.spare_edge_addresses, table.get_strings("spare_edges"));
   return settings;
@@ -117,7 +119,7 @@ void add_servers_and_edges(LocalCluster& cluster, const Settings& settings) {
 void adopt_newest_stored_map(LocalCluster& cluster) {
   const proto::ClusterMap file_map = cluster.cluster_map;
   for (const LocalNode& node : cluster.nodes) {
-    const auto map = load_stored_cluster_map(node.data_directory).value_or(std::nullopt);
+    const auto map = config::load_stored_cluster_map(node.data_directory).value_or(std::nullopt);
     if (map && map->version() > cluster.cluster_map.version()) {
       cluster.cluster_map = apply_cluster_file(*map, file_map);
     }
@@ -161,7 +163,8 @@ Result<LocalCluster> load_local_cluster(const ClusterLayout& layout) {
                       layout.directory.string(), layout.get_settings_path().filename().string());
   }
   ASSIGN_OR_RETURN(const Settings settings, load_settings(layout.get_settings_path()));
-  ASSIGN_OR_RETURN(ClusterConfig config, load_cluster_config(layout.get_config_path()));
+  ASSIGN_OR_RETURN(config::ClusterConfig config,
+                   config::load_cluster_config(layout.get_config_path()));
   LocalCluster cluster{.layout = layout, .cluster_map = std::move(config.cluster_map)};
   add_servers_and_edges(cluster, settings);
   adopt_newest_stored_map(cluster);
@@ -169,4 +172,4 @@ Result<LocalCluster> load_local_cluster(const ClusterLayout& layout) {
   return cluster;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -10,7 +10,7 @@
 #include "net/link_conditions.h"
 #include "proto/cluster.pb.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 
 // The parameters of a new cluster. Quantities are in the syntax of config/quantity.h.
 struct LocalClusterOptions {
@@ -66,7 +66,7 @@ struct LocalNode {
 struct LocalCluster {
   ClusterLayout layout;
   proto::ClusterMap cluster_map;  // The newest that a server had stored at the time of loading.
-  LinkTopology topology;
+  net::LinkTopology topology;
   std::vector<LocalNode> nodes;  // Servers, then edges, then mounts.
 };
 
@@ -79,4 +79,4 @@ struct LocalCluster {
 
 [[nodiscard]] Result<LocalCluster> load_local_cluster(const ClusterLayout& layout);
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -17,7 +17,7 @@
 #include "local_cluster/replica_monitor.h"
 #include "system/mount_point.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -60,7 +60,7 @@ bool is_running(const LocalNode& node) {
   }
   if (!node.mount_point.empty()) {
     // A thread of the daemon may be waiting for its own mount.
-    std::ignore = detach_mount(node.mount_point);
+    std::ignore = system::detach_mount(node.mount_point);
   }
   return !process->wait_for_exit(kStartTimeout);
 }
@@ -68,7 +68,7 @@ bool is_running(const LocalNode& node) {
 Result<StartingNode> spawn_node(const LocalNode& node) {
   fs::create_directories(node.log_path.parent_path());
   if (!node.mount_point.empty()) {
-    RETURN_IF_ERROR(detach_mount(node.mount_point));
+    RETURN_IF_ERROR(system::detach_mount(node.mount_point));
     fs::create_directories(node.mount_point);
   }
   const uint64_t log_offset = fs::exists(node.log_path) ? fs::file_size(node.log_path) : 0;
@@ -214,4 +214,4 @@ Result<void> start_missing_nodes(const LocalCluster& cluster) {
       [](const LocalNode& node) { return node.role == proto::ROLE_CLIENT; });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

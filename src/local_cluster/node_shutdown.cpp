@@ -10,7 +10,7 @@
 #include "local_cluster/process.h"
 #include "system/mount_point.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -55,7 +55,7 @@ Result<void> finish_node(const StoppingNode& stopping, Clock::time_point deadlin
     process->send_signal(SIGKILL);
   }
   if (is_mount) {
-    RETURN_IF_ERROR(detach_mount(node->mount_point));
+    RETURN_IF_ERROR(system::detach_mount(node->mount_point));
   }
   if (process && !process->wait_for_exit(kExitTimeout)) {
     return make_error(std::errc::timed_out, "{} (PID {}) did not exit after SIGKILL", node->name,
@@ -80,7 +80,8 @@ Result<void> terminate_nodes(std::span<const StoppingNode> nodes, Duration timeo
 }  // namespace
 
 Result<void> stop_nodes(const LocalCluster& cluster, Duration flush_timeout) {
-  if (const Result<LinkConditions> links = LinkConditions::open(cluster.layout.get_links_path())) {
+  if (const Result<net::LinkConditions> links =
+          net::LinkConditions::open(cluster.layout.get_links_path())) {
     links->clear_partitions();
   }
   std::vector<StoppingNode> daemons;
@@ -99,4 +100,4 @@ Result<void> stop_nodes(const LocalCluster& cluster, Duration flush_timeout) {
   return mount_result;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -15,7 +15,7 @@
 
 #include "base/whole_file.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 namespace {
 
 namespace fs = std::filesystem;
@@ -158,4 +158,4 @@ std::optional<std::string> Process::get_failure() const {
              : fmt::format("was terminated by signal {}", exit_info.si_status);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

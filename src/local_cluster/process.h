@@ -11,7 +11,7 @@
 #include "base/result.h"
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 
 // A handle that keeps referring to one process after its PID is reused.
 class Process {
@@ -48,4 +48,4 @@ class Process {
   FileDescriptor descriptor_;  // A pidfd.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -5,7 +5,7 @@
 
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
@@ -13,20 +13,20 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 }  // namespace
 
 Result<std::unique_ptr<ReplicaMonitor>> ReplicaMonitor::create(const LocalCluster& cluster) {
-  ASSIGN_OR_RETURN(
-      std::unique_ptr<NetworkNode> network,
-      NetworkNode::create({.credential_path = cluster.layout.get_credential_path(kAdminName)}));
+  ASSIGN_OR_RETURN(std::unique_ptr<net::NetworkNode> network,
+                   net::NetworkNode::create(
+                       {.credential_path = cluster.layout.get_credential_path(kAdminName)}));
   return std::make_unique<ReplicaMonitor>(std::move(network), cluster.cluster_map);
 }
 
-ReplicaMonitor::ReplicaMonitor(std::unique_ptr<NetworkNode> network,
+ReplicaMonitor::ReplicaMonitor(std::unique_ptr<net::NetworkNode> network,
                                const proto::ClusterMap& cluster_map)
     : network_(std::move(network)),
       runtime_(network_->create_runtime(0)),
       cluster_map_(cluster_map),
       timer_(runtime_) {
   runtime_.run_serialized([&] {
-    link_.emplace(runtime_, make_link_options(cluster_map, kRootShardId));
+    link_.emplace(runtime_, client::make_link_options(cluster_map, kRootShardId));
     request_status();
   });
 }
@@ -53,13 +53,14 @@ bool ReplicaMonitor::is_server_healthy(ServerId server_id) const {
 void ReplicaMonitor::request_status() {
   proto::Message request;
   request.mutable_cluster_map_request();
-  link_->send_request(request, Channel::kControl,
+  link_->send_request(request, client::Channel::kControl,
                       [this](const proto::Message& reply) { cluster_map_ = reply.cluster_map(); });
   request.mutable_cluster_status_request();
-  link_->send_request(std::move(request), Channel::kControl, [this](const proto::Message& reply) {
-    status_ = reply.cluster_status_reply();
-    timer_.start_once(kPollInterval, [this] { request_status(); });
-  });
+  link_->send_request(std::move(request), client::Channel::kControl,
+                      [this](const proto::Message& reply) {
+                        status_ = reply.cluster_status_reply();
+                        timer_.start_once(kPollInterval, [this] { request_status(); });
+                      });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -8,14 +8,14 @@
 #include "net/network_node.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::local_cluster {
 
 // Polls the status of the shards, bypassing the emulated links.
 class ReplicaMonitor {
  public:
   [[nodiscard]] static Result<std::unique_ptr<ReplicaMonitor>> create(const LocalCluster& cluster);
 
-  ReplicaMonitor(std::unique_ptr<NetworkNode> network, const proto::ClusterMap& cluster_map);
+  ReplicaMonitor(std::unique_ptr<net::NetworkNode> network, const proto::ClusterMap& cluster_map);
   ~ReplicaMonitor() { network_->stop(); }
 
   // Whether, in the latest status, each shard on the server has a leader that reports the server's
@@ -25,12 +25,12 @@ class ReplicaMonitor {
  private:
   void request_status();
 
-  std::unique_ptr<NetworkNode> network_;
-  ThreadedRuntime& runtime_;
+  std::unique_ptr<net::NetworkNode> network_;
+  net::ThreadedRuntime& runtime_;
   proto::ClusterMap cluster_map_;
-  std::optional<ShardLink> link_;
+  std::optional<client::ShardLink> link_;
   Timer timer_;
   proto::ClusterStatusReply status_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::local_cluster

@@ -17,6 +17,14 @@ inline constexpr uint32_t kMaxServerCount = 256;
 inline constexpr uint32_t kMaxShardCount = 1024;
 inline constexpr uint32_t kMaxEdgesPerSite = 9;
 inline constexpr size_t kMaxClusterNameLength = 63;
+// The newest version of the stored formats that this program reads and writes.
+inline constexpr uint32_t kLatestFormatVersion = 2;
+
+// Whether every server of the cluster reads the records and log entries of `format_version`.
+[[nodiscard]] inline bool has_format_version(const proto::ClusterMap& map,
+                                             uint32_t format_version) {
+  return std::max(map.format_version(), 1U) >= format_version;
+}
 
 // The names of clusters and sites consist of ASCII letters, digits, '-', '_' and '.'.
 [[nodiscard]] bool is_valid_cluster_name(std::string_view name);

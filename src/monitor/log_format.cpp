@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-namespace epochfs {
+namespace epochfs::monitor {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -94,4 +94,4 @@ std::unique_ptr<spdlog::formatter> make_log_formatter(LogFormat format) {
   return std::make_unique<LogFormatter>(format);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::monitor

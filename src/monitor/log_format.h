@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <memory>
 
-namespace epochfs {
+namespace epochfs::monitor {
 
 // A log message states its values as `key=value`, and quotes those that may hold any bytes, such as
 // file names, with `{:?}`. In both formats a record is one line, whatever its message holds.
@@ -16,4 +16,4 @@ enum class LogFormat : uint8_t {
 
 [[nodiscard]] std::unique_ptr<spdlog::formatter> make_log_formatter(LogFormat format);
 
-}  // namespace epochfs
+}  // namespace epochfs::monitor

@@ -4,7 +4,7 @@
 
 #include <map>
 
-namespace epochfs {
+namespace epochfs::monitor {
 
 std::string format_metrics(const std::vector<Metric>& metrics) {
   std::vector<prometheus::MetricFamily> families;
@@ -26,4 +26,4 @@ std::string format_metrics(const std::vector<Metric>& metrics) {
   return prometheus::TextSerializer().Serialize(families);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::monitor

@@ -10,11 +10,12 @@
 #include "net/io_threads.h"
 #include "net/tcp.h"
 
-namespace epochfs {
+namespace epochfs::monitor {
 namespace {
 
 namespace beast = boost::beast;
 namespace http = beast::http;
+namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr std::chrono::seconds kRequestTimeout{10};
@@ -71,8 +72,8 @@ class HttpMetricsServer final : public MetricsServer {
 
   // Returns the bound address.
   Result<std::string> start_listening(const std::string& address) {
-    ASSIGN_OR_RETURN(acceptor_, open_acceptor(thread_, address));
-    std::string bound_address = format_endpoint(acceptor_.local_endpoint());
+    ASSIGN_OR_RETURN(acceptor_, net::open_acceptor(thread_, address));
+    std::string bound_address = net::format_endpoint(acceptor_.local_endpoint());
     asio::post(thread_, [this] { accept_next_socket(); });
     return bound_address;
   }
@@ -92,7 +93,7 @@ class HttpMetricsServer final : public MetricsServer {
     });
   }
 
-  IoThreads thread_{"metrics", 1};
+  net::IoThreads thread_{"metrics", 1};
   tcp::acceptor acceptor_{thread_};
   asio::steady_timer retry_timer_{thread_};
   // Each open connection holds a copy.
@@ -130,4 +131,4 @@ Result<std::unique_ptr<MetricsServer>> start_metrics_server(const MetricsServerO
   return server;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::monitor

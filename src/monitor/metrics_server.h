@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::monitor {
 
 inline constexpr uint16_t kServerMetricsPort = 9740;
 inline constexpr uint16_t kEdgeMetricsPort = 9741;
@@ -33,4 +33,4 @@ class MetricsServer {
 [[nodiscard]] Result<std::unique_ptr<MetricsServer>> start_metrics_server(
     const MetricsServerOptions& options);
 
-}  // namespace epochfs
+}  // namespace epochfs::monitor

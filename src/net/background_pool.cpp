@@ -2,7 +2,7 @@
 
 #include "base/thread_name.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr size_t kMaxThreadCount = 32;
@@ -47,4 +47,4 @@ void BackgroundPool::run_jobs() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

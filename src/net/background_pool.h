@@ -10,7 +10,7 @@
 
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // Runs jobs that may block. Starts a thread whenever none is idle, up to a limit. Thread-safe.
 class BackgroundPool {
@@ -35,4 +35,4 @@ class BackgroundPool {
   bool is_joining_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -12,7 +12,7 @@
 #include "base/result.h"
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 namespace asio = boost::asio;
 
@@ -44,4 +44,4 @@ using StreamConnector =
     std::function<void(const asio::any_io_executor& strand, const std::string& address,
                        IoDeadline deadline, StreamHandler handler)>;
 
-}  // namespace epochfs
+}  // namespace epochfs::net

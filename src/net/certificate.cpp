@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "base/whole_file.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using BioPointer = OpenSslPointer<BIO, BIO_free>;
@@ -170,4 +170,4 @@ Result<void> write_pem_bundle(const PemBundle& bundle, const std::filesystem::pa
   return create_private_file(path, std::string_view(data, size_bytes));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -12,7 +12,7 @@
 #include "proto/cluster.pb.h"
 
 // X.509 certificates that carry a proto::Credential, and their PEM files.
-namespace epochfs {
+namespace epochfs::net {
 
 using CertificatePointer = OpenSslPointer<X509, X509_free>;
 
@@ -39,4 +39,4 @@ struct PemBundle {
 [[nodiscard]] Result<void> write_pem_bundle(const PemBundle& bundle,
                                             const std::filesystem::path& path);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -8,7 +8,7 @@
 #include "base/whole_file.h"
 #include "net/certificate.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr std::string_view kAuthorityFileName = "authority.pem";
@@ -130,4 +130,4 @@ Result<proto::Credential> read_credential(const std::filesystem::path& path) {
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "proto/cluster.pb.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 struct PemBundle;
 
@@ -45,4 +45,4 @@ class CertificateAuthority {
 // Returns the credential in a file that CertificateAuthority::issue_credential wrote.
 [[nodiscard]] Result<proto::Credential> read_credential(const std::filesystem::path& path);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 // Limit on the messages that a bulk channel has parsed and its runtime has not handled.
@@ -197,4 +197,4 @@ void Channel::handle_tick() {
   writer_->write_keepalive_if_idle();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

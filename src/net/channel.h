@@ -10,7 +10,7 @@
 #include "net/message_reader.h"
 #include "net/message_writer.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // The I/O side of a Connection: moves messages between a stream and an event loop, and detects a
 // silent peer. Its pending operations own it. Thread-safe unless stated otherwise.
@@ -72,4 +72,4 @@ class Channel : public std::enable_shared_from_this<Channel> {
   int silent_tick_count_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

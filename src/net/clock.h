@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // Returns CLOCK_BOOTTIME, which counts suspend and is the same in all processes of a machine.
 inline TimePoint get_boot_time() {
@@ -13,4 +13,4 @@ inline TimePoint get_boot_time() {
   return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 // Bounds how long tasks that post further tasks can occupy a thread other than the loop's.
@@ -145,4 +145,4 @@ void EventLoop::run_posted_tasks() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

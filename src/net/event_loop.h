@@ -12,7 +12,7 @@
 #include "net/io_threads.h"
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // The thread of a runtime, and the mutex that serializes its tasks with other threads. A method
 // that is not marked thread-safe requires that mutex, except after stop.
@@ -58,4 +58,4 @@ class EventLoop {
   IoThreads thread_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -10,7 +10,7 @@
 #include "base/check.h"
 #include "runtime/connection.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr uint8_t kCompressedFlag = 1;
@@ -167,4 +167,4 @@ void FrameDecoder::release_consumed_bytes() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -11,7 +11,7 @@
 #include "base/result.h"
 
 // The wire format inside TLS, which docs/formats.md specifies.
-namespace epochfs {
+namespace epochfs::net {
 
 inline constexpr uint16_t kProtocolVersion = 1;
 inline constexpr size_t kFrameHeaderBytes = 16;
@@ -53,4 +53,4 @@ class FrameDecoder {
   std::string decompressed_payload_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

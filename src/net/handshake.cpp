@@ -4,7 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr size_t kMaxHelloBytes = 4 * kKiB;
@@ -138,4 +138,4 @@ void refuse_stream(TlsStream& stream, std::string_view reason) {
   stream.close();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -7,7 +7,7 @@
 #include "net/tls_stream.h"
 #include "proto/transport.pb.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // A mutually authenticated stream on which both ends know the hello.
 struct EstablishedStream {
@@ -39,4 +39,4 @@ void start_accepting_handshake(const TlsContext& context, HandshakeRequest reque
 // Tells the peer `reason`, if the socket accepts it at once, and closes `stream`.
 void refuse_stream(TlsStream& stream, std::string_view reason);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -4,7 +4,7 @@
 
 #include "base/thread_name.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 IoThreads::IoThreads(const std::string& name, uint32_t thread_count)
     : asio::io_context(static_cast<int>(thread_count)) {
@@ -36,4 +36,4 @@ void IoThreads::join_threads() {
   threads_.clear();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -10,7 +10,7 @@
 
 #include "base/poll_guard.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 namespace asio = boost::asio;
 
@@ -40,4 +40,4 @@ class IoThreads : public asio::io_context {
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

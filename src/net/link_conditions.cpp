@@ -16,7 +16,7 @@
 #include "net/link_path.h"
 #include "proto/transport.pb.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using Member = proto::EmulatedNetwork::Member;
@@ -204,4 +204,4 @@ Result<LinkPath> LinkConditions::find_path(std::string_view name, std::string_vi
   return path;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

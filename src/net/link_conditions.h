@@ -10,7 +10,7 @@
 #include "base/result.h"
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // Names are unique among sites and nodes together.
 struct LinkTopology {
@@ -65,4 +65,4 @@ class LinkConditions {
   std::shared_ptr<Mapping> mapping_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -6,7 +6,7 @@
 #include "net/link_relay.h"
 #include "net/tcp.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 void run_after_delay(const asio::any_io_executor& executor, Duration delay, Task task) {
@@ -112,4 +112,4 @@ Result<StreamConnector> make_emulating_connector(LinkConditions conditions, std:
   };
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -6,7 +6,7 @@
 #include "net/byte_stream.h"
 #include "net/link_conditions.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // Returns a connector whose streams obey `conditions` as seen from `node_name`. `relay_context` has
 // one thread, which carries the streams that cross a WAN link.
@@ -14,4 +14,4 @@ namespace epochfs {
                                                                std::string node_name,
                                                                asio::io_context& relay_context);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr size_t kPacketBytes = 1500;
@@ -58,4 +58,4 @@ bool LinkPath::is_partitioned() const {
       members, [](const LinkMemberState* member) { return member->is_partitioned != 0; });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

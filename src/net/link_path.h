@@ -8,7 +8,7 @@
 
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // One direction of a site's WAN link, in memory that all processes share.
 struct LinkLane {
@@ -57,4 +57,4 @@ struct LinkPath {
   LinkRoute incoming;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -9,7 +9,7 @@
 #include "net/clock.h"
 #include "net/socket_stream.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 // A connection queues its next quantum this long before the link finishes its last one, so that a
@@ -172,4 +172,4 @@ Result<std::unique_ptr<ByteStream>> start_link_relay(std::unique_ptr<ByteStream>
   return make_socket_stream(std::move(local_socket));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

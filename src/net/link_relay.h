@@ -5,7 +5,7 @@
 #include "net/byte_stream.h"
 #include "net/link_path.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // Puts the WAN links of `path` in front of `remote_stream`. Returns one end of a socket pair, with
 // `local_executor`. A relay on the single thread of `relay_executor` copies between the other end
@@ -14,4 +14,4 @@ namespace epochfs {
     std::unique_ptr<ByteStream> remote_stream, const LinkPath& path,
     const asio::any_io_executor& relay_executor, const asio::any_io_executor& local_executor);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

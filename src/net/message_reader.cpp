@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
@@ -64,4 +64,4 @@ ReceivedBatch receive_message_batch(TlsStream& stream, FrameDecoder& decoder) {
   return batch;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -6,7 +6,7 @@
 #include "net/frame.h"
 #include "net/tls_stream.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 struct ReceivedBatch {
   std::vector<proto::Message> messages;
@@ -18,4 +18,4 @@ struct ReceivedBatch {
 // The receiving half of a connection: reads and parses a bounded amount without blocking.
 [[nodiscard]] ReceivedBatch receive_message_batch(TlsStream& stream, FrameDecoder& decoder);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -4,7 +4,7 @@
 
 #include "net/frame.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
@@ -118,4 +118,4 @@ void MessageWriter::schedule_write() {
   asio::post(executor_, [self = shared_from_this()] { self->write_queued_messages(); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

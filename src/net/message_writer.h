@@ -8,7 +8,7 @@
 
 #include "net/tls_stream.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // The sending half of a connection: a queue of messages that it encodes and writes. Thread-safe.
 //
@@ -65,4 +65,4 @@ class MessageWriter : public std::enable_shared_from_this<MessageWriter> {
   size_t written_bytes_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

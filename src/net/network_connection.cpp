@@ -1,6 +1,6 @@
 #include "net/network_connection.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 NetworkConnection::NetworkConnection(EventLoop& loop, std::string peer_address,
                                      proto::Credential peer_credential,
@@ -61,4 +61,4 @@ void NetworkConnection::handle_close(const Error& error) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -7,7 +7,7 @@
 #include "net/channel.h"
 #include "runtime/connection.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // The runtime's side of a connection. Its methods require the loop's mutex.
 class NetworkConnection final : public Connection {
@@ -41,4 +41,4 @@ class NetworkConnection final : public Connection {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

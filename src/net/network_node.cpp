@@ -11,7 +11,7 @@
 #include "net/service_runtime.h"
 #include "net/tcp.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr auto kAcceptTimeout = std::chrono::seconds(10);
@@ -139,4 +139,4 @@ Result<std::unique_ptr<NetworkNode>> NetworkNode::create(const NetworkNodeOption
   return node;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -9,7 +9,7 @@
 #include "net/threaded_runtime.h"
 #include "proto/cluster.pb.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 struct NetworkNodeOptions {
   std::filesystem::path credential_path;  // Written by CertificateAuthority::issue_credential.
@@ -52,4 +52,4 @@ class NetworkNode {
   [[nodiscard]] virtual std::string get_listen_address() const = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

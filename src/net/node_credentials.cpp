@@ -4,7 +4,7 @@
 
 #include "net/certificate_authority.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 Result<void> issue_missing_credentials(const std::filesystem::path& authority_directory,
                                        std::span<const NodeCredentialFile> files) {
@@ -31,4 +31,4 @@ Result<void> issue_missing_credentials(const std::filesystem::path& authority_di
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "proto/cluster.pb.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 struct NodeCredentialFile {
   std::string name;
@@ -20,4 +20,4 @@ struct NodeCredentialFile {
 [[nodiscard]] Result<void> issue_missing_credentials(
     const std::filesystem::path& authority_directory, std::span<const NodeCredentialFile> files);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 template <auto free_object>
 struct OpenSslDeleter {
@@ -25,4 +25,4 @@ using OpenSslPointer = std::unique_ptr<Object, OpenSslDeleter<free_object>>;
   return make_error(code, "{}: {}", context, reason != nullptr ? reason : "unknown OpenSSL error");
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

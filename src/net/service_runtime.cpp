@@ -6,7 +6,7 @@
 #include "net/clock.h"
 #include "net/network_connection.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 // Limit on the part of ConnectOptions::idle_timeout that connecting may take.
@@ -137,4 +137,4 @@ std::unique_ptr<Connection> ServiceRuntime::connect(const ConnectOptions& option
   return connection;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -8,7 +8,7 @@
 #include "net/threaded_runtime.h"
 #include "net/timer_queue.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // What the runtimes of one node share.
 struct NodeResources {
@@ -55,4 +55,4 @@ class ServiceRuntime final : public ThreadedRuntime {
   BackgroundPool background_pool_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -4,7 +4,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using Socket = asio::generic::stream_protocol::socket;
@@ -95,4 +95,4 @@ Result<std::unique_ptr<ByteStream>> make_socket_stream(Socket socket) {
   return std::make_unique<SocketStream>(std::move(socket), protocol);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

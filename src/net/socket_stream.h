@@ -5,7 +5,7 @@
 
 #include "net/byte_stream.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 [[nodiscard]] tl::unexpected<Error> make_socket_error(std::string_view context,
                                                       boost::system::error_code error);
@@ -14,4 +14,4 @@ namespace epochfs {
 [[nodiscard]] Result<std::unique_ptr<ByteStream>> make_socket_stream(
     asio::generic::stream_protocol::socket socket);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

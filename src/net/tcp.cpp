@@ -11,7 +11,7 @@
 
 #include "net/socket_stream.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using asio::ip::tcp;
@@ -152,4 +152,4 @@ void TcpListener::accept_next_socket() {
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -10,7 +10,7 @@
 #include "net/byte_stream.h"
 
 // Addresses have the form HOST:PORT, with an IPv6 HOST in brackets.
-namespace epochfs {
+namespace epochfs::net {
 
 struct HostAndPort {
   std::string host;
@@ -53,4 +53,4 @@ class TcpListener {
   std::string bound_address_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

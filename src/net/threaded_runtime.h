@@ -4,7 +4,7 @@
 
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // A Runtime on real threads, sockets and clocks. A mutex serializes its tasks and callbacks, which
 // may run on any thread.
@@ -29,4 +29,4 @@ class ThreadedRuntime : public Runtime {
   [[nodiscard]] virtual bool is_polling() = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

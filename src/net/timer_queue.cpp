@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "net/clock.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 TimerQueue::TimerQueue(EventLoop& loop)
     : loop_(loop),
@@ -78,4 +78,4 @@ void TimerQueue::run_expired_tasks() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

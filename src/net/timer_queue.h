@@ -8,7 +8,7 @@
 
 #include "net/event_loop.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // The timers of a runtime, on one CLOCK_BOOTTIME timerfd. Asio's timers do not count suspend. The
 // methods require the loop's mutex.
@@ -36,4 +36,4 @@ class TimerQueue {
   absl::flat_hash_map<Runtime::TimerId, TimePoint> deadlines_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

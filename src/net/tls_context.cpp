@@ -2,7 +2,7 @@
 
 #include "net/certificate.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr const char* kCipherSuites = "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256";
@@ -37,4 +37,4 @@ Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path
   return context;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -8,7 +8,7 @@
 #include "net/openssl_support.h"
 #include "proto/cluster.pb.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // A node's credential, configured for mutual TLS 1.3 with peers of the same authority.
 struct TlsContext {
@@ -18,4 +18,4 @@ struct TlsContext {
 
 [[nodiscard]] Result<TlsContext> load_tls_context(const std::filesystem::path& credential_path);
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "net/certificate.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr size_t kMaxIdleBufferBytes = 64 * kKiB;
@@ -187,4 +187,4 @@ void TlsStream::record_read_failure(int status) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

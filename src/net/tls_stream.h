@@ -9,7 +9,7 @@
 #include "net/byte_stream.h"
 #include "net/tls_context.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 struct TrafficCounters {
   std::atomic<uint64_t> sent_bytes = 0;
@@ -61,4 +61,4 @@ class TlsStream {
   std::optional<Error> read_error_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

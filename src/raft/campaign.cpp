@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::raft {
 
 Campaign::Campaign(RaftContext& context, proto::RaftVotePhase first_phase)
     : context_(context), campaign_id_(context.generate_random_number()) {
@@ -66,4 +66,4 @@ bool Campaign::has_majority() const {
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -5,7 +5,7 @@
 
 #include "raft/raft_context.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // One attempt to become leader: pre-vote, vote and confirmation, each by a majority.
 //
@@ -37,4 +37,4 @@ class Campaign {
   std::map<ServerId, uint64_t> previous_grants_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

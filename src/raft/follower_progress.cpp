@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 constexpr uint64_t kResponseTimeoutTicks = 20;
@@ -155,4 +155,4 @@ proto::RaftAppendRequest& FollowerProgress::add_request(uint64_t round) {
   return request;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -5,7 +5,7 @@
 
 #include "raft/raft_context.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // A leader's side of log replication, for one follower. It probes with empty requests for the last
 // matching entry, and then streams entries within ReplicaOptions::window_bytes. A heartbeat names
@@ -66,4 +66,4 @@ class FollowerProgress {
   bool is_heartbeat_due_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -7,7 +7,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 bool has_valid_entries(const proto::RaftAppendRequest& request, uint64_t leader_term) {
@@ -101,4 +101,4 @@ bool Following::check_overwrite(uint64_t index) {
   return true;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

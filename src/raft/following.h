@@ -5,7 +5,7 @@
 
 #include "raft/raft_context.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // A follower's side of log replication, for the leader of one term.
 class Following {
@@ -32,4 +32,4 @@ class Following {
   bool is_reply_due_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

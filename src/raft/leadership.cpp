@@ -10,7 +10,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 // A healthy follower has applied what the leader had applied this long ago.
@@ -214,4 +214,4 @@ void Leadership::update_followers() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

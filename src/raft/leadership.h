@@ -11,7 +11,7 @@
 #include "raft/leadership_transfer.h"
 #include "raft/raft_context.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // The leader of one term: commits entries, confirms read barriers, moves the membership towards the
 // placement, and transfers the leadership to the preferred leader.
@@ -69,4 +69,4 @@ class Leadership {
   LeadershipTransfer transfer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

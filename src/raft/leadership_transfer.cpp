@@ -6,7 +6,7 @@
 #include "base/probe.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 constexpr uint64_t kMaxDelayTicks = 3000;
@@ -54,4 +54,4 @@ void LeadershipTransfer::send_request(const FollowerProgress& successor) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

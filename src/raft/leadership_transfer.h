@@ -6,7 +6,7 @@
 #include "raft/follower_progress.h"
 #include "raft/raft_context.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Decides when a leader hands over to a successor, and asks the successor to campaign.
 class LeadershipTransfer {
@@ -40,4 +40,4 @@ class LeadershipTransfer {
   uint64_t recent_bytes_ = 0;          // Appended in about the last second.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

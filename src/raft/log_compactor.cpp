@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 void LogCompactor::compact_log(const Leadership* leadership) {
   if (!context_.has_usable_store()) {
@@ -57,4 +57,4 @@ void LogCompactor::start_flush_if_due() {
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -4,7 +4,7 @@
 #include "raft/raft_context.h"
 #include "raft/replicated_store.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Bounds the log and its cache. It flushes the store at intervals and discards the entries before
 // the last flush but one, so that a follower that was briefly away needs no snapshot.
@@ -25,4 +25,4 @@ class LogCompactor {
   LogPosition discardable_position_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -5,7 +5,7 @@
 
 #include "proto/raft.pb.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Of the records in a replica's log and store.
 inline constexpr uint32_t kRaftFormatVersion = 1;
@@ -29,4 +29,4 @@ struct LogPosition {
   return encoded;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -2,7 +2,7 @@
 
 #include <set>
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 bool is_nonempty_set(const auto& server_ids) {
@@ -103,4 +103,4 @@ std::optional<proto::ShardMembership> plan_next_membership(
   return has_voter_majority(next, is_healthy) ? std::optional(next) : std::nullopt;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -7,7 +7,7 @@
 
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 [[nodiscard]] inline size_t get_majority_count(const proto::ShardMembership& membership) {
   return (static_cast<size_t>(membership.voter_ids_size()) / 2) + 1;
@@ -43,4 +43,4 @@ bool record_membership(proto::ShardPlacement& placement, const proto::ShardMembe
     const proto::ShardMembership& membership, const proto::ShardPlacement& placement,
     ServerId leader_id, const std::vector<ServerId>& healthy_ids);
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::raft {
 
 void ProposalQueue::add_proposal(proto::WriteBatch batch, Task on_applied) {
   new_proposals_.push_back({.batch = std::move(batch), .on_applied = std::move(on_applied)});
@@ -43,4 +43,4 @@ void ProposalQueue::finish_proposals(uint64_t applied_index, uint64_t confirmed_
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

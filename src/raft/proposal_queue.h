@@ -8,7 +8,7 @@
 #include "raft/leadership.h"
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // The unfinished proposals of one leader, in order. An empty batch takes no log entry: it waits for
 // the proposals before it and for one round of heartbeats.
@@ -34,4 +34,4 @@ class ProposalQueue {
   std::deque<Proposal> submitted_proposals_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 RaftContext::RaftContext(ReplicaOptions options, RaftLog& log, uint64_t random_seed)
     : options_(std::move(options)),
@@ -100,4 +100,4 @@ void RaftContext::set_sender_fields(proto::RaftMessage& message) const {
   message.set_incarnation(log_.get_durable_incarnation());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

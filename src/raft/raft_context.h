@@ -11,7 +11,7 @@
 #include "raft/raft_log.h"
 #include "raft/replica_options.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 struct OutgoingRaftMessage {
   ServerId destination = 0;
@@ -100,4 +100,4 @@ class RaftContext {
   RaftEffects effects_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 constexpr uint64_t kMinElectionTimeoutTicks = 10;
@@ -247,4 +247,4 @@ void RaftCore::check_campaign() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -9,7 +9,7 @@
 #include "raft/raft_context.h"
 #include "raft/recovery.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // The terms, votes and roles of one member. Messages and ticks go in; log writes and the effects
 // of the context come out. It owns no clock, thread or connection, and never touches the store.
@@ -65,4 +65,4 @@ class RaftCore {
   uint64_t leaderless_term_count_ = 0;       // Lengthens the timeout, in case that disks are slow.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -6,13 +6,13 @@
 #include "base/check.h"
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 // Makes the limits in bytes bound the number of small entries too.
 constexpr uint64_t kEntryOverheadBytes = 128;
 
-proto::RaftLogRecord parse_record(AppendLog::Position position, std::string_view bytes) {
+proto::RaftLogRecord parse_record(storage::AppendLog::Position position, std::string_view bytes) {
   proto::RaftLogRecord record;
   CHECK(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())),
         "the Raft log record at position={} is malformed", position);
@@ -24,14 +24,15 @@ proto::RaftLogRecord parse_record(AppendLog::Position position, std::string_view
 
 }  // namespace
 
-RaftLog::RaftLog(AppendLog& records, uint64_t cache_limit_bytes)
+RaftLog::RaftLog(storage::AppendLog& records, uint64_t cache_limit_bytes)
     : records_(records), cache_limit_bytes_(cache_limit_bytes) {
-  records_.replay_records([this](AppendLog::Position position, std::string_view bytes) {
+  records_.replay_records([this](storage::AppendLog::Position position, std::string_view bytes) {
     replay_record(position, parse_record(position, bytes));
   });
 }
 
-void RaftLog::replay_record(AppendLog::Position record_position, proto::RaftLogRecord record) {
+void RaftLog::replay_record(storage::AppendLog::Position record_position,
+                            proto::RaftLogRecord record) {
   if (record.has_entry()) {
     if (record.index() <= base_.index || record.index() > get_last_index() + 1) {
       // The preceding entries were trimmed. A later record supplies the real base.
@@ -91,7 +92,7 @@ uint64_t RaftLog::get_range_bytes(uint64_t after_index, uint64_t last_index) con
 }
 
 proto::RaftEntry RaftLog::read_entry(uint64_t index) const {
-  const AppendLog::Position position = get_slot(index).record_position;
+  const storage::AppendLog::Position position = get_slot(index).record_position;
   const uint64_t later_entry_count = get_last_index() - index;
   if (later_entry_count < cached_entries_.size()) {
     return cached_entries_[cached_entries_.size() - 1 - later_entry_count];
@@ -110,7 +111,7 @@ void RaftLog::write_entry(uint64_t index, proto::RaftEntry entry) {
   proto::RaftLogRecord record;
   record.set_index(index);
   *record.mutable_entry() = std::move(entry);
-  const AppendLog::Position position = append_record(record);
+  const storage::AppendLog::Position position = append_record(record);
   add_slot(position, std::move(*record.mutable_entry()));
 }
 
@@ -119,7 +120,7 @@ void RaftLog::set_base_position(LogPosition position) {
   *record.mutable_hard_state() = hard_state_;
   *record.mutable_base_position() = encode_log_position(position);
   record.set_discards_all_entries(!contains_position(position));
-  const AppendLog::Position record_position = append_record(record);
+  const storage::AppendLog::Position record_position = append_record(record);
   move_base(position, record.discards_all_entries());
   trim_position_ = slots_.empty() ? record_position : slots_.front().record_position;
 }
@@ -156,13 +157,13 @@ uint64_t RaftLog::get_end_offset(uint64_t index) const {
   return index <= base_.index ? base_offset_ : get_slot(index).end_offset;
 }
 
-AppendLog::Position RaftLog::append_record(proto::RaftLogRecord& record) {
+storage::AppendLog::Position RaftLog::append_record(proto::RaftLogRecord& record) {
   record.set_format_version(kRaftFormatVersion);
   needs_sync_ = true;
   return records_.append_record(record.SerializeAsString());
 }
 
-void RaftLog::add_slot(AppendLog::Position record_position, proto::RaftEntry entry) {
+void RaftLog::add_slot(storage::AppendLog::Position record_position, proto::RaftEntry entry) {
   const uint64_t size_bytes = entry.data().size() + kEntryOverheadBytes;
   slots_.push_back({.term = entry.term(),
                     .record_position = record_position,
@@ -208,4 +209,4 @@ void RaftLog::move_base(LogPosition position, bool discards_all_entries) {
   base_ = position;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -9,7 +9,7 @@
 #include "raft/log_position.h"
 #include "storage/append_log.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // The entries and the hard state of one member, as records of an AppendLog. Changes take effect at
 // once and become durable in order. The log holds the entries after its base position; the newest
@@ -17,7 +17,7 @@ namespace epochfs {
 class RaftLog {
  public:
   // Replays `records`. Terminates the process on an unknown format version.
-  RaftLog(AppendLog& records, uint64_t cache_limit_bytes);
+  RaftLog(storage::AppendLog& records, uint64_t cache_limit_bytes);
 
   [[nodiscard]] const proto::RaftHardState& get_hard_state() const { return hard_state_; }
   void set_hard_state(proto::RaftHardState hard_state);
@@ -67,7 +67,7 @@ class RaftLog {
  private:
   struct Slot {
     uint64_t term = 0;
-    AppendLog::Position record_position = 0;
+    storage::AppendLog::Position record_position = 0;
     uint64_t end_offset = 0;  // The cumulative size of the entries up to this one.
     bool is_continued = false;
   };
@@ -75,18 +75,18 @@ class RaftLog {
   struct SyncPoint {
     uint64_t index = 0;
     uint64_t incarnation = 0;
-    AppendLog::Position trim_position = 0;
+    storage::AppendLog::Position trim_position = 0;
   };
 
   [[nodiscard]] const Slot& get_slot(uint64_t index) const;
   [[nodiscard]] uint64_t get_end_offset(uint64_t index) const;
-  void replay_record(AppendLog::Position record_position, proto::RaftLogRecord record);
-  AppendLog::Position append_record(proto::RaftLogRecord& record);
-  void add_slot(AppendLog::Position record_position, proto::RaftEntry entry);
+  void replay_record(storage::AppendLog::Position record_position, proto::RaftLogRecord record);
+  storage::AppendLog::Position append_record(proto::RaftLogRecord& record);
+  void add_slot(storage::AppendLog::Position record_position, proto::RaftEntry entry);
   void discard_entries_after(uint64_t index);
   void move_base(LogPosition position, bool discards_all_entries);
 
-  AppendLog& records_;
+  storage::AppendLog& records_;
   const uint64_t cache_limit_bytes_;
   proto::RaftHardState hard_state_;
   LogPosition base_;
@@ -96,9 +96,9 @@ class RaftLog {
   std::deque<proto::RaftEntry> cached_entries_;  // Those of the last slots.
 
   bool needs_sync_ = true;  // Replayed records may be in the page cache only.
-  AppendLog::Position trim_position_ = 0;
+  storage::AppendLog::Position trim_position_ = 0;
   std::deque<SyncPoint> pending_syncs_;
   SyncPoint durable_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

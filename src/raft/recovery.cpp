@@ -7,7 +7,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 constexpr int64_t kRoundTicks = 10;
@@ -297,4 +297,4 @@ bool Recovery::has_complete_majority() const {
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -9,7 +9,7 @@
 #include "raft/leadership.h"
 #include "raft/raft_context.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Restores, after every start, the promises that this member may have forgotten: a disk that was
 // restored from a copy cannot be told from a current one without asking the peers.
@@ -96,4 +96,4 @@ class Recovery {
   bool is_verified_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -16,7 +16,7 @@
 #include "raft/snapshot_sender.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 // One task applies about this many fragments' worth of batches, so that heartbeats can interleave.
@@ -27,8 +27,8 @@ constexpr Duration kOverdueHeartbeatDelay = 2 * kRaftTickInterval;
 // all that arrive together share their messages and their sync.
 class RaftReplica final : public Replica {
  public:
-  RaftReplica(Runtime& runtime, AppendLog& records, KeyValueStore& store, ReplicaOptions options,
-              Callbacks callbacks)
+  RaftReplica(Runtime& runtime, storage::AppendLog& records, storage::KeyValueStore& store,
+              ReplicaOptions options, Callbacks callbacks)
       : runtime_(runtime),
         records_(records),
         callbacks_(std::move(callbacks)),
@@ -221,7 +221,7 @@ class RaftReplica final : public Replica {
   }
 
   Runtime& runtime_;
-  AppendLog& records_;
+  storage::AppendLog& records_;
   Callbacks callbacks_;
   RaftLog log_;
   RaftContext context_;
@@ -245,10 +245,11 @@ bool is_bulk_message(const proto::RaftMessage& message) {
   return message.has_snapshot_chunk() || !request.entries().empty() || request.follows_entries();
 }
 
-std::unique_ptr<Replica> make_replica(Runtime& runtime, AppendLog& log, KeyValueStore& store,
-                                      ReplicaOptions options, Replica::Callbacks callbacks) {
+std::unique_ptr<Replica> make_replica(Runtime& runtime, storage::AppendLog& log,
+                                      storage::KeyValueStore& store, ReplicaOptions options,
+                                      Replica::Callbacks callbacks) {
   return std::make_unique<RaftReplica>(runtime, log, store, std::move(options),
                                        std::move(callbacks));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

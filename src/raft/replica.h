@@ -15,7 +15,7 @@
 #include "storage/append_log.h"
 #include "storage/key_value_store.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Keeps one KeyValueStore identical on all members of a shard, by applying the write batches of a
 // Raft log. It stores its own state under keys that start with byte 0. Empty storage is valid: the
@@ -71,8 +71,9 @@ class Replica {
 [[nodiscard]] bool is_bulk_message(const proto::RaftMessage& message);
 
 // `runtime`, `log` and `store` must outlive the result.
-[[nodiscard]] std::unique_ptr<Replica> make_replica(Runtime& runtime, AppendLog& log,
-                                                    KeyValueStore& store, ReplicaOptions options,
+[[nodiscard]] std::unique_ptr<Replica> make_replica(Runtime& runtime, storage::AppendLog& log,
+                                                    storage::KeyValueStore& store,
+                                                    ReplicaOptions options,
                                                     Replica::Callbacks callbacks);
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

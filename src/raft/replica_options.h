@@ -7,7 +7,7 @@
 #include "model/identifiers.h"
 #include "proto/cluster.pb.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // The mean interval between heartbeats. Timeouts count ticks instead of reading the clock, so a
 // process that was paused or starved does not mistake its own delay for a failure of its peers.
@@ -35,4 +35,4 @@ struct ReplicaOptions {
   uint64_t learner_bytes_per_second = 64 * kMiB;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

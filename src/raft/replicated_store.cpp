@@ -8,14 +8,15 @@
 #include "base/check.h"
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 constexpr std::string_view kStoreRecordKey("\0raft", 5);
 
 }  // namespace
 
-ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context, KeyValueStore& store)
+ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context,
+                                 storage::KeyValueStore& store)
     : runtime_(runtime), context_(context), store_(store) {
   RaftLog& log = context.get_log();
   const std::optional<LogPosition> position = load_store_record();
@@ -140,4 +141,4 @@ void ReplicatedStore::write_batch(proto::WriteBatch batch, std::optional<LogPosi
   store_.apply_batch(batch);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

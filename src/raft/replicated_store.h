@@ -11,7 +11,7 @@
 #include "runtime/runtime.h"
 #include "storage/key_value_store.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Keys below this one belong to the replica.
 inline constexpr std::string_view kFirstReplicatedKey = "\x01";
@@ -22,7 +22,7 @@ class ReplicatedStore {
  public:
   // Reconciles the log with the store, either of which may be ahead after a crash. Terminates the
   // process on an unknown format version.
-  ReplicatedStore(Runtime& runtime, RaftContext& context, KeyValueStore& store);
+  ReplicatedStore(Runtime& runtime, RaftContext& context, storage::KeyValueStore& store);
   // Waits for a running flush.
   ~ReplicatedStore();
 
@@ -33,7 +33,7 @@ class ReplicatedStore {
                                                             uint64_t end_index);
   void apply_batch(proto::WriteBatch batch, LogPosition position);
 
-  [[nodiscard]] std::shared_ptr<const KeyValueReader> create_snapshot() {
+  [[nodiscard]] std::shared_ptr<const storage::KeyValueReader> create_snapshot() {
     return store_.create_snapshot();
   }
   // The store is unusable from begin_snapshot until `on_installed` runs, also across a crash. The
@@ -58,9 +58,9 @@ class ReplicatedStore {
 
   Runtime& runtime_;
   RaftContext& context_;
-  KeyValueStore& store_;
+  storage::KeyValueStore& store_;
   std::shared_ptr<FlushGate> flush_gate_ = std::make_shared<FlushGate>();
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 bool is_valid_chunk(const proto::RaftSnapshotChunk& chunk, uint64_t term) {
@@ -78,4 +78,4 @@ void SnapshotReceiver::send_reply(ServerId leader_id) {
   reply.set_is_finished(state_ == State::kFinished);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

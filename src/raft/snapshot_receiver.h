@@ -6,7 +6,7 @@
 #include "raft/raft_context.h"
 #include "raft/replicated_store.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Replaces a follower's store with the snapshot that its leader streams.
 class SnapshotReceiver {
@@ -35,4 +35,4 @@ class SnapshotReceiver {
   uint64_t next_sequence_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

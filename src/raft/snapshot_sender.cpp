@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 // A chunk is repeated only while heartbeats are answered, so repeats do not queue up behind it.
@@ -121,4 +121,4 @@ void SnapshotSender::send_chunk(ServerId follower_id, Transfer& transfer) {
   transfer.elapsed_ticks = 0;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -9,7 +9,7 @@
 #include "raft/replicated_store.h"
 #include "raft/snapshot_stream.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Streams a leader's store to the followers that wait for a snapshot, one chunk at a time. A
 // transfer to a learner is throttled, because the group is complete without it.
@@ -49,4 +49,4 @@ class SnapshotSender {
   uint64_t transfer_count_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

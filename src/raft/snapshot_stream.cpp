@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 constexpr uint64_t kWriteOverheadBytes = 16;
@@ -106,4 +106,4 @@ proto::WriteBatch SnapshotStream::scan_snapshot(uint64_t limit_bytes) {
   return batch;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -8,7 +8,7 @@
 #include "raft/raft_context.h"
 #include "raft/replicated_store.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 // Produces the write batches that turn an empty store into a copy of this member's store.
 //
@@ -35,7 +35,7 @@ class SnapshotStream {
 
   RaftContext& context_;
   ReplicatedStore& store_;
-  std::shared_ptr<const KeyValueReader> snapshot_;
+  std::shared_ptr<const storage::KeyValueReader> snapshot_;
   uint64_t snapshot_index_ = 0;
   // With `pending_writes_` applied, the copy holds the keys below `next_key_` as of `position_`.
   LogPosition position_;
@@ -43,4 +43,4 @@ class SnapshotStream {
   std::map<std::string, proto::KeyValueWrite> pending_writes_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

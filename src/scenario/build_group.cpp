@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kVerifiersPerMachine = 16;
@@ -20,10 +20,10 @@ uint64_t get_peak_resident_bytes() {
 // Works as `rm -r` does, and keeps the directory itself.
 Result<void> remove_entries(LoadClient& client, InodeId directory_id) {
   for (uint64_t position = 0;;) {
-    std::vector<std::pair<std::string, EntryView>> entries;
-    RETURN_IF_ERROR(client.run_attempt([&](Operation& operation) {
+    std::vector<std::pair<std::string, client::EntryView>> entries;
+    RETURN_IF_ERROR(client.run_attempt([&](client::Operation& operation) {
       entries.clear();
-      return operation.list_entries(directory_id, position, [&](const EntryView& entry) {
+      return operation.list_entries(directory_id, position, [&](const client::EntryView& entry) {
         entries.emplace_back(entry.name, entry);
         return true;
       });
@@ -46,7 +46,7 @@ Result<void> remove_entries(LoadClient& client, InodeId directory_id) {
 }  // namespace
 
 Result<void> BuildGroup::start_builders(std::string_view name, const Body& body,
-                                        const ClientOptions& options) {
+                                        const client::ClientOptions& options) {
   spdlog::info("starting {} builders", client_count_);
   std::vector<InodeId> parent_ids;
   if (!name.empty()) {
@@ -67,10 +67,10 @@ Result<void> BuildGroup::run_builder(LoadClient& client, BuildMix& mix, uint32_t
   RETURN_IF_ERROR(client.flush_mutations());
   workers_.finish_phase();
 
-  const ClientStatus initial_status = client.get_status();
+  const client::ClientStatus initial_status = client.get_status();
   RETURN_IF_ERROR(body(client, mix, index));
   RETURN_IF_ERROR(client.flush_mutations());
-  const ClientStatus status = client.get_status();
+  const client::ClientStatus status = client.get_status();
   if (status.session_id != initial_status.session_id) {
     return make_error(std::errc::timed_out, "session_id={} expired", initial_status.session_id);
   }
@@ -83,7 +83,7 @@ Result<void> BuildGroup::run_builder(LoadClient& client, BuildMix& mix, uint32_t
 Result<BuildGroup::Totals> BuildGroup::run_builders(
     const std::function<Result<void>()>& on_started) {
   spdlog::info("running the builders");
-  const std::optional<LocalCluster>& local = context_.cluster.local;
+  const std::optional<local_cluster::LocalCluster>& local = context_.cluster.local;
   const ServerUsage initial_usage = local ? get_server_usage(*local) : ServerUsage();
   const auto start_time = std::chrono::system_clock::now().time_since_epoch();
   const Stopwatch run;
@@ -144,9 +144,9 @@ BuildMixOptions BuildGroup::get_mix_options(uint32_t index) const {
   return options;
 }
 
-ClientOptions make_client_options(uint32_t client_count) {
+client::ClientOptions make_client_options(uint32_t client_count) {
   return {.memory_limit_bytes = std::clamp(kTotalClientMemoryBytes / client_count, 32 * kMiB,
-                                           ClientOptions().memory_limit_bytes)};
+                                           client::ClientOptions().memory_limit_bytes)};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

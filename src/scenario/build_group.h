@@ -6,7 +6,7 @@
 #include "scenario/build_mix.h"
 #include "scenario/scenario.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 // Client processes that each run a BuildMix in a directory of their own, and whose results other
 // clients read back.
@@ -26,7 +26,7 @@ class BuildGroup {
   // Returns once all builders have a session. Their root directories are below a new directory
   // `name`. If that is empty, `body` creates them.
   Result<void> start_builders(std::string_view name, const Body& body,
-                              const ClientOptions& options = {});
+                              const client::ClientOptions& options = {});
   [[nodiscard]] WorkerGroup& get_workers() { return workers_; }
 
   struct Totals {
@@ -70,6 +70,6 @@ class BuildGroup {
 
 // The options for each of `client_count` clients that write faster than the servers commit, so that
 // their backlogs fit in the memory of a few load machines.
-[[nodiscard]] ClientOptions make_client_options(uint32_t client_count);
+[[nodiscard]] client::ClientOptions make_client_options(uint32_t client_count);
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

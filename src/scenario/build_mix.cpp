@@ -9,7 +9,7 @@
 
 #include "model/key.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint64_t kFilesPerDirectory = 64;
@@ -63,9 +63,9 @@ Result<void> BuildMix::add_output() {
                    client_.create_file(directory_id, "output.tmp", content_));
   RETURN_IF_ERROR(client_.set_attributes(inode_id, {.mode = kOutputMode}));
   const std::string name = get_output_name(index);
-  RETURN_IF_ERROR(client_.run_attempt([&](Operation& operation) {
+  RETURN_IF_ERROR(client_.run_attempt([&](client::Operation& operation) {
     return operation.rename_entry(directory_id, "output.tmp", directory_id, name,
-                                  RenameMode::kReplace);
+                                  client::RenameMode::kReplace);
   }));
   result_.mutation_count += creation_count + 2;
   if (!options_.has_deletions) {
@@ -114,11 +114,11 @@ Result<void> verify_build(LoadClient& client, const BuildMixOptions& options,
     RETURN_IF_ERROR(client.verify_entry_count(directory_id, end_index - index));
     for (; index < end_index; ++index) {
       generate_content(options, index, expected_content);
-      RETURN_IF_ERROR(client.run_attempt([&](Operation& operation) -> Result<void> {
-        ASSIGN_OR_RETURN(const InodeView file,
+      RETURN_IF_ERROR(client.run_attempt([&](client::Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const client::InodeView file,
                          operation.look_up_entry(directory_id, get_output_name(index)));
         ASSIGN_OR_RETURN(const std::string content,
-                         operation.read_data(file.inode_id, 0, kMaxTransferBytes));
+                         operation.read_data(file.inode_id, 0, client::kMaxTransferBytes));
         if (file.access->mode() != kOutputMode || content != expected_content) {
           return make_error(std::errc::bad_message, "output {} has the wrong mode or content",
                             index);
@@ -130,4 +130,4 @@ Result<void> verify_build(LoadClient& client, const BuildMixOptions& options,
   return client.verify_entry_count(result.directory_id, first_indexes.size());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -6,7 +6,7 @@
 
 #include "scenario/load_client.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 struct BuildMixOptions {
   uint64_t seed = 0;  // Selects the content of the files.
@@ -53,4 +53,4 @@ class BuildMix {
 Result<void> verify_build(LoadClient& client, const BuildMixOptions& options,
                           const BuildResult& result);
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

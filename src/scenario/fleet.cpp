@@ -5,7 +5,7 @@
 #include "scenario/build_group.h"
 #include "scenario/live_traffic.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kDefaultClientCount = 1000;
@@ -88,7 +88,7 @@ class Fleet {
   void sample_backlog(LoadClient& client, Duration elapsed, size_t& sample_count) const {
     while (sample_count < kBacklogSampleCount &&
            elapsed * kBacklogSampleCount >= context_.options.duration * (sample_count + 1)) {
-      const ClientStatus status = client.get_status();
+      const client::ClientStatus status = client.get_status();
       figures->backlog_counts[sample_count++] +=
           status.accepted_sequence - status.committed_sequence;
     }
@@ -155,4 +155,4 @@ Result<void> run_fleet(const ScenarioContext& context, ScenarioReport& report) {
   return group.verify_builds();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

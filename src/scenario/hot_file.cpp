@@ -1,6 +1,6 @@
 #include "scenario/scenario.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kDefaultReaderCount = 1000;
@@ -77,4 +77,4 @@ Result<void> run_hot_file(const ScenarioContext& context, ScenarioReport& report
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

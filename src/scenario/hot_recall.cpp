@@ -1,6 +1,6 @@
 #include "scenario/live_traffic.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kDefaultWaiterCount = 200;
@@ -33,7 +33,7 @@ class HotRecall {
       RETURN_IF_ERROR(client.create_file(directory_id_, get_file_name(index), {}));
     }
     holder.finish_phase();
-    const ClientStatus status = client.get_status();
+    const client::ClientStatus status = client.get_status();
     figures->pending_operation_count = status.accepted_sequence - status.committed_sequence;
     holder.finish_phase();
     figures->holder_wan_bytes = client.get_status().wan_sent_bytes - status.wan_sent_bytes;
@@ -115,4 +115,4 @@ Result<void> run_hot_recall(const ScenarioContext& context, ScenarioReport& repo
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

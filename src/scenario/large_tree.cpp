@@ -1,7 +1,7 @@
 #include "scenario/build_group.h"
 #include "scenario/live_traffic.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kDefaultClientCount = 200;
@@ -54,4 +54,4 @@ Result<void> run_mass_deletion(const ScenarioContext& context, ScenarioReport& r
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -10,7 +10,7 @@
 
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 class Stopwatch {
  public:
@@ -73,4 +73,4 @@ class RoundTripHistogram {
   LatencyHistogram ratios_;  // One round trip counts as 1 ms.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

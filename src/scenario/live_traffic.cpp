@@ -5,7 +5,7 @@
 
 #include "scenario/real_build.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kMinClientCount = 6;
@@ -73,7 +73,7 @@ Result<void> LiveTraffic::run_lease_requests(LoadClient& client, uint32_t index)
   RETURN_IF_ERROR(client.flush_mutations());
   return repeat_operation(Kind::kLease, [&](uint64_t count) {
     return client.set_attributes(contended_file_ids_[(index + count % 2) % client_count_],
-                                 {.modification_time_ns = kCurrentTime});
+                                 {.modification_time_ns = client::kCurrentTime});
   });
 }
 
@@ -227,4 +227,4 @@ void LiveTraffic::report_samples(std::span<const Sample> samples, double end_sec
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -6,7 +6,7 @@
 
 #include "scenario/scenario.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 // Traffic that is unrelated to a scenario's load, and whose latency shows what that load costs
 // others. For each shard, and at least six times, it runs one client of the first three kinds.
@@ -72,4 +72,4 @@ class LiveTraffic {
   WorkerGroup workers_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

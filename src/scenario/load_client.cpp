@@ -2,20 +2,20 @@
 
 #include <unistd.h>
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr Duration kSessionTimeout = std::chrono::minutes(2);
 
-Result<InodeId> get_inode_id(const Result<InodeView>& inode) {
-  return inode.map([](const InodeView& view) { return view.inode_id; });
+Result<InodeId> get_inode_id(const Result<client::InodeView>& inode) {
+  return inode.map([](const client::InodeView& view) { return view.inode_id; });
 }
 
 }  // namespace
 
 Result<std::unique_ptr<LoadClient>> LoadClient::connect_to_cluster(const TargetCluster& cluster,
                                                                    uint32_t index,
-                                                                   ClientOptions options) {
+                                                                   client::ClientOptions options) {
   const TargetCluster::Site& site = cluster.sites[index % cluster.sites.size()];
   options.server_addresses = cluster.server_addresses;
   options.client_name = fmt::format("load-{}", index);
@@ -24,31 +24,32 @@ Result<std::unique_ptr<LoadClient>> LoadClient::connect_to_cluster(const TargetC
   std::unique_ptr<LoadClient> client(new LoadClient());
   ASSIGN_OR_RETURN(
       client->network_,
-      NetworkNode::create(
+      net::NetworkNode::create(
           {.credential_path = cluster.credential_path,
            .bulk_thread_count = 1,
            .link_conditions_path = cluster.local ? cluster.local->layout.get_links_path() : "",
            .node_name = options.site_name}));
   client->round_trip_seconds_ = site.round_trip_seconds;
   ASSIGN_OR_RETURN(client->library_,
-                   BlockingClient::create(client->network_->create_runtime(0), options));
+                   admin::BlockingClient::create(client->network_->create_runtime(0), options));
   RETURN_IF_ERROR(client->library_->wait_for_session(kSessionTimeout));
   return client;
 }
 
 Result<void> LoadClient::access_root() {
-  return run_attempt([](Operation& operation) {
+  return run_attempt([](client::Operation& operation) {
     return operation.get_access(kRootInodeId).map([](const proto::Access*) {});
   });
 }
 
 Result<InodeId> LoadClient::look_up_entry(InodeId parent_id, std::string_view name) {
-  return run_attempt(
-      [&](Operation& operation) { return get_inode_id(operation.look_up_entry(parent_id, name)); });
+  return run_attempt([&](client::Operation& operation) {
+    return get_inode_id(operation.look_up_entry(parent_id, name));
+  });
 }
 
 Result<InodeId> LoadClient::create_directory(InodeId parent_id, std::string_view name) {
-  return run_attempt([&](Operation& operation) {
+  return run_attempt([&](client::Operation& operation) {
     return get_inode_id(operation.create_object(
         parent_id, name, {.type = proto::FILE_TYPE_DIRECTORY, .mode = 0755, .user_id = geteuid()}));
   });
@@ -56,7 +57,7 @@ Result<InodeId> LoadClient::create_directory(InodeId parent_id, std::string_view
 
 Result<InodeId> LoadClient::create_file(InodeId parent_id, std::string_view name,
                                         std::string_view content) {
-  ASSIGN_OR_RETURN(const InodeId inode_id, run_attempt([&](Operation& operation) {
+  ASSIGN_OR_RETURN(const InodeId inode_id, run_attempt([&](client::Operation& operation) {
                      return get_inode_id(operation.create_object(parent_id, name, {}));
                    }));
   if (!content.empty()) {
@@ -66,23 +67,24 @@ Result<InodeId> LoadClient::create_file(InodeId parent_id, std::string_view name
 }
 
 Result<void> LoadClient::write_data(InodeId inode_id, std::string_view content) {
-  return run_attempt([&](Operation& operation) {
+  return run_attempt([&](client::Operation& operation) {
     return operation.write_data(inode_id, 0, content, {}).map([](uint64_t) {});
   });
 }
 
 Result<void> LoadClient::unlink_file(InodeId parent_id, std::string_view name) {
-  return run_attempt([&](Operation& operation) { return operation.unlink_file(parent_id, name); });
+  return run_attempt(
+      [&](client::Operation& operation) { return operation.unlink_file(parent_id, name); });
 }
 
 Result<void> LoadClient::remove_directory(InodeId parent_id, std::string_view name) {
   return run_attempt(
-      [&](Operation& operation) { return operation.remove_directory(parent_id, name); });
+      [&](client::Operation& operation) { return operation.remove_directory(parent_id, name); });
 }
 
 Result<void> LoadClient::verify_entry_count(InodeId directory_id, uint64_t expected_count) {
-  return run_attempt([&](Operation& operation) -> Result<void> {
-    ASSIGN_OR_RETURN(const InodeView directory, operation.get_attributes(directory_id));
+  return run_attempt([&](client::Operation& operation) -> Result<void> {
+    ASSIGN_OR_RETURN(const client::InodeView directory, operation.get_attributes(directory_id));
     if (directory.status->entry_count() != expected_count) {
       return make_error(std::errc::bad_message, "inode_id={} has {} entries; expected {}",
                         directory_id, directory.status->entry_count(), expected_count);
@@ -92,8 +94,8 @@ Result<void> LoadClient::verify_entry_count(InodeId directory_id, uint64_t expec
 }
 
 Result<void> LoadClient::verify_content(InodeId inode_id, std::string_view expected_content) {
-  ASSIGN_OR_RETURN(const std::string content, run_attempt([&](Operation& operation) {
-                     return operation.read_data(inode_id, 0, kMaxTransferBytes);
+  ASSIGN_OR_RETURN(const std::string content, run_attempt([&](client::Operation& operation) {
+                     return operation.read_data(inode_id, 0, client::kMaxTransferBytes);
                    }));
   if (content != expected_content) {
     return make_error(std::errc::bad_message, "inode_id={} starts with {:?}; expected {:?}",
@@ -102,14 +104,14 @@ Result<void> LoadClient::verify_content(InodeId inode_id, std::string_view expec
   return {};
 }
 
-Result<void> LoadClient::set_attributes(InodeId inode_id, const AttributeChanges& changes) {
-  return run_attempt([&](Operation& operation) {
-    return operation.set_attributes(inode_id, changes).map([](const InodeView&) {});
+Result<void> LoadClient::set_attributes(InodeId inode_id, const client::AttributeChanges& changes) {
+  return run_attempt([&](client::Operation& operation) {
+    return operation.set_attributes(inode_id, changes).map([](const client::InodeView&) {});
   });
 }
 
 Result<void> LoadClient::save_mutations() {
-  return run_attempt([](Operation& operation) { return operation.save_mutations(); });
+  return run_attempt([](client::Operation& operation) { return operation.save_mutations(); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

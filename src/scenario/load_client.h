@@ -7,7 +7,7 @@
 #include "net/network_node.h"
 #include "scenario/target_cluster.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 // The production client with its own network endpoint and the calls that the scenarios share.
 class LoadClient {
@@ -15,9 +15,9 @@ class LoadClient {
   // Fills in the addresses and names of `options`, and waits for a session. Client `index` is in
   // site `index mod sites`.
   [[nodiscard]] static Result<std::unique_ptr<LoadClient>> connect_to_cluster(
-      const TargetCluster& cluster, uint32_t index, ClientOptions options = {});
+      const TargetCluster& cluster, uint32_t index, client::ClientOptions options = {});
 
-  [[nodiscard]] BlockingClient& get_library() { return *library_; }
+  [[nodiscard]] admin::BlockingClient& get_library() { return *library_; }
   [[nodiscard]] double get_round_trip_seconds() const { return round_trip_seconds_; }
 
   template <typename Attempt>
@@ -36,17 +36,17 @@ class LoadClient {
   // Fails unless the directory has `expected_count` entries.
   Result<void> verify_entry_count(InodeId directory_id, uint64_t expected_count);
   Result<void> verify_content(InodeId inode_id, std::string_view expected_content);
-  Result<void> set_attributes(InodeId inode_id, const AttributeChanges& changes);
+  Result<void> set_attributes(InodeId inode_id, const client::AttributeChanges& changes);
   Result<void> save_mutations();
   Result<void> flush_mutations() { return library_->flush_mutations(); }
-  [[nodiscard]] ClientStatus get_status() { return library_->get_status(); }
+  [[nodiscard]] client::ClientStatus get_status() { return library_->get_status(); }
 
  private:
   LoadClient() = default;
 
-  std::unique_ptr<NetworkNode> network_;
-  std::unique_ptr<BlockingClient> library_;
+  std::unique_ptr<net::NetworkNode> network_;
+  std::unique_ptr<admin::BlockingClient> library_;
   double round_trip_seconds_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

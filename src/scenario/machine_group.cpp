@@ -10,9 +10,10 @@
 #include "net/tcp.h"
 #include "scenario/latency_histogram.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
+namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::system_error;
 
@@ -20,7 +21,7 @@ constexpr uint64_t kMaxWordCount = 1U << 26;
 constexpr Duration kJoinTimeout = std::chrono::minutes(2);
 
 Result<tcp::endpoint> resolve_address(asio::io_context& context, const std::string& address) {
-  ASSIGN_OR_RETURN(const HostAndPort target, parse_address(address));
+  ASSIGN_OR_RETURN(const net::HostAndPort target, net::parse_address(address));
   boost::system::error_code error;
   const auto results =
       tcp::resolver(context).resolve(target.host, std::to_string(target.port), error);
@@ -91,7 +92,7 @@ Result<std::unique_ptr<MachineGroup>> MachineGroup::join_machines(
     send_words(peers.at(0),
                std::array<uint64_t, 3>{options.machine_index, options.machine_count, fingerprint});
   } else {
-    ASSIGN_OR_RETURN(tcp::acceptor acceptor, open_acceptor(context, options.address));
+    ASSIGN_OR_RETURN(tcp::acceptor acceptor, net::open_acceptor(context, options.address));
     while (peers.size() + 1 < options.machine_count) {
       tcp::socket socket = acceptor.accept();
       const std::vector<uint64_t> hello = receive_words(socket);
@@ -161,4 +162,4 @@ Result<double> measure_round_trip_seconds(const std::string& address) {
   return std::ranges::min(handshake_seconds);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -9,7 +9,7 @@
 #include "base/result.h"
 #include "scenario/shared_array.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 struct MachineGroupOptions {
   uint32_t machine_index = 0;
@@ -59,4 +59,4 @@ class MachineGroup {
 // Returns the shortest of several TCP handshakes with `address`, in seconds.
 [[nodiscard]] Result<double> measure_round_trip_seconds(const std::string& address);
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -3,7 +3,7 @@
 
 #include "scenario/build_group.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 // Two million files of four mutations each.
@@ -21,17 +21,17 @@ struct Markers {
 };
 
 Result<void> advance_markers(LoadClient& client, const Markers& markers, uint64_t step) {
-  const std::array<AttributeChanges, 4> cycle = {
+  const std::array<client::AttributeChanges, 4> cycle = {
       {{.mode = 0600}, {.size_bytes = 1}, {.size_bytes = 0}, {.mode = 0644}}};
   RETURN_IF_ERROR(client.set_attributes(markers.secret_id, cycle[step % cycle.size()]));
   RETURN_IF_ERROR(client.set_attributes(markers.first_id, {.size_bytes = step}));
   return client.set_attributes(markers.second_id, {.size_bytes = step});
 }
 
-Result<void> observe_markers(Operation& operation, const Markers& markers) {
-  ASSIGN_OR_RETURN(const InodeView second, operation.get_attributes(markers.second_id));
-  ASSIGN_OR_RETURN(const InodeView first, operation.get_attributes(markers.first_id));
-  ASSIGN_OR_RETURN(const InodeView secret, operation.get_attributes(markers.secret_id));
+Result<void> observe_markers(client::Operation& operation, const Markers& markers) {
+  ASSIGN_OR_RETURN(const client::InodeView second, operation.get_attributes(markers.second_id));
+  ASSIGN_OR_RETURN(const client::InodeView first, operation.get_attributes(markers.first_id));
+  ASSIGN_OR_RETURN(const client::InodeView secret, operation.get_attributes(markers.secret_id));
   if (first.get_size_bytes() - second.get_size_bytes() > 1) {
     return make_error(std::errc::bad_message, "order violated: the markers are at steps {} and {}",
                       first.get_size_bytes(), second.get_size_bytes());
@@ -52,7 +52,7 @@ Result<void> run_observer(LoadClient& client, WorkerGroup& observer, InodeId dir
   do {
     std::this_thread::sleep_for(kObservationInterval);
     RETURN_IF_ERROR(client.run_attempt(
-        [&](Operation& operation) { return observe_markers(operation, markers); }));
+        [&](client::Operation& operation) { return observe_markers(operation, markers); }));
     ++observation_count;
   } while (!observer.is_phase_over());
   return {};
@@ -121,4 +121,4 @@ Result<void> run_memory_pressure(const ScenarioContext& context, ScenarioReport&
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

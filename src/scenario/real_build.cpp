@@ -5,7 +5,7 @@
 #include "base/whole_file.h"
 #include "local_cluster/process.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint64_t kUnitCount = 8;
@@ -51,10 +51,11 @@ Result<void> RealBuild::rebuild_project() {
   const std::filesystem::path path = mount_point_ / directory_;
   RETURN_IF_ERROR(
       write_text(path / "version.h", fmt::format("#define VERSION {}\n", ++build_count_)));
-  ASSIGN_OR_RETURN(const Process make,
-                   Process::spawn({"make", "-s", "-C", path,
-                                   fmt::format("EXPECTED_SUM={}", build_count_ * kUnitCount)},
-                                  path / "make.log"));
+  ASSIGN_OR_RETURN(
+      const local_cluster::Process make,
+      local_cluster::Process::spawn(
+          {"make", "-s", "-C", path, fmt::format("EXPECTED_SUM={}", build_count_ * kUnitCount)},
+          path / "make.log"));
   if (!make.wait_for_exit(kBuildTimeout) || make.get_failure()) {
     return make_error(std::errc::io_error, "build {} in {:?} failed: {:?}", build_count_,
                       path.string(), read_whole_file(path / "make.log").value_or(""));
@@ -72,4 +73,4 @@ Result<void> RealBuild::verify_program(LoadClient& client) const {
   return client.verify_content(inode_id, program);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -5,7 +5,7 @@
 #include "base/result.h"
 #include "scenario/load_client.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 // A generated C project in a mount, built with `make` and `cc`.
 class RealBuild {
@@ -26,4 +26,4 @@ class RealBuild {
   uint64_t build_count_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -5,7 +5,7 @@
 #include "scenario/build_group.h"
 #include "scenario/live_traffic.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kDefaultClientCount = 600;
@@ -29,7 +29,7 @@ Result<void> wait_for_operator(const ScenarioContext& context) {
 }
 
 Result<void> restart_servers(const ScenarioContext& context) {
-  const std::optional<LocalCluster>& local = context.cluster.local;
+  const std::optional<local_cluster::LocalCluster>& local = context.cluster.local;
   if (!local) {
     return wait_for_operator(context);
   }
@@ -82,4 +82,4 @@ Result<void> run_replay_storm(const ScenarioContext& context, ScenarioReport& re
   return group.verify_builds();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -8,7 +8,7 @@
 
 #include "local_cluster/lifecycle.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 Result<void> inspect_cluster(ScenarioContext& context, ScenarioReport& report) {
@@ -40,7 +40,7 @@ Result<void> check_file_system(const ScenarioContext& context, ScenarioReport& r
   const Stopwatch check;
   const SharedArray<uint64_t> object_count;
   RETURN_IF_ERROR(context.run_clients(1, [&](LoadClient& client, uint32_t) -> Result<void> {
-    ASSIGN_OR_RETURN(const CheckReport findings, client.get_library().check_file_system());
+    ASSIGN_OR_RETURN(const client::CheckReport findings, client.get_library().check_file_system());
     if (!findings.defects.empty()) {
       return make_error(std::errc::bad_message, "fsck found defects: {}", findings.defects);
     }
@@ -59,7 +59,7 @@ Result<void> check_file_system(const ScenarioContext& context, ScenarioReport& r
 }  // namespace
 
 Result<void> ScenarioContext::run_client(uint32_t index, const ClientBody& body,
-                                         const ClientOptions& client_options) const {
+                                         const client::ClientOptions& client_options) const {
   ASSIGN_OR_RETURN(const auto client,
                    LoadClient::connect_to_cluster(cluster, index, client_options));
   RETURN_IF_ERROR(body(*client, index));
@@ -68,14 +68,14 @@ Result<void> ScenarioContext::run_client(uint32_t index, const ClientBody& body,
 
 Result<void> ScenarioContext::start_clients(WorkerGroup& workers, uint32_t count,
                                             const ClientBody& body,
-                                            const ClientOptions& client_options,
+                                            const client::ClientOptions& client_options,
                                             uint32_t first_index) const {
   return workers.start_workers(
       count, [&](uint32_t index) { return run_client(index, body, client_options); }, first_index);
 }
 
 Result<void> ScenarioContext::run_clients(uint32_t count, const ClientBody& body,
-                                          const ClientOptions& client_options) const {
+                                          const client::ClientOptions& client_options) const {
   WorkerGroup workers(machines);
   RETURN_IF_ERROR(start_clients(workers, count, body, client_options));
   return workers.wait_for_exit();
@@ -122,12 +122,15 @@ uint32_t count_healthy_replicas(const proto::ClusterStatusReply& status) {
   return count;
 }
 
-Result<void> start_cluster_from_child_process(MachineGroup& machines, const ClusterLayout& layout,
-                                              const LocalClusterOptions& options) {
+Result<void> start_cluster_from_child_process(MachineGroup& machines,
+                                              const local_cluster::ClusterLayout& layout,
+                                              const local_cluster::LocalClusterOptions& options) {
   WorkerGroup child(machines);
-  RETURN_IF_ERROR(child.start_local_worker(
-      [&] { return start_local_cluster(layout, options).map([](const LocalCluster&) {}); }));
+  RETURN_IF_ERROR(child.start_local_worker([&] {
+    return local_cluster::start_local_cluster(layout, options)
+        .map([](const local_cluster::LocalCluster&) {});
+  }));
   return child.wait_for_exit();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

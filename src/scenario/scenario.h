@@ -11,7 +11,7 @@
 #include "scenario/load_client.h"
 #include "scenario/worker_group.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 // An absent value takes the scenario's full size. docs/commands.md describes each option.
 struct ScenarioOptions {
@@ -47,14 +47,14 @@ struct ScenarioContext {
 
   // Runs `body` with client `index` in this process, and then shuts the client down.
   Result<void> run_client(uint32_t index, const ClientBody& body,
-                          const ClientOptions& client_options = {}) const;
+                          const client::ClientOptions& client_options = {}) const;
   // Runs each of `count` clients in a process of `workers`.
   Result<void> start_clients(WorkerGroup& workers, uint32_t count, const ClientBody& body,
-                             const ClientOptions& client_options = {},
+                             const client::ClientOptions& client_options = {},
                              uint32_t first_index = 0) const;
   // The same, but returns once they have exited.
   Result<void> run_clients(uint32_t count, const ClientBody& body,
-                           const ClientOptions& client_options = {}) const;
+                           const client::ClientOptions& client_options = {}) const;
   // Creates the directory `directory_prefix + name` in the root with `count` subdirectories, which
   // are named by their index. Returns their ids, and then its own.
   [[nodiscard]] Result<std::vector<InodeId>> create_directories(std::string_view name,
@@ -83,7 +83,8 @@ Result<void> run_scenario(Scenario scenario, const ScenarioOptions& options,
 [[nodiscard]] uint32_t count_healthy_replicas(const proto::ClusterStatusReply& status);
 
 // start_local_cluster, for a process that forks workers and must therefore start no thread.
-Result<void> start_cluster_from_child_process(MachineGroup& machines, const ClusterLayout& layout,
-                                              const LocalClusterOptions& options = {});
+Result<void> start_cluster_from_child_process(
+    MachineGroup& machines, const local_cluster::ClusterLayout& layout,
+    const local_cluster::LocalClusterOptions& options = {});
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 // Elements that stay shared with the processes forked later. All their bytes start as zero.
 template <typename Element>
@@ -31,4 +31,4 @@ class SharedArray {
   std::span<Element> elements_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

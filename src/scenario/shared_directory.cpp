@@ -1,6 +1,6 @@
 #include "scenario/scenario.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kDefaultClientCount = 200;
@@ -94,4 +94,4 @@ Result<void> run_shared_directory(const ScenarioContext& context, ScenarioReport
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -3,7 +3,7 @@
 #include "scenario/build_group.h"
 #include "scenario/live_traffic.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
 constexpr uint32_t kDefaultClientCount = 600;
@@ -84,4 +84,4 @@ Result<void> run_shared_parent(const ScenarioContext& context, ScenarioReport& r
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -6,13 +6,14 @@
 
 #include "local_cluster/process.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 namespace {
 
-std::vector<Process> find_servers(const LocalCluster& cluster) {
-  std::vector<Process> servers;
-  for (const LocalNode& node : cluster.nodes) {
-    if (auto process = Process::find(node.pid_path); process && node.role == proto::ROLE_SERVER) {
+std::vector<local_cluster::Process> find_servers(const local_cluster::LocalCluster& cluster) {
+  std::vector<local_cluster::Process> servers;
+  for (const local_cluster::LocalNode& node : cluster.nodes) {
+    if (auto process = local_cluster::Process::find(node.pid_path);
+        process && node.role == proto::ROLE_SERVER) {
       servers.push_back(std::move(*process));
     }
   }
@@ -30,15 +31,16 @@ uint64_t read_peak_resident_bytes(pid_t pid) {
 
 }  // namespace
 
-TargetCluster make_target_cluster(LocalCluster cluster) {
-  TargetCluster target{.credential_path = cluster.layout.get_credential_path(kAdminName)};
+TargetCluster make_target_cluster(local_cluster::LocalCluster cluster) {
+  TargetCluster target{.credential_path =
+                           cluster.layout.get_credential_path(local_cluster::kAdminName)};
   const auto& addresses = cluster.cluster_map.server_addresses();
   target.server_addresses = {addresses.begin(), addresses.end()};
-  for (const LinkTopology::Site& site : cluster.topology.sites) {
+  for (const net::LinkTopology::Site& site : cluster.topology.sites) {
     target.sites.push_back(
         {site.name, std::chrono::duration<double>(site.round_trip_time).count()});
   }
-  for (const LocalNode& node : cluster.nodes) {
+  for (const local_cluster::LocalNode& node : cluster.nodes) {
     if (!node.mount_point.empty()) {
       target.mount_points.push_back(node.mount_point);
     }
@@ -47,8 +49,8 @@ TargetCluster make_target_cluster(LocalCluster cluster) {
   return target;
 }
 
-Result<void> kill_servers(const LocalCluster& cluster, bool kills_all) {
-  for (const Process& server : find_servers(cluster)) {
+Result<void> kill_servers(const local_cluster::LocalCluster& cluster, bool kills_all) {
+  for (const local_cluster::Process& server : find_servers(cluster)) {
     server.send_signal(SIGKILL);
     if (!server.wait_for_exit(std::chrono::minutes(1))) {
       return make_error(std::errc::timed_out, "server pid={} did not exit", server.get_pid());
@@ -60,9 +62,9 @@ Result<void> kill_servers(const LocalCluster& cluster, bool kills_all) {
   return {};
 }
 
-ServerUsage get_server_usage(const LocalCluster& cluster) {
+ServerUsage get_server_usage(const local_cluster::LocalCluster& cluster) {
   ServerUsage usage;
-  for (const Process& server : find_servers(cluster)) {
+  for (const local_cluster::Process& server : find_servers(cluster)) {
     clockid_t clock_id = 0;
     timespec time{};
     if (clock_getcpuclockid(server.get_pid(), &clock_id) == 0) {
@@ -75,4 +77,4 @@ ServerUsage get_server_usage(const LocalCluster& cluster) {
   return usage;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

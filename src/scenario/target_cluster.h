@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "local_cluster/local_cluster.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 // The cluster under test, as one load machine sees it.
 struct TargetCluster {
@@ -21,19 +21,19 @@ struct TargetCluster {
   std::filesystem::path credential_path;
   std::vector<Site> sites;  // Those of this machine's clients. Not empty.
   std::vector<std::filesystem::path> mount_points;
-  std::optional<LocalCluster> local;  // Absent for servers on other machines.
+  std::optional<local_cluster::LocalCluster> local;  // Absent for servers on other machines.
 };
 
-[[nodiscard]] TargetCluster make_target_cluster(LocalCluster cluster);
+[[nodiscard]] TargetCluster make_target_cluster(local_cluster::LocalCluster cluster);
 
 // Kills one server, or all, with SIGKILL.
-Result<void> kill_servers(const LocalCluster& cluster, bool kills_all);
+Result<void> kill_servers(const local_cluster::LocalCluster& cluster, bool kills_all);
 
 struct ServerUsage {
   double cpu_seconds = 0;            // Of all running servers, since they started.
   uint64_t peak_resident_bytes = 0;  // Of the largest server.
 };
 
-[[nodiscard]] ServerUsage get_server_usage(const LocalCluster& cluster);
+[[nodiscard]] ServerUsage get_server_usage(const local_cluster::LocalCluster& cluster);
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

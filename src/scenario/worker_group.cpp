@@ -12,7 +12,7 @@
 #include <csignal>
 #include <thread>
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 WorkerGroup::~WorkerGroup() {
   for (const pid_t pid : running_pids_) {
@@ -105,4 +105,4 @@ Result<void> WorkerGroup::wait_until(const std::function<bool()>& condition) {
   return machines_.wait_for_machines();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

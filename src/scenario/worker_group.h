@@ -10,7 +10,7 @@
 #include "base/result.h"
 #include "scenario/machine_group.h"
 
-namespace epochfs {
+namespace epochfs::scenario {
 
 // Forked processes, on all load machines, that pass through phases together. The creating process
 // must have one thread. Workers that still run are killed when the group is destroyed or that
@@ -57,4 +57,4 @@ class WorkerGroup {
   uint32_t worker_phase_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::scenario

@@ -4,7 +4,7 @@
 
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The context of the coordinator, which starts the tasks that write the most.
 class LeaderContext : public ShardContext {
@@ -14,4 +14,4 @@ class LeaderContext : public ShardContext {
   virtual void allow_proposal_split(uint64_t upcoming_bytes) = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -3,7 +3,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <tuple>
 
-namespace epochfs {
+namespace epochfs::server {
 
 void LinkBalance::add_imbalances(const proto::ValidateReply& reply) {
   for (const proto::LinkImbalance& imbalance : reply.imbalances()) {
@@ -65,4 +65,4 @@ tl::unexpected<Error> LinkBalance::make_imbalance_error(const Change& change) {
                     change.parent_id, change.child_id, change.count);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

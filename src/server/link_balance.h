@@ -7,7 +7,7 @@
 #include "model/identifiers.h"
 #include "proto/peer.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // For each link between a directory and a child: the entries that changes add, minus the parent
 // pointers that they add. It is zero for every link of a valid batch.
@@ -38,4 +38,4 @@ class LinkBalance {
   std::vector<Change> changes_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

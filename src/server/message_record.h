@@ -9,7 +9,7 @@
 #include "storage/record_store.h"
 
 // Records whose value is a Protocol Buffers message.
-namespace epochfs {
+namespace epochfs::server {
 
 template <typename Message>
 Message parse_message_record(std::string_view key, std::string_view value) {
@@ -20,7 +20,8 @@ Message parse_message_record(std::string_view key, std::string_view value) {
 }
 
 template <typename Message>
-std::optional<Message> load_message_record(const KeyValueReader& records, std::string_view key) {
+std::optional<Message> load_message_record(const storage::KeyValueReader& records,
+                                           std::string_view key) {
   const std::optional<std::string> value = records.get_value(key);
   return value ? std::optional(parse_message_record<Message>(key, *value)) : std::nullopt;
 }
@@ -28,7 +29,7 @@ std::optional<Message> load_message_record(const KeyValueReader& records, std::s
 // Calls `visitor(Message)` for the records in [begin, end), until it returns false. The visitor
 // must not write.
 template <typename Message, typename Visitor>
-void scan_message_records(const KeyValueReader& records, std::string_view begin,
+void scan_message_records(const storage::KeyValueReader& records, std::string_view begin,
                           std::string_view end, Visitor visitor) {
   records.scan_range(begin, end, [&](std::string_view key, std::string_view value) {
     return visitor(parse_message_record<Message>(key, value));
@@ -36,9 +37,10 @@ void scan_message_records(const KeyValueReader& records, std::string_view begin,
 }
 
 template <typename Message, typename Visitor>
-void scan_message_records(const KeyValueReader& records, RecordPrefix prefix, Visitor visitor) {
+void scan_message_records(const storage::KeyValueReader& records, RecordPrefix prefix,
+                          Visitor visitor) {
   scan_message_records<Message>(records, encode_record_key(prefix),
                                 encode_record_prefix_end(prefix), visitor);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "server/shard_context.h"
 #include "server/space_ledger.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A validation that proceeds in slices. Its result holds if, from its start on, none of the
 // session's leases on the shard is released.
@@ -66,4 +66,4 @@ class Participant {
 [[nodiscard]] std::unique_ptr<Participant> make_participant(ShardContext& context,
                                                             SpaceLedger& ledger);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

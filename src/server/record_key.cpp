@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-namespace epochfs {
+namespace epochfs::server {
 
 void append_record_fields(std::string& output, std::initializer_list<uint64_t> fields) {
   size_t offset = output.size();
@@ -46,4 +46,4 @@ std::string encode_record_prefix_end(RecordPrefix prefix) {
   return {static_cast<char>(static_cast<char>(prefix) + 1)};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "server/record_prefix.h"
 
 // A key is a prefix byte followed by big-endian 64-bit fields, so keys sort like their fields.
-namespace epochfs {
+namespace epochfs::server {
 
 inline constexpr size_t kRecordFieldBytes = sizeof(uint64_t);
 
@@ -25,4 +25,4 @@ void append_record_fields(std::string& output, std::initializer_list<uint64_t> f
 // Returns the first key after all keys that start with `prefix`.
 [[nodiscard]] std::string encode_record_prefix_end(RecordPrefix prefix);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -1,6 +1,6 @@
 #pragma once
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The first byte of each record key. Part of the stored format.
 enum class RecordPrefix : char {
@@ -60,4 +60,4 @@ constexpr bool is_record_prefix(char byte) {
 }
 static_assert(!is_record_prefix('\0'));
 
-}  // namespace epochfs
+}  // namespace epochfs::server

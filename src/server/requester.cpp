@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::server {
 
 bool Requester::has_same_connection(const Requester& other) const {
   return connection_.lock() == other.connection_.lock();
@@ -54,4 +54,4 @@ void RequesterGroup::send_reply(proto::Message reply) const {
   requesters_.back().send_reply(std::move(reply));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 #include "proto/message.pb.h"
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A connection that a shard's node has accepted.
 struct InboundConnection {
@@ -50,4 +50,4 @@ class RequesterGroup {
   std::vector<Requester> requesters_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -10,7 +10,7 @@
 #include "runtime/runtime.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A generation is the term followed by a counter of this many bits.
 inline constexpr unsigned kGenerationCounterBits = 40;
@@ -36,7 +36,7 @@ class ShardContext {
   virtual ~ShardContext() = default;
 
   [[nodiscard]] virtual Runtime& get_runtime() = 0;
-  [[nodiscard]] virtual RecordStore& get_records() = 0;
+  [[nodiscard]] virtual storage::RecordStore& get_records() = 0;
   // The content may be replaced between tasks. Servers and shards are only ever appended.
   [[nodiscard]] virtual const proto::ClusterMap& get_cluster_map() const = 0;
   [[nodiscard]] virtual ShardId get_shard_id() const = 0;
@@ -55,4 +55,4 @@ class ShardContext {
       std::function<void(proto::PeerReply)> on_reply) = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

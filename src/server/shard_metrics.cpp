@@ -4,7 +4,7 @@
 
 #include "model/session_phase.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 void add_session_metrics(const proto::ShardStatus& status, MetricLabels labels, MetricList& list) {
@@ -65,4 +65,4 @@ void add_shard_metrics(const ShardNode& node, ShardId shard_id, MetricList& list
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -14,7 +14,7 @@
 #include "storage/append_log.h"
 #include "storage/key_value_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 struct ShardNodeOptions {
   proto::ClusterMap cluster_map;  // The server's. It is committed.
@@ -32,7 +32,7 @@ struct ShardNodeOptions {
   uint64_t cache_bytes = 128 * kMiB;
   // The objects and entries of a batch that one task validates, in a few milliseconds.
   int slice_record_count = 8192;
-  ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
+  raft::ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
 };
 
 // One server's replica of one shard. It serves the connections of its runtime, whose service id is
@@ -53,8 +53,8 @@ class ShardNode {
 };
 
 // `runtime`, `log` and `store` must outlive the result.
-[[nodiscard]] std::unique_ptr<ShardNode> make_shard_node(Runtime& runtime, AppendLog& log,
-                                                         KeyValueStore& store,
+[[nodiscard]] std::unique_ptr<ShardNode> make_shard_node(Runtime& runtime, storage::AppendLog& log,
+                                                         storage::KeyValueStore& store,
                                                          ShardNodeOptions options);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 #include "proto/peer.pb.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Accounts for the space of one shard, so that used plus granted space never exceeds the allowance
 // that the shard has borrowed from the cluster's pool.
@@ -32,4 +32,4 @@ class SpaceLedger {
   [[nodiscard]] virtual Space get_granted_space() const = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

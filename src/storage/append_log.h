@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 // A durable sequence of opaque records, used from one Runtime. After a crash it holds a prefix of
 // the appended records, including every synced one, less possibly some trimmed ones at the front.
@@ -33,4 +33,4 @@ class AppendLog {
   virtual void trim_records(Position position) = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

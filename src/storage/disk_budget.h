@@ -6,7 +6,7 @@
 
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 // How a server divides its disk.
 struct DiskBudget {
@@ -30,4 +30,4 @@ constexpr DiskBudget make_disk_budget(uint64_t disk_bytes, size_t replica_count)
           .segment_bytes = std::clamp(share_bytes / 32, 256 * kKiB, 16 * kMiB)};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -12,7 +12,7 @@
 #include "base/probe.h"
 #include "storage/periodic_thread.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(200);
@@ -74,13 +74,13 @@ void DiskMonitor::update_headroom() {
 }
 
 void DiskMonitor::create_ballast() {
-  Result<storage::File> file = storage::File::open_path(directory_, O_TMPFILE | O_WRONLY);
+  Result<File> file = File::open_path(directory_, O_TMPFILE | O_WRONLY);
   const Result<void> result =
       file ? file->allocate_blocks(ballast_bytes_) : tl::unexpected(file.error());
   if (result) {
     ballast_ = std::move(*file);
     free_bytes_ -= ballast_bytes_;
-  } else if (storage::is_disk_full(result.error())) {
+  } else if (is_disk_full(result.error())) {
     return;
   } else {
     spdlog::warn("no space is held back for a full disk: {}", result.error().message);
@@ -99,4 +99,4 @@ void DiskMonitor::release_ballast() {
                directory_.string(), ballast_bytes_ + (2 * min_free_bytes_));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -9,7 +9,7 @@
 
 #include "storage/file.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 // Watches the free space of a node's disk, and holds some of it back in an unlinked ballast file.
 // When the disk fills up, it releases the ballast, so that the node can still store the writes that
@@ -44,10 +44,10 @@ class DiskMonitor {
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<bool> is_shutting_down_ = false;
   std::mutex mutex_;
-  std::optional<storage::File> ballast_;
+  std::optional<File> ballast_;
   bool is_full_ = true;  // False also where the file system supports no ballast.
   bool has_reported_wait_ = false;
   std::jthread thread_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -12,8 +12,7 @@
 #include "storage/log_recovery.h"
 #include "storage/segment_writer.h"
 
-namespace epochfs {
-namespace storage {
+namespace epochfs::storage {
 namespace {
 
 // Records are written without a request once they take this much memory.
@@ -222,23 +221,22 @@ class FileAppendLog final : public AppendLog {
 };
 
 }  // namespace
-}  // namespace storage
 
 Result<void> create_file_append_log(const std::filesystem::path& directory) {
-  RETURN_IF_ERROR(storage::create_directories_durably(directory));
-  return storage::SegmentWriter(directory, 0).create_segment(storage::make_segment(0));
+  RETURN_IF_ERROR(create_directories_durably(directory));
+  return SegmentWriter(directory, 0).create_segment(make_segment(0));
 }
 
 Result<std::unique_ptr<AppendLog>> open_file_append_log(Runtime& runtime,
                                                         const std::filesystem::path& directory,
                                                         FileAppendLogOptions options) {
-  ASSIGN_OR_RETURN(storage::VerifiedLog log, storage::verify_log(directory));
-  auto writer = std::make_shared<storage::SegmentWriter>(directory, 2 * options.segment_bytes,
-                                                         options.is_sync_inline);
-  RETURN_IF_ERROR(storage::retry_while_disk_is_full(
+  ASSIGN_OR_RETURN(VerifiedLog log, verify_log(directory));
+  auto writer =
+      std::make_shared<SegmentWriter>(directory, 2 * options.segment_bytes, options.is_sync_inline);
+  RETURN_IF_ERROR(retry_while_disk_is_full(
       options, [&] { return writer->resume_segment(log.segments.back(), log.end_position); }));
-  return std::make_unique<storage::FileAppendLog>(runtime, directory, std::move(options),
-                                                  std::move(writer), std::move(log));
+  return std::make_unique<FileAppendLog>(runtime, directory, std::move(options), std::move(writer),
+                                         std::move(log));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

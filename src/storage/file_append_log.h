@@ -10,7 +10,7 @@
 #include "runtime/runtime.h"
 #include "storage/append_log.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 struct FileAppendLogOptions {
   // A segment ends with the first sync beyond this size. Trimming frees whole segments.
@@ -25,9 +25,9 @@ struct FileAppendLogOptions {
 [[nodiscard]] Result<void> create_file_append_log(const std::filesystem::path& directory);
 
 // Verifies the whole log, and drops the unsynced records that a crash has torn. Fails with
-// storage::kDamageErrorCode if synced data is damaged or missing. Calls no method of `runtime`,
+// kDamageErrorCode if synced data is damaged or missing. Calls no method of `runtime`,
 // which must outlive the result.
 [[nodiscard]] Result<std::unique_ptr<AppendLog>> open_file_append_log(
     Runtime& runtime, const std::filesystem::path& directory, FileAppendLogOptions options);
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

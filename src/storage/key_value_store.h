@@ -8,7 +8,7 @@
 
 #include "proto/storage.pb.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 // Returns whether the scan continues. The views are valid only during the call.
 using KeyValueVisitor = std::function<bool(std::string_view key, std::string_view value)>;
@@ -41,4 +41,4 @@ class KeyValueStore : public KeyValueReader {
   virtual void erase_all() = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -13,8 +13,7 @@
 #include "storage/page_cache.h"
 #include "storage/value_compression.h"
 
-namespace epochfs {
-namespace storage {
+namespace epochfs::storage {
 namespace {
 
 // A scan reads twice as many pages after each page that it visits, up to this count.
@@ -207,15 +206,14 @@ class PagedRecordStore final : public RecordStore {
 };
 
 }  // namespace
-}  // namespace storage
 
 std::unique_ptr<RecordStore> make_paged_record_store(const KeyValueReader& store,
                                                      uint64_t cache_bytes, PageLayout layout) {
-  return std::make_unique<storage::PagedRecordStore>(store, cache_bytes, layout);
+  return std::make_unique<PagedRecordStore>(store, cache_bytes, layout);
 }
 
 std::unique_ptr<RecordStore> make_record_store(const KeyValueReader& store, uint64_t cache_bytes) {
   return make_paged_record_store(store, cache_bytes, {});
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

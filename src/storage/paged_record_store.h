@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 // The stored format does not depend on these values. journal/storage-layout.md compares them.
 struct PageLayout {
@@ -21,4 +21,4 @@ struct PageLayout {
                                                                    uint64_t cache_bytes,
                                                                    PageLayout layout);
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

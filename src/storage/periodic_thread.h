@@ -8,7 +8,7 @@
 
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 // Runs `work` after each `interval`, until the result is destroyed.
 inline std::jthread start_periodic_thread(Duration interval,
@@ -24,4 +24,4 @@ inline std::jthread start_periodic_thread(Duration interval,
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

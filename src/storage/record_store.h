@@ -7,7 +7,7 @@
 
 #include "storage/key_value_store.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 // A leader's view of its shard: an ordered map of records that reflects every change at once, and
 // turns the changes into write batches for replication. It decides the physical layout, and uses
@@ -32,4 +32,4 @@ class RecordStore : public KeyValueReader {
 [[nodiscard]] std::unique_ptr<RecordStore> make_record_store(const KeyValueReader& store,
                                                              uint64_t cache_bytes);
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

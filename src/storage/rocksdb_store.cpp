@@ -18,14 +18,14 @@
 #include "storage/garbage_collector.h"
 #include "storage/retrying_environment.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
 constexpr int kWriteBufferCount = 3;
 constexpr uint64_t kMinBlobBytes = 8 * kKiB;
 // While blob collection is enabled, compactions copy the live blobs of the oldest files, however
 // little garbage those hold.
-constexpr double kMaxBlobGarbageRatio = storage::GarbageCollector::kMaxBlobGarbageRatio;
+constexpr double kMaxBlobGarbageRatio = GarbageCollector::kMaxBlobGarbageRatio;
 
 // Replaces the LOG file, whose writer fails an assertion once a full disk has failed a write.
 class ErrorLogger final : public rocksdb::Logger {
@@ -106,7 +106,7 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& 
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(options, directory, &database);
   if (!status.ok()) {
-    return make_error(is_damage(status) ? storage::kDamageErrorCode : std::errc::io_error,
+    return make_error(is_damage(status) ? kDamageErrorCode : std::errc::io_error,
                       "RocksDB directory={:?}: {}", directory.string(), status.ToString());
   }
   return std::unique_ptr<rocksdb::DB>(database);
@@ -257,7 +257,7 @@ class RocksDbStore final : public DiskStore {
   }
 
   std::shared_ptr<const Database> database_;
-  storage::GarbageCollector garbage_collector_;
+  GarbageCollector garbage_collector_;
   std::atomic<bool> is_collecting_blobs_ = false;
 };
 
@@ -266,7 +266,7 @@ class RocksDbStore final : public DiskStore {
 Result<void> create_rocksdb_store(const std::filesystem::path& directory) {
   rocksdb::Options options = make_database_options(RocksDbStoreOptions().memory_bytes);
   options.create_if_missing = true;
-  RETURN_IF_ERROR(storage::create_directories_durably(directory));
+  RETURN_IF_ERROR(create_directories_durably(directory));
   RETURN_IF_ERROR(open_database(directory, options));
   return {};
 }
@@ -274,16 +274,16 @@ Result<void> create_rocksdb_store(const std::filesystem::path& directory) {
 Result<std::unique_ptr<DiskStore>> open_rocksdb_store(const std::filesystem::path& directory,
                                                       RocksDbStoreOptions options) {
   // RocksDB reports this case as an invalid argument.
-  ASSIGN_OR_RETURN(const bool exists, storage::check_existence(directory / "CURRENT"));
+  ASSIGN_OR_RETURN(const bool exists, check_existence(directory / "CURRENT"));
   if (!exists) {
-    return make_error(storage::kDamageErrorCode, "RocksDB directory={:?} has no CURRENT file",
+    return make_error(kDamageErrorCode, "RocksDB directory={:?} has no CURRENT file",
                       directory.string());
   }
   rocksdb::Options database_options = make_database_options(options.memory_bytes);
   database_options.blob_file_size = options.blob_file_bytes;
   std::unique_ptr<rocksdb::Env> environment;
   if (options.on_disk_full) {
-    environment = storage::make_retrying_environment(std::move(options.on_disk_full));
+    environment = make_retrying_environment(std::move(options.on_disk_full));
     database_options.env = environment.get();
   }
   ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database,
@@ -292,4 +292,4 @@ Result<std::unique_ptr<DiskStore>> open_rocksdb_store(const std::filesystem::pat
       std::move(environment), std::move(database), std::move(options.on_damage)));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

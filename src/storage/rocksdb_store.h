@@ -10,7 +10,7 @@
 #include "base/units.h"
 #include "storage/key_value_store.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 struct RocksDbStoreOptions {
   // Bounds the block cache and the write buffers together.
@@ -39,9 +39,9 @@ class DiskStore : public KeyValueStore {
 // Creates an empty store in `directory`, which does not exist.
 [[nodiscard]] Result<void> create_rocksdb_store(const std::filesystem::path& directory);
 
-// Fails with storage::kDamageErrorCode if files are missing or their metadata is damaged. Damage
+// Fails with kDamageErrorCode if files are missing or their metadata is damaged. Damage
 // elsewhere is found when it is read.
 [[nodiscard]] Result<std::unique_ptr<DiskStore>> open_rocksdb_store(
     const std::filesystem::path& directory, RocksDbStoreOptions options);
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -13,7 +13,7 @@
 #include "storage/file_append_log.h"
 #include "storage/rocksdb_store.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
 using Path = std::filesystem::path;
@@ -42,15 +42,15 @@ std::string encode_format_file(std::string_view description) {
 }
 
 Result<void> verify_format(const Path& path, std::string_view expected_description) {
-  const Result<std::string> content = storage::read_file(path);
+  const Result<std::string> content = read_file(path);
   if (!content) {
     const bool is_missing = content.error().code == std::errc::no_such_file_or_directory;
-    return make_error(is_missing ? storage::kDamageErrorCode : content.error().code, "{}",
+    return make_error(is_missing ? kDamageErrorCode : content.error().code, "{}",
                       content.error().message);
   }
   const std::string description = content->substr(0, content->find('\n'));
   if (*content != encode_format_file(description)) {
-    return make_error(storage::kDamageErrorCode, "checksum mismatch in path={:?}", path.string());
+    return make_error(kDamageErrorCode, "checksum mismatch in path={:?}", path.string());
   }
   if (description != expected_description) {
     return make_error(std::errc::not_supported, "path={:?} has format={:?}, expected format={:?}",
@@ -59,9 +59,9 @@ Result<void> verify_format(const Path& path, std::string_view expected_descripti
   return {};
 }
 
-Result<storage::File> lock_directory(const Path& path) {
-  RETURN_IF_ERROR(storage::create_directories_durably(path));
-  ASSIGN_OR_RETURN(storage::File directory, storage::File::open_path(path, O_RDONLY | O_DIRECTORY));
+Result<File> lock_directory(const Path& path) {
+  RETURN_IF_ERROR(create_directories_durably(path));
+  ASSIGN_OR_RETURN(File directory, File::open_path(path, O_RDONLY | O_DIRECTORY));
   if (const Result<void> result = directory.lock_exclusively(); !result) {
     return make_error(result.error().code, "storage directory is in use by another process: {}",
                       result.error().message);
@@ -74,7 +74,7 @@ Result<storage::File> lock_directory(const Path& path) {
 
 class LockedDirectory final : public StorageDirectory {
  public:
-  LockedDirectory(Runtime& runtime, StorageDirectoryOptions options, storage::File lock)
+  LockedDirectory(Runtime& runtime, StorageDirectoryOptions options, File lock)
       : runtime_(runtime),
         options_(std::move(options)),
         current_path_(options_.path / kCurrentName),
@@ -87,10 +87,10 @@ class LockedDirectory final : public StorageDirectory {
   }
 
   Result<void> open_or_create_files() {
-    ASSIGN_OR_RETURN(const bool exists, storage::check_existence(current_path_));
+    ASSIGN_OR_RETURN(const bool exists, check_existence(current_path_));
     if (exists) {
       Result<void> result = open_files();
-      if (result || result.error().code != storage::kDamageErrorCode) {
+      if (result || result.error().code != kDamageErrorCode) {
         return result;
       }
       RETURN_IF_ERROR(retire_damaged_files(result.error()));
@@ -102,22 +102,22 @@ class LockedDirectory final : public StorageDirectory {
  private:
   Result<void> create_files() {
     const Path new_path = options_.path / kNewName;
-    RETURN_IF_ERROR(storage::remove_durably(new_path));
+    RETURN_IF_ERROR(remove_durably(new_path));
     RETURN_IF_ERROR(create_file_append_log(new_path / kLogName));
     if (options_.has_store) {
       RETURN_IF_ERROR(create_rocksdb_store(new_path / kStoreName));
     }
-    RETURN_IF_ERROR(storage::write_file_durably(
-        new_path / kFormatName, encode_format_file(get_format_description(options_))));
-    return storage::rename_durably(new_path, current_path_);
+    RETURN_IF_ERROR(write_file_durably(new_path / kFormatName,
+                                       encode_format_file(get_format_description(options_))));
+    return rename_durably(new_path, current_path_);
   }
 
   Result<void> open_files() {
     RETURN_IF_ERROR(verify_format(current_path_ / kFormatName, get_format_description(options_)));
     const Path flag_path = current_path_ / kDamageFlagName;
-    ASSIGN_OR_RETURN(const bool is_flagged, storage::check_existence(flag_path));
+    ASSIGN_OR_RETURN(const bool is_flagged, check_existence(flag_path));
     if (is_flagged) {
-      return make_error(storage::kDamageErrorCode, "an earlier process found damaged data");
+      return make_error(kDamageErrorCode, "an earlier process found damaged data");
     }
     ASSIGN_OR_RETURN(log_, open_file_append_log(runtime_, current_path_ / kLogName,
                                                 {.segment_bytes = options_.segment_bytes,
@@ -126,7 +126,7 @@ class LockedDirectory final : public StorageDirectory {
                                                  .on_damage = options_.on_damage}));
     if (options_.has_store) {
       const auto flag_damage = [flag_path, on_damage = options_.on_damage] {
-        if (const Result<void> result = storage::write_file_durably(flag_path, ""); !result) {
+        if (const Result<void> result = write_file_durably(flag_path, ""); !result) {
           spdlog::error("cannot flag damaged storage: {}", result.error().message);
         } else if (on_damage) {
           spdlog::error("found damaged data in path={:?}", flag_path.parent_path().string());
@@ -148,14 +148,14 @@ class LockedDirectory final : public StorageDirectory {
     const Path damaged_path = options_.path / kDamagedName;
     spdlog::error("storage is damaged and starts empty; the old files move to path={:?}: {}",
                   damaged_path.string(), damage.message);
-    RETURN_IF_ERROR(storage::remove_durably(damaged_path));
-    return storage::rename_durably(current_path_, damaged_path);
+    RETURN_IF_ERROR(remove_durably(damaged_path));
+    return rename_durably(current_path_, damaged_path);
   }
 
   Runtime& runtime_;
   const StorageDirectoryOptions options_;
   const Path current_path_;
-  storage::File lock_;  // Released after the log and the store are closed.
+  File lock_;  // Released after the log and the store are closed.
   std::unique_ptr<AppendLog> log_;
   std::unique_ptr<DiskStore> store_;
 };
@@ -171,11 +171,11 @@ Result<std::unique_ptr<StorageDirectory>> open_storage_directory(
     return make_error(std::errc::invalid_argument, "storage directory path={:?}: {}",
                       options.path.string(), error.message());
   }
-  ASSIGN_OR_RETURN(storage::File lock, lock_directory(absolute_options.path));
+  ASSIGN_OR_RETURN(File lock, lock_directory(absolute_options.path));
   auto directory =
       std::make_unique<LockedDirectory>(runtime, std::move(absolute_options), std::move(lock));
   RETURN_IF_ERROR(directory->open_or_create_files());
   return directory;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

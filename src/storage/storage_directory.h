@@ -11,7 +11,7 @@
 #include "storage/append_log.h"
 #include "storage/rocksdb_store.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 struct StorageDirectoryOptions {
   std::filesystem::path path;
@@ -53,4 +53,4 @@ class StorageDirectory {
 [[nodiscard]] Result<std::unique_ptr<StorageDirectory>> open_storage_directory(
     Runtime& runtime, const StorageDirectoryOptions& options);
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -10,7 +10,7 @@
 
 #include "base/file_descriptor.h"
 
-namespace epochfs {
+namespace epochfs::system {
 namespace {
 
 void detach_from_terminal(const std::filesystem::path& log_path) {
@@ -56,4 +56,4 @@ Result<void> run_in_background_process(
   return make_error(std::errc::io_error, "the daemon ended with wait_status={}", status);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -5,7 +5,7 @@
 
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::system {
 
 // Reports that the daemon works, and redirects its output to `log_path`.
 using ReadinessCallback = std::function<void(const std::filesystem::path& log_path)>;
@@ -17,4 +17,4 @@ using ReadinessCallback = std::function<void(const std::filesystem::path& log_pa
 [[nodiscard]] Result<void> run_in_background_process(
     const std::function<Result<void>(ReadinessCallback)>& daemon);
 
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::system {
 
 Result<void> run_external_program(std::vector<std::string> arguments) {
   std::vector<char*> pointers(arguments.size() + 1);
@@ -24,4 +24,4 @@ Result<void> run_external_program(std::vector<std::string> arguments) {
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -5,9 +5,9 @@
 
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::system {
 
 // Runs `arguments`, searching PATH, and fails unless the program exits with status 0.
 [[nodiscard]] Result<void> run_external_program(std::vector<std::string> arguments);
 
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -10,7 +10,7 @@
 
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::system {
 namespace {
 
 // Another process may take a free device first.
@@ -49,4 +49,4 @@ Result<LoopDevice> attach_placeholder_device() {
   return attach_loop_device(file);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -5,7 +5,7 @@
 #include "base/file_descriptor.h"
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::system {
 
 // Detaches itself once `descriptor` is closed and nothing is mounted from it.
 struct LoopDevice {
@@ -19,4 +19,4 @@ struct LoopDevice {
 // Returns a loop device without content, as the source of a fuseblk mount.
 [[nodiscard]] Result<LoopDevice> attach_placeholder_device();
 
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -8,7 +8,7 @@
 
 #include "system/external_program.h"
 
-namespace epochfs {
+namespace epochfs::system {
 namespace {
 
 const MountEntry* find_mount_at(const std::vector<MountEntry>& table,
@@ -52,4 +52,4 @@ Result<std::filesystem::path> prepare_mount_point(
   return resolved;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::system

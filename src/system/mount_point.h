@@ -6,7 +6,7 @@
 #include "base/result.h"
 #include "system/mount_table.h"
 
-namespace epochfs {
+namespace epochfs::system {
 
 // Unmounts the epochfs mount on exactly `resolved_path`, if any, even if it is busy or dead. As
 // root, also fails its pending requests.
@@ -17,4 +17,4 @@ namespace epochfs {
 [[nodiscard]] Result<std::filesystem::path> prepare_mount_point(
     const std::filesystem::path& path, const std::function<bool(const MountEntry&)>& has_daemon);
 
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -10,7 +10,7 @@
 
 #include "base/whole_file.h"
 
-namespace epochfs {
+namespace epochfs::system {
 namespace {
 
 constexpr int kMaxSymlinkCount = 40;
@@ -113,4 +113,4 @@ Result<MountEntry> find_epochfs_mount(const std::filesystem::path& path) {
   return *mount;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -11,7 +11,7 @@
 
 // None of these functions accesses an epochfs mount, which may be blocked or dead.
 
-namespace epochfs {
+namespace epochfs::system {
 
 struct MountEntry {
   std::string device_number;  // MAJOR:MINOR.
@@ -39,4 +39,4 @@ struct MountEntry {
 // Returns the epochfs mount that holds `path`, which need not exist.
 [[nodiscard]] Result<MountEntry> find_epochfs_mount(const std::filesystem::path& path);
 
-}  // namespace epochfs
+}  // namespace epochfs::system

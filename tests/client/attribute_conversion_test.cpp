@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 TEST(AttributeConversion, TimeBefore1970HasPositiveNanoseconds) {
@@ -18,4 +18,4 @@ TEST(AttributeConversion, ExtremeTimesSaturate) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -3,7 +3,7 @@
 #include "server/participant/record_format.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using testing::Contains;
@@ -33,11 +33,11 @@ class CheckTest : public testing::Test {
   }
 
   // Changes the records of shard 0 on some servers, behind Raft's back.
-  void damage_records(const std::function<void(RecordStore&)>& damage,
+  void damage_records(const std::function<void(storage::RecordStore&)>& damage,
                       std::initializer_list<ServerId> server_ids = {0, 1, 2}) {
     for (const ServerId server_id : server_ids) {
-      KeyValueStore& store = *cluster_.get_server(server_id).find_service(0)->store;
-      const std::unique_ptr<RecordStore> records = make_record_store(store, kMiB);
+      storage::KeyValueStore& store = *cluster_.get_server(server_id).find_service(0)->store;
+      const std::unique_ptr<storage::RecordStore> records = storage::make_record_store(store, kMiB);
       damage(*records);
       store.apply_batch(records->take_write_batch());
     }
@@ -90,8 +90,8 @@ TEST_F(CheckTest, APartThatHasNotReachedItsShardIsOnlyAWarning) {
 }
 
 TEST_F(CheckTest, FindsAMissingEntry) {
-  damage_records([&](RecordStore& records) {
-    records.erase_record(encode_entry_key(directory_id_, "small"));
+  damage_records([&](storage::RecordStore& records) {
+    records.erase_record(server::encode_entry_key(directory_id_, "small"));
   });
   EXPECT_THAT(run_check().defects,
               ElementsAre(HasSubstr("entry_count=2"), HasSubstr("match no entry"),
@@ -99,26 +99,29 @@ TEST_F(CheckTest, FindsAMissingEntry) {
 }
 
 TEST_F(CheckTest, FindsAMissingObjectWithItsBlocksAndRemoteEntry) {
-  damage_records([&](RecordStore& records) { records.erase_record(encode_inode_key(file_id_)); });
+  damage_records([&](storage::RecordStore& records) {
+    records.erase_record(server::encode_inode_key(file_id_));
+  });
   const std::vector<std::string> defects = run_check().defects;
   EXPECT_THAT(defects, Contains(HasSubstr("does not exist")).Times(2));
   EXPECT_THAT(defects, Contains(HasSubstr("match no parent pointer")).Times(2));
 }
 
 TEST_F(CheckTest, FindsACycle) {
-  damage_records([&](RecordStore& records) {
+  damage_records([&](storage::RecordStore& records) {
     proto::Object record;
-    ASSERT_OK(decode_inode_record(*records.get_value(encode_inode_key(directory_id_)), record));
+    ASSERT_OK(server::decode_inode_record(
+        *records.get_value(server::encode_inode_key(directory_id_)), record));
     record.mutable_access()->set_parent_ids(0, directory_id_);
-    records.put_record(encode_inode_key(directory_id_), record.SerializeAsString());
+    records.put_record(server::encode_inode_key(directory_id_), record.SerializeAsString());
   });
   EXPECT_THAT(run_check().defects, Contains(HasSubstr("cycle")));
 }
 
 TEST_F(CheckTest, FindsAReplicaThatDiffers) {
   damage_records(
-      [&](RecordStore& records) {
-        records.put_record(encode_record_key(RecordPrefix::kBlock, {file_id_, 0}),
+      [&](storage::RecordStore& records) {
+        records.put_record(server::encode_record_key(server::RecordPrefix::kBlock, {file_id_, 0}),
                            make_content(64 * kKiB, 2));
       },
       {2});
@@ -140,4 +143,4 @@ TEST(RemoteLinks, ACycleAcrossShardsIsADefect) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

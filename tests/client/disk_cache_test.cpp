@@ -4,7 +4,7 @@
 
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 std::string make_cache_path() { return fmt::format("{}/cache-{}", testing::TempDir(), ::getpid()); }
@@ -35,4 +35,4 @@ TEST(DiskCache, ServesDataThatWasEvictedFromMemory) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

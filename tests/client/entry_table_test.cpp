@@ -9,7 +9,7 @@
 
 #include "support/seeded_random.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using Reference = std::map<std::pair<uint64_t, std::string>, InodeId>;
@@ -63,4 +63,4 @@ TEST(EntryTable, BehavesLikeAnOrderedMap) { compare_with_ordered_map(uint64_t{1}
 TEST(EntryTable, KeepsManyNamesWithEqualPositions) { compare_with_ordered_map(8); }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -1,6 +1,6 @@
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using testing::ElementsAre;
@@ -197,4 +197,4 @@ TEST(Expiry, ASuccessorLearnsHowFarItsPredecessorWasSaved) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

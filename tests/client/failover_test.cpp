@@ -2,7 +2,7 @@
 
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Two clients on different home shards take turns at one file, so the kill meets each step of a
@@ -31,4 +31,4 @@ TEST(Failover, ARecallResumesSoonAfterAnyOfItsLeadersIsKilled) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

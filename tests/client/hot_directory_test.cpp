@@ -3,7 +3,7 @@
 
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using testing::Contains;
@@ -235,4 +235,4 @@ TEST_F(HotDirectory, ACutOfficeBlocksNoOtherWriter) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -1,6 +1,6 @@
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using testing::ElementsAre;
@@ -94,4 +94,4 @@ TEST(SpaceUsage, ReportsAFullDiskOfTheHomeShard) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

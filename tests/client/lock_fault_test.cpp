@@ -3,7 +3,7 @@
 
 #include "client/lock_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr uint32_t kClientCount = 3;
@@ -188,4 +188,4 @@ TEST_P(LockFaults, LocksExcludeEachOtherAndEveryWaiterIsServed) {
 INSTANTIATE_TEST_SUITE_P(Seeds, LockFaults, testing::Range(1, 21));
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -3,7 +3,7 @@
 #include "client/client_fixture.h"
 #include "client/locks/local_locks.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 inline constexpr proto::LockMode kShared = proto::LOCK_MODE_SHARED;
 inline constexpr proto::LockMode kExclusive = proto::LOCK_MODE_EXCLUSIVE;
@@ -17,4 +17,4 @@ inline FileLock make_lock(InodeId inode_id, uint64_t owner_id, const LockRange& 
       .target = {inode_id, family}, .range = range, .owner_id = owner_id, .file_handle = owner_id};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -1,6 +1,6 @@
 #include "client/lock_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using testing::ElementsAre;
@@ -268,4 +268,4 @@ TEST(LocalLocks, TheNumberOfLocksIsLimited) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 #include "client/client_fixture.h"
 #include "support/seeded_random.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kRoundTrip = 40ms;
@@ -345,4 +345,4 @@ TEST_F(LargeDirectory, LookupsDoNotFetchEntriesThatTheCacheCannotHold) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

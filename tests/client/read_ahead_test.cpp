@@ -6,7 +6,7 @@
 
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Each directory has a small `Kconfig` and several larger sources.
@@ -91,4 +91,4 @@ TEST_F(DataPrefetch, AnExplicitPrefetchIgnoresDirectoriesAndRejectsOversizedRang
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

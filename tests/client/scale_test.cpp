@@ -8,7 +8,7 @@
 #include "model/limits.h"
 #include "support/seeded_random.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 TEST(Scale, ARecallDoesNotExpireASessionWhoseBatchTakesLongerThanALeasePeriod) {
@@ -162,4 +162,4 @@ TEST(Scale, ADirectoryWhoseExtendedAttributesExceedOneMessageIsCommittedAndRead)
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -1,6 +1,6 @@
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using testing::ElementsAre;
@@ -204,4 +204,4 @@ TEST(Sharing, IdleExclusiveLeasesAreDowngraded) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

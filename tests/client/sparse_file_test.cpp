@@ -6,7 +6,7 @@
 #include "model/file_allocation.h"
 #include "support/seeded_random.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 Result<void> allocate_range(TestClient& client, InodeId inode_id, const ByteRange& range,
@@ -104,4 +104,4 @@ TEST(SparseFile, AnUnlistedHoleReadsAsZerosBeforeItsCommit) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

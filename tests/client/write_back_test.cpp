@@ -1,6 +1,6 @@
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using testing::ElementsAre;
@@ -199,4 +199,4 @@ TEST(WriteBack, NoSpaceComesFromTheWriteAndDeletionFreesIt) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::client

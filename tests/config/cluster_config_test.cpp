@@ -9,7 +9,7 @@
 
 #include "support/temporary_directory.h"
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 using testing::Each;
@@ -118,4 +118,4 @@ TEST(ClusterConfig, ErrorNamesFileLineKeyAndValue) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::config

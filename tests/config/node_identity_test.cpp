@@ -9,7 +9,7 @@
 
 #include "support/temporary_directory.h"
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 using testing::HasSubstr;
@@ -74,4 +74,4 @@ TEST_F(DataDirectoryClaim, ReplacesADamagedIdentityFile) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::config

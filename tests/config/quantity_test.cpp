@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 using std::chrono_literals::operator""us;
@@ -48,4 +48,4 @@ TEST(Quantity, FormatsSizesInTheLargestUnit) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::config

@@ -6,7 +6,7 @@
 #include "base/whole_file.h"
 #include "support/temporary_directory.h"
 
-namespace epochfs {
+namespace epochfs::config {
 namespace {
 
 TEST(StoredClusterMap, UnknownVersionIsRefused) {
@@ -23,4 +23,4 @@ TEST(StoredClusterMap, UnknownVersionIsRefused) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::config

@@ -5,7 +5,7 @@
 
 #include "simulated_cluster/simulated_cluster.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 inline proto::ClusterStatusReply get_cluster_status(SimulatedCluster& cluster,
                                                     ShardId shard_id = kRootShardId) {
@@ -36,4 +36,4 @@ inline SimulatedProcess& add_foreign_process(SimulatedCluster& cluster, proto::R
   return cluster.get_world().add_process(options);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

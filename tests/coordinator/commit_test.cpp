@@ -4,7 +4,7 @@
 #include "coordinator/cluster_helpers.h"
 #include "coordinator/wire_session.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using std::chrono::seconds;
@@ -199,4 +199,4 @@ TEST_P(CrossShardCommit, ExpiryAbandonsABatchUnderValidation) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -4,7 +4,7 @@
 #include "coordinator/wire_session.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using std::chrono::seconds;
@@ -186,4 +186,4 @@ TEST_P(EdgeRecoveryTest, DetachedSessionEndsWithoutItsEdges) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

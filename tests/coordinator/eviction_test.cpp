@@ -4,7 +4,7 @@
 #include "coordinator/cluster_helpers.h"
 #include "coordinator/wire_link.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using testing::ElementsAre;
@@ -48,7 +48,7 @@ class Eviction : public testing::Test {
   SimulatedCluster cluster_{{.site_count = 2}};
   SimulatedProcess& administrator_ = cluster_.add_raw_client();
   TestClient& writer_ = add_writer(cluster_, "/d");
-  const ClientStatus status_ = writer_.get_status();
+  const client::ClientStatus status_ = writer_.get_status();
 };
 
 TEST_F(Eviction, IsRefusedWhileTheLeaseMayBeValid) {
@@ -69,7 +69,8 @@ TEST_F(Eviction, FreesTheLeasesAndTheReturningClientReportsTheLoss) {
 
   cluster_.heal_all_cuts();
   EXPECT_THAT(writer_.create_file("/d/later"), FailsWith(std::errc::io_error));
-  const std::optional<DiscardedEpochs> report = writer_.get_client().acknowledge_discarded_epochs();
+  const std::optional<client::DiscardedEpochs> report =
+      writer_.get_client().acknowledge_discarded_epochs();
   ASSERT_TRUE(report);
   EXPECT_THAT(report->paths, ElementsAre("d/saved"));
   EXPECT_THAT(report->reason, HasSubstr("evicted"));
@@ -108,4 +109,4 @@ TEST_F(Eviction, EdgesKeepTheEpochsUntilTheyAreDiscarded) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 #include "coordinator/wire_session.h"
 #include "server/coordinator/link_window.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using std::chrono::milliseconds;
@@ -169,7 +169,7 @@ TEST(Replay, BacklogsBeyondTheStandingCreditCommitAcrossResetsAndARestart) {
         clients[client_index]->create_file(fmt::format("/{}/{}", client_index, index), content));
   }
   for (TestClient* client : clients) {
-    client->start_attempt([](Operation& operation) { return operation.flush_mutations(); });
+    client->start_attempt([](client::Operation& operation) { return operation.flush_mutations(); });
   }
   for (int round = 0; round < 8; ++round) {
     cluster.run_for(milliseconds(170));
@@ -186,4 +186,4 @@ TEST(Replay, BacklogsBeyondTheStandingCreditCommitAcrossResetsAndARestart) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -3,7 +3,7 @@
 
 #include "coordinator/cluster_helpers.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kCapacityBytes = 256 * kMiB;
@@ -62,4 +62,4 @@ TEST_P(FullFileSystem, HoldsNearlyItsCapacityAndReusesDeletedSpace) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "coordinator/wire_session.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using std::chrono::seconds;
@@ -148,4 +148,4 @@ TEST(HomeShard, IsAssignedRoundRobin) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

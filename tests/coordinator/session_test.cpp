@@ -5,7 +5,7 @@
 #include "coordinator/cluster_helpers.h"
 #include "coordinator/wire_session.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using std::chrono::seconds;
@@ -177,4 +177,4 @@ TEST_F(Session, RequestToAnUnknownShardFails) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

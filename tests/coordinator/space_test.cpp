@@ -5,7 +5,7 @@
 #include "coordinator/cluster_helpers.h"
 #include "coordinator/wire_session.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using std::chrono::seconds;
@@ -275,4 +275,4 @@ TEST(SpaceAvailability, RefusalDoesNotWaitForAShardThatIsDown) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

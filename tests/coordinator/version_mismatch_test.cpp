@@ -1,6 +1,6 @@
 #include "client/client_fixture.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using testing::ElementsAre;
@@ -50,7 +50,7 @@ TEST_P(VersionMismatch, DiscardsItsEpochAndTheSuccessorsAndIsReported) {
   EXPECT_THAT(reader.list_directory("/d").value(), ElementsAre("earlier"));
   EXPECT_EQ(reader.read_file("/d/earlier"), "content");
 
-  const DiscardedEpochs report = writer.get_client().acknowledge_discarded_epochs().value();
+  const client::DiscardedEpochs report = writer.get_client().acknowledge_discarded_epochs().value();
   EXPECT_EQ(report.first_sequence, earlier_sequence + 1);
   EXPECT_THAT(report.reason, HasSubstr("expected_version"));
   EXPECT_THAT(report.paths, ElementsAre("d/earlier", "d/later", "file"));
@@ -58,4 +58,4 @@ TEST_P(VersionMismatch, DiscardsItsEpochAndTheSuccessorsAndIsReported) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

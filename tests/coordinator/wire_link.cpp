@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::server {
 
 WireLink::WireLink(SimulatedCluster& cluster, SimulatedProcess& process, ShardId shard_id)
     : cluster_(cluster), process_(process), shard_id_(shard_id), retry_timer_(process) {
@@ -55,4 +55,4 @@ void WireLink::try_next_server() {
   retry_timer_.start_once(std::chrono::milliseconds(20), [this] { reopen_connection(); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "runtime/timer.h"
 #include "simulated_cluster/simulated_cluster.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A connection to the leader of one shard. Like a client, it repeats its unanswered requests with
 // their original ids after a close or a NotLeader, and never on a healthy connection.
@@ -43,4 +43,4 @@ class WireLink {
   Timer retry_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

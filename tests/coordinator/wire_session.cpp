@@ -7,7 +7,7 @@
 
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 proto::Access make_file_access() {
@@ -222,4 +222,4 @@ proto::ChangeSet WireSession::start_epoch(const std::map<ShardId, Space>& charge
   return epoch;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "model/key.h"
 #include "model/space.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A session that speaks the wire protocol and creates files in the root directory. With a home
 // other than the root shard, each creation touches two shards. It renews itself, and answers no
@@ -76,4 +76,4 @@ class WireSession {
   int space_recall_count_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

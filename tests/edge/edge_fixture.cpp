@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::edge {
 namespace {
 
 constexpr const char* kEdgeAddress = "edge:1";
@@ -135,4 +135,4 @@ RecoveredLog EdgeHarness::recover_log(SessionId session_id, uint64_t after_index
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::edge

@@ -11,7 +11,7 @@
 #include "support/memory_append_log.h"
 #include "support/simulated_world.h"
 
-namespace epochfs {
+namespace epochfs::edge {
 
 inline constexpr SessionId kSessionId = 7;
 inline constexpr uint64_t kWriterCredentialId = 100;
@@ -76,4 +76,4 @@ class EdgeHarness {
   std::unique_ptr<EdgeNode> edge;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::edge

@@ -2,7 +2,7 @@
 
 #include "edge_fixture.h"
 
-namespace epochfs {
+namespace epochfs::edge {
 namespace {
 
 using std::chrono::seconds;
@@ -202,4 +202,4 @@ TEST_F(EdgeTest, FullEdgeClosesTheConnectionUntilTheWatermarkAdvances) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::edge

@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "edge_fixture.h"
 
-namespace epochfs {
+namespace epochfs::edge {
 namespace {
 
 constexpr uint64_t kSlackBytes = 8 * kKiB;
@@ -117,4 +117,4 @@ TEST(EdgeStorage, AcknowledgedEpochsSurvivePowerLossesDuringCompaction) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::edge

@@ -1,14 +1,14 @@
-#include "fuse/cache_invalidator.h"
+#include "fuse/coherence/cache_invalidator.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "fuse/attribute_refresher.h"
-#include "fuse/outdated_sizes.h"
+#include "fuse/coherence/attribute_refresher.h"
+#include "fuse/coherence/outdated_sizes.h"
 #include "model/range_map.h"
 #include "support/simulated_world.h"
 
-namespace epochfs {
+namespace epochfs::fuse {
 namespace {
 
 using namespace std::chrono_literals;
@@ -303,4 +303,4 @@ TEST_F(CacheInvalidatorTest, SizeOfAFileWithAWriterIsRefreshedByAReadInsteadOfRa
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::fuse

@@ -1,9 +1,9 @@
-#include "fuse/caller.h"
+#include "fuse/handlers/caller.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-namespace epochfs {
+namespace epochfs::fuse {
 namespace {
 
 constexpr uint32_t kOwnerId = 1000;
@@ -56,8 +56,8 @@ TEST_F(CallerTest, OnlyTheOwnerSetsModeAndExplicitTimes) {
   EXPECT_TRUE(owner.check_changes(access, {.mode = 0600, .modification_time_ns = 5}));
   EXPECT_FALSE(member.check_changes(access, {.mode = 0600}));
   EXPECT_FALSE(member.check_changes(access, {.modification_time_ns = 5}));
-  EXPECT_TRUE(member.check_changes(access, {.modification_time_ns = kCurrentTime}));
-  EXPECT_FALSE(stranger.check_changes(access, {.modification_time_ns = kCurrentTime}));
+  EXPECT_TRUE(member.check_changes(access, {.modification_time_ns = client::kCurrentTime}));
+  EXPECT_FALSE(stranger.check_changes(access, {.modification_time_ns = client::kCurrentTime}));
   EXPECT_FALSE(stranger.check_changes(access, {.size_bytes = 0}));
 }
 
@@ -76,4 +76,4 @@ TEST_F(CallerTest, SetGroupIdWithoutExecuteSurvivesOnlyMembers) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::fuse

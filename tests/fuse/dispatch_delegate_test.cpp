@@ -1,11 +1,11 @@
-#include "fuse/dispatch_delegate.h"
+#include "fuse/transport/dispatch_delegate.h"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 #include <vector>
 
-namespace epochfs {
+namespace epochfs::fuse {
 namespace {
 
 TEST(DispatchDelegate, EachFunctionRunsOnceBeforeItsCallReturns) {
@@ -29,4 +29,4 @@ TEST(DispatchDelegate, EachFunctionRunsOnceBeforeItsCallReturns) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::fuse

@@ -1,11 +1,11 @@
-#include "fuse/kernel_cache.h"
+#include "fuse/coherence/kernel_cache.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "model/range_map.h"
 
-namespace epochfs {
+namespace epochfs::fuse {
 namespace {
 
 using namespace std::chrono_literals;
@@ -188,4 +188,4 @@ TEST_F(KernelCacheTest, IdleFilesAreDroppedAboveTheLimit) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::fuse

@@ -1,4 +1,4 @@
-#include "fuse/reply_writers.h"
+#include "fuse/transport/reply_writers.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-namespace epochfs {
+namespace epochfs::fuse {
 namespace {
 
 using namespace std::chrono_literals;
@@ -81,4 +81,4 @@ TEST_F(ReplyWritersTest, WaitCoversAStalledWriteEvenAfterItsRepetition) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::fuse

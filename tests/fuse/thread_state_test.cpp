@@ -1,9 +1,9 @@
-#include "fuse/thread_state.h"
+#include "fuse/transport/thread_state.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-namespace epochfs {
+namespace epochfs::fuse {
 namespace {
 
 TEST(ThreadState, DescribesTheCallingThread) {
@@ -21,4 +21,4 @@ TEST(ThreadState, ThreadOfAnotherNamespaceIsUnknown) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::fuse

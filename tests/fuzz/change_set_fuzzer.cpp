@@ -59,7 +59,7 @@ void mutate_field(FuzzedDataProvider& provider, Message& message) {
 }
 
 // Returns a valid part that changes a small committed tree in every way.
-proto::ChangeSet make_valid_part(ChangeRecorder& writer) {
+proto::ChangeSet make_valid_part(server::ChangeRecorder& writer) {
   const InodeId directory_id = writer.create_directory(kRootInodeId, "d");
   const InodeId small_id = writer.create_object(directory_id, "small");
   const InodeId large_id = writer.create_object(directory_id, "large");
@@ -80,23 +80,23 @@ proto::ChangeSet make_valid_part(ChangeRecorder& writer) {
 
 // No batch may abort a server, and one that is accepted must keep the space accounting exact.
 void check_mutated_batch(FuzzedDataProvider& provider) {
-  FakeShard shard;
-  ChangeRecorder writer(shard, kSessionId);
+  server::FakeShard shard;
+  server::ChangeRecorder writer(shard, kSessionId);
   proto::ChangeSet mutated = make_valid_part(writer);
   const bool is_folded = provider.ConsumeBool();
   while (provider.remaining_bytes() > 0) {
     mutate_field(provider, mutated);
   }
   const std::string serialized = mutated.SerializeAsString();
-  Result<proto::ChangeSet> batch = parse_batch(serialized);
+  Result<proto::ChangeSet> batch = server::parse_batch(serialized);
   if (batch && is_folded) {
     // Recovery folds epochs before they are validated.
     ChangeSetFolder folder;
     folder.append_change_set(serialized);
     batch = std::move(folder).take_result();
   }
-  const Result<BatchParts> parts = std::move(batch).and_then(
-      [](proto::ChangeSet valid) { return split_batch(std::move(valid), 1); });
+  const Result<server::BatchParts> parts = std::move(batch).and_then(
+      [](proto::ChangeSet valid) { return server::split_batch(std::move(valid), 1); });
   if (!parts || parts->empty()) {
     return;
   }

@@ -15,16 +15,17 @@ std::string generate_piece(FuzzedDataProvider& provider) {
     case 0:
       return bytes;
     case 1:
-      return build_frame(FrameType{provider.ConsumeIntegral<uint8_t>()},
-                         provider.ConsumeIntegral<uint8_t>(), bytes);
+      return net::build_frame(net::FrameType{provider.ConsumeIntegral<uint8_t>()},
+                              provider.ConsumeIntegral<uint8_t>(), bytes);
     default:
-      return build_frame(FrameType::kMessage, kCompressedFrameFlag, "\x28\xb5\x2f\xfd" + bytes);
+      return net::build_frame(net::FrameType::kMessage, net::kCompressedFrameFlag,
+                              "\x28\xb5\x2f\xfd" + bytes);
   }
 }
 
 // Returns false after a decoding error.
-bool decode_frames(FrameDecoder& decoder) {
-  Result<std::optional<Frame>> frame = decoder.decode_frame();
+bool decode_frames(net::FrameDecoder& decoder) {
+  Result<std::optional<net::Frame>> frame = decoder.decode_frame();
   for (; frame && *frame; frame = decoder.decode_frame()) {
     const std::string_view payload = (*frame)->payload;
     CHECK(payload.size() <= kMaxMessageBytes);
@@ -39,7 +40,7 @@ bool decode_frames(FrameDecoder& decoder) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size_bytes) {
   static const google::protobuf::LogSilencer log_silencer;
   FuzzedDataProvider provider(data, size_bytes);
-  epochfs::FrameDecoder decoder;
+  epochfs::net::FrameDecoder decoder;
   do {
     decoder.append_bytes(epochfs::generate_piece(provider));
   } while (epochfs::decode_frames(decoder) && provider.remaining_bytes() > 0);

@@ -14,16 +14,19 @@ constexpr size_t kMinForgeryBytes = 6;
 // The input describes a valid segment and damage to it. The decoder must return a prefix of the
 // records, or report the damage.
 void check_damaged_segment(FuzzedDataProvider& provider) {
-  const Segment segment{provider.ConsumeIntegral<uint32_t>(), provider.ConsumeIntegral<uint64_t>()};
-  std::string content = encode_segment_header(segment);
+  const storage::Segment segment{provider.ConsumeIntegral<uint32_t>(),
+                                 provider.ConsumeIntegral<uint64_t>()};
+  std::string content = storage::encode_segment_header(segment);
   std::vector<std::string> records;
   for (int count = provider.ConsumeIntegralInRange(0, 8); count > 0; --count) {
-    const Position position = segment.start_position + content.size() - kSegmentHeaderBytes;
+    const storage::Position position =
+        segment.start_position + content.size() - storage::kSegmentHeaderBytes;
     if (provider.ConsumeBool()) {
       records.push_back(provider.ConsumeRandomLengthString());
-      append_frame(segment, position, {FrameType::kRecord, records.back()}, content);
+      storage::append_frame(segment, position, {storage::FrameType::kRecord, records.back()},
+                            content);
     } else {
-      append_frame(segment, position, {FrameType::kSyncMarker, {}}, content);
+      storage::append_frame(segment, position, {storage::FrameType::kSyncMarker, {}}, content);
     }
   }
   const size_t offset = provider.ConsumeIntegralInRange<size_t>(0, content.size());
@@ -34,15 +37,15 @@ void check_damaged_segment(FuzzedDataProvider& provider) {
   // The fuzzer learns compared values, so it can insert a whole checksum.
   const bool may_be_forged = replacement.size() >= kMinForgeryBytes;
 
-  const Result<Segment> decoded = decode_segment_header(content);
+  const Result<storage::Segment> decoded = storage::decode_segment_header(content);
   if (!decoded) {
-    CHECK(offset < kSegmentHeaderBytes &&
-          (may_be_forged || decoded.error().code == kDamageErrorCode));
+    CHECK(offset < storage::kSegmentHeaderBytes &&
+          (may_be_forged || decoded.error().code == storage::kDamageErrorCode));
     return;
   }
   size_t record_count = 0;
-  const Result<Position> end =
-      scan_segment(*decoded, content, [&](Position, std::string_view data) {
+  const Result<storage::Position> end =
+      storage::scan_segment(*decoded, content, [&](storage::Position, std::string_view data) {
         CHECK(may_be_forged || (record_count < records.size() && data == records[record_count]));
         ++record_count;
       });

@@ -12,8 +12,8 @@ namespace {
 
 using Records = std::map<std::string, std::optional<std::string>>;
 
-void add_records(const RecordPage& page, Records& records) {
-  for (auto record = page.get_record(RecordPage::kFirstOffset); record;
+void add_records(const storage::RecordPage& page, Records& records) {
+  for (auto record = page.get_record(storage::RecordPage::kFirstOffset); record;
        record = page.get_record(record->end_offset)) {
     CHECK(records.empty() || records.rbegin()->first < record->key);
     records.emplace(record->key, record->inline_value);
@@ -23,10 +23,10 @@ void add_records(const RecordPage& page, Records& records) {
 // A page that the decoder accepts must behave like a map under updates and a split.
 void check_page(FuzzedDataProvider& provider) {
   const std::string encoding = provider.ConsumeRandomLengthString();
-  if (!RecordPage::validate_encoding(encoding)) {
+  if (!storage::RecordPage::validate_encoding(encoding)) {
     return;
   }
-  RecordPage page(encoding);
+  storage::RecordPage page(encoding);
   Records expected_records;
   add_records(page, expected_records);
   while (provider.remaining_bytes() > 0) {
@@ -45,11 +45,11 @@ void check_page(FuzzedDataProvider& provider) {
     }
   }
   Records records;
-  if (const std::optional<RecordPage> lower_page = page.split_lower_part()) {
+  if (const std::optional<storage::RecordPage> lower_page = page.split_lower_part()) {
     add_records(*lower_page, records);
   }
   add_records(page, records);
-  CHECK(records == expected_records && RecordPage::validate_encoding(page.get_encoding()));
+  CHECK(records == expected_records && storage::RecordPage::validate_encoding(page.get_encoding()));
 }
 
 }  // namespace

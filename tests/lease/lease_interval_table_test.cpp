@@ -9,7 +9,7 @@
 
 #include "support/seeded_random.h"
 
-namespace epochfs {
+namespace epochfs::lease {
 namespace {
 
 constexpr LeaseMode kNone = proto::LEASE_MODE_NONE;
@@ -110,4 +110,4 @@ TEST(LeaseIntervalTable, RandomUpdatesMatchAPerKeyModel) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::lease

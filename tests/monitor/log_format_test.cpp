@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-namespace epochfs {
+namespace epochfs::monitor {
 namespace {
 
 using nlohmann::json;
@@ -44,4 +44,4 @@ TEST(LogFormat, MalformedMessageIsStillJson) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::monitor

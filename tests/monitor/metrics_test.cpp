@@ -4,7 +4,7 @@
 
 #include "monitor/metrics_format.h"
 
-namespace epochfs {
+namespace epochfs::monitor {
 namespace {
 
 using testing::HasSubstr;
@@ -35,4 +35,4 @@ TEST(Metrics, SamplesOfOneNameFormOneFamily) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::monitor

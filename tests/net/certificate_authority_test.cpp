@@ -4,7 +4,7 @@
 
 #include "net/test_network.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 proto::Credential make_client_credential(const std::string& name) {
@@ -68,4 +68,4 @@ TEST_F(CertificateAuthorityTest, AuthorityFileIsNotACredential) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -4,7 +4,7 @@
 
 #include "net/test_network.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -186,4 +186,4 @@ TEST_P(ConnectionTest, BusyRuntimeBoundsTheBytesReadAhead) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -8,7 +8,7 @@
 
 #include "net/frame.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 inline constexpr uint8_t kCompressedFrameFlag = 1;
 
@@ -28,4 +28,4 @@ inline std::string build_frame(FrameType type, uint8_t flags, std::string_view p
   return frame.append(payload);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

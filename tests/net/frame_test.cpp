@@ -6,7 +6,7 @@
 #include "net/frame_builder.h"
 #include "net/test_network.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using testing::ElementsAre;
@@ -98,4 +98,4 @@ TEST(Frame, PayloadThatDecompressesBeyondItsDeclaredSizeIsRejected) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -8,7 +8,7 @@
 #include "net/link_path.h"
 #include "net/test_network.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -147,4 +147,4 @@ TEST_F(LinkConditionsTest, UnknownVersionAndTruncationAreRejected) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::net

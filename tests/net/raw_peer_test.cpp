@@ -11,7 +11,7 @@
 #include "net/tls_context.h"
 #include "proto/transport.pb.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -138,4 +138,4 @@ TEST_F(RawPeerTest, StalledRuntimeReadsItsSocketBeforeItTimesOut) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -5,7 +5,7 @@
 
 #include "net/test_network.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -132,4 +132,4 @@ TEST_F(RuntimeTest, StopFinishesBackgroundWorkAndReleasesPendingTasks) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::net

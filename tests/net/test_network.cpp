@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 constexpr std::string_view kLinkConditionsFileName = "links";
@@ -105,4 +105,4 @@ LinkConditions TestNetwork::create_link_conditions(const LinkTopology& topology)
   return get_value(LinkConditions::create(directory / kLinkConditionsFileName, topology));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -15,7 +15,7 @@
 #include "net/network_node.h"
 #include "support/temporary_directory.h"
 
-namespace epochfs {
+namespace epochfs::net {
 
 // Long enough never to expire in a correct run.
 inline constexpr Duration kTestTimeout = std::chrono::seconds(60);
@@ -113,4 +113,4 @@ class TestNetwork {
   const CertificateAuthority authority;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::net

@@ -7,7 +7,7 @@
 #include "support/memory_key_value_store.h"
 #include "support/seeded_random.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kBlockCount = 100;
@@ -26,7 +26,8 @@ Blocks read_blocks(const ShardBlockStore& store, InodeId inode_id, const BlockRu
 TEST(BlockStore, GarbageReadsAsHolesAndIsAccountedOnce) {
   MemoryStoreDisk disk;
   MemoryKeyValueStore key_values(disk);
-  const std::unique_ptr<RecordStore> records = make_record_store(key_values, kMiB);
+  const std::unique_ptr<storage::RecordStore> records =
+      storage::make_record_store(key_values, kMiB);
   std::optional<ShardBlockStore> store(std::in_place, *records);
   std::map<InodeId, Blocks> expected_files;
   Space used;
@@ -67,4 +68,4 @@ TEST(BlockStore, GarbageReadsAsHolesAndIsAccountedOnce) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

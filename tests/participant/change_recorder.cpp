@@ -7,7 +7,7 @@
 
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 ChangeRecorder::ChangeRecorder(FakeShard& shard, SessionId session_id, uint32_t fresh_inode_count)
     : shard_(shard), session_id_(session_id) {
@@ -121,4 +121,4 @@ void ChangeRecorder::change_entry(InodeId parent_id, const std::string& name, In
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

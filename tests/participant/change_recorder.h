@@ -7,7 +7,7 @@
 
 #include "participant/fake_shard.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A minimal writer that turns mutations into parts. It leases only the root and its fresh ids.
 class ChangeRecorder {
@@ -49,4 +49,4 @@ class ChangeRecorder {
   std::map<InodeId, proto::ObjectChange> changes_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 
 #include "participant/change_recorder.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using testing::HasSubstr;
@@ -244,4 +244,4 @@ TEST_F(RestrictedCredential, AsksAgainAboutARemoteParentAfterTheFileChanged) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 
 #include "participant/fake_shard.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 std::vector<std::pair<KeyRange, LeaseMode>> list_runs(const DurableLeaseTable& leases,
@@ -51,4 +51,4 @@ TEST(DurableLeaseTable, ReloadsTheSameLeasesFromOneRecordPerBoundary) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

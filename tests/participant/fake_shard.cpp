@@ -8,14 +8,14 @@
 #include "base/lifetime.h"
 #include "server/participant/record_format.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 struct FakePeerCall final : PeerCall {
   Lifetime lifetime;
 };
 
-void scan_prefix(const RecordStore& records, RecordPrefix prefix,
+void scan_prefix(const storage::RecordStore& records, RecordPrefix prefix,
                  const std::function<void(std::string_view, std::string_view)>& visitor) {
   records.scan_range(encode_record_key(prefix), encode_record_prefix_end(prefix),
                      [&](std::string_view key, std::string_view value) {
@@ -60,7 +60,7 @@ void FakeShard::start_next_term() {
   }
   ++term_;
   recalls_.clear();
-  records_ = make_record_store(store_, 64 * kMiB);
+  records_ = storage::make_record_store(store_, 64 * kMiB);
   participant_ = make_participant(*this, ledger);
 }
 
@@ -236,4 +236,4 @@ std::vector<InodeId> list_object_ids(const proto::AcquireReply& grant) {
   return inode_ids;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -14,7 +14,7 @@
 #include "support/memory_key_value_store.h"
 #include "support/simulated_world.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 inline constexpr LeaseMode kNone = proto::LEASE_MODE_NONE;
 inline constexpr LeaseMode kReferenced = proto::LEASE_MODE_REFERENCED;
@@ -51,7 +51,7 @@ class FakeShard final : public ShardContext {
   FakeShard();
 
   Runtime& get_runtime() override { return process_; }
-  RecordStore& get_records() override { return *records_; }
+  storage::RecordStore& get_records() override { return *records_; }
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const override { return cluster_map_; }
   [[nodiscard]] ShardId get_shard_id() const override { return kRootShardId; }
   [[nodiscard]] uint64_t get_term() const override { return term_; }
@@ -116,7 +116,7 @@ class FakeShard final : public ShardContext {
   uint64_t term_ = 0;
   uint64_t last_request_id_ = 1000;
   std::map<SessionId, std::vector<proto::Recall>> recalls_;
-  std::unique_ptr<RecordStore> records_;
+  std::unique_ptr<storage::RecordStore> records_;
   std::unique_ptr<Participant> participant_;
 };
 
@@ -129,4 +129,4 @@ class FakeShard final : public ShardContext {
                                   Key key);
 [[nodiscard]] std::vector<InodeId> list_object_ids(const proto::AcquireReply& grant);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

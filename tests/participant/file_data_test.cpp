@@ -7,7 +7,7 @@
 #include "model/limits.h"
 #include "participant/change_recorder.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr SessionId kWriter = 1;
@@ -114,4 +114,4 @@ TEST_F(FileData, ReadAboveTheLimitFails) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 #include "model/limits.h"
 #include "participant/change_recorder.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr SessionId kWriter = 1;
@@ -122,4 +122,4 @@ TEST_F(Orphan, BlocksOfALargeFileAreDeletedInStepsAcrossTerms) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

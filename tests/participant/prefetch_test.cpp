@@ -8,7 +8,7 @@
 #include "model/range_map.h"
 #include "participant/change_recorder.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr SessionId kWriter = 1;
@@ -211,4 +211,4 @@ TEST_F(Prefetch, FreshIdsAreNotReusedAfterTheSessionAndTheTermEnd) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 
 #include "participant/change_recorder.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using std::chrono::seconds;
@@ -249,4 +249,4 @@ TEST_F(Recall, MalformedAndStaleRangesFail) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 #include "model/limits.h"
 #include "participant/change_recorder.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using testing::HasSubstr;
@@ -209,4 +209,4 @@ TEST(SessionProgress, OfEndedSessionsIsErasedOnceManyLaterOnesHaveEnded) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

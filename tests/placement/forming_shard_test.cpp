@@ -69,10 +69,10 @@ TEST_F(FormingShard, OpensWhenItsFounderIsLostAndAcceptsItLater) {
 
 TEST_F(FormingShard, LeaderReportsStatusBeforeMapListsShard) {
   change_servers(cluster_, {kFounderId});
-  ShardNode* leader = nullptr;
+  server::ShardNode* leader = nullptr;
   ASSERT_TRUE(cluster_.get_world().run_until([&] {
     for (ServerId server_id = 0; server_id <= kFounderId; ++server_id) {
-      ShardNode* node = cluster_.get_server(server_id).find_replica(kNewShardId);
+      server::ShardNode* node = cluster_.get_server(server_id).find_replica(kNewShardId);
       leader = node != nullptr && node->is_leader() ? node : leader;
     }
     return leader != nullptr;

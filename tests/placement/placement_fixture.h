@@ -39,7 +39,7 @@ inline std::vector<int> count_replicas(SimulatedCluster& cluster, const proto::C
 }
 
 inline void expect_clean_check(TestClient& client, uint64_t replica_count) {
-  const Result<CheckReport> report = client.check_file_system();
+  const Result<client::CheckReport> report = client.check_file_system();
   ASSERT_TRUE(report) << report.error().message;
   EXPECT_THAT(report->defects, testing::IsEmpty());
   EXPECT_EQ(report->compared_replica_count, replica_count);

@@ -59,7 +59,7 @@ TEST(ServerChange, IdleSessionsMoveToNewShardsUnlessAFileIsOpen) {
 
   std::set<ShardId> home_shard_ids;
   for (size_t index = 0; index < clients.size(); ++index) {
-    const ClientStatus status = clients[index]->get_status();
+    const client::ClientStatus status = clients[index]->get_status();
     EXPECT_TRUE(index >= 8 || status.session_id == session_ids[index]);
     EXPECT_FALSE(status.discarded);
     EXPECT_EQ(clients[index]->read_file(fmt::format("/{}", index)), "old");

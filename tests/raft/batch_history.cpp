@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 constexpr const char* kNumberKey = "number";
@@ -13,7 +13,7 @@ std::string make_key(uint64_t number) { return fmt::format("key{}", number % kKe
 
 }  // namespace
 
-StoreContents read_contents(const KeyValueReader& store) {
+StoreContents read_contents(const storage::KeyValueReader& store) {
   StoreContents contents;
   store.scan_range("\x01", {}, [&](std::string_view key, std::string_view value) {
     contents.emplace(key, value);
@@ -34,11 +34,12 @@ proto::WriteBatch BatchHistory::make_batch(uint64_t batch_number, uint64_t value
   return batch;
 }
 
-uint64_t BatchHistory::get_batch_number(const KeyValueReader& store) {
+uint64_t BatchHistory::get_batch_number(const storage::KeyValueReader& store) {
   return std::stoull(store.get_value(kNumberKey).value_or("0"));
 }
 
-void BatchHistory::check_batch(const KeyValueReader& store, const proto::WriteBatch& batch) {
+void BatchHistory::check_batch(const storage::KeyValueReader& store,
+                               const proto::WriteBatch& batch) {
   // A logged batch ends with the replica's own record. A chunk of a snapshot never does.
   if (batch.writes_size() < 3 || batch.writes(0).key() != kNumberKey ||
       !batch.writes().rbegin()->key().starts_with('\0')) {
@@ -57,4 +58,4 @@ void BatchHistory::check_batch(const KeyValueReader& store, const proto::WriteBa
   expected_contents_.erase(batch.writes(2).key());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

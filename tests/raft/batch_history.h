@@ -7,12 +7,12 @@
 
 #include "storage/key_value_store.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 using StoreContents = std::map<std::string, std::string>;
 
 // Returns the replicated keys of `store`.
-[[nodiscard]] StoreContents read_contents(const KeyValueReader& store);
+[[nodiscard]] StoreContents read_contents(const storage::KeyValueReader& store);
 
 // The reference model of a group: the one sequence of batches that all members must apply. Every
 // batch writes its number in that sequence, and a unique value.
@@ -20,11 +20,11 @@ class BatchHistory {
  public:
   [[nodiscard]] proto::WriteBatch make_batch(uint64_t batch_number, uint64_t value_bytes);
   // The number of the last batch that `store` reflects.
-  [[nodiscard]] static uint64_t get_batch_number(const KeyValueReader& store);
+  [[nodiscard]] static uint64_t get_batch_number(const storage::KeyValueReader& store);
 
   // Call it before `store` applies `batch`. Fails the test if the batch is not the next one of the
   // history. Ignores the chunks of a snapshot.
-  void check_batch(const KeyValueReader& store, const proto::WriteBatch& batch);
+  void check_batch(const storage::KeyValueReader& store, const proto::WriteBatch& batch);
 
   // The batches that any member has ever applied, which include all acknowledged ones.
   [[nodiscard]] uint64_t get_batch_count() const { return values_.size(); }
@@ -37,15 +37,16 @@ class BatchHistory {
 };
 
 // Shows each batch to a BatchHistory before `store` applies it.
-class CheckedStore final : public KeyValueStore {
+class CheckedStore final : public storage::KeyValueStore {
  public:
-  CheckedStore(KeyValueStore& store, BatchHistory& history) : store_(store), history_(history) {}
+  CheckedStore(storage::KeyValueStore& store, BatchHistory& history)
+      : store_(store), history_(history) {}
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
     return store_.get_value(key);
   }
   void scan_range(std::string_view begin, std::string_view end,
-                  const KeyValueVisitor& visitor) const override {
+                  const storage::KeyValueVisitor& visitor) const override {
     store_.scan_range(begin, end, visitor);
   }
   void apply_batch(const proto::WriteBatch& batch) override {
@@ -53,14 +54,14 @@ class CheckedStore final : public KeyValueStore {
     store_.apply_batch(batch);
   }
   void flush_batches() override { store_.flush_batches(); }
-  [[nodiscard]] std::shared_ptr<const KeyValueReader> create_snapshot() override {
+  [[nodiscard]] std::shared_ptr<const storage::KeyValueReader> create_snapshot() override {
     return store_.create_snapshot();
   }
   void erase_all() override { store_.erase_all(); }
 
  private:
-  KeyValueStore& store_;
+  storage::KeyValueStore& store_;
   BatchHistory& history_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -3,7 +3,7 @@
 
 #include "raft/replica_group.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 using namespace std::chrono_literals;
@@ -214,4 +214,4 @@ TEST(RaftElection, LeaderResumesProposalsAfterFailedTransfer) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::raft

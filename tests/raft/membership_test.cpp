@@ -3,7 +3,7 @@
 
 #include "raft/replica_group.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 using namespace std::chrono_literals;
@@ -222,4 +222,4 @@ TEST(RaftMembership, CopyFinishesAlthoughLogTurnsOverSeveralTimes) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -9,7 +9,7 @@
 #include "base/probe.h"
 #include "raft/replica_group.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 using namespace std::chrono_literals;
@@ -278,4 +278,4 @@ TEST(RaftRandomFaults, MembersAgreeAndKeepEveryAppliedBatch) { run_schedules(0);
 TEST(RaftRandomFaults, MembershipChangesKeepEveryAppliedBatch) { run_schedules(3); }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "raft/replica_group.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 using namespace std::chrono_literals;
@@ -23,13 +23,14 @@ void lose_second_copy(ReplicaGroup& group, ReplicaDisk disk) {
 MemoryLogDisk copy_log_suffix(Runtime& runtime, MemoryLogDisk disk, uint64_t skipped_count) {
   MemoryLogDisk suffix;
   MemoryAppendLog destination(runtime, suffix);
-  destination.replay_records([](AppendLog::Position, std::string_view) {});
+  destination.replay_records([](storage::AppendLog::Position, std::string_view) {});
   uint64_t record_count = 0;
-  MemoryAppendLog(runtime, disk).replay_records([&](AppendLog::Position, std::string_view record) {
-    if (++record_count > skipped_count) {
-      destination.append_record(std::string(record));
-    }
-  });
+  MemoryAppendLog(runtime, disk)
+      .replay_records([&](storage::AppendLog::Position, std::string_view record) {
+        if (++record_count > skipped_count) {
+          destination.append_record(std::string(record));
+        }
+      });
   return suffix;
 }
 
@@ -252,4 +253,4 @@ TEST(RaftRecovery, MemberWhoseCommittedBatchesTheGroupLostStopsAndKeepsThem) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -9,7 +9,7 @@
 
 #include "raft/membership.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 constexpr Duration kNetworkLatency = std::chrono::microseconds(200);
@@ -297,4 +297,4 @@ void ReplicaGroup::simulate_power_loss(ReplicaDisk& disk) {
   disk.store.simulate_power_loss(world_.get_random().draw_number());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -13,7 +13,7 @@
 #include "support/memory_key_value_store.h"
 #include "support/simulated_world.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 
 struct ReplicaDisk {
   MemoryLogDisk log;
@@ -137,4 +137,4 @@ class ReplicaGroup {
   std::map<uint64_t, ServerId> leader_ids_by_term_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::raft

@@ -5,7 +5,7 @@
 #include "base/probe.h"
 #include "raft/replica_group.h"
 
-namespace epochfs {
+namespace epochfs::raft {
 namespace {
 
 using namespace std::chrono_literals;
@@ -216,7 +216,7 @@ TEST(RaftReplicationDeathTest, UnknownLogFormatIsRefused) {
   ReplicaDisk disk;
   {
     MemoryAppendLog log(group.get_process(0), disk.log);
-    log.replay_records([](AppendLog::Position, std::string_view) {});
+    log.replay_records([](storage::AppendLog::Position, std::string_view) {});
     proto::RaftLogRecord record;
     record.set_format_version(99);
     log.append_record(record.SerializeAsString());
@@ -226,4 +226,4 @@ TEST(RaftReplicationDeathTest, UnknownLogFormatIsRefused) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::raft

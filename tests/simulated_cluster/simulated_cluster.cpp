@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "client/link/reply_error.h"
+#include "model/cluster_map.h"
 
 namespace epochfs {
 namespace {
@@ -38,6 +39,7 @@ proto::ClusterMap make_cluster_map(const SimulatedClusterOptions& options) {
     }
   }
   map.set_lease_duration_ms(options.lease_duration / std::chrono::milliseconds(1));
+  map.set_format_version(kLatestFormatVersion);
   map.set_rebuild_delay_ms(options.rebuild_delay / std::chrono::milliseconds(1));
   map.set_founding_server_count(options.server_count);
   map.set_founding_shard_count(options.shard_count);
@@ -93,7 +95,7 @@ SimulatedHost& SimulatedCluster::get_edge(uint32_t site_index, uint32_t edge_ind
 
 std::optional<ServerId> SimulatedCluster::find_leader(ShardId shard_id) const {
   for (ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-    const ShardNode* replica = servers_[server_id].find_replica(shard_id);
+    const server::ShardNode* replica = servers_[server_id].find_replica(shard_id);
     if (replica != nullptr && replica->is_leader()) {
       return server_id;
     }
@@ -161,15 +163,16 @@ void SimulatedCluster::add_server() {
   const auto capacity = options_.server_capacity_overrides.find(server_id);
   servers_.emplace_back(
       world_, make_process_options(address, proto::ROLE_SERVER), options_.log_options,
-      ShardNodeOptions{.file_map = cluster_map_,
-                       .server_id = server_id,
-                       .server_capacity_bytes = capacity == options_.server_capacity_overrides.end()
-                                                    ? options_.server_capacity_bytes
-                                                    : capacity->second,
-                       .get_disk_headroom_bytes = options_.disk_headroom_getters[server_id],
-                       .cache_bytes = options_.shard_cache_bytes,
-                       .slice_record_count = options_.slice_record_count,
-                       .replica = options_.replica_options});
+      server::ShardNodeOptions{
+          .file_map = cluster_map_,
+          .server_id = server_id,
+          .server_capacity_bytes = capacity == options_.server_capacity_overrides.end()
+                                       ? options_.server_capacity_bytes
+                                       : capacity->second,
+          .get_disk_headroom_bytes = options_.disk_headroom_getters[server_id],
+          .cache_bytes = options_.shard_cache_bytes,
+          .slice_record_count = options_.slice_record_count,
+          .replica = options_.replica_options});
 }
 
 void SimulatedCluster::add_edge(uint32_t site_index) {
@@ -185,7 +188,7 @@ Result<proto::MembershipStatus> SimulatedCluster::change_membership(
   *message.mutable_membership_request() = request;
   ASSIGN_OR_RETURN(const proto::Message reply, send_request(kRootShardId, std::move(message)));
   if (!reply.has_membership_status()) {
-    return tl::unexpected(get_reply_error(reply));
+    return tl::unexpected(client::get_reply_error(reply));
   }
   return reply.membership_status();
 }

@@ -35,9 +35,9 @@ struct SimulatedClusterOptions {
   // By server id, for the servers with a limit. See ShardNodeOptions.
   std::map<ServerId, std::function<uint64_t()>> disk_headroom_getters;
   uint64_t shard_cache_bytes = 16 * kMiB;
-  int slice_record_count = ShardNodeOptions().slice_record_count;
-  ReplicaOptions replica_options;  // Without the ids.
-  EdgeNodeOptions edge_options;
+  int slice_record_count = server::ShardNodeOptions().slice_record_count;
+  raft::ReplicaOptions replica_options;  // Without the ids.
+  edge::EdgeNodeOptions edge_options;
   MemoryLogOptions log_options;
   LinkOptions lan_link;  // Within the datacenter and within a site.
   LinkOptions wan_link = {.latency = std::chrono::milliseconds(20),
@@ -49,8 +49,8 @@ struct SimulatedClusterOptions {
 struct TestClientOptions {
   uint32_t site_index = 0;
   // The cluster fills in the server addresses, the client name and the site name.
-  ClientOptions client;
-  ClientCallbacks callbacks;
+  client::ClientOptions client;
+  client::ClientCallbacks callbacks;
   std::optional<proto::Credential> credential;  // By default one that may act as root.
 };
 

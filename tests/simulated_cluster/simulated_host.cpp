@@ -41,14 +41,15 @@ void SimulatedHost::restart_host() {
       process->restart_process();
     }
   }
-  if (const auto* edge_options = std::get_if<EdgeNodeOptions>(&node_options_)) {
-    AppendLog& log = *open_service(0).log;
-    edge_ = make_edge_node(get_process(0), log, *edge_options);
+  if (const auto* edge_options = std::get_if<edge::EdgeNodeOptions>(&node_options_)) {
+    storage::AppendLog& log = *open_service(0).log;
+    edge_ = edge::make_edge_node(get_process(0), log, *edge_options);
     return;
   }
-  ShardNodeOptions options = std::get<ShardNodeOptions>(node_options_);
+  server::ShardNodeOptions options = std::get<server::ShardNodeOptions>(node_options_);
   options.cluster_map = disk_.cluster_map.value_or(options.file_map);
-  server_ = std::make_unique<ServerHost>(static_cast<ServerPlatform&>(*this), std::move(options));
+  server_ = std::make_unique<server::ServerHost>(static_cast<server::ServerPlatform&>(*this),
+                                                 std::move(options));
   CHECK(server_->start_nodes().has_value());
 }
 
@@ -89,11 +90,11 @@ const HostedService* SimulatedHost::find_service(uint32_t service_id) const {
   return service == services_.end() ? nullptr : &service->second;
 }
 
-ShardNode* SimulatedHost::find_replica(ShardId shard_id) const {
-  ShardNode* replica = nullptr;
+server::ShardNode* SimulatedHost::find_replica(ShardId shard_id) const {
+  server::ShardNode* replica = nullptr;
   if (server_ != nullptr) {
     server_->visit_replicas(
-        [&](ShardId id, ShardNode& node) { replica = id == shard_id ? &node : replica; });
+        [&](ShardId id, server::ShardNode& node) { replica = id == shard_id ? &node : replica; });
   }
   return replica;
 }
@@ -115,7 +116,8 @@ bool SimulatedHost::has_storage(ShardId shard_id) const {
   return disk_.services.contains(shard_id);
 }
 
-Result<ServerPlatform::Storage> SimulatedHost::open_storage(ShardNodeOptions& options) {
+Result<server::ServerPlatform::Storage> SimulatedHost::open_storage(
+    server::ShardNodeOptions& options) {
   const HostedService& service = open_service(options.shard_id);
   return Storage{*service.log, *service.store};
 }

@@ -23,7 +23,7 @@ struct HostedService {
 };
 
 // A server or an edge with its disk. Its services fail together.
-class SimulatedHost final : private ServerPlatform {
+class SimulatedHost final : private server::ServerPlatform {
  public:
   struct ServiceDisk {
     MemoryLogDisk log;
@@ -33,7 +33,7 @@ class SimulatedHost final : private ServerPlatform {
     std::map<uint32_t, ServiceDisk> services;  // By service id.
     std::optional<proto::ClusterMap> cluster_map;
   };
-  using NodeOptions = std::variant<ShardNodeOptions, EdgeNodeOptions>;
+  using NodeOptions = std::variant<server::ShardNodeOptions, edge::EdgeNodeOptions>;
 
   // Starts a server or an edge, with one process per service id.
   SimulatedHost(SimulatedWorld& world, ProcessOptions options, MemoryLogOptions log_options,
@@ -60,16 +60,16 @@ class SimulatedHost final : private ServerPlatform {
   // Returns null if the host is down or has no storage for `service_id`.
   [[nodiscard]] const HostedService* find_service(uint32_t service_id) const;
   // Returns null unless this is a running server with a replica of the shard.
-  [[nodiscard]] ShardNode* find_replica(ShardId shard_id) const;
+  [[nodiscard]] server::ShardNode* find_replica(ShardId shard_id) const;
   // This must be a running edge.
-  [[nodiscard]] const EdgeNode& get_edge_node() const { return *edge_; }
+  [[nodiscard]] const edge::EdgeNode& get_edge_node() const { return *edge_; }
 
  private:
   void post_task(Task task, Duration delay) override;
   void run_on_shard(ShardId shard_id, absl::FunctionRef<void(Runtime&)> function) override;
   Result<void> store_map(const proto::ClusterMap& map) override;
   [[nodiscard]] bool has_storage(ShardId shard_id) const override;
-  Result<Storage> open_storage(ShardNodeOptions& options) override;
+  Result<Storage> open_storage(server::ShardNodeOptions& options) override;
   Result<void> erase_storage(ShardId shard_id) override;
 
   SimulatedProcess& get_process(uint32_t service_id);
@@ -82,8 +82,8 @@ class SimulatedHost final : private ServerPlatform {
   std::map<uint32_t, SimulatedProcess*> processes_;
   Disk disk_;
   std::map<uint32_t, HostedService> services_;
-  std::unique_ptr<ServerHost> server_;
-  std::unique_ptr<EdgeNode> edge_;
+  std::unique_ptr<server::ServerHost> server_;
+  std::unique_ptr<edge::EdgeNode> edge_;
   bool is_running_ = false;
 };
 

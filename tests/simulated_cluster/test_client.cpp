@@ -14,7 +14,7 @@ struct EntryPath {
   std::string_view name;
 };
 
-Result<EntryPath> resolve_parent(Operation& operation, std::string_view path) {
+Result<EntryPath> resolve_parent(client::Operation& operation, std::string_view path) {
   const size_t separator_index = path.rfind('/');
   CHECK(separator_index != std::string_view::npos, "path={:?} is not absolute", path);
   ASSIGN_OR_RETURN(const InodeId parent_id,
@@ -24,27 +24,29 @@ Result<EntryPath> resolve_parent(Operation& operation, std::string_view path) {
 
 }  // namespace
 
-Result<InodeId> resolve_path(Operation& operation, std::string_view path) {
+Result<InodeId> resolve_path(client::Operation& operation, std::string_view path) {
   if (path.empty() || path == "/") {
     return kRootInodeId;
   }
   ASSIGN_OR_RETURN(const EntryPath entry, resolve_parent(operation, path));
-  ASSIGN_OR_RETURN(const InodeView view, operation.look_up_entry(entry.parent_id, entry.name));
+  ASSIGN_OR_RETURN(const client::InodeView view,
+                   operation.look_up_entry(entry.parent_id, entry.name));
   return view.inode_id;
 }
 
-TestClient::TestClient(SimulatedWorld& world, SimulatedProcess& process, ClientOptions options,
-                       ClientCallbacks callbacks)
+TestClient::TestClient(SimulatedWorld& world, SimulatedProcess& process,
+                       client::ClientOptions options, client::ClientCallbacks callbacks)
     : world_(world), process_(process) {
-  auto client = make_client(process, std::move(options), std::move(callbacks));
+  auto client = client::make_client(process, std::move(options), std::move(callbacks));
   CHECK(client.has_value(), "{}", client.error().message);
   client_ = std::move(*client);
 }
 
-Result<InodeId> TestClient::create_object(std::string_view path, const CreateOptions& options) {
-  return run_attempt([&](Operation& operation) -> Result<InodeId> {
+Result<InodeId> TestClient::create_object(std::string_view path,
+                                          const client::CreateOptions& options) {
+  return run_attempt([&](client::Operation& operation) -> Result<InodeId> {
     ASSIGN_OR_RETURN(const EntryPath entry, resolve_parent(operation, path));
-    ASSIGN_OR_RETURN(const InodeView view,
+    ASSIGN_OR_RETURN(const client::InodeView view,
                      operation.create_object(entry.parent_id, entry.name, options));
     return view.inode_id;
   });
@@ -62,7 +64,7 @@ Result<InodeId> TestClient::create_file(std::string_view path, std::string_view 
 }
 
 Result<void> TestClient::link_file(std::string_view existing_path, std::string_view new_path) {
-  return run_attempt([&](Operation& operation) -> Result<void> {
+  return run_attempt([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const InodeId inode_id, resolve_path(operation, existing_path));
     ASSIGN_OR_RETURN(const EntryPath entry, resolve_parent(operation, new_path));
     RETURN_IF_ERROR(operation.link_object(inode_id, entry.parent_id, entry.name));
@@ -71,22 +73,22 @@ Result<void> TestClient::link_file(std::string_view existing_path, std::string_v
 }
 
 Result<void> TestClient::unlink_file(std::string_view path) {
-  return run_attempt([&](Operation& operation) -> Result<void> {
+  return run_attempt([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const EntryPath entry, resolve_parent(operation, path));
     return operation.unlink_file(entry.parent_id, entry.name);
   });
 }
 
 Result<void> TestClient::remove_directory(std::string_view path) {
-  return run_attempt([&](Operation& operation) -> Result<void> {
+  return run_attempt([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const EntryPath entry, resolve_parent(operation, path));
     return operation.remove_directory(entry.parent_id, entry.name);
   });
 }
 
 Result<void> TestClient::rename_path(std::string_view source_path, std::string_view target_path,
-                                     RenameMode mode) {
-  return run_attempt([&](Operation& operation) -> Result<void> {
+                                     client::RenameMode mode) {
+  return run_attempt([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const EntryPath source, resolve_parent(operation, source_path));
     ASSIGN_OR_RETURN(const EntryPath target, resolve_parent(operation, target_path));
     return operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name,
@@ -94,8 +96,9 @@ Result<void> TestClient::rename_path(std::string_view source_path, std::string_v
   });
 }
 
-Result<void> TestClient::set_attributes(std::string_view path, const AttributeChanges& changes) {
-  return run_attempt([&](Operation& operation) -> Result<void> {
+Result<void> TestClient::set_attributes(std::string_view path,
+                                        const client::AttributeChanges& changes) {
+  return run_attempt([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const InodeId inode_id, resolve_path(operation, path));
     RETURN_IF_ERROR(operation.set_attributes(inode_id, changes));
     return {};
@@ -104,7 +107,7 @@ Result<void> TestClient::set_attributes(std::string_view path, const AttributeCh
 
 Result<void> TestClient::write_file(std::string_view path, uint64_t offset, std::string_view data) {
   for (uint64_t index = 0; index < data.size(); index += kTransferBytes) {
-    RETURN_IF_ERROR(run_attempt([&](Operation& operation) -> Result<uint64_t> {
+    RETURN_IF_ERROR(run_attempt([&](client::Operation& operation) -> Result<uint64_t> {
       ASSIGN_OR_RETURN(const InodeId inode_id, resolve_path(operation, path));
       return operation.write_data(inode_id, offset + index, data.substr(index, kTransferBytes), {});
     }));
@@ -113,17 +116,17 @@ Result<void> TestClient::write_file(std::string_view path, uint64_t offset, std:
 }
 
 Result<void> TestClient::save_mutations() {
-  return run_attempt([](Operation& operation) { return operation.save_mutations(); });
+  return run_attempt([](client::Operation& operation) { return operation.save_mutations(); });
 }
 
 Result<void> TestClient::flush_mutations() {
-  return run_attempt([](Operation& operation) { return operation.flush_mutations(); });
+  return run_attempt([](client::Operation& operation) { return operation.flush_mutations(); });
 }
 
 Result<ObjectAttributes> TestClient::get_attributes(std::string_view path) {
-  return run_attempt([&](Operation& operation) -> Result<ObjectAttributes> {
+  return run_attempt([&](client::Operation& operation) -> Result<ObjectAttributes> {
     ASSIGN_OR_RETURN(const InodeId inode_id, resolve_path(operation, path));
-    ASSIGN_OR_RETURN(const InodeView view, operation.get_attributes(inode_id));
+    ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
     return ObjectAttributes{inode_id, *view.access, *view.status};
   });
 }
@@ -132,7 +135,7 @@ Result<std::string> TestClient::read_file(std::string_view path) {
   std::string content;
   while (true) {
     ASSIGN_OR_RETURN(const std::string data,
-                     run_attempt([&](Operation& operation) -> Result<std::string> {
+                     run_attempt([&](client::Operation& operation) -> Result<std::string> {
                        ASSIGN_OR_RETURN(const InodeId inode_id, resolve_path(operation, path));
                        return operation.read_data(inode_id, content.size(), kTransferBytes);
                      }));
@@ -146,12 +149,12 @@ Result<std::string> TestClient::read_file(std::string_view path) {
 Result<std::vector<std::string>> TestClient::list_directory(std::string_view path) {
   std::vector<std::string> names;
   uint64_t next_position = kFirstEntryPosition;
-  const auto visit_entry = [&](const EntryView& entry) {
+  const auto visit_entry = [&](const client::EntryView& entry) {
     names.emplace_back(entry.name);
     next_position = entry.position + 1;
     return true;
   };
-  RETURN_IF_ERROR(run_attempt([&](Operation& operation) -> Result<void> {
+  RETURN_IF_ERROR(run_attempt([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const InodeId directory_id, resolve_path(operation, path));
     for (uint64_t position = 0; position != next_position;) {
       position = next_position;
@@ -163,8 +166,8 @@ Result<std::vector<std::string>> TestClient::list_directory(std::string_view pat
   return names;
 }
 
-Result<SpaceUsage> TestClient::get_space_usage() {
-  return run_attempt([](Operation& operation) { return operation.get_space_usage(); });
+Result<client::SpaceUsage> TestClient::get_space_usage() {
+  return run_attempt([](client::Operation& operation) { return operation.get_space_usage(); });
 }
 
 template <typename Value, typename Request>
@@ -177,8 +180,9 @@ Result<Value> TestClient::wait_for_callback(Request start_request) {
   return std::move(**outcome);
 }
 
-Result<CheckReport> TestClient::check_file_system() {
-  return wait_for_callback<CheckReport>([&](auto on_done) { client_->check_file_system(on_done); });
+Result<client::CheckReport> TestClient::check_file_system() {
+  return wait_for_callback<client::CheckReport>(
+      [&](auto on_done) { client_->check_file_system(on_done); });
 }
 
 Result<void> TestClient::shut_down() {

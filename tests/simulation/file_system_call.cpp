@@ -6,26 +6,28 @@
 namespace epochfs {
 namespace {
 
-Result<void> store_attributes(const Result<InodeView>& result, CallOutcome& outcome) {
-  ASSIGN_OR_RETURN(const InodeView view, result);
+Result<void> store_attributes(const Result<client::InodeView>& result, CallOutcome& outcome) {
+  ASSIGN_OR_RETURN(const client::InodeView view, result);
   outcome.inode_id = view.inode_id;
   outcome.attributes = {view.inode_id, *view.access, *view.status};
   outcome.is_status_lagging = view.expiry_time.has_value();
   return {};
 }
 
-Result<void> dispatch_call(Operation& operation, const FileSystemCall& call, CallOutcome& outcome) {
+Result<void> dispatch_call(client::Operation& operation, const FileSystemCall& call,
+                           CallOutcome& outcome) {
   switch (call.kind) {
     case CallKind::kGetAttributes:
       return store_attributes(operation.get_attributes(call.inode_id), outcome);
     case CallKind::kLookUp:
       return store_attributes(operation.look_up_entry(call.inode_id, call.name), outcome);
     case CallKind::kList:
-      return operation.list_entries(call.inode_id, call.offset, [&](const EntryView& entry) {
-        outcome.entries.push_back(
-            {entry.position, std::string(entry.name), entry.child_id, entry.child_type});
-        return true;
-      });
+      return operation.list_entries(
+          call.inode_id, call.offset, [&](const client::EntryView& entry) {
+            outcome.entries.push_back(
+                {entry.position, std::string(entry.name), entry.child_id, entry.child_type});
+            return true;
+          });
     case CallKind::kRead:
       return operation.read_data(call.inode_id, call.offset, call.size_bytes)
           .map([&](std::string data) { outcome.data = std::move(data); });
@@ -56,7 +58,7 @@ Result<void> dispatch_call(Operation& operation, const FileSystemCall& call, Cal
       .map([&](uint64_t offset) { outcome.write_offset = offset; });
 }
 
-std::string describe_changes(const AttributeChanges& changes) {
+std::string describe_changes(const client::AttributeChanges& changes) {
   std::string text;
   const auto append_field = [&](std::string_view name, const auto& value) {
     if (value) {
@@ -128,7 +130,7 @@ std::string generate_data(uint64_t data_seed, uint64_t size_bytes) {
   return data;
 }
 
-CallOutcome execute_call(Operation& operation, const FileSystemCall& call) {
+CallOutcome execute_call(client::Operation& operation, const FileSystemCall& call) {
   CallOutcome outcome;
   if (auto result = dispatch_call(operation, call, outcome); !result) {
     return {.error = result.error().code, .error_message = std::move(result.error().message)};

@@ -37,11 +37,11 @@ struct FileSystemCall {
   uint64_t offset = 0;  // For a listing, the first position.
   uint64_t size_bytes = 0;
   uint64_t data_seed = 0;
-  RenameMode rename_mode = RenameMode::kReplace;
-  CreateOptions create_options;
-  AttributeChanges changes;
-  WriteOptions write_options;
-  AllocationOptions allocation_options;
+  client::RenameMode rename_mode = client::RenameMode::kReplace;
+  client::CreateOptions create_options;
+  client::AttributeChanges changes;
+  client::WriteOptions write_options;
+  client::AllocationOptions allocation_options;
 
   [[nodiscard]] bool is_mutation() const { return kind >= CallKind::kCreate; }
 };
@@ -71,7 +71,7 @@ struct CallOutcome {
 // Returns the bytes of a write. None is zero, so data differs from a hole.
 [[nodiscard]] std::string generate_data(uint64_t data_seed, uint64_t size_bytes);
 
-[[nodiscard]] CallOutcome execute_call(Operation& operation, const FileSystemCall& call);
+[[nodiscard]] CallOutcome execute_call(client::Operation& operation, const FileSystemCall& call);
 
 [[nodiscard]] std::string describe_error(std::errc error);
 [[nodiscard]] std::string describe_call(const FileSystemCall& call, const CallOutcome& outcome);

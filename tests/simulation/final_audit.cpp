@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 
 Result<CallOutcome> run_call(RecordingClient& client, const FileSystemCall& call) {
-  auto outcome = client.get_test_client().run_attempt([&](Operation& operation) {
+  auto outcome = client.get_test_client().run_attempt([&](client::Operation& operation) {
     CallOutcome attempted = client.perform_call(operation, call);
     return attempted.is_success()
                ? Result<CallOutcome>(std::move(attempted))
@@ -94,7 +94,7 @@ class TreeWalk {
   std::vector<FileSystemCall> removals_;  // Children first.
 };
 
-std::map<std::string, std::string> read_replicated_records(const KeyValueReader& store) {
+std::map<std::string, std::string> read_replicated_records(const storage::KeyValueReader& store) {
   std::map<std::string, std::string> records;
   // Keys that start with byte 0 belong to the individual replica.
   store.scan_range("\x01", "", [&](std::string_view key, std::string_view value) {
@@ -118,7 +118,7 @@ Result<void> poll_until_success(SimulatedCluster& cluster, Duration timeout,
   }
 }
 
-Result<void> check_no_defects(const CheckReport& report) {
+Result<void> check_no_defects(const client::CheckReport& report) {
   if (!report.defects.empty()) {
     return make_violation("fsck reports a defect: {}", report.defects.front());
   }
@@ -130,7 +130,7 @@ Result<void> read_and_delete_tree(RecordingClient& client) {
   RETURN_IF_ERROR(run_call(client, {.inode_id = kRootInodeId}));
   RETURN_IF_ERROR(walk.read_directory(kRootInodeId));
   RETURN_IF_ERROR(walk.check_link_counts());
-  ASSIGN_OR_RETURN(const CheckReport report, client.get_test_client().check_file_system());
+  ASSIGN_OR_RETURN(const client::CheckReport report, client.get_test_client().check_file_system());
   RETURN_IF_ERROR(check_no_defects(report));
   return walk.delete_entries();
 }

@@ -12,7 +12,7 @@ namespace epochfs {
 Result<void> poll_until_success(SimulatedCluster& cluster, Duration timeout,
                                 const std::function<Result<void>()>& check);
 
-Result<void> check_no_defects(const CheckReport& report);
+Result<void> check_no_defects(const client::CheckReport& report);
 
 // Reads every object into the history, where the model compares it, runs fsck, and deletes
 // everything. The walk ends only on a tree, and checks the link count of each object against the

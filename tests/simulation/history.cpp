@@ -14,7 +14,7 @@ std::string describe_body(const SaveEvent& event) {
 }
 
 std::string describe_body(const DiscardAcknowledgedEvent& event) {
-  const DiscardedEpochs& discarded = event.discarded;
+  const client::DiscardedEpochs& discarded = event.discarded;
   return fmt::format("acknowledges that session_id={} lost sequences {} to {}: {}",
                      discarded.session_id, discarded.first_sequence, discarded.last_sequence,
                      discarded.reason);

@@ -27,7 +27,7 @@ struct SaveEvent {
 };
 
 struct DiscardAcknowledgedEvent {
-  DiscardedEpochs discarded;
+  client::DiscardedEpochs discarded;
 };
 
 struct HistoryEvent {

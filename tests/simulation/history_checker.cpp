@@ -90,7 +90,7 @@ class HistoryChecker {
     if (loss == nullptr) {
       return make_violation("P4: no mutation was lost");
     }
-    const DiscardedEpochs& discarded = body.discarded;
+    const client::DiscardedEpochs& discarded = body.discarded;
     if (discarded.session_id != loss->session_id ||
         discarded.first_sequence <= get_committed_sequence(loss->session_id) ||
         discarded.first_sequence > loss->first_sequence ||

@@ -6,7 +6,7 @@
 namespace epochfs {
 namespace {
 
-bool are_conflicting(const FileLock& first, const FileLock& second) {
+bool are_conflicting(const client::FileLock& first, const client::FileLock& second) {
   return first.target == second.target && first.range.begin_offset < second.range.end_offset &&
          second.range.begin_offset < first.range.end_offset &&
          (first.range.mode == proto::LOCK_MODE_EXCLUSIVE ||
@@ -19,11 +19,11 @@ bool LockChecker::HeldLock::is_session_usable() const {
   if (!client->is_running()) {
     return false;
   }
-  const ClientStatus status = client->get_status();
+  const client::ClientStatus status = client->get_status();
   return status.session_id == session_id && status.is_lease_valid;
 }
 
-void LockChecker::record_acquisition(TestClient& client, const FileLock& lock) {
+void LockChecker::record_acquisition(TestClient& client, const client::FileLock& lock) {
   for (auto& [owner_id, held] : held_locks_) {
     if (!are_conflicting(held.lock, lock)) {
       continue;
@@ -41,7 +41,7 @@ void LockChecker::record_acquisition(TestClient& client, const FileLock& lock) {
   held_locks_[lock.owner_id] = {&client, client.get_status().session_id, lock};
 }
 
-void LockChecker::record_error(const FileLock& lock, const Error& error) {
+void LockChecker::record_error(const client::FileLock& lock, const Error& error) {
   if (result_) {
     result_ = make_violation("lock owner_id={} failed: {}", lock.owner_id, error.message);
   }

@@ -13,8 +13,8 @@ namespace epochfs {
 class LockChecker {
  public:
   [[nodiscard]] uint64_t allocate_owner_id() { return ++last_owner_id_; }
-  void record_acquisition(TestClient& client, const FileLock& lock);
-  void record_error(const FileLock& lock, const Error& error);
+  void record_acquisition(TestClient& client, const client::FileLock& lock);
+  void record_error(const client::FileLock& lock, const Error& error);
   // Call it before the client closes the handle, with or without a lock.
   void record_release(uint64_t owner_id);
 
@@ -25,7 +25,7 @@ class LockChecker {
   struct HeldLock {
     TestClient* client = nullptr;
     SessionId session_id = 0;
-    FileLock lock;
+    client::FileLock lock;
     bool is_taken_over = false;
 
     [[nodiscard]] bool is_session_usable() const;

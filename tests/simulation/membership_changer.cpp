@@ -79,12 +79,12 @@ void MembershipChanger::send_request() {
   TRACE_SIMULATION(spdlog::level::debug, cluster_.get_world(), "membership request {}",
                    requests_.front().ShortDebugString());
   if (link_ == nullptr) {
-    link_ = std::make_unique<ShardLink>(
-        process_, make_link_options(cluster_.get_cluster_map(), kRootShardId));
+    link_ = std::make_unique<client::ShardLink>(
+        process_, client::make_link_options(cluster_.get_cluster_map(), kRootShardId));
   }
   proto::Message message;
   *message.mutable_membership_request() = requests_.front();
-  link_->send_request(std::move(message), Channel::kControl, [this](const proto::Message&) {
+  link_->send_request(std::move(message), client::Channel::kControl, [this](const proto::Message&) {
     PROBE("simulation.membership_request");
     requests_.pop_front();
     if (!requests_.empty()) {

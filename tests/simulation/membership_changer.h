@@ -28,7 +28,7 @@ class MembershipChanger {
   SimulatedCluster& cluster_;
   SeededRandom& random_;
   SimulatedProcess& process_;
-  std::unique_ptr<ShardLink> link_;
+  std::unique_ptr<client::ShardLink> link_;
   std::deque<proto::MembershipRequest> requests_;
   // As they are once all queued requests are applied.
   std::vector<ServerId> active_server_ids_;

@@ -21,7 +21,8 @@ using States = std::set<std::string>;
 constexpr uint64_t kSeedCount = 60;
 
 // Lists each of `paths` that exists, with its mode, owner and content, as of one instant.
-Result<std::string> describe_state(Operation& operation, const std::vector<std::string>& paths) {
+Result<std::string> describe_state(client::Operation& operation,
+                                   const std::vector<std::string>& paths) {
   std::string state;
   for (const std::string& path : paths) {
     const Result<InodeId> inode_id = resolve_path(operation, path);
@@ -29,7 +30,7 @@ Result<std::string> describe_state(Operation& operation, const std::vector<std::
       continue;
     }
     RETURN_IF_ERROR(inode_id);
-    ASSIGN_OR_RETURN(const InodeView view, operation.get_attributes(*inode_id));
+    ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(*inode_id));
     state += fmt::format("{}{}:{:o}:{}", state.empty() ? "" : " ", path, view.access->mode(),
                          view.access->user_id());
     if (view.access->type() == proto::FILE_TYPE_REGULAR) {
@@ -63,7 +64,9 @@ void observe_one_crash(uint64_t seed, const std::vector<Step>& steps,
                                                       .fold_duration = milliseconds(40),
                                                       .epoch_duration = milliseconds(20)}});
   TestClient& observer = cluster.add_client();
-  const auto observe_state = [&](Operation& operation) { return describe_state(operation, paths); };
+  const auto observe_state = [&](client::Operation& operation) {
+    return describe_state(operation, paths);
+  };
 
   std::vector<std::shared_ptr<std::optional<Result<std::string>>>> observations;
   const uint64_t step_count = random.draw_between(1, steps.size());
@@ -93,7 +96,7 @@ States observe_states(const std::vector<Step>& steps, const std::vector<std::str
   return states;
 }
 
-Step make_change_step(const std::string& path, const AttributeChanges& changes) {
+Step make_change_step(const std::string& path, const client::AttributeChanges& changes) {
   return [=](TestClient& client) { return client.set_attributes(path, changes).has_value(); };
 }
 

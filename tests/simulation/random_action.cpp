@@ -29,7 +29,7 @@ struct Location {
 class ActionAttempt {
  public:
   ActionAttempt(const RandomAction& action, const WorkloadOptions& options, RecordingClient& client,
-                Operation& operation, std::vector<ObjectHandle>& handles)
+                client::Operation& operation, std::vector<ObjectHandle>& handles)
       : action_(action),
         options_(options),
         client_(client),
@@ -173,9 +173,10 @@ class ActionAttempt {
   }
 
   Result<void> create_object() {
-    CreateOptions options{.mode = static_cast<uint32_t>(random_.draw_number() & kPermissionBits),
-                          .user_id = static_cast<uint32_t>(random_.draw_below(kOwnerCount)),
-                          .group_id = static_cast<uint32_t>(random_.draw_below(kOwnerCount))};
+    client::CreateOptions options{
+        .mode = static_cast<uint32_t>(random_.draw_number() & kPermissionBits),
+        .user_id = static_cast<uint32_t>(random_.draw_below(kOwnerCount)),
+        .group_id = static_cast<uint32_t>(random_.draw_below(kOwnerCount))};
     const bool has_set_id_bit = random_.draw_chance(20);
     if (action_.kind == ActionKind::kCreateFile) {
       options.mode |= has_set_id_bit ? S_ISUID : 0;
@@ -210,12 +211,12 @@ class ActionAttempt {
   }
 
   Result<void> rename_entry() {
-    const std::array modes = {RenameMode::kReplace, RenameMode::kReplace, RenameMode::kNoReplace,
-                              RenameMode::kExchange};
-    const RenameMode mode = random_.draw_element(modes);
+    const std::array modes = {client::RenameMode::kReplace, client::RenameMode::kReplace,
+                              client::RenameMode::kNoReplace, client::RenameMode::kExchange};
+    const client::RenameMode mode = random_.draw_element(modes);
     ASSIGN_OR_RETURN(const Location source, draw_location(true));
-    ASSIGN_OR_RETURN(const Location target,
-                     draw_location(mode == RenameMode::kExchange || random_.draw_chance(30)));
+    ASSIGN_OR_RETURN(const Location target, draw_location(mode == client::RenameMode::kExchange ||
+                                                          random_.draw_chance(30)));
     return perform_last_call({.kind = CallKind::kRename,
                               .name = source.name,
                               .other_name = target.name,
@@ -237,16 +238,16 @@ class ActionAttempt {
     }
   }
 
-  AttributeChanges draw_attribute_changes() {
+  client::AttributeChanges draw_attribute_changes() {
     const auto number = static_cast<uint32_t>(random_.draw_number());
     switch (random_.draw_below(5)) {
       case 0:
         return {.user_id = number % kOwnerCount, .group_id = number / kOwnerCount % kOwnerCount};
       case 1:
         return {.access_time_ns = number,
-                .modification_time_ns = random_.draw_chance(50) ? number : kCurrentTime};
+                .modification_time_ns = random_.draw_chance(50) ? number : client::kCurrentTime};
       case 2: {
-        ExtendedAttributeChange change{random_.draw_element(kAttributeNames)};
+        client::ExtendedAttributeChange change{random_.draw_element(kAttributeNames)};
         if (random_.draw_chance(70)) {
           change.value = random_.draw_element(kAttributeValues);
         }
@@ -308,7 +309,7 @@ class ActionAttempt {
   const RandomAction& action_;
   const WorkloadOptions& options_;
   RecordingClient& client_;
-  Operation& operation_;
+  client::Operation& operation_;
   std::vector<ObjectHandle>& handles_;
   SeededRandom random_;
 };
@@ -316,11 +317,11 @@ class ActionAttempt {
 }  // namespace
 
 bool attempt_random_action(const RandomAction& action, const WorkloadOptions& options,
-                           RecordingClient& client, Operation& operation,
+                           RecordingClient& client, client::Operation& operation,
                            std::vector<ObjectHandle>& handles) {
   const Result<void> result =
       ActionAttempt(action, options, client, operation, handles).perform_action();
-  return result || result.error().code != kWouldBlock;
+  return result || result.error().code != client::kWouldBlock;
 }
 
 }  // namespace epochfs

@@ -26,7 +26,7 @@ struct RandomAction {
 // Makes one attempt: a random walk from the root or from one of `handles`, and then at most one
 // mutation. Returns false if a call blocked. kOpen appends to `handles` and adds a reference.
 [[nodiscard]] bool attempt_random_action(const RandomAction& action, const WorkloadOptions& options,
-                                         RecordingClient& client, Operation& operation,
+                                         RecordingClient& client, client::Operation& operation,
                                          std::vector<ObjectHandle>& handles);
 
 }  // namespace epochfs

@@ -20,16 +20,16 @@ RecordingClient::RecordingClient(SimulatedCluster& cluster, Recording& recording
   upper_cache_.set_process(client_.get_process());
 }
 
-CallOutcome RecordingClient::perform_call(Operation& operation, const FileSystemCall& call,
+CallOutcome RecordingClient::perform_call(client::Operation& operation, const FileSystemCall& call,
                                           SessionId reference_session_id) {
   const Sequence earlier_sequence = call.is_mutation() ? client_.get_status().accepted_sequence : 0;
   CallOutcome outcome = execute_call(operation, call);
-  if (outcome.error == kWouldBlock) {
+  if (outcome.error == client::kWouldBlock) {
     TRACE_SIMULATION(spdlog::level::trace, world_, "{} {}", client_.get_address(),
                      describe_call(call, outcome));
     return outcome;
   }
-  const ClientStatus status = client_.get_status();
+  const client::ClientStatus status = client_.get_status();
   CallEvent event{.call = call,
                   .outcome = outcome,
                   .uses_expired_reference =
@@ -43,12 +43,13 @@ CallOutcome RecordingClient::perform_call(Operation& operation, const FileSystem
   return outcome;
 }
 
-Result<void> RecordingClient::perform_save(Operation& operation, bool is_flush,
+Result<void> RecordingClient::perform_save(client::Operation& operation, bool is_flush,
                                            std::optional<size_t>& start_index) {
   start_index = start_index.value_or(recording_.history.size());
   Result<void> result = is_flush ? operation.flush_mutations() : operation.save_mutations();
-  if (const std::errc error = result ? std::errc{} : result.error().code; error != kWouldBlock) {
-    const ClientStatus status = client_.get_status();
+  if (const std::errc error = result ? std::errc{} : result.error().code;
+      error != client::kWouldBlock) {
+    const client::ClientStatus status = client_.get_status();
     record_event(status.session_id, status.saved_sequence, SaveEvent{*start_index, error});
     if (result && status.saved_sequence > status.committed_sequence) {
       PROBE("simulation.edge_save");

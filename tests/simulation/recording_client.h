@@ -35,10 +35,10 @@ class RecordingClient {
 
   // Calls that block are not recorded. `reference_session_id` is the earliest session in which a
   // reference to one of the call's objects was added, or 0 if this attempt looked up all of them.
-  CallOutcome perform_call(Operation& operation, const FileSystemCall& call,
+  CallOutcome perform_call(client::Operation& operation, const FileSystemCall& call,
                            SessionId reference_session_id = 0);
   // `start_index` is the caller's state across the attempts of one operation.
-  Result<void> perform_save(Operation& operation, bool is_flush,
+  Result<void> perform_save(client::Operation& operation, bool is_flush,
                             std::optional<size_t>& start_index);
   void acknowledge_discarded_epochs();
   // Records the shutdown as a save, then acknowledges any loss and destroys the client.

@@ -30,7 +30,8 @@ bool can_add_usage(const FileSystemCall& call) {
          call.kind != CallKind::kRemoveDirectory;
 }
 
-bool removes_absent_attribute(const AttributeChanges& changes, const proto::Access& access) {
+bool removes_absent_attribute(const client::AttributeChanges& changes,
+                              const proto::Access& access) {
   const auto& change = changes.extended_attribute;
   return change && !change->value &&
          std::ranges::none_of(access.extended_attributes(), [&](const auto& attribute) {
@@ -95,11 +96,11 @@ ReferenceModel::ErrorSet ReferenceModel::get_entry_errors(const FileSystemCall& 
 ReferenceModel::ErrorSet ReferenceModel::get_rename_errors(const FileSystemCall& call) const {
   const InodeId source_id = find_child(call.inode_id, call.name);
   const InodeId target_id = find_child(call.other_id, call.other_name);
-  const bool is_exchange = call.rename_mode == RenameMode::kExchange;
+  const bool is_exchange = call.rename_mode == client::RenameMode::kExchange;
   ErrorSet errors = collect_errors(
       {{source_id == 0 || objects_.at(call.other_id).is_orphan() || (is_exchange && target_id == 0),
         errc::no_such_file_or_directory},
-       {call.rename_mode == RenameMode::kNoReplace && target_id != 0, errc::file_exists},
+       {call.rename_mode == client::RenameMode::kNoReplace && target_id != 0, errc::file_exists},
        {is_ancestor_or_self(source_id, call.other_id), errc::invalid_argument},
        {is_exchange && is_ancestor_or_self(target_id, call.inode_id), errc::invalid_argument}});
   if (source_id != 0 && target_id != 0 && source_id != target_id && !is_exchange) {

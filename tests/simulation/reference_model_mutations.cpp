@@ -9,7 +9,8 @@
 namespace epochfs {
 namespace {
 
-void change_extended_attribute(const ExtendedAttributeChange& change, proto::Access& access) {
+void change_extended_attribute(const client::ExtendedAttributeChange& change,
+                               proto::Access& access) {
   std::map<std::string, std::string> values;
   for (const proto::ExtendedAttribute& attribute : access.extended_attributes()) {
     values[attribute.name()] = attribute.value();
@@ -28,7 +29,7 @@ void change_extended_attribute(const ExtendedAttributeChange& change, proto::Acc
 
 void change_time(std::optional<int64_t> change, std::optional<int64_t>& time_ns) {
   if (change) {
-    time_ns = *change == kCurrentTime ? std::nullopt : change;
+    time_ns = *change == client::kCurrentTime ? std::nullopt : change;
   }
 }
 
@@ -67,7 +68,7 @@ Result<void> ReferenceModel::create_object(const FileSystemCall& call, InodeId i
   if (objects_.contains(inode_id)) {
     return make_violation("inode_id={} was reused", inode_id);
   }
-  const CreateOptions& options = call.create_options;
+  const client::CreateOptions& options = call.create_options;
   const proto::Access& parent = objects_.at(call.inode_id).access;
   const bool inherits_group = (parent.mode() & S_ISGID) != 0;
   const bool inherits_bit = inherits_group && options.type == proto::FILE_TYPE_DIRECTORY;
@@ -92,13 +93,13 @@ void ReferenceModel::rename_entry(const FileSystemCall& call) {
     remove_entry(call.other_id, call.other_name);
   }
   add_entry(call.other_id, call.other_name, source_id);
-  if (call.rename_mode == RenameMode::kExchange) {
+  if (call.rename_mode == client::RenameMode::kExchange) {
     add_entry(call.inode_id, call.name, target_id);
   }
 }
 
 void ReferenceModel::set_attributes(const FileSystemCall& call) {
-  const AttributeChanges& changes = call.changes;
+  const client::AttributeChanges& changes = call.changes;
   Object& object = objects_.at(call.inode_id);
   proto::Access& access = object.access;
   access.set_mode(changes.mode.value_or(access.mode()));

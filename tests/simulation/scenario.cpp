@@ -46,7 +46,7 @@ SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
   options.edge_options.capacity_bytes = draw_one_of(random, {64 * kKiB, kGiB, kGiB, kGiB});
   options.edge_options.log_slack_bytes = draw_one_of(random, {kKiB, kMiB});
   options.edge_options.recover_reply_bytes = draw_one_of(random, {kKiB, kMiB});
-  ReplicaOptions& replica = options.replica_options;
+  raft::ReplicaOptions& replica = options.replica_options;
   replica.fragment_bytes = draw_one_of(random, {2 * kKiB, kMiB});
   replica.window_bytes = 16 * replica.fragment_bytes;
   replica.entry_cache_bytes = draw_one_of(random, {4 * kKiB, 32 * kMiB});
@@ -61,8 +61,8 @@ SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
   return options;
 }
 
-ClientOptions draw_client_options(SeededRandom& random) {
-  ClientOptions options;
+client::ClientOptions draw_client_options(SeededRandom& random) {
+  client::ClientOptions options;
   options.memory_limit_bytes = draw_one_of(random, {16 * kKiB, 256 * kKiB, kGiB, kGiB});
   options.fold_duration = milliseconds(draw_one_of(random, {10, 500, 5000, 5000}));
   options.epoch_bytes = draw_one_of(random, {kKiB, 64 * kKiB, 4 * kMiB});

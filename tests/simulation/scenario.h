@@ -66,7 +66,7 @@ struct WorkloadOptions {
 // actions and faults, which reaches states that an even mix of all of them would not.
 struct Scenario {
   SimulatedClusterOptions cluster;
-  ClientOptions client;
+  client::ClientOptions client;
   std::optional<proto::Credential> credential;  // Of the workload's clients.
   WorkloadOptions workload;
   std::vector<FaultKind> faults;  // Like `actions`. Empty for a run without faults.

@@ -37,7 +37,7 @@ std::string describe_message(const proto::Message& message) {
   return text.substr(0, kMaxTracedMessageLength);
 }
 
-std::string describe_status(const ClientStatus& status) {
+std::string describe_status(const client::ClientStatus& status) {
   return fmt::format(
       "session_id={} is_lease_valid={} connection_error={:?} accepted_sequence={} "
       "saved_sequence={} committed_sequence={} blocked_operation_count={}",
@@ -168,7 +168,7 @@ class Simulation {
     if (scenario_.credential || !client.is_running() || client.get_process().is_paused()) {
       return;
     }
-    client.get_client().check_file_system([this](const Result<CheckReport>& report) {
+    client.get_client().check_file_system([this](const Result<client::CheckReport>& report) {
       if (report && running_check_) {
         PROBE("simulation.concurrent_fsck");
         running_check_ = check_no_defects(*report);

@@ -15,7 +15,7 @@ namespace epochfs {
 // Stands for the kernel's cache. It keeps each answer for as long as the contract of UpperCache
 // allows, and serves it once more at the last such instant, so that the history shows any
 // staleness.
-class UpperCacheStub final : public UpperCache {
+class UpperCacheStub final : public client::UpperCache {
  public:
   struct Callbacks {
     std::function<void(SessionId, CallEvent)> on_answer_served;

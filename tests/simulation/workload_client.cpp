@@ -101,27 +101,28 @@ void WorkloadClient::start_action(Thread& thread) {
     return;
   }
   thread.save_start_index.reset();
-  const auto attempt = [this, &thread, action](Operation& operation) {
+  const auto attempt = [this, &thread, action](client::Operation& operation) {
     if (action.kind != ActionKind::kSave && action.kind != ActionKind::kFlush) {
       return attempt_random_action(action, options_, client_, operation, thread.handles);
     }
     const Result<void> result =
         client_.perform_save(operation, action.kind == ActionKind::kFlush, thread.save_start_index);
-    return result || result.error().code != kWouldBlock;
+    return result || result.error().code != client::kWouldBlock;
   };
   start_operation(attempt, [this, &thread] { schedule_action(thread); });
 }
 
-void WorkloadClient::start_operation(std::function<bool(Operation&)> attempt, const Task& on_done) {
+void WorkloadClient::start_operation(std::function<bool(client::Operation&)> attempt,
+                                     const Task& on_done) {
   const Task finish_operation = [this, on_done, start_time = world_.get_elapsed_time()] {
     --pending_operation_count_;
     longest_wait_ = std::max(longest_wait_, world_.get_elapsed_time() - start_time);
     on_done();
   };
   ++pending_operation_count_;
-  Client& client = get_test_client().get_client();
-  const Client::OperationId operation_id =
-      client.run_operation([attempt = std::move(attempt), finish_operation](Operation& operation) {
+  client::Client& client = get_test_client().get_client();
+  const client::Client::OperationId operation_id = client.run_operation(
+      [attempt = std::move(attempt), finish_operation](client::Operation& operation) {
         if (attempt(operation)) {
           finish_operation();
         }
@@ -143,28 +144,30 @@ void WorkloadClient::start_operation(std::function<bool(Operation&)> attempt, co
 void WorkloadClient::start_lock(Thread& thread) {
   SeededRandom& random = world_.get_random();
   const uint64_t owner_id = lock_checker_.allocate_owner_id();
-  FileLock lock{.target = {kRootInodeId, proto::LOCK_FAMILY_FLOCK},
-                .owner_id = owner_id,
-                .file_handle = owner_id};
+  client::FileLock lock{.target = {kRootInodeId, proto::LOCK_FAMILY_FLOCK},
+                        .owner_id = owner_id,
+                        .file_handle = owner_id};
   if (random.draw_chance(70)) {
     lock.target.family = proto::LOCK_FAMILY_FCNTL;
     lock.range.begin_offset = random.draw_below(kLockedByteCount);
     lock.range.end_offset = random.draw_between(lock.range.begin_offset + 1, kLockedByteCount);
   }
   lock.range.mode = random.draw_chance(30) ? proto::LOCK_MODE_SHARED : proto::LOCK_MODE_EXCLUSIVE;
-  const LockAction action = random.draw_chance(30) ? LockAction::kTry : LockAction::kWait;
+  const client::LockAction action =
+      random.draw_chance(30) ? client::LockAction::kTry : client::LockAction::kWait;
   thread.has_root_reference = false;
-  const auto attempt = [this, &thread, lock, action](Operation& operation) {
+  const auto attempt = [this, &thread, lock, action](client::Operation& operation) {
     // Like the kernel, it opens the object before it locks it.
     if (!thread.has_root_reference) {
-      if (client_.perform_call(operation, {.inode_id = kRootInodeId}).error == kWouldBlock) {
+      if (client_.perform_call(operation, {.inode_id = kRootInodeId}).error ==
+          client::kWouldBlock) {
         return false;
       }
       get_test_client().get_client().add_reference(kRootInodeId);
       thread.has_root_reference = true;
     }
     const auto conflict = operation.lock_range(lock, action);
-    if (!conflict && conflict.error().code == kWouldBlock) {
+    if (!conflict && conflict.error().code == client::kWouldBlock) {
       return false;
     }
     if (!conflict) {
@@ -192,9 +195,9 @@ Duration WorkloadClient::draw_lock_duration() {
   return random.draw_duration(Duration(0), is_long ? max_lock_duration_ : kUsualLockDuration);
 }
 
-void WorkloadClient::release_lock(const FileLock& lock) {
+void WorkloadClient::release_lock(const client::FileLock& lock) {
   lock_checker_.record_release(lock.owner_id);
-  Client& client = get_test_client().get_client();
+  client::Client& client = get_test_client().get_client();
   client.unlock_file_handle(kRootInodeId, lock.file_handle);
   client.drop_references(kRootInodeId, 1);
 }
@@ -221,12 +224,12 @@ void WorkloadClient::write_back_pages(const std::vector<KeyRange>& ranges) {
                               .size_bytes = 100,
                               .data_seed = world_.get_random().draw_number()};
     // The thread may close its handle while the write waits.
-    Client& client = get_test_client().get_client();
+    client::Client& client = get_test_client().get_client();
     client.add_reference(handle.inode_id);
     start_operation(
-        [this, call, handle](Operation& operation) {
+        [this, call, handle](client::Operation& operation) {
           return client_.perform_call(operation, call, handle.reference_session_id).error !=
-                 kWouldBlock;
+                 client::kWouldBlock;
         },
         [this, &client, handle] {
           get_test_client().get_process().post_task(

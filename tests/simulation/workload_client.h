@@ -43,10 +43,10 @@ class WorkloadClient {
   void schedule_action(Thread& thread);
   void start_action(Thread& thread);
   // `attempt` returns whether it completed. `on_done` also runs if the operation is interrupted.
-  void start_operation(std::function<bool(Operation&)> attempt, const Task& on_done);
+  void start_operation(std::function<bool(client::Operation&)> attempt, const Task& on_done);
   void start_lock(Thread& thread);
   [[nodiscard]] Duration draw_lock_duration();
-  void release_lock(const FileLock& lock);
+  void release_lock(const client::FileLock& lock);
   void close_handle(Thread& thread);
   void write_back_pages(const std::vector<KeyRange>& ranges);
 

@@ -8,13 +8,9 @@
 #include "storage/log_format.h"
 #include "storage_fixture.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
-using storage::get_or_abort;
-using storage::kDamageErrorCode;
-using storage::kFrameHeaderBytes;
-using storage::kSegmentHeaderBytes;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
@@ -165,8 +161,8 @@ TEST_P(FileAppendLogTest, TruncatedSegmentIsReportedAsDamage) {
 TEST_P(FileAppendLogTest, UnknownVersionIsRefused) {
   const std::filesystem::path path = list_segments().front();
   overwrite_bytes(path, 4, "\x07");
-  const uint64_t checksum = XXH3_64bits(get_or_abort(storage::read_file(path)).data(), 24);
-  overwrite_bytes(path, 24, storage::get_struct_bytes(checksum));
+  const uint64_t checksum = XXH3_64bits(get_or_abort(read_file(path)).data(), 24);
+  overwrite_bytes(path, 24, get_struct_bytes(checksum));
 
   const Error error = get_open_error();
   EXPECT_EQ(error.code, std::errc::not_supported);
@@ -228,4 +224,4 @@ INSTANTIATE_TEST_SUITE_P(SyncModes, FileAppendLogTest, testing::Bool(), [](const
 });
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::storage

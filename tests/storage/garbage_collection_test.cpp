@@ -5,15 +5,15 @@
 #include "storage/rocksdb_store.h"
 #include "storage/storage_fixture.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
 // A store with 16 MiB of values in blob files of 1 MiB.
 class GarbageCollection : public StorageFixture {
  protected:
   GarbageCollection() {
-    storage::get_or_abort(create_rocksdb_store(directory_));
-    store_ = storage::get_or_abort(open_rocksdb_store(directory_, {.blob_file_bytes = kMiB}));
+    get_or_abort(create_rocksdb_store(directory_));
+    store_ = get_or_abort(open_rocksdb_store(directory_, {.blob_file_bytes = kMiB}));
     for (int index = 0; index < 256; ++index) {
       const std::string key = fmt::format("{:03}", index);
       records_[key] = make_random_bytes(world.get_random(), 64 * kKiB);
@@ -73,4 +73,4 @@ TEST(DiskBudget, LogsFitInTheReserve) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::storage

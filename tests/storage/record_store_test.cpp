@@ -5,7 +5,7 @@
 #include "storage_fixture.h"
 #include "support/memory_key_value_store.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
 // Counts the reads that reach a store.
@@ -216,7 +216,7 @@ class ModelComparison {
     for (proto::KeyValueWrite& write : *uncompressed.mutable_writes()) {
       EXPECT_NE(write.key().at(0), '\0');
       if (write.has_value()) {
-        write.set_value(storage::decompress_value(write.value()));
+        write.set_value(decompress_value(write.value()));
       }
     }
     EXPECT_GE(pending_bytes, uncompressed.ByteSizeLong());
@@ -259,4 +259,4 @@ TEST(RecordStoreModel, MatchesAnOrderedMapWhileTheStoreLags) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -3,10 +3,8 @@
 #include "storage/file.h"
 #include "storage_fixture.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
-
-using storage::get_or_abort;
 
 class RocksDbStoreTest : public StorageFixture {
  protected:
@@ -99,4 +97,4 @@ TEST_F(RocksDbStoreTest, SpaceOfDeletedBlocksIsReclaimed) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::storage

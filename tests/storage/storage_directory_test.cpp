@@ -6,10 +6,9 @@
 #include "storage/file.h"
 #include "storage_fixture.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 namespace {
 
-using storage::get_or_abort;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -67,7 +66,7 @@ TEST_F(StorageDirectoryTest, SecondOpenFails) {
 
 TEST_F(StorageDirectoryTest, UnknownVersionIsRefusedAndKept) {
   const std::filesystem::path format_path = find_file("FORMAT");
-  const std::string original = get_or_abort(storage::read_file(format_path));
+  const std::string original = get_or_abort(read_file(format_path));
   const std::string description = "epochfs replica version 2";
   overwrite_bytes(format_path, 0,
                   fmt::format("{}\n{:016x}\n", description,
@@ -109,7 +108,7 @@ TEST_F(StorageDirectoryTest, DamageFoundByALogReadIsReportedAndEmptiesTheDirecto
   const std::filesystem::path segment_path = list_files(path / "current" / "log", "").back();
   flip_bit(segment_path, block.size() / 2);
 
-  EXPECT_EQ(directory->get_log().read_record(position).error().code, storage::kDamageErrorCode);
+  EXPECT_EQ(directory->get_log().read_record(position).error().code, kDamageErrorCode);
   EXPECT_EQ(damage_count, 1);
   directory.reset();
   expect_empty_with_old_files_kept();
@@ -137,4 +136,4 @@ INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest,
                          testing::Values("FORMAT", ".segment", "CURRENT", ".sst", "MANIFEST"));
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -6,10 +6,7 @@
 
 #include "storage/file.h"
 
-namespace epochfs {
-
-using storage::File;
-using storage::get_or_abort;
+namespace epochfs::storage {
 
 void StorageFixture::sync_log(AppendLog& log) {
   bool is_synced = false;
@@ -71,8 +68,8 @@ void overwrite_bytes(const std::filesystem::path& path, uint64_t offset, std::st
 }
 
 void flip_bit(const std::filesystem::path& path, uint64_t offset) {
-  const char byte = get_or_abort(storage::read_file(path)).at(offset);
+  const char byte = get_or_abort(read_file(path)).at(offset);
   overwrite_bytes(path, offset, std::string(1, static_cast<char>(byte ^ 1)));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -13,7 +13,7 @@
 #include "support/simulated_world.h"
 #include "support/temporary_directory.h"
 
-namespace epochfs {
+namespace epochfs::storage {
 
 using RecordMap = std::map<std::string, std::string>;
 
@@ -41,4 +41,4 @@ class StorageFixture : public testing::Test {
 void overwrite_bytes(const std::filesystem::path& path, uint64_t offset, std::string_view bytes);
 void flip_bit(const std::filesystem::path& path, uint64_t offset);
 
-}  // namespace epochfs
+}  // namespace epochfs::storage

@@ -41,7 +41,7 @@ void MemoryAppendLog::replay_records(const Visitor& visitor) {
   }
 }
 
-AppendLog::Position MemoryAppendLog::append_record(std::string record) {
+storage::AppendLog::Position MemoryAppendLog::append_record(std::string record) {
   const Position position = disk_.end_position_;
   disk_.end_position_ += kRecordHeaderBytes + record.size();
   disk_.records_.emplace(position, std::move(record));

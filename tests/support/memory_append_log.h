@@ -26,10 +26,10 @@ class MemoryLogDisk {
  private:
   friend class MemoryAppendLog;
 
-  std::map<AppendLog::Position, std::string> records_;
-  AppendLog::Position trim_position_ = 0;
-  AppendLog::Position synced_position_ = 0;
-  AppendLog::Position end_position_ = 0;
+  std::map<storage::AppendLog::Position, std::string> records_;
+  storage::AppendLog::Position trim_position_ = 0;
+  storage::AppendLog::Position synced_position_ = 0;
+  storage::AppendLog::Position end_position_ = 0;
 };
 
 struct MemoryLogOptions {
@@ -39,7 +39,7 @@ struct MemoryLogOptions {
 
 // An AppendLog whose sync latency and trimming depend on the runtime's random numbers. As in the
 // real log, some trimmed records reappear in the next replay. `disk` must outlive it.
-class MemoryAppendLog final : public AppendLog {
+class MemoryAppendLog final : public storage::AppendLog {
  public:
   MemoryAppendLog(Runtime& runtime, MemoryLogDisk& disk, MemoryLogOptions options = {});
 

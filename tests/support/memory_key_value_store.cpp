@@ -12,7 +12,7 @@ std::optional<std::string> find_value(const MemoryRecords& records, std::string_
 }
 
 void scan_records(const MemoryRecords& records, std::string_view begin, std::string_view end,
-                  const KeyValueVisitor& visitor) {
+                  const storage::KeyValueVisitor& visitor) {
   for (auto record = records.lower_bound(begin); record != records.end(); ++record) {
     if ((!end.empty() && record->first >= end) || !visitor(record->first, *record->second)) {
       return;
@@ -20,7 +20,7 @@ void scan_records(const MemoryRecords& records, std::string_view begin, std::str
   }
 }
 
-class MemorySnapshot final : public KeyValueReader {
+class MemorySnapshot final : public storage::KeyValueReader {
  public:
   explicit MemorySnapshot(MemoryRecords records) : records_(std::move(records)) {}
 
@@ -28,7 +28,7 @@ class MemorySnapshot final : public KeyValueReader {
     return find_value(records_, key);
   }
   void scan_range(std::string_view begin, std::string_view end,
-                  const KeyValueVisitor& visitor) const override {
+                  const storage::KeyValueVisitor& visitor) const override {
     scan_records(records_, begin, end, visitor);
   }
 
@@ -71,7 +71,7 @@ std::optional<std::string> MemoryKeyValueStore::get_value(std::string_view key) 
 }
 
 void MemoryKeyValueStore::scan_range(std::string_view begin, std::string_view end,
-                                     const KeyValueVisitor& visitor) const {
+                                     const storage::KeyValueVisitor& visitor) const {
   scan_records(records_, begin, end, visitor);
 }
 
@@ -86,7 +86,7 @@ void MemoryKeyValueStore::apply_batch(const proto::WriteBatch& batch) {
 
 void MemoryKeyValueStore::flush_batches() { disk_.flush_changes(); }
 
-std::shared_ptr<const KeyValueReader> MemoryKeyValueStore::create_snapshot() {
+std::shared_ptr<const storage::KeyValueReader> MemoryKeyValueStore::create_snapshot() {
   return std::make_shared<MemorySnapshot>(records_);
 }
 

@@ -38,16 +38,16 @@ class MemoryStoreDisk {
 };
 
 // A KeyValueStore for one thread. `disk` must outlive it.
-class MemoryKeyValueStore final : public KeyValueStore {
+class MemoryKeyValueStore final : public storage::KeyValueStore {
  public:
   explicit MemoryKeyValueStore(MemoryStoreDisk& disk);
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override;
   void scan_range(std::string_view begin, std::string_view end,
-                  const KeyValueVisitor& visitor) const override;
+                  const storage::KeyValueVisitor& visitor) const override;
   void apply_batch(const proto::WriteBatch& batch) override;
   void flush_batches() override;
-  [[nodiscard]] std::shared_ptr<const KeyValueReader> create_snapshot() override;
+  [[nodiscard]] std::shared_ptr<const storage::KeyValueReader> create_snapshot() override;
   void erase_all() override;
 
  private:

@@ -4,7 +4,7 @@
 
 #include "support/temporary_directory.h"
 
-namespace epochfs {
+namespace epochfs::system {
 namespace {
 
 constexpr std::string_view kTable =
@@ -45,4 +45,4 @@ TEST(MountTable, FollowsSymlinksOnlyOutsideOfEpochfs) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::system

@@ -162,7 +162,7 @@ TEST_F(Confidentiality, ALookupThatRacesWithAnUnlinkIsNotDenied) {
     ASSERT_OK(user.get_attributes("/top/file"));
     ASSERT_OK(owner.set_attributes("/top/file", {.mode = 0444}));
     const auto unlink = owner.start_attempt(
-        [&](Operation& operation) { return operation.unlink_file(top_id, "file"); });
+        [&](client::Operation& operation) { return operation.unlink_file(top_id, "file"); });
     cluster.run_for(delay);
     EXPECT_THAT(user.get_attributes("/top/file"),
                 testing::AnyOf(Succeeds(), FailsWith(std::errc::no_such_file_or_directory)));
@@ -218,7 +218,7 @@ TEST_F(Confidentiality, StatusOmitsTheBlockersOfOtherCredentials) {
   ASSERT_OK(user.get_attributes("/"));
   administrators[0]->crash_client();
   administrators[1]->start_attempt(
-      [](Operation& operation) { return resolve_path(operation, "/private/file"); });
+      [](client::Operation& operation) { return resolve_path(operation, "/private/file"); });
   cluster.run_for(1s);
   proto::Message request;
   request.mutable_cluster_status_request()->set_include_waiters(true);

@@ -38,13 +38,13 @@ void PrintTo(const ForbiddenMutation& mutation, std::ostream* stream) {
 }  // NOLINT(readability-identifier-naming)
 
 ForbiddenMutation make_creation(std::string name, std::errc error_code, const char* path,
-                                const CreateOptions& options) {
+                                const client::CreateOptions& options) {
   return {std::move(name), error_code,
           [=](TestClient& user) { return user.create_object(path, options).map([](InodeId) {}); }};
 }
 
 ForbiddenMutation make_change(std::string name, std::errc error_code, const char* path,
-                              const AttributeChanges& changes) {
+                              const client::AttributeChanges& changes) {
   return {std::move(name), error_code,
           [=](TestClient& user) { return user.set_attributes(path, changes); }};
 }
@@ -192,8 +192,9 @@ TEST_F(Integrity, AMoveOfADirectoryIntoItselfIsRejected) {
         return true;
       });
   ASSERT_OK(user.get_attributes("/open/outer/middle/inner"));
-  ASSERT_OK(user.run_attempt([&](Operation& operation) {
-    return operation.rename_entry(open_id, "outer", inner_id, "outer", RenameMode::kReplace);
+  ASSERT_OK(user.run_attempt([&](client::Operation& operation) {
+    return operation.rename_entry(open_id, "outer", inner_id, "outer",
+                                  client::RenameMode::kReplace);
   }));
   const Result<void> result = user.flush_mutations();
   ASSERT_THAT(result, FailsWith(std::errc::io_error));
@@ -208,13 +209,13 @@ TEST(HotDirectoryTrust, PermittedWritersMakeADirectoryHot) {
   for (int index = 0; index < 4; ++index) {
     TestClient& user = trust.add_user();
     ASSERT_OK(user.get_attributes("/open"));
-    ASSERT_OK(user.run_attempt([&](Operation& operation) {
+    ASSERT_OK(user.run_attempt([&](client::Operation& operation) {
       return operation.create_object(directory_id, std::to_string(index), make_own_file())
-          .map([](const InodeView&) {});
+          .map([](const client::InodeView&) {});
     }));
   }
-  const auto is_snapshot = [&](Operation& operation) {
-    return operation.get_attributes(directory_id).map([](const InodeView& view) {
+  const auto is_snapshot = [&](client::Operation& operation) {
+    return operation.get_attributes(directory_id).map([](const client::InodeView& view) {
       return view.expiry_time.has_value();
     });
   };
@@ -233,9 +234,9 @@ TEST(HotDirectoryTrust, RefusedWritersDoNotChangeTheTimesOfADirectory) {
     for (int index = 0; index < 4; ++index) {
       TestClient& user = trust.add_unchecked_user();
       ASSERT_OK(user.get_attributes("/closed"));
-      EXPECT_THAT(user.run_attempt([inode_id = directory_id](Operation& operation) {
-        return operation.create_object(inode_id, "new", make_own_file()).map([](const InodeView&) {
-        });
+      EXPECT_THAT(user.run_attempt([inode_id = directory_id](client::Operation& operation) {
+        return operation.create_object(inode_id, "new", make_own_file())
+            .map([](const client::InodeView&) {});
       }),
                   FailsWith(kEacces));
       EXPECT_EQ(owner.get_attributes(path).value().status.modification_time_ns(), time_ns) << path;

@@ -13,7 +13,7 @@
 namespace epochfs {
 namespace {
 
-using Call = std::function<Result<void>(Operation&)>;
+using Call = std::function<Result<void>(client::Operation&)>;
 using PendingCall = std::shared_ptr<std::optional<Result<void>>>;
 
 constexpr std::array<uint32_t, 12> kModes = {0777, 0777,  0777,  0755, 0700,  0711,
@@ -59,28 +59,31 @@ class MutationSource {
         return draw_creation(parent_id, name, is_restricted);
       case 3:
       case 4:
-        return [=, mode = static_cast<RenameMode>(offset % 3)](Operation& operation) {
-          return operation.rename_entry(parent_id, name, other_parent_id, other_name, mode);
-        };
+        return
+            [=, mode = static_cast<client::RenameMode>(offset % 3)](client::Operation& operation) {
+              return operation.rename_entry(parent_id, name, other_parent_id, other_name, mode);
+            };
       case 5:
-        return [=](Operation& operation) {
+        return [=](client::Operation& operation) {
           return offset % 2 == 0 ? operation.unlink_file(parent_id, name)
                                  : operation.remove_directory(parent_id, name);
         };
       case 6:
-        return [=](Operation& operation) {
-          return operation.link_object(inode_id, parent_id, name).map([](const InodeView&) {});
+        return [=](client::Operation& operation) {
+          return operation.link_object(inode_id, parent_id, name).map([](const client::InodeView&) {
+          });
         };
       case 7:
-        return [=](Operation& operation) {
-          const WriteOptions options{.mode_bits_to_clear = offset % 2 == 0 ? 06000U : 0U};
+        return [=](client::Operation& operation) {
+          const client::WriteOptions options{.mode_bits_to_clear = offset % 2 == 0 ? 06000U : 0U};
           return operation.write_data(inode_id, offset, "data", options).map([](uint64_t) {});
         };
       default:
         return [inode_id, is_top = inode_id == directory_ids_.front(),
-                changes = draw_changes()](Operation& operation) {
+                changes = draw_changes()](client::Operation& operation) {
           return is_top ? operation.flush_mutations()
-                        : operation.set_attributes(inode_id, changes).map([](const InodeView&) {});
+                        : operation.set_attributes(inode_id, changes)
+                              .map([](const client::InodeView&) {});
         };
     }
   }
@@ -93,19 +96,20 @@ class MutationSource {
   Call draw_creation(InodeId parent_id, const std::string& name, bool is_restricted) {
     const uint32_t mode = random_.draw_element(kModes);
     const bool is_directory = random_.draw_chance(50);
-    CreateOptions options = is_directory ? make_own_directory(mode) : make_own_file(mode);
+    client::CreateOptions options = is_directory ? make_own_directory(mode) : make_own_file(mode);
     if (!is_restricted || random_.draw_chance(20)) {
       options.user_id = draw_user_id();
       options.group_id = draw_group_id();
     }
-    return [=, this](Operation& operation) {
-      return operation.create_object(parent_id, name, options).map([&](const InodeView& view) {
-        (is_directory ? directory_ids_ : file_ids_).push_back(view.inode_id);
-      });
+    return [=, this](client::Operation& operation) {
+      return operation.create_object(parent_id, name, options)
+          .map([&](const client::InodeView& view) {
+            (is_directory ? directory_ids_ : file_ids_).push_back(view.inode_id);
+          });
     };
   }
 
-  AttributeChanges draw_changes() {
+  client::AttributeChanges draw_changes() {
     constexpr std::array<std::string_view, 3> kNames = {"user.a", "trusted.a",
                                                         "security.capability"};
     switch (random_.draw_below(7)) {
@@ -171,12 +175,13 @@ TEST_P(RandomHistory, AUserNeverReadsWhatIsWrittenUnderAClosedAncestor) {
         {.latency = 1ms, .jitter = 40ms});
   }
   const auto set_mode = [](InodeId inode_id, uint32_t mode) -> Call {
-    return [=](Operation& operation) {
-      return operation.set_attributes(inode_id, {.mode = mode}).map([](const InodeView&) {});
+    return [=](client::Operation& operation) {
+      return operation.set_attributes(inode_id, {.mode = mode}).map([](const client::InodeView&) {
+      });
     };
   };
   const auto set_content = [&](std::string_view content) -> Call {
-    return [=](Operation& operation) {
+    return [=](client::Operation& operation) {
       return operation.write_data(file_id, 0, content, {}).map([](uint64_t) {});
     };
   };
@@ -194,9 +199,9 @@ TEST_P(RandomHistory, AUserNeverReadsWhatIsWrittenUnderAClosedAncestor) {
                 if (random.draw_chance(step_count % steps.size() == 0 ? 1 : 10)) {
                   return steps[step_count++ % steps.size()];
                 }
-                return [](Operation&) { return Result<void>(); };
+                return [](client::Operation&) { return Result<void>(); };
               }
-              return [&](Operation& operation) {
+              return [&](client::Operation& operation) {
                 return operation.read_data(file_id, 0, 6).map([&](const std::string& content) {
                   ++read_counts[content];
                 });

@@ -62,7 +62,7 @@ proto::Message TrustCluster::send_request(TestClient& client, const ConnectOptio
 }
 
 void TrustCluster::expect_clean_file_system() {
-  const Result<CheckReport> report = administrators[0]->check_file_system();
+  const Result<client::CheckReport> report = administrators[0]->check_file_system();
   ASSERT_OK(report);
   EXPECT_THAT(report->defects, testing::IsEmpty());
 }
@@ -74,8 +74,8 @@ TestClient& TrustCluster::add_client(ShardId home_shard_id,
   return cluster.add_client(std::move(options));
 }
 
-InodeId TrustCluster::commit_object(ShardId shard_id, std::string_view path, CreateOptions options,
-                                    std::string_view content) {
+InodeId TrustCluster::commit_object(ShardId shard_id, std::string_view path,
+                                    client::CreateOptions options, std::string_view content) {
   TestClient& administrator = *administrators.at(shard_id);
   options.user_id = kOtherUserId;
   options.group_id = kOtherGroupId;
@@ -86,31 +86,31 @@ InodeId TrustCluster::commit_object(ShardId shard_id, std::string_view path, Cre
   return inode_id.value_or(0);
 }
 
-CreateOptions make_own_file(uint32_t mode) {
+client::CreateOptions make_own_file(uint32_t mode) {
   return {.mode = mode, .user_id = kUserId, .group_id = kGroupId};
 }
 
-CreateOptions make_own_directory(uint32_t mode) {
-  CreateOptions options = make_own_file(mode);
+client::CreateOptions make_own_directory(uint32_t mode) {
+  client::CreateOptions options = make_own_file(mode);
   options.type = proto::FILE_TYPE_DIRECTORY;
   return options;
 }
 
 Result<std::string> read_by_id(TestClient& client, InodeId inode_id, uint64_t offset) {
   return client.run_attempt(
-      [=](Operation& operation) { return operation.read_data(inode_id, offset, 4096); });
+      [=](client::Operation& operation) { return operation.read_data(inode_id, offset, 4096); });
 }
 
 Result<uint32_t> get_mode_by_id(TestClient& client, InodeId inode_id) {
-  return client.run_attempt([=](Operation& operation) {
+  return client.run_attempt([=](client::Operation& operation) {
     return operation.get_attributes(inode_id).map(
-        [](const InodeView& view) { return view.access->mode(); });
+        [](const client::InodeView& view) { return view.access->mode(); });
   });
 }
 
 Result<uint64_t> write_by_id(TestClient& client, InodeId inode_id, std::string_view data) {
   return client.run_attempt(
-      [=](Operation& operation) { return operation.write_data(inode_id, 0, data, {}); });
+      [=](client::Operation& operation) { return operation.write_data(inode_id, 0, data, {}); });
 }
 
 }  // namespace epochfs

@@ -44,14 +44,14 @@ class TrustCluster {
 
  private:
   TestClient& add_client(ShardId home_shard_id, std::optional<proto::Credential> credential);
-  InodeId commit_object(ShardId shard_id, std::string_view path, CreateOptions options,
+  InodeId commit_object(ShardId shard_id, std::string_view path, client::CreateOptions options,
                         std::string_view content);
 
   uint64_t last_request_id_ = 1'000'000'000;  // Above those of the clients.
 };
 
-CreateOptions make_own_file(uint32_t mode = 0644);
-CreateOptions make_own_directory(uint32_t mode = 0755);
+client::CreateOptions make_own_file(uint32_t mode = 0644);
+client::CreateOptions make_own_directory(uint32_t mode = 0755);
 
 // These bypass the lookup of a path.
 Result<std::string> read_by_id(TestClient& client, InodeId inode_id, uint64_t offset = 0);

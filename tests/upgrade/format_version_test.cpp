@@ -11,7 +11,7 @@
 #include "support/memory_key_value_store.h"
 #include "support/simulated_world.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint32_t kUnknownVersion = 77;
@@ -20,9 +20,9 @@ class FormatVersionDeathTest : public testing::Test {
  protected:
   void start_replica() {
     MemoryAppendLog log(process_, log_disk_);
-    ReplicaOptions options;
+    raft::ReplicaOptions options;
     options.placement.add_server_ids(0);
-    std::ignore = make_replica(process_, log, store_, options, {});
+    std::ignore = raft::make_replica(process_, log, store_, options, {});
   }
 
   SimulatedWorld world_{1};
@@ -54,7 +54,7 @@ TEST_F(FormatVersionDeathTest, StoreOfAnUnknownVersionIsRefused) {
 }
 
 TEST_F(FormatVersionDeathTest, ObjectsOfAnUnknownVersionAreRefused) {
-  const std::unique_ptr<RecordStore> records = make_record_store(store_, kMiB);
+  const std::unique_ptr<storage::RecordStore> records = storage::make_record_store(store_, kMiB);
   records->put_record(encode_record_key(RecordPrefix::kShardState),
                       encode_record_fields({kUnknownVersion, 2}));
 
@@ -63,4 +63,4 @@ TEST_F(FormatVersionDeathTest, ObjectsOfAnUnknownVersionAreRefused) {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "client/cache/pending_change.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // The list node and index element of a block.
@@ -238,4 +238,4 @@ uint64_t BlockCache::get_cost_bytes(const Block& block) {
   return kBlockOverheadBytes + block.data.capacity();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

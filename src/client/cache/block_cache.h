@@ -14,7 +14,7 @@
 #include "model/block_set.h"
 #include "model/key.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The cached data of the files whose status is leased. Blocks move from memory to the disk cache in
 // LRU order. Only blocks that the open epoch has written must stay in memory.
@@ -90,4 +90,4 @@ class BlockCache {
   uint64_t last_data_generation_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

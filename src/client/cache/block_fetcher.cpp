@@ -6,7 +6,7 @@
 #include "client/cache/cache_capacity.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr uint64_t kPrefetchRequestBytes = 2 * kMiB;
@@ -169,4 +169,4 @@ void BlockFetcher::receive_reply(const Request& request, proto::ReadBlocksReply*
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

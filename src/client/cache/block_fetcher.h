@@ -12,7 +12,7 @@
 #include "model/block_set.h"
 #include "model/range_map.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Fetches file data into the block cache.
 class BlockFetcher {
@@ -86,4 +86,4 @@ class BlockFetcher::RequestBuilder {
   uint64_t total_bytes_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -4,7 +4,7 @@
 
 #include "client/cache/object_cache.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 CacheCapacity get_cache_capacity(const SessionContext& context) {
   // The product of a 1 Gbit/s link, a 60 ms round trip and a compression ratio of 4.
@@ -18,4 +18,4 @@ CacheCapacity get_cache_capacity(const SessionContext& context) {
           .prefetch_bytes = std::min(kMaxPrefetchBytes, memory_bytes / 3)};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

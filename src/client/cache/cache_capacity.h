@@ -3,8 +3,8 @@
 #include "client/client_status.h"
 #include "client/session_context.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 [[nodiscard]] CacheCapacity get_cache_capacity(const SessionContext& context);
 
-}  // namespace epochfs
+}  // namespace epochfs::client

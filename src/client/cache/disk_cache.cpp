@@ -7,7 +7,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::client {
 
 Result<std::unique_ptr<DiskCache>> DiskCache::create_cache(const std::string& path,
                                                            uint64_t capacity_bytes) {
@@ -51,4 +51,4 @@ std::optional<std::string> DiskCache::read_record(const Location& location) cons
   return data;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -10,7 +10,7 @@
 #include "base/file_descriptor.h"
 #include "base/result.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // A ring buffer in an unlinked file. It holds only data that can be fetched again, so a failed
 // write or a damaged record is a cache miss.
@@ -40,4 +40,4 @@ class DiskCache {
   uint64_t next_offset_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

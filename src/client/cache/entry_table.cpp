@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Positions are below 2^63.
@@ -133,4 +133,4 @@ void EntryTable::prune_path(Node& node, unsigned shift, uint64_t position) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -14,7 +14,7 @@
 #include "model/key.h"
 #include "proto/model.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // A name with its position, which is computed once.
 struct EntryName {
@@ -83,4 +83,4 @@ class EntryTable {
   uint64_t name_bytes_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

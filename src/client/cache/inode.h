@@ -9,7 +9,7 @@
 #include "model/key.h"
 #include "proto/model.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 struct PendingChange;
 
@@ -86,4 +86,4 @@ struct Inode {
   }
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Longer than a program takes to use a full prefetch, or the next one would start small again.
@@ -48,4 +48,4 @@ std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId 
   return scope;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 #include "base/units.h"
 #include "client/cache/object_cache.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Where recent cache misses suggest that the next ones will be. A directory is traversed once there
 // are misses under several of its children.
@@ -44,4 +44,4 @@ class MissTracker {
   absl::flat_hash_map<InodeId, History> histories_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 #include "base/probe.h"
 #include "model/space.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Estimates that include the index elements and small heap allocations.
@@ -322,4 +322,4 @@ uint64_t ObjectCache::get_memory_bytes() const {
   return record_bytes_ + (kLeaseBoundaryBytes * leases_.get_boundary_count());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

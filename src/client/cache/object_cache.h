@@ -14,7 +14,7 @@
 #include "model/lease_mode.h"
 #include "model/range_map.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The leases that a session uses, and every record under them. A key that is readable here and has
 // no record does not exist. The servers may know of more leases than this cache remembers.
@@ -110,4 +110,4 @@ class ObjectCache {
   uint64_t wasted_object_count_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

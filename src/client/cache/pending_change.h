@@ -9,7 +9,7 @@
 #include "client/cache/inode.h"
 #include "model/file_allocation.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 struct PendingEntryChange {
   InodeId expected_child_id = 0;
@@ -30,4 +30,4 @@ struct PendingChange {
   absl::btree_map<uint64_t, ByteRange> written_ranges;  // By block index, relative to the block.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

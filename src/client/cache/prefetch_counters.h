@@ -4,7 +4,7 @@
 
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // What prefetching has cost and failed to hide. All values only grow.
 struct PrefetchCounters {
@@ -18,4 +18,4 @@ struct PrefetchCounters {
   uint64_t used_data_bytes = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 #include "client/cache/tree_walk.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Within a file.
@@ -213,4 +213,4 @@ const Inode* ReadAhead::find_unread_file(const EntryTarget& target) const {
   return is_unread ? file : nullptr;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -11,7 +11,7 @@
 #include "client/cache/object_cache.h"
 #include "client/epoch/epoch_pipeline.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Predicts which file data will be read, and prefetches it: the continuation of a sequential read,
 // the files near those that missed, and the files of the same name in other directories.
@@ -74,4 +74,4 @@ class ReadAhead {
   uint32_t read_pass_ = 1;  // See Inode::read_pass.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using Entry = EntryTable::Entry;
@@ -116,4 +116,4 @@ void walk_outward(const ObjectCache& cache, const WalkOptions& options,
   OutwardWalk(cache, options, visitor).run_walk();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

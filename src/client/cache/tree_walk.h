@@ -7,7 +7,7 @@
 #include "client/cache/object_cache.h"
 #include "client/cache/walk_cursor.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 enum class WalkAction : uint8_t { kDescend, kSkip, kStop };
 
@@ -27,4 +27,4 @@ struct WalkOptions {
 void walk_outward(const ObjectCache& cache, const WalkOptions& options,
                   absl::FunctionRef<WalkAction(const EntryTable::Entry&)> visitor);
 
-}  // namespace epochfs
+}  // namespace epochfs::client

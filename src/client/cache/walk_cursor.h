@@ -5,7 +5,7 @@
 
 #include "client/cache/entry_table.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The orders in which programs visit the children of a directory. `find` and `rm` sort a large
 // directory by inode id, and shells and `rsync` by name.
@@ -56,4 +56,4 @@ class WalkCursor {
   uint64_t name_run_length_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

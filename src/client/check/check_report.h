@@ -6,7 +6,7 @@
 
 #include "model/space.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 struct CheckReport {
   uint64_t object_count = 0;
@@ -16,4 +16,4 @@ struct CheckReport {
   std::vector<std::string> warnings;  // What could not be checked.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

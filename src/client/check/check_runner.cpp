@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::client {
 
 void CheckRunner::start_check(const proto::ClusterMap& cluster_map,
                               std::function<void(Result<CheckReport>)> on_done) {
@@ -21,4 +21,4 @@ void CheckRunner::start_check(const proto::ClusterMap& cluster_map,
       });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

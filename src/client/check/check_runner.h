@@ -6,7 +6,7 @@
 
 #include "client/check/file_system_check.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Owns the file system checks that are running. Its destruction cancels them.
 class CheckRunner {
@@ -22,4 +22,4 @@ class CheckRunner {
   std::list<std::unique_ptr<FileSystemCheck>> checks_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

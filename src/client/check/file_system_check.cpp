@@ -8,7 +8,7 @@
 
 #include "model/tree_check.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr int kMaxRoundCount = 3;
@@ -111,4 +111,4 @@ void FileSystemCheck::finish_round() {
   std::exchange(on_done_, nullptr)(std::move(report));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -8,7 +8,7 @@
 
 #include "client/check/shard_check.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Checks all shards while they are in use. Their snapshots are not simultaneous, so a fault between
 // shards counts only if the same versions show it in several rounds.
@@ -36,4 +36,4 @@ class FileSystemCheck {
 [[nodiscard]] std::set<std::string> find_remote_link_defects(
     const std::vector<proto::RemoteLink>& links);
 
-}  // namespace epochfs
+}  // namespace epochfs::client

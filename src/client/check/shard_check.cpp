@@ -8,7 +8,7 @@
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
@@ -173,4 +173,4 @@ void ShardCheck::collect_pending_ids(std::set<InodeId>& inode_ids) const {
   inode_ids.insert(findings_->pending_inode_ids().begin(), findings_->pending_inode_ids().end());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

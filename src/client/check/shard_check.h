@@ -10,7 +10,7 @@
 #include "client/link/shard_link.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Has one replica of a shard check its records, and compares the digests of all replicas.
 class ShardCheck {
@@ -56,4 +56,4 @@ class ShardCheck {
   Timer timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 void Backlog::append_epoch(SealedEpoch epoch) {
   CHECK(epoch.first_sequence == get_sealed_sequence() + 1);
@@ -31,4 +31,4 @@ uint64_t Backlog::get_bytes_after(Sequence sequence) const {
   return epoch == epochs_.end() ? 0 : total_bytes_ - epoch->begin_offset_bytes;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 #include "base/units.h"
 #include "model/identifiers.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 struct SealedEpoch {
   Sequence first_sequence = 0;
@@ -59,4 +59,4 @@ class Backlog {
   uint64_t total_bytes_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

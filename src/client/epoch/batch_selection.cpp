@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Batches commit whole and in order, so large ones leave the link or the shard idle in turn.
@@ -77,4 +77,4 @@ size_t select_batch_length(const Backlog::Epochs& epochs,
   return static_cast<size_t>(selected_length);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 
 #include "client/epoch/backlog.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Returns how many epochs from `first` on form the next batch: at least one, and preferably those
 // up to `last_due`. It avoids ending a batch within the life of a short-lived object, and
@@ -17,4 +17,4 @@ namespace epochfs {
                                          uint64_t max_batch_bytes,
                                          uint64_t preferred_mutation_count);
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 void BatchSender::send_batch(Sequence first_sequence, std::string change_set,
                              ShardLink::ReplyHandler on_reply) {
@@ -72,4 +72,4 @@ void BatchSender::record_reply(const Batch& batch) {
   min_round_trip_ = min_round_trip_ == Duration{} ? duration : std::min(min_round_trip_, duration);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

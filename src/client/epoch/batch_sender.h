@@ -6,7 +6,7 @@
 
 #include "client/session_context.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Sends batches to the coordinator: at once within the session's standing credit, and otherwise
 // after the coordinator has issued a credit for the batch.
@@ -40,4 +40,4 @@ class BatchSender {
   Duration min_round_trip_{};  // 0 before the first reply.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -12,7 +12,7 @@
 
 #include "model/fold.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr size_t kMaxPathCount = 10000;
@@ -100,4 +100,4 @@ DiscardedEpochs describe_discarded_epochs(const proto::ChangeSet& lost, const Ob
   return report;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

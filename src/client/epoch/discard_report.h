@@ -4,7 +4,7 @@
 #include "client/client_status.h"
 #include "client/epoch/backlog.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Returns the net effect of the epochs from `first` up to `end`, of which there is at least one.
 [[nodiscard]] proto::ChangeSet fold_epochs(const Backlog::Epochs::const_iterator& first,
@@ -14,4 +14,4 @@ namespace epochfs {
 [[nodiscard]] DiscardedEpochs describe_discarded_epochs(const proto::ChangeSet& lost,
                                                         const ObjectCache& cache);
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -11,7 +11,7 @@
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // While the session is attached, its recovery waits for the edges, so it leaves dead ones soon.
@@ -153,4 +153,4 @@ void EdgeQuorum::receive_attachment_reply(bool is_attached, const proto::Message
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

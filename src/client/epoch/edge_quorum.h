@@ -8,7 +8,7 @@
 
 #include "client/epoch/edge_stream.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Streams the backlog to the site's edges, and keeps the coordinator informed of whether the
 // session's recovery must read them.
@@ -75,4 +75,4 @@ class EdgeQuorum {
   Timer minority_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr uint64_t kWindowBytes = 32 * kMiB;
@@ -122,4 +122,4 @@ void EdgeStream::handle_failure(const std::string& error) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -10,7 +10,7 @@
 #include "client/session_context.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Streams the backlog to one edge, and reconnects after a failure.
 class EdgeStream {
@@ -55,4 +55,4 @@ class EdgeStream {
   Timer reconnect_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // A save that the edges have not confirmed after one to two times this long goes to the datacenter.
@@ -167,4 +167,4 @@ void EpochPipeline::update_saved_sequence() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

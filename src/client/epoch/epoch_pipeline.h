@@ -12,7 +12,7 @@
 #include "client/epoch/reintegrator.h"
 #include "client/link/session_lease.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Carries a session's mutations from acceptance to commit: it seals epochs, passes them to the
 // edges and the reintegrator, and decides what is saved.
@@ -77,4 +77,4 @@ class EpochPipeline {
   Timer save_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

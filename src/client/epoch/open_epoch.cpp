@@ -8,7 +8,7 @@
 #include "model/change_set_writer.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr uint64_t kChangeSetBytes = 128;
@@ -200,4 +200,4 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, TimePoint now) {
   return std::exchange(epoch_, {});
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

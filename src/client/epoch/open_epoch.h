@@ -12,7 +12,7 @@
 #include "client/epoch/backlog.h"
 #include "model/space.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The mutations since the last seal. It records only which records changed, and reads their values
 // from the cache when it is sealed, so repeated changes fold at no cost.
@@ -58,4 +58,4 @@ class OpenEpoch {
   InodeId cancelled_id_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

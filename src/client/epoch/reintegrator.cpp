@@ -13,7 +13,7 @@
 #include "client/link/reply_error.h"
 #include "model/fold.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr size_t kMaxBatchCount = 64;
@@ -165,4 +165,4 @@ void Reintegrator::handle_rejection(const Batch& batch, const std::string& reaso
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -12,7 +12,7 @@
 #include "client/session_context.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Folds the backlog into batches and sends them to the coordinator, several at a time. An epoch is
 // held, so that it can fold, until it is requested, too old, or the backlog is too large.
@@ -61,4 +61,4 @@ class Reintegrator {
   Lifetime folds_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

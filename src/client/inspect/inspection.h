@@ -10,7 +10,7 @@
 #include "model/identifiers.h"
 #include "proto/session.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 enum class WaitReason : uint8_t { kSession, kLease, kFileData, kSpace, kLock, kSave, kOther };
 
@@ -31,4 +31,4 @@ struct Inspection {
   std::optional<PathHolders> path_holders;       // Absent if a shard on the path does not answer.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 
 #include "client/link/cluster_status_query.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Each path costs a scan of its directories.
@@ -166,4 +166,4 @@ void Inspector::add_blocked_paths(Inspection& inspection) const {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 #include "client/inspect/inspection.h"
 #include "client/session_life_cycle.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Implements Client::inspect_activity.
 class Inspector {
@@ -38,4 +38,4 @@ class Inspector {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

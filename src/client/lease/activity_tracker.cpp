@@ -9,7 +9,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // An ancestor's activity time may be this much too early, so that few calls have to update it.
@@ -159,4 +159,4 @@ std::vector<KeyRange> ActivityTracker::decline_active_ranges(proto::Recall& reca
   return declined_ranges;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

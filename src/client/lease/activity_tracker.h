@@ -6,7 +6,7 @@
 #include "client/session_context.h"
 #include "proto/shard.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Knows the subtrees in which the session works, so that another session's prefetch cannot take
 // their leases. A change protects a subtree from any speculative recall, and a read from one that
@@ -35,4 +35,4 @@ class ActivityTracker {
   InodeId last_required_id_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kMaxSnapshotAge = std::chrono::seconds(1);
@@ -88,4 +88,4 @@ void HotDirectoryCache::refresh_snapshots() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

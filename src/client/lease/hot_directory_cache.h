@@ -14,7 +14,7 @@
 #include "proto/shard.pb.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The status of each hot directory (model/hot_directory.h) that the session uses. No lease covers
 // it: it is a recent snapshot from the shard, with the session's own later changes added.
@@ -63,4 +63,4 @@ class HotDirectoryCache {
   Timer timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr uint32_t kRangeIdCount = 1U << 18U;
@@ -47,4 +47,4 @@ SharedOutcome InodeAllocator::request_ids() {
   return request_;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

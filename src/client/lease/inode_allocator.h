@@ -5,7 +5,7 @@
 
 #include "client/lease/lease_acquirer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Hands out the ids of new objects from ranges on the home shard, which it requests ahead of use.
 class InodeAllocator {
@@ -36,4 +36,4 @@ class InodeAllocator {
   SharedOutcome request_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

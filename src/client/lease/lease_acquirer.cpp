@@ -7,7 +7,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 using Extent = PrefetchPlanner::Plan::Extent;
@@ -290,4 +290,4 @@ Sequence LeaseAcquirer::get_released_sequence(const KeyRange& range) const {
   return sequence;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

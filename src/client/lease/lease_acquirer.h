@@ -13,7 +13,7 @@
 #include "client/link/shard_requester.h"
 #include "model/range_map.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Records that the session stopped using some leases, so that no outdated grant restores them.
 struct LeaseBarrier {
@@ -89,4 +89,4 @@ class LeaseAcquirer {
   std::vector<LeaseBarrier> uncommitted_barriers_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -10,7 +10,7 @@
 #include "model/key.h"
 #include "model/lease_mode.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 struct LeaseNeed {
   KeyRange range;  // Within one object.
@@ -52,4 +52,4 @@ struct LeaseNeeds {
   }
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kReleaseDelay = std::chrono::milliseconds(20);
@@ -190,4 +190,4 @@ void LeaseRelinquisher::send_limits(const std::vector<proto::Lease>& limits) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

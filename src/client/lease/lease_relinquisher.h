@@ -10,7 +10,7 @@
 #include "client/link/shard_requester.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Gives up the leases that the session no longer needs: those on objects that lost their last
 // reference, those on deleted objects, and idle exclusive ones, which would block other offices if
@@ -47,4 +47,4 @@ class LeaseRelinquisher {
   Timer idle_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

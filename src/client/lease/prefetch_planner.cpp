@@ -1,6 +1,6 @@
 #include "client/lease/prefetch_planner.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kHistoryTimeout = std::chrono::seconds(10);
@@ -54,4 +54,4 @@ PrefetchPlanner::ObjectHistory& PrefetchPlanner::get_history(InodeId inode_id) {
   return history;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

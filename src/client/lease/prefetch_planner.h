@@ -10,7 +10,7 @@
 #include "client/session_context.h"
 #include "proto/shard.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Decides how much more than the missing keys an operation's request asks for, and which misses
 // drive the TreePrefetcher. Repeated misses widen a request; a recent recall of the object keeps it
@@ -44,4 +44,4 @@ class PrefetchPlanner {
   absl::flat_hash_map<InodeId, ObjectHistory> histories_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

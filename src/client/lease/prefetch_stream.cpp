@@ -8,7 +8,7 @@
 #include "client/cache/tree_walk.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // The window doubles with each miss in the scope, and grows by a multiple of the used objects.
@@ -298,4 +298,4 @@ bool PrefetchStream::is_refused(InodeId inode_id) const {
          session_.context.runtime.get_time() < refusal->second.retry_time;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

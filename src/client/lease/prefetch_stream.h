@@ -17,7 +17,7 @@
 #include "client/session_context.h"
 #include "proto/shard.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Keeps a window of unused objects ahead of the cursor leased, within the scope of the recent
 // misses. The window grows with those misses and with each object that is used.
@@ -111,4 +111,4 @@ class PrefetchStream {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

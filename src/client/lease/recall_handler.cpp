@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kMaxDeferralDuration = std::chrono::seconds(1);
@@ -163,4 +163,4 @@ void RecallHandler::send_release(RecallIterator pending) {
       [this, pending](const Result<proto::ShardReply>&) { recalls_.erase(pending); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

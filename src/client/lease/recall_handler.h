@@ -11,7 +11,7 @@
 #include "client/lease/lease_relinquisher.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Answers recalls: it writes back the upper cache, stops using the leases, flushes what they
 // covered, invalidates the upper cache, and releases them behind that flush.
@@ -65,4 +65,4 @@ class RecallHandler {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

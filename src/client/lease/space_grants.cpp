@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Space kMinWindow{kMiB, 256};
@@ -107,4 +107,4 @@ void SpaceGrants::receive_recall(ShardId shard_id, const proto::SpaceRecall& rec
   pipeline_.request_flush(pipeline_.get_accepted_sequence());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 #include "client/link/shard_requester.h"
 #include "model/space.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 struct ShardCost {
   ShardId shard_id = 0;
@@ -47,4 +47,4 @@ class SpaceGrants {
   absl::btree_map<ShardId, Grant> grants_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

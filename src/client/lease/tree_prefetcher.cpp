@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // A window may fill this fraction of the metadata cache.
@@ -66,4 +66,4 @@ uint64_t TreePrefetcher::adapt_window_limit() {
   return std::max(max_limit >> halving_count_, kMinWindowLimit);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

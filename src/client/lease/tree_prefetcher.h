@@ -9,7 +9,7 @@
 #include "client/lease/prefetch_stream.h"
 #include "client/session_context.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Follows a program through the tree, and fetches the leases and records ahead of it in the
 // background: one stream for reads, and one for changes.
@@ -46,4 +46,4 @@ class TreePrefetcher {
   uint64_t judged_wasted_count_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -6,7 +6,7 @@
 
 #include "client/link/reply_error.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kClusterStatusTimeout = std::chrono::seconds(5);
@@ -42,4 +42,4 @@ void query_cluster_status(Runtime& runtime, ShardLink* link,
       });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

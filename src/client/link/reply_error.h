@@ -3,7 +3,7 @@
 #include "base/result.h"
 #include "proto/message.pb.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Describes a reply that lacks the body which its request expects.
 [[nodiscard]] inline Error get_reply_error(const proto::Message& reply) {
@@ -17,4 +17,4 @@ namespace epochfs {
           fmt::format("unexpected reply with body field {}", static_cast<int>(reply.body_case()))};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr int kRenewalsPerLease = 8;
@@ -71,4 +71,4 @@ void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -6,7 +6,7 @@
 #include "client/session_context.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Renews a session, and knows until when the coordinator cannot have expired it.
 class SessionLease {
@@ -37,4 +37,4 @@ class SessionLease {
   Timer timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

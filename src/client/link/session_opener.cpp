@@ -8,7 +8,7 @@
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // One TCP stream does not fill a 1 Gbit/s link at 40 ms.
@@ -137,4 +137,4 @@ void SessionOpener::handle_refusal(const Error& error) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

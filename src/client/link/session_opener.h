@@ -9,7 +9,7 @@
 #include "client/link/shard_link.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 struct OpenedSession {
   SessionId session_id = 0;
@@ -47,4 +47,4 @@ class SessionOpener {
   Timer retry_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

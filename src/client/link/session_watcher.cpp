@@ -6,7 +6,7 @@
 
 #include "client/link/session_opener.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 SessionWatcher::SessionWatcher(Runtime& runtime, const proto::ClusterMap& cluster_map,
                                SessionId session_id)
@@ -36,4 +36,4 @@ void SessionWatcher::query_session() {
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

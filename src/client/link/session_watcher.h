@@ -6,7 +6,7 @@
 #include "client/link/shard_link.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Learns how far a predecessor's session was saved. It does not end that session early, because
 // only the expiry proves that its client has stopped using the leases.
@@ -26,4 +26,4 @@ class SessionWatcher {
   Timer timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -11,7 +11,7 @@
 #include "base/probe.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kReconnectDelayStep = std::chrono::milliseconds(10);
@@ -258,4 +258,4 @@ void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

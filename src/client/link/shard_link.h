@@ -14,7 +14,7 @@
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 enum class Channel : uint8_t { kControl, kBulk };
 
@@ -108,4 +108,4 @@ class ShardLink {
   uint64_t closed_received_bytes_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

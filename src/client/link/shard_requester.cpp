@@ -5,7 +5,7 @@
 
 #include "client/link/reply_error.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 SharedOutcome ShardRequester::send_request(proto::ShardRequest request,
                                            const ShardRequestOptions& options,
@@ -34,4 +34,4 @@ SharedOutcome ShardRequester::send_request(proto::ShardRequest request,
   return outcome;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

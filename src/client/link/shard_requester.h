@@ -9,7 +9,7 @@
 #include "client/epoch/epoch_pipeline.h"
 #include "client/session_context.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Lets the operations that wait for one request learn that it failed.
 struct RequestOutcome {
@@ -43,4 +43,4 @@ class ShardRequester {
   EpochPipeline& pipeline_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "client/link/reply_error.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr Duration kReportTimeout = std::chrono::seconds(1);
@@ -65,4 +65,4 @@ void UsageCache::send_request(Sequence committed_sequence) {
                              });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

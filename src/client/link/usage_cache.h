@@ -6,7 +6,7 @@
 #include "client/operation.h"
 #include "client/session_context.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The file system's capacity and usage, as the servers last reported them.
 class UsageCache {
@@ -29,4 +29,4 @@ class UsageCache {
   SharedOutcome request_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

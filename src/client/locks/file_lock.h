@@ -4,7 +4,7 @@
 
 #include "model/lock_ranges.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // An advisory lock, or a request for one.
 struct FileLock {
@@ -21,4 +21,4 @@ enum class LockAction : uint8_t {
   kWait,  // Sets the lock once nothing conflicts.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

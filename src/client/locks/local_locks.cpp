@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::client {
 
 Result<bool> LocalLocks::assign_lock(const FileLock& lock) {
   const auto& [begin_offset, end_offset, mode] = lock.range;
@@ -62,4 +62,4 @@ LockRanges LocalLocks::get_locked_ranges() const {
   return ranges;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

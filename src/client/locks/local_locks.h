@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "client/locks/file_lock.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The locks that the owners on this client hold on one LockTarget.
 class LocalLocks {
@@ -30,4 +30,4 @@ class LocalLocks {
   std::vector<FileLock> locks_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

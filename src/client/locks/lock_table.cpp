@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr std::array kLockFamilies = {proto::LOCK_FAMILY_FCNTL, proto::LOCK_FAMILY_FLOCK};
@@ -270,4 +270,4 @@ void LockTable::release_if_unused(const LockTarget& target) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -14,7 +14,7 @@
 #include "client/locks/local_locks.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Owned by the operation that waits for it. Its destruction abandons the claim.
 struct LockClaim {
@@ -81,4 +81,4 @@ class LockTable {
   Timer retry_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -12,7 +12,7 @@
 #include "model/file_allocation.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Returns the worst-case growth from writing `range`, which is not empty.
@@ -196,4 +196,4 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 
 #include "model/posix_acl.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 std::string_view get_acl_value(const proto::Access& access) {
@@ -38,4 +38,4 @@ bool DiscardedChanges::has_lost_permission(const Inode& inode) const {
          get_acl_value(lost) != get_acl_value(inode.access);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

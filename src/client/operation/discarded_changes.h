@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "client/cache/inode.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // What discarded epochs had changed. The kernel looks up names and checks permissions before it
 // sends a mutation. Unless those reads fail with EIO too, the writer's first error is ENOENT,
@@ -33,4 +33,4 @@ class DiscardedChanges {
   absl::flat_hash_map<InodeId, proto::Access> accesses_;  // Of the objects that existed before.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

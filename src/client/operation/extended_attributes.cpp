@@ -8,7 +8,7 @@
 #include "model/limits.h"
 #include "model/posix_acl.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 Result<void> change_extended_attribute(const ExtendedAttributeChange& change,
                                        proto::Access& access) {
@@ -49,4 +49,4 @@ Result<void> change_extended_attribute(const ExtendedAttributeChange& change,
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

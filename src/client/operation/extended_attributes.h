@@ -3,10 +3,10 @@
 #include "base/result.h"
 #include "client/operation.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Sets or removes one attribute of `access`. On failure `access` may have changed.
 [[nodiscard]] Result<void> change_extended_attribute(const ExtendedAttributeChange& change,
                                                      proto::Access& access);
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -8,7 +8,7 @@
 #include "client/operation/privileges.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 Result<proto::Access> apply_access_changes(proto::Access access, const AttributeChanges& changes) {
@@ -73,4 +73,4 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   return make_view(*inode);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -1,6 +1,6 @@
 #include "client/operation/lease_check.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // A shard limits the ranges in one request. An operation in a very deep directory omits its further
@@ -151,4 +151,4 @@ bool LeaseCheck::should_request_backing(InodeId inode_id) const {
          (!inode->backing_retry_time || *inode->backing_retry_time <= start_time_);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

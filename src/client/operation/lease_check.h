@@ -4,7 +4,7 @@
 #include "client/lease/lease_needs.h"
 #include "client/session.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Collects the leases that one call needs. A call names all that it can before it waits, so that
 // one round trip obtains them together.
@@ -53,4 +53,4 @@ class LeaseCheck {
   bool is_edge_backed_ = true;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -1,6 +1,6 @@
 #include "client/operation/operation_attempt.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& lock,
                                                              LockAction action) {
@@ -16,4 +16,4 @@ Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& loc
   return conflict;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

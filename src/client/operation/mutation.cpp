@@ -6,7 +6,7 @@
 #include "client/operation/privileges.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const ShardCost> costs)
     : session_(session),
@@ -137,4 +137,4 @@ void Mutation::write_data(Inode& inode, uint64_t offset, std::string_view data) 
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

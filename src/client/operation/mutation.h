@@ -10,7 +10,7 @@
 #include "client/session.h"
 #include "model/file_allocation.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Applies one validated mutation to the cache and records it in the open epoch. The caller holds
 // the exclusive leases and the grants, so nothing here can fail.
@@ -54,4 +54,4 @@ class Mutation {
   int64_t time_ns_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

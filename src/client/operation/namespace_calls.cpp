@@ -9,7 +9,7 @@
 #include "model/limits.h"
 #include "model/name.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 constexpr uint32_t kSetGroupIdBit = 02000;
@@ -318,4 +318,4 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 // Near a full file system, the grants of one operation on two shards can recall each other.
@@ -265,4 +265,4 @@ Result<Inode*> OperationAttempt::get_regular_file(InodeId inode_id) {
   return inode;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

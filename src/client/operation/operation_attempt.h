@@ -13,7 +13,7 @@
 #include "client/operation/operation_state.h"
 #include "client/session.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // The state of the client that decides whether calls may proceed.
 struct ClientGate {
@@ -120,4 +120,4 @@ class OperationAttempt final : public Operation {
   return {inode.inode_id, &inode.access, &inode.status};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 
 #include "base/check.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 Client::OperationId OperationQueue::run_operation(Client::Attempt attempt) {
   WaitingOperation operation{.attempt = std::move(attempt)};
@@ -118,4 +118,4 @@ bool OperationQueue::should_defer_recall(ShardId shard_id, const proto::Recall& 
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

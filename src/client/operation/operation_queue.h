@@ -7,7 +7,7 @@
 #include "client/client.h"
 #include "client/operation/operation_attempt.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // Runs operations, and keeps those that must wait.
 class OperationQueue {
@@ -60,4 +60,4 @@ class OperationQueue {
   bool is_in_attempt_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -9,7 +9,7 @@
 #include "client/link/shard_requester.h"
 #include "client/locks/lock_table.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 // What an operation remembers between its attempts within one session.
 struct OperationState {
@@ -28,4 +28,4 @@ struct OperationState {
   [[nodiscard]] bool has_missed() const { return !requests.empty() || !block_requests.empty(); }
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::client

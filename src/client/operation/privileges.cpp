@@ -4,7 +4,7 @@
 
 #include "model/posix_acl.h"
 
-namespace epochfs {
+namespace epochfs::client {
 
 bool has_privileges(const Inode* inode, uint32_t mode_bits) {
   return inode != nullptr && inode->has_access &&
@@ -24,4 +24,4 @@ void remove_privileges(proto::Access& access, uint32_t mode_bits) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -7,7 +7,7 @@
 #include "model/limits.h"
 #include "model/name.h"
 
-namespace epochfs {
+namespace epochfs::client {
 namespace {
 
 Result<void> check_prefetch_size(std::span<const DataRange> ranges, uint64_t limit_bytes) {
@@ -251,4 +251,4 @@ Result<SpaceUsage> OperationAttempt::get_space_usage() {
   return session_->usage.get_usage();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::client

@@ -14,7 +14,7 @@
 #include "server/check/record_checker.h"
 #include "server/participant/record_format.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // Keys that start with byte 0 are outside the records and the digest.
@@ -23,7 +23,8 @@ constexpr Duration kMarkerTimeout = std::chrono::seconds(10);
 constexpr Duration kRetentionDuration = std::chrono::seconds(30);
 constexpr uint64_t kMaxReplyLinkCount = 200'000;
 
-std::string compute_digest(const KeyValueReader& snapshot, const std::stop_token& stop_token) {
+std::string compute_digest(const storage::KeyValueReader& snapshot,
+                           const std::stop_token& stop_token) {
   XXH3_state_t state;
   XXH3_INITSTATE(&state);
   XXH3_128bits_reset(&state);
@@ -61,7 +62,7 @@ class CheckedStore::Check {
     }
   }
 
-  void set_snapshot(KeyValueStore& store) {
+  void set_snapshot(storage::KeyValueStore& store) {
     if (!std::exchange(has_snapshot_, true)) {
       scan_->snapshot = store.create_snapshot();
       serve_requests();
@@ -76,7 +77,7 @@ class CheckedStore::Check {
  private:
   struct Scan {
     std::mutex mutex;
-    std::shared_ptr<const KeyValueReader> snapshot;
+    std::shared_ptr<const storage::KeyValueReader> snapshot;
     proto::ReplicaCheckReply report;
   };
 
@@ -143,7 +144,7 @@ class CheckedStore::Check {
   Lifetime lifetime_;
 };
 
-CheckedStore::CheckedStore(Runtime& runtime, KeyValueStore& store, ShardId shard_id)
+CheckedStore::CheckedStore(Runtime& runtime, storage::KeyValueStore& store, ShardId shard_id)
     : runtime_(runtime), store_(store), shard_id_(shard_id) {}
 
 CheckedStore::~CheckedStore() = default;
@@ -178,4 +179,4 @@ CheckedStore::Check& CheckedStore::get_check(uint64_t check_id) {
   return *check;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,13 +9,13 @@
 #include "server/requester.h"
 #include "storage/key_value_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A replica's store that takes a snapshot whenever it applies a check marker, and answers check
 // requests from that snapshot. All replicas therefore report on the same point of the log.
-class CheckedStore final : public KeyValueStore {
+class CheckedStore final : public storage::KeyValueStore {
  public:
-  CheckedStore(Runtime& runtime, KeyValueStore& store, ShardId shard_id);
+  CheckedStore(Runtime& runtime, storage::KeyValueStore& store, ShardId shard_id);
   ~CheckedStore() override;
 
   // The batch that the leader proposes to start a check.
@@ -26,12 +26,12 @@ class CheckedStore final : public KeyValueStore {
     return store_.get_value(key);
   }
   void scan_range(std::string_view begin, std::string_view end,
-                  const KeyValueVisitor& visitor) const override {
+                  const storage::KeyValueVisitor& visitor) const override {
     store_.scan_range(begin, end, visitor);
   }
   void apply_batch(const proto::WriteBatch& batch) override;
   void flush_batches() override { store_.flush_batches(); }
-  [[nodiscard]] std::shared_ptr<const KeyValueReader> create_snapshot() override {
+  [[nodiscard]] std::shared_ptr<const storage::KeyValueReader> create_snapshot() override {
     return store_.create_snapshot();
   }
   void erase_all() override { store_.erase_all(); }
@@ -42,9 +42,9 @@ class CheckedStore final : public KeyValueStore {
   Check& get_check(uint64_t check_id);
 
   Runtime& runtime_;
-  KeyValueStore& store_;
+  storage::KeyValueStore& store_;
   ShardId shard_id_;
   std::map<uint64_t, std::unique_ptr<Check>> checks_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 
 #include "proto/check.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 template <typename... Arguments>
 void add_defect(proto::ReplicaCheckReply& report, fmt::format_string<Arguments...> format,
@@ -17,4 +17,4 @@ void add_defect(proto::ReplicaCheckReply& report, fmt::format_string<Arguments..
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

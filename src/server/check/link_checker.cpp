@@ -3,7 +3,7 @@
 #include "model/tree_check.h"
 #include "server/check/defect_list.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 void LinkChecker::add_object(InodeId inode_id, const proto::Object& record) {
   if (inode_id == kRootInodeId) {
@@ -57,4 +57,4 @@ void LinkChecker::finish_check(proto::ReplicaCheckReply& report) {
   report.set_link_count(static_cast<uint64_t>(report.links_size()));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

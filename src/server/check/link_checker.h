@@ -8,7 +8,7 @@
 #include "model/identifiers.h"
 #include "proto/check.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Matches the entries of one shard with its parent pointers, and finds directory cycles.
 class LinkChecker {
@@ -37,4 +37,4 @@ class LinkChecker {
   absl::btree_map<InodeId, InodeId> ancestor_ids_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -15,15 +15,16 @@
 #include "server/space/space_accounts.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kCacheBytes = 16 * kMiB;
 
 class RecordChecker {
  public:
-  RecordChecker(const KeyValueReader& snapshot, ShardId shard_id, const std::stop_token& stop_token)
-      : records_(make_record_store(snapshot, kCacheBytes)),
+  RecordChecker(const storage::KeyValueReader& snapshot, ShardId shard_id,
+                const std::stop_token& stop_token)
+      : records_(storage::make_record_store(snapshot, kCacheBytes)),
         garbage_(*records_),
         shard_id_(shard_id),
         stop_token_(stop_token),
@@ -211,7 +212,7 @@ class RecordChecker {
     return record;
   }
 
-  std::unique_ptr<RecordStore> records_;
+  std::unique_ptr<storage::RecordStore> records_;
   GarbageRuns garbage_;
   ShardId shard_id_;
   const std::stop_token& stop_token_;
@@ -228,9 +229,9 @@ class RecordChecker {
 
 }  // namespace
 
-proto::ReplicaCheckReply check_shard_records(const KeyValueReader& snapshot, ShardId shard_id,
-                                             const std::stop_token& stop_token) {
+proto::ReplicaCheckReply check_shard_records(const storage::KeyValueReader& snapshot,
+                                             ShardId shard_id, const std::stop_token& stop_token) {
   return RecordChecker(snapshot, shard_id, stop_token).check_records();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "server/coordinator/flow_control.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr size_t kMaxRefusedRenewalCount = 1024;
@@ -115,4 +115,4 @@ void ActiveSession::handle_finished_batch(bool is_committed) {
   relay_.relay_held_requests();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

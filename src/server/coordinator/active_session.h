@@ -11,7 +11,7 @@
 #include "server/coordinator/session_context.h"
 #include "server/requester.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A session in phase ACTIVE: its lease timer, commits, relayed requests and notifications.
 // Destroying it abandons the batch under validation and the relayed requests.
@@ -51,4 +51,4 @@ class ActiveSession {
   std::map<uint64_t, RequesterGroup> refused_renewers_;  // By request_id.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 #include "base/probe.h"
 #include "server/coordinator/flow_control.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 BatchCommitter::~BatchCommitter() {
   session_.flow_control.scheduler.cancel_turn(session_.get_session_id());
@@ -181,4 +181,4 @@ void BatchCommitter::reset_batch() {
   depends_on_ancestors_ = false;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -14,7 +14,7 @@
 #include "server/coordinator/session_context.h"
 #include "server/link_balance.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Validates one batch at a time on every shard that it touches, then applies the home part, stores
 // the others in the outbox and advances the watermark, all in one task. A rejected batch changes
@@ -70,4 +70,4 @@ class BatchCommitter {
   bool is_home_part_sliced_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

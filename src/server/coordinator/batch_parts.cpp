@@ -10,7 +10,7 @@
 
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Sequence kMaxSequence = std::numeric_limits<int64_t>::max();
@@ -107,4 +107,4 @@ Result<BatchParts> split_batch(proto::ChangeSet batch, ShardId shard_count) {
   return parts;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

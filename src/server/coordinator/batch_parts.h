@@ -7,7 +7,7 @@
 #include "model/identifiers.h"
 #include "proto/model.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The non-empty parts of a batch. Each carries the sequence numbers of the batch.
 using BatchParts = std::map<ShardId, proto::ChangeSet>;
@@ -26,4 +26,4 @@ struct SequenceRange {
 // checks the content of its part.
 [[nodiscard]] Result<BatchParts> split_batch(proto::ChangeSet batch, ShardId shard_count);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 #include "base/probe.h"
 #include "server/coordinator/flow_control.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
@@ -166,4 +166,4 @@ proto::Message CommitQueue::make_reply(const Result<void>& result) const {
   return reply;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -12,7 +12,7 @@
 #include "server/coordinator/session_context.h"
 #include "server/requester.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Puts the CommitRequests of an active session in order, commits them and answers them. A small
 // batch commits at once, and a large one in a turn of the shard's CommitScheduler. The successors
@@ -63,4 +63,4 @@ class CommitQueue {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // Between these amounts of uncommitted turns, a further one starts only while the oldest is younger
@@ -78,4 +78,4 @@ void CommitScheduler::run_next_turn() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

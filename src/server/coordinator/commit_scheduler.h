@@ -7,7 +7,7 @@
 #include "base/lifetime.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A session commits batches of this total size in one task without waiting for a turn.
 inline constexpr uint64_t kMaxImmediateBytes = 32 * kKiB;
@@ -55,4 +55,4 @@ class CommitScheduler {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

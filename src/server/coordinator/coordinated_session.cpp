@@ -9,7 +9,7 @@
 #include "model/cluster_map.h"
 #include "server/coordinator/flow_control.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 CoordinatedSession::CoordinatedSession(SessionContext session, Task on_freed)
     : session_(std::move(session)),
@@ -166,4 +166,4 @@ void CoordinatedSession::start_phase() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -10,7 +10,7 @@
 #include "server/coordinator/session_context.h"
 #include "server/requester.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Takes one session through its phases, starting with the phase of its record.
 class CoordinatedSession {
@@ -48,4 +48,4 @@ class CoordinatedSession {
   std::unique_ptr<SessionCleanup> cleanup_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

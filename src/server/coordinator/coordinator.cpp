@@ -7,7 +7,7 @@
 #include "model/limits.h"
 #include "server/message_record.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kFirstSessionNumberLimit = uint64_t{1} << (kShardIdShift - 1);
@@ -286,7 +286,7 @@ void Coordinator::replace_session_with_outcome(SessionId session_id) {
   *outcome.mutable_state() = record.state();
   outcome.set_credential_id(record.credential().credential_id());
   outcome.set_end_time_ns(context_.get_runtime().get_wall_time_ns());
-  RecordStore& records = context_.get_records();
+  storage::RecordStore& records = context_.get_records();
   records.put_record(encode_record_key(RecordPrefix::kOutcome, {session_id}),
                      outcome.SerializeAsString());
   records.erase_record(encode_record_key(RecordPrefix::kSession, {session_id}));
@@ -315,4 +315,4 @@ void Coordinator::erase_old_outcomes() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

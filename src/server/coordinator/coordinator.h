@@ -15,7 +15,7 @@
 #include "server/participant.h"
 #include "server/requester.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The sessions whose home is this shard. proto/session.proto specifies the requests.
 class Coordinator {
@@ -66,4 +66,4 @@ class Coordinator {
   uint64_t last_query_id_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

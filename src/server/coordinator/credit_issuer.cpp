@@ -9,7 +9,7 @@
 #include "model/limits.h"
 #include "server/coordinator/session_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kMaxRequestCountPerSession = 1024;
@@ -211,4 +211,4 @@ void CreditIssuer::expire_credits() {
   schedule_update();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -12,7 +12,7 @@
 #include "server/requester.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Answers the CreditRequests of a shard's sessions, in turn. It bounds the bytes that wait in the
 // shard's memory, and those in the queue of each site's link. Nothing here is replicated.
@@ -89,4 +89,4 @@ class CreditIssuer {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

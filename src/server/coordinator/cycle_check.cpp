@@ -5,7 +5,7 @@
 #include "base/probe.h"
 #include "model/tree_check.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 tl::unexpected<Error> make_cycle_error(InodeId inode_id) {
@@ -83,4 +83,4 @@ void CycleCheck::handle_reply(ShardId shard_id, const proto::PeerReply& reply) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -14,7 +14,7 @@
 #include "server/coordinator/batch_parts.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Checks that a batch leaves no directory inside itself. It follows the resulting parents up to the
 // root, and requires the session's lease on each, so that no other session moves one meanwhile.
@@ -43,4 +43,4 @@ class CycleCheck {
   std::map<ShardId, std::unique_ptr<PeerCall>> calls_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

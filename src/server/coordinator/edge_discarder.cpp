@@ -7,7 +7,7 @@
 #include "server/coordinator/session_edges.h"
 #include "server/message_record.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr size_t kMaxDiscardCountPerRequest = 256;
@@ -69,4 +69,4 @@ void EdgeDiscarder::send_discards(const std::string& address) {
           });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "server/coordinator/edge_link.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Tells the edges to discard the logs of ended sessions. A discard is stored until its edge has
 // confirmed it, however long the edge is away.
@@ -27,4 +27,4 @@ class EdgeDiscarder {
   std::map<std::string, EdgeLink> links_;  // By address. Only to edges with stored discards.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

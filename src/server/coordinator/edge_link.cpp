@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(50);
@@ -50,4 +50,4 @@ void EdgeLink::handle_failure() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A server's connection to one edge, with one request at a time.
 class EdgeLink {
@@ -38,4 +38,4 @@ class EdgeLink {
   Timer retry_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "server/coordinator/session_edges.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // Revoking a lease can invalidate unsaved epochs, so reachable edges get this long to answer.
@@ -162,4 +162,4 @@ void EdgeRecovery::revoke_recalled_leases(const RecallTracker::RecallId& recall_
       [this, recall_id](const proto::PeerReply&) { revoke_calls_.erase(recall_id); });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

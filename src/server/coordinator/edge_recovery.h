@@ -12,7 +12,7 @@
 #include "server/coordinator/recovered_epochs.h"
 #include "server/coordinator/session_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A session in phase RECOVERING. Fences it at its edges and commits the longest valid run of their
 // epochs. It needs all edges, or a majority whose logs are complete, and waits for them for ever.
@@ -57,4 +57,4 @@ class EdgeRecovery {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 #include "model/identifiers.h"
 #include "proto/peer.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Compares the entitlements that the parts of one batch need with those that they prove.
 class EntitlementBalance {
@@ -51,4 +51,4 @@ class EntitlementBalance {
   EntitlementSet proven_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kEdgeTimeout = std::chrono::seconds(15);
@@ -41,4 +41,4 @@ void EvictedEpochQuery::finish_query(proto::EdgeRecoverReply reply) {
   std::exchange(on_finished_, nullptr)();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 #include "server/requester.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Answers one ReadEvictedEpochsRequest from the edges of an evicted session.
 class EvictedEpochQuery {
@@ -28,4 +28,4 @@ class EvictedEpochQuery {
   Timer timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

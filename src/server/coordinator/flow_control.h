@@ -6,7 +6,7 @@
 #include "server/coordinator/credit_issuer.h"
 #include "server/coordinator/session_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 struct FlowControlOptions {
   uint64_t memory_bytes = 0;   // For the batches that have credits or wait for their turn.
@@ -33,4 +33,4 @@ struct FlowControl {
   int slice_record_count;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

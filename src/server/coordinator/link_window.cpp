@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kTargetQueueDelay = std::chrono::milliseconds(25);
@@ -37,4 +37,4 @@ void LinkWindow::remove_batch(uint64_t size_bytes, TimePoint now) {
   last_arrival_time_ = now;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

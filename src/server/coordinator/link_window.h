@@ -7,7 +7,7 @@
 
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Limits the credited batches on their way from one site to one shard. The limit follows the
 // delay of small messages, so all shards together fill the site's link without knowing its rate or
@@ -32,4 +32,4 @@ class LinkWindow {
   bool was_congested_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

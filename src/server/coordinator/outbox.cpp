@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // A part has a charge or an object, and all of them name its shard.
@@ -57,4 +57,4 @@ std::string Outbox::make_key(ShardId shard_id, Sequence last_sequence) const {
                            {session_.get_session_id(), shard_id, last_sequence});
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 
 #include "server/coordinator/session_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Stores the committed parts of one session until their shards have applied them. A shard handles
 // each part before any later call to it.
@@ -27,4 +27,4 @@ class Outbox {
   std::map<std::pair<ShardId, Sequence>, std::unique_ptr<PeerCall>> calls_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

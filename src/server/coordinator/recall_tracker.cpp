@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // With the default lease, the batches that a client has in flight need about 2 Mbit/s.
@@ -40,4 +40,4 @@ std::vector<RecallTracker::RecallId> RecallTracker::list_recalls() const {
   return recall_ids;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "model/identifiers.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The recalls that the shards keep repeating to one session.
 class RecallTracker {
@@ -38,4 +38,4 @@ class RecallTracker {
   TimePoint next_pruning_time_ = TimePoint::min();
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

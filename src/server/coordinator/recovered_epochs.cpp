@@ -9,7 +9,7 @@
 #include "model/fold.h"
 #include "server/coordinator/batch_parts.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kMaxRunBytes = 8 * kMiB;
@@ -83,4 +83,4 @@ bool RecoveredEpochs::shorten_rejected_run() {
   return max_run_length_ > 0;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

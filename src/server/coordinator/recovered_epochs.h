@@ -8,7 +8,7 @@
 #include "proto/edge.pb.h"
 #include "proto/model.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The consecutive epochs that recovery has read from the edges and not yet committed. They are
 // committed in folded runs, because each batch that touches another shard costs a round trip. A
@@ -36,4 +36,4 @@ class RecoveredEpochs {
   size_t max_run_length_ = 4096;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr size_t kMaxRequestCount = 65536;
@@ -102,4 +102,4 @@ void RequestRelay::forward_reply(uint64_t request_id, proto::PeerReply reply) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -12,7 +12,7 @@
 #include "server/coordinator/session_context.h"
 #include "server/requester.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Relays the ShardRequests of an active session. It holds a request until the watermark reaches its
 // `after_sequence`, and a release also while its shard validates a batch. A relayed request follows
@@ -54,4 +54,4 @@ class RequestRelay {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "model/cluster_map.h"
 #include "server/message_record.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kEdgeRetryDelay = std::chrono::seconds(1);
@@ -130,4 +130,4 @@ void RevocationList::send_list_to_edge(EdgeFeed& feed) {
   feed.connection->send_message(make_list_message());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -16,7 +16,7 @@
 #include "server/requester.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The revoked client credentials. Every shard stores them, so that it refuses one without asking
 // another shard. The root shard accepts revocations and sends them to the other shards and to the
@@ -63,4 +63,4 @@ class RevocationList {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

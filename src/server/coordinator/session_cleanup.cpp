@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::server {
 
 SessionCleanup::SessionCleanup(SessionContext& session, const Outbox& outbox, Task on_finished)
     : session_(session), outbox_(outbox), on_finished_(std::move(on_finished)) {
@@ -30,4 +30,4 @@ void SessionCleanup::end_session_on_drained_shards() {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

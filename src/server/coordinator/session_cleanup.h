@@ -6,7 +6,7 @@
 #include "server/coordinator/outbox.h"
 #include "server/coordinator/session_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A session in phase ENDED. Ends it on each shard that has applied all its parts.
 class SessionCleanup {
@@ -25,4 +25,4 @@ class SessionCleanup {
   std::map<ShardId, std::unique_ptr<PeerCall>> remaining_shards_;  // Null until the call is made.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 #include "server/message_record.h"
 #include "server/participant.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 struct FlowControl;
 
@@ -44,4 +44,4 @@ inline proto::Message make_state_reply(const proto::SessionState& state) {
   return reply;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

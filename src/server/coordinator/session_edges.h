@@ -7,7 +7,7 @@
 #include "proto/coordinator_records.pb.h"
 #include "proto/message.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 inline proto::Message make_edge_recover_request(SessionId session_id, uint64_t credential_id,
                                                 Sequence after_sequence) {
@@ -35,4 +35,4 @@ struct EdgeQuorumCounter {
   }
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 #include "lease/lease_interval_table.h"
 #include "server/space/space_pool.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kShardStatusTimeout = std::chrono::seconds(2);
@@ -49,7 +49,7 @@ void StatusQuery::finish_query() {
                                   }),
                    blockers.end());
     // Only a credential that may act as root sees every id. Any other must be among the holders.
-    if (!is_waiter_visible_(kNoSessionId) &&
+    if (!is_waiter_visible_(lease::kNoSessionId) &&
         std::ranges::none_of(shard.path_report().holders(), is_waiter_visible_,
                              &proto::LeaseHolder::session_id)) {
       shard.clear_path_report();
@@ -61,4 +61,4 @@ void StatusQuery::finish_query() {
   std::exchange(on_finished_, nullptr)();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

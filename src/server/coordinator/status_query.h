@@ -8,7 +8,7 @@
 #include "server/requester.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Answers one ClusterStatusRequest with the status of the shards that reply within a timeout.
 class StatusQuery {
@@ -30,4 +30,4 @@ class StatusQuery {
   Timer timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

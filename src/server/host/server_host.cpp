@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::seconds(5);
@@ -120,4 +120,4 @@ Result<void> ServerHost::start_replica(ShardNodeOptions options, Slot& slot) {
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

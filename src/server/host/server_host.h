@@ -12,14 +12,14 @@
 #include "server/node/vacant_node.h"
 #include "server/shard_node.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // What a server needs besides the runtimes of its shards: threads and a disk, or the simulator.
 class ServerPlatform {
  public:
   struct Storage {
-    AppendLog& log;
-    KeyValueStore& store;
+    storage::AppendLog& log;
+    storage::KeyValueStore& store;
   };
 
   virtual ~ServerPlatform() = default;
@@ -72,4 +72,4 @@ class ServerHost {
   bool is_retry_scheduled_ = false;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -11,7 +11,7 @@
 #include "server/message_record.h"
 #include "server/participant/request_form.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kRecallRepeatInterval = std::chrono::seconds(1);
@@ -239,7 +239,7 @@ void LockArbiter::send_recall(SessionId session_id, Recall& recall) {
 }
 
 void LockArbiter::persist_delegation(SessionId session_id, const Session& session) {
-  RecordStore& records = context_.shard.get_records();
+  storage::RecordStore& records = context_.shard.get_records();
   const std::string key =
       encode_record_key(RecordPrefix::kLockDelegation,
                         {target_.inode_id, static_cast<uint64_t>(target_.family), session_id});
@@ -255,4 +255,4 @@ void LockArbiter::persist_delegation(SessionId session_id, const Session& sessio
   records.put_record(key, record.SerializeAsString());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -12,7 +12,7 @@
 #include "runtime/timer.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // What the arbiters of one shard share.
 struct LockArbiterContext {
@@ -87,4 +87,4 @@ class LockArbiter {
   std::vector<Claim> claims_;              // Oldest first.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

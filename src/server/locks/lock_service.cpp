@@ -8,7 +8,7 @@
 #include "server/message_record.h"
 #include "server/participant/request_form.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr std::errc kInvalid = std::errc::invalid_argument;
@@ -148,4 +148,4 @@ Result<void> LockService::check_permission(SessionId session_id, InodeId inode_i
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 #include "server/locks/lock_arbiter.h"
 #include "server/participant/shard_tables.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The advisory locks on the files of one shard. They are independent of leases.
 class LockService {
@@ -31,4 +31,4 @@ class LockService {
   std::map<LockTarget, LockArbiter> arbiters_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 #include "base/probe.h"
 #include "base/units.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kTargetProposalBytes = 4 * kMiB;
@@ -36,7 +36,7 @@ std::optional<std::string> GroupCommit::get_value(std::string_view key) const {
 }
 
 void GroupCommit::scan_range(std::string_view begin, std::string_view end,
-                             const KeyValueVisitor& visitor) const {
+                             const storage::KeyValueVisitor& visitor) const {
   records_->scan_range(begin, end, visitor);
 }
 
@@ -94,4 +94,4 @@ void GroupCommit::run_tasks(std::vector<Task> tasks) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

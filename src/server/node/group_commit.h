@@ -10,14 +10,15 @@
 #include "runtime/runtime.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The records of a leader for one term. Proposes their changes as one Raft entry after the events
 // that are pending, and runs tasks once the changes are committed. Tasks run in order of
 // registration, and never inside a call of this class.
-class GroupCommit final : public RecordStore {
+class GroupCommit final : public storage::RecordStore {
  public:
-  GroupCommit(Runtime& runtime, Replica& replica, std::unique_ptr<RecordStore> records)
+  GroupCommit(Runtime& runtime, raft::Replica& replica,
+              std::unique_ptr<storage::RecordStore> records)
       : runtime_(runtime), replica_(replica), records_(std::move(records)) {}
 
   // Runs `task` once all earlier writes are committed.
@@ -29,7 +30,7 @@ class GroupCommit final : public RecordStore {
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override;
   void scan_range(std::string_view begin, std::string_view end,
-                  const KeyValueVisitor& visitor) const override;
+                  const storage::KeyValueVisitor& visitor) const override;
   void put_record(std::string_view key, std::string value) override;
   void erase_record(std::string_view key) override;
   [[nodiscard]] uint64_t get_pending_bytes() const override;
@@ -44,8 +45,8 @@ class GroupCommit final : public RecordStore {
   void run_tasks(std::vector<Task> tasks);
 
   Runtime& runtime_;
-  Replica& replica_;
-  std::unique_ptr<RecordStore> records_;
+  raft::Replica& replica_;
+  std::unique_ptr<storage::RecordStore> records_;
   std::vector<Task> pending_tasks_;
   std::deque<std::vector<Task>> tasks_by_proposal_;  // Of the proposals in flight, oldest first.
   bool is_proposal_required_ = false;
@@ -53,4 +54,4 @@ class GroupCommit final : public RecordStore {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,10 +9,11 @@
 #include "server/message_record.h"
 #include "server/node/map_exchange.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
-proto::ClusterMap load_cluster_map(const RecordStore& records, const proto::ClusterMap& file_map) {
+proto::ClusterMap load_cluster_map(const storage::RecordStore& records,
+                                   const proto::ClusterMap& file_map) {
   return apply_cluster_file(
       load_message_record<proto::ClusterMap>(records, encode_record_key(RecordPrefix::kClusterMap))
           .value_or(file_map),
@@ -21,13 +22,14 @@ proto::ClusterMap load_cluster_map(const RecordStore& records, const proto::Clus
 
 }  // namespace
 
-LeaderTerm::LeaderTerm(Runtime& runtime, Replica& replica, const KeyValueReader& store,
-                       const ShardNodeOptions& options, uint64_t term)
+LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
+                       const storage::KeyValueReader& store, const ShardNodeOptions& options,
+                       uint64_t term)
     : runtime_(runtime),
       replica_(replica),
       options_(options),
       term_(term),
-      group_commit_(runtime, replica, make_record_store(store, options.cache_bytes)),
+      group_commit_(runtime, replica, storage::make_record_store(store, options.cache_bytes)),
       cluster_map_(load_cluster_map(group_commit_, options.file_map)),
       peer_caller_(*this, group_commit_, std::bind_front(&LeaderTerm::handle_peer_request, this)),
       peer_fence_(group_commit_),
@@ -229,4 +231,4 @@ proto::ShardStatus LeaderTerm::get_status(const proto::ClusterStatusRequest& req
   return status;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

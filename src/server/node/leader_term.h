@@ -17,13 +17,13 @@
 #include "server/space/shard_ledger.h"
 #include "server/space/space_pool.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The services of a shard's leader and their context, for one term.
 class LeaderTerm final : public LeaderContext {
  public:
   // All references must outlive this object.
-  LeaderTerm(Runtime& runtime, Replica& replica, const KeyValueReader& store,
+  LeaderTerm(Runtime& runtime, raft::Replica& replica, const storage::KeyValueReader& store,
              const ShardNodeOptions& options, uint64_t term);
 
   void handle_client_message(proto::Message message, const proto::Credential& credential,
@@ -40,7 +40,7 @@ class LeaderTerm final : public LeaderContext {
   [[nodiscard]] proto::ShardStatus get_status(const proto::ClusterStatusRequest& request) const;
 
   [[nodiscard]] Runtime& get_runtime() override { return runtime_; }
-  [[nodiscard]] RecordStore& get_records() override { return group_commit_; }
+  [[nodiscard]] storage::RecordStore& get_records() override { return group_commit_; }
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const override { return cluster_map_; }
   [[nodiscard]] ShardId get_shard_id() const override { return options_.shard_id; }
   [[nodiscard]] uint64_t get_term() const override { return term_; }
@@ -63,7 +63,7 @@ class LeaderTerm final : public LeaderContext {
   proto::PeerReply execute_peer_request(proto::PeerRequest request);
 
   Runtime& runtime_;
-  Replica& replica_;
+  raft::Replica& replica_;
   const ShardNodeOptions& options_;
   const uint64_t term_;
   bool is_disk_full_ = false;
@@ -78,4 +78,4 @@ class LeaderTerm final : public LeaderContext {
   std::unique_ptr<PlacementController> controller_;  // Only on the root shard.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

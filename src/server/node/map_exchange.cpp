@@ -6,7 +6,7 @@
 
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 bool offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map) {
   if (map.version() <= options.cluster_map.version()) {
@@ -71,4 +71,4 @@ void send_not_leader(const ShardNodeOptions& options, std::optional<ServerId> le
   requester.send_reply(std::move(reply));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 
 // How the cluster map spreads. Every node of every shard takes part, with or without a replica, so
 // the map reaches a restarted server through its Raft connections even while no shard has a leader.
-namespace epochfs {
+namespace epochfs::server {
 
 // Passes `map` to the server if it is newer than the node's. Returns false if the server must
 // refuse it, because it is malformed or the server was started with another cluster file.
@@ -24,4 +24,4 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
 void send_not_leader(const ShardNodeOptions& options, std::optional<ServerId> leader_id,
                      const Requester& requester);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

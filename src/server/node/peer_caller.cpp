@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 class PeerCaller::Call final : public PeerCall {
  public:
@@ -76,4 +76,4 @@ ShardChannel& PeerCaller::get_channel(ShardId shard_id) {
       .first->second;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

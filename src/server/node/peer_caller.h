@@ -9,7 +9,7 @@
 #include "server/node/shard_channel.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Implements ShardContext::call_shard for one term. It must outlive its calls.
 class PeerCaller {
@@ -39,4 +39,4 @@ class PeerCaller {
   uint64_t last_call_id_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

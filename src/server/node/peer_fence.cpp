@@ -8,7 +8,7 @@
 #include "proto/coordinator_records.pb.h"
 #include "server/message_record.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 void PeerFence::handle_hello(const proto::PeerHello& hello, const Requester& requester) {
   const std::string key = encode_record_key(RecordPrefix::kPeerTerm, {hello.shard_id()});
@@ -38,4 +38,4 @@ bool PeerFence::is_admitted(const Requester& requester) const {
   });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

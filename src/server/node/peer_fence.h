@@ -8,13 +8,13 @@
 #include "server/requester.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Admits one connection from each other shard: the latest one of its latest term. A delayed request
 // therefore never takes effect after a later request of the same shard.
 class PeerFence {
  public:
-  explicit PeerFence(RecordStore& records) : records_(records) {}
+  explicit PeerFence(storage::RecordStore& records) : records_(records) {}
 
   // Answers `hello` and closes the shard's previous connection, or closes the connection of
   // `requester` if it is the older one.
@@ -27,8 +27,8 @@ class PeerFence {
     Requester requester;
   };
 
-  RecordStore& records_;
+  storage::RecordStore& records_;
   std::map<ShardId, Peer> peers_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

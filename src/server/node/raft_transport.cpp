@@ -5,13 +5,13 @@
 #include "raft/replica.h"
 #include "server/node/map_exchange.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_message) {
   if (std::cmp_greater_equal(destination, options_.cluster_map.server_addresses_size())) {
     return;
   }
-  Connection& connection = get_connection({destination, is_bulk_message(raft_message)});
+  Connection& connection = get_connection({destination, raft::is_bulk_message(raft_message)});
   proto::Message message;
   *message.mutable_raft() = std::move(raft_message);
   connection.send_message(std::move(message));
@@ -63,4 +63,4 @@ Connection& RaftTransport::get_connection(ConnectionKey key) {
   return *connection;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "runtime/runtime.h"
 #include "server/shard_node.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Sends Raft messages to the other replicas of a shard, over two connections each: entries and
 // snapshots on one, so that they delay no vote, keepalive or reply on the other. The next message
@@ -37,4 +37,4 @@ class RaftTransport {
   std::map<ConnectionKey, std::unique_ptr<Connection>> connections_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

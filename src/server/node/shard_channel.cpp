@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kHelloTimeout = std::chrono::seconds(1);
@@ -119,4 +119,4 @@ void ShardChannel::schedule_reconnection(std::optional<ServerId> leader_id) {
   failure_count_ = std::min(failure_count_ + 1, kMaxRetryDelayStepCount);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

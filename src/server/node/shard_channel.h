@@ -14,7 +14,7 @@
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Carries requests to the leader of one other shard, in order. It sends them only after a server
 // has answered the PeerHello as leader, and repeats the unanswered ones only on a new connection: a
@@ -53,4 +53,4 @@ class ShardChannel {
   LeaderWatch watch_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

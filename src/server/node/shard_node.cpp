@@ -16,7 +16,7 @@
 #include "server/node/raft_transport.h"
 #include "server/requester.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kDiskPollInterval = std::chrono::milliseconds(200);
@@ -28,8 +28,8 @@ proto::Role get_required_role(const proto::Message& message) {
   return is_server_message ? proto::ROLE_SERVER : proto::ROLE_CLIENT;
 }
 
-ReplicaOptions make_replica_options(const ShardNodeOptions& options) {
-  ReplicaOptions replica = options.replica;
+raft::ReplicaOptions make_replica_options(const ShardNodeOptions& options) {
+  raft::ReplicaOptions replica = options.replica;
   replica.shard_id = options.shard_id;
   replica.server_id = options.server_id;
   replica.placement = get_placement(options.cluster_map, options.shard_id);
@@ -39,7 +39,8 @@ ReplicaOptions make_replica_options(const ShardNodeOptions& options) {
 // Accepts connections and routes their messages to the replica, or to the services of its term.
 class RoutingShardNode final : public ShardNode {
  public:
-  RoutingShardNode(Runtime& runtime, AppendLog& log, KeyValueStore& store, ShardNodeOptions options)
+  RoutingShardNode(Runtime& runtime, storage::AppendLog& log, storage::KeyValueStore& store,
+                   ShardNodeOptions options)
       : runtime_(runtime),
         store_(runtime, store, options.shard_id),
         options_(std::move(options)),
@@ -49,11 +50,11 @@ class RoutingShardNode final : public ShardNode {
     if (options_.server_id < server_capacity_bytes_.size()) {
       server_capacity_bytes_[options_.server_id] = options_.server_capacity_bytes;
     }
-    replica_ =
-        make_replica(runtime, log, store_, make_replica_options(options_),
-                     {.send_message = std::bind_front(&RaftTransport::send_message, &transport_),
-                      .on_leadership_acquired = [this](uint64_t term) { start_term(term); },
-                      .on_leadership_lost = [this] { end_term(); }});
+    replica_ = raft::make_replica(
+        runtime, log, store_, make_replica_options(options_),
+        {.send_message = std::bind_front(&RaftTransport::send_message, &transport_),
+         .on_leadership_acquired = [this](uint64_t term) { start_term(term); },
+         .on_leadership_lost = [this] { end_term(); }});
     if (options_.get_disk_headroom_bytes) {
       poll_disk_headroom();
       disk_timer_.start_periodic(kDiskPollInterval, [this] { poll_disk_headroom(); });
@@ -221,16 +222,17 @@ class RoutingShardNode final : public ShardNode {
   Timer disk_timer_;
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
   uint64_t last_connection_id_ = 0;
-  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<raft::Replica> replica_;
   std::unique_ptr<LeaderTerm> term_;
   Lifetime lifetime_;
 };
 
 }  // namespace
 
-std::unique_ptr<ShardNode> make_shard_node(Runtime& runtime, AppendLog& log, KeyValueStore& store,
+std::unique_ptr<ShardNode> make_shard_node(Runtime& runtime, storage::AppendLog& log,
+                                           storage::KeyValueStore& store,
                                            ShardNodeOptions options) {
   return std::make_unique<RoutingShardNode>(runtime, log, store, std::move(options));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

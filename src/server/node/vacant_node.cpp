@@ -5,7 +5,7 @@
 
 #include "server/node/map_exchange.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 VacantNode::VacantNode(Runtime& runtime, ShardNodeOptions options)
     : runtime_(runtime), options_(std::move(options)) {
@@ -44,4 +44,4 @@ void VacantNode::handle_message(uint64_t connection_id, const proto::Message& me
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "server/requester.h"
 #include "server/shard_node.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Serves a shard's connections on a server without a replica of it: it exchanges the cluster map,
 // and sends every request elsewhere.
@@ -30,4 +30,4 @@ class VacantNode {
   uint64_t last_connection_id_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

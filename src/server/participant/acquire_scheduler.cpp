@@ -9,7 +9,7 @@
 #include "server/participant/lease_conflicts.h"
 #include "server/participant/request_form.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kPrefetchRecallTimeout = std::chrono::seconds(1);
@@ -317,4 +317,4 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
   return reply;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -20,7 +20,7 @@
 #include "server/participant/waiter_claims.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Answers AcquireRequests. One that cannot be granted waits, in order of priority, while the
 // conflicting leases are recalled. A waiter's required ranges are reserved against later requests,
@@ -112,4 +112,4 @@ class AcquireScheduler {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::server {
 
 AncestorWalk::Verdict AncestorWalk::judge_object(InodeId inode_id) {
   // Without recursion, because a client chooses the depth of the tree.
@@ -155,4 +155,4 @@ proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
   return reply;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -11,7 +11,7 @@
 #include "proto/peer.pb.h"
 #include "server/participant/shard_tables.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Decides from the current records of one shard whether a restricted session can reach an object:
 // whether it can search every directory on a path from the root. Under a directory that it cannot
@@ -74,4 +74,4 @@ class AncestorWalk {
 [[nodiscard]] proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
                                                          const proto::AncestorRequest& request);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

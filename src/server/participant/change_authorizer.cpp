@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 bool changes_data(const proto::Object& record, const proto::ObjectChange& change) {
@@ -73,4 +73,4 @@ Result<void> authorize_change(CredentialRights rights, const proto::Object& reco
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

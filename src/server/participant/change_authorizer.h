@@ -4,7 +4,7 @@
 #include "model/credential_rights.h"
 #include "proto/peer.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Judges a well-formed change of a restricted credential by the inode record before it, which is
 // empty for a new object. Adds the entitlements that the change needs and proves to `reply`.
@@ -12,4 +12,4 @@ namespace epochfs {
                                             const proto::ObjectChange& change,
                                             proto::ValidateReply& reply);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

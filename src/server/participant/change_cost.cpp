@@ -1,6 +1,6 @@
 #include "server/participant/change_cost.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 void measure_object_change(const ShardBlockStore& blocks, const proto::Object& record,
                            const proto::ObjectChange& change, UsageChange& usage) {
@@ -26,4 +26,4 @@ Space get_part_charge(const proto::ChangeSet& part) {
   return part.charges().empty() ? Space{} : decode_space(part.charges(0).space());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

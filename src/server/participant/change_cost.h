@@ -4,7 +4,7 @@
 #include "proto/model.pb.h"
 #include "server/participant/file_data.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Adds the cost of `change` to `usage`. `record` is the inode record before the change, and is
 // empty for a new object. Destruction is not included, because other sessions may delay it.
@@ -14,4 +14,4 @@ void measure_object_change(const ShardBlockStore& blocks, const proto::Object& r
 // `part` has at most one charge.
 [[nodiscard]] Space get_part_charge(const proto::ChangeSet& part);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

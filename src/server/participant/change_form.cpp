@@ -10,7 +10,7 @@
 #include "model/limits.h"
 #include "model/name.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr std::errc kInvalid = std::errc::invalid_argument;
@@ -191,4 +191,4 @@ Result<void> check_object_change_form(SessionId session_id, const proto::ChangeS
   return check_writes(change);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 #include "proto/model.pb.h"
 
 // The rules of proto/model.proto that can be checked without the shard's state.
-namespace epochfs {
+namespace epochfs::server {
 
 // Checks the sequence numbers, the order of the objects, and that all objects and the charge belong
 // to `shard_id`.
@@ -16,4 +16,4 @@ namespace epochfs {
                                                     const proto::ChangeSet& change_set,
                                                     const proto::ObjectChange& change);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

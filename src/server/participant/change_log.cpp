@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr size_t kMaxChangeCount = 262144;
@@ -53,4 +53,4 @@ void ChangeLog::record_part(SessionId session_id, const proto::ChangeSet& part) 
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

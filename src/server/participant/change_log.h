@@ -8,7 +8,7 @@
 #include "model/key.h"
 #include "proto/model.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The keys that parts have changed while an Observation exists. It does no work otherwise.
 class ChangeLog {
@@ -44,4 +44,4 @@ class ChangeLog {
   uint64_t observation_count_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

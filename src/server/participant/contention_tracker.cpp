@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // A history expires after this long without a conflict.
@@ -74,4 +74,4 @@ ContentionTracker::History& ContentionTracker::record_event(InodeId inode_id, Ti
   return history;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "model/identifiers.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Detects objects that sessions keep recalling from one another. Volatile.
 class ContentionTracker {
@@ -45,4 +45,4 @@ class ContentionTracker {
   size_t pruning_size_ = 0;  // Expired histories are erased when there are more than this.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

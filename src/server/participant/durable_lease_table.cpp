@@ -7,7 +7,7 @@
 
 #include "server/participant/record_format.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // The mode that holds from the key on.
@@ -39,7 +39,7 @@ std::string encode_boundary_key(SessionId session_id, Key key) {
 
 }  // namespace
 
-DurableLeaseTable::DurableLeaseTable(RecordStore& records) : records_(records) {
+DurableLeaseTable::DurableLeaseTable(storage::RecordStore& records) : records_(records) {
   // The last boundary of each session has mode NONE, so no run extends into the next session.
   Boundary previous{{}, proto::LEASE_MODE_NONE};
   records_.scan_range(
@@ -84,4 +84,4 @@ void DurableLeaseTable::persist_update(SessionId session_id, const KeyRange& ran
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

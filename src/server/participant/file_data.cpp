@@ -7,7 +7,7 @@
 #include "model/block_set.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using WriteIterator = google::protobuf::RepeatedPtrField<proto::DataWrite>::iterator;
@@ -200,4 +200,4 @@ Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 
 // File content, inline or in blocks. `record` is the file's inode record before the change, and is
 // empty for a new file.
-namespace epochfs {
+namespace epochfs::server {
 
 // Records that cost `added` replace records that cost `removed`.
 struct UsageChange {
@@ -34,4 +34,4 @@ void measure_data_change(const ShardBlockStore& blocks, const proto::Object& rec
                                             const proto::BlockRange& range,
                                             proto::ReadBlocksReply& reply, uint64_t& total_bytes);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

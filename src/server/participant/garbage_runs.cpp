@@ -4,7 +4,7 @@
 
 #include "server/participant/record_format.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // A run is stored under its end, so one forward scan finds the run that covers an index.
@@ -14,7 +14,7 @@ std::string encode_run_key(InodeId inode_id, uint64_t end_index) {
 
 }  // namespace
 
-GarbageRuns::GarbageRuns(RecordStore& records) : records_(records) {
+GarbageRuns::GarbageRuns(storage::RecordStore& records) : records_(records) {
   is_empty_ = !find_first_run();
 }
 
@@ -66,4 +66,4 @@ void GarbageRuns::write_run(InodeId inode_id, const BlockRun& run) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

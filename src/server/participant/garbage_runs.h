@@ -7,7 +7,7 @@
 #include "model/identifiers.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The runs of block indexes that were removed from their files, but may still have stored blocks.
 // The runs of one file are disjoint. They are kept only in the records.
@@ -18,7 +18,7 @@ class GarbageRuns {
     BlockRun run;
   };
 
-  explicit GarbageRuns(RecordStore& records);
+  explicit GarbageRuns(storage::RecordStore& records);
 
   void add_run(InodeId inode_id, const BlockRun& run);
   void remove_run(InodeId inode_id, const BlockRun& run);
@@ -37,8 +37,8 @@ class GarbageRuns {
                                                 std::string_view end_key) const;
   void write_run(InodeId inode_id, const BlockRun& run);
 
-  RecordStore& records_;
+  storage::RecordStore& records_;
   bool is_empty_ = false;  // Spares the lookups. It may be false although no run exists.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

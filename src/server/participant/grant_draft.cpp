@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // Upper estimates of the encoded sizes, without names, inline data and extended attributes.
@@ -121,4 +121,4 @@ Key GrantDraft::add_entries(LoadedObject& loaded, const KeyRange& range, uint64_
   return prefix_end.value_or(range.end);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

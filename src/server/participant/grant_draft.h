@@ -12,7 +12,7 @@
 #include "proto/shard.pb.h"
 #include "server/participant/shard_object_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The ranges of a grant under construction, and every record within them. Changes no lease.
 class GrantDraft {
@@ -62,4 +62,4 @@ class GrantDraft {
   uint64_t size_bytes_ = 0;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // Required entry ranges are shortened beyond this, which leaves records for the remaining ranges.
@@ -291,4 +291,4 @@ uint64_t GrantPlanner::get_remaining_count(uint64_t record_limit) const {
   return record_limit - std::min(record_limit, draft_.get_record_count());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

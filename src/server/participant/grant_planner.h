@@ -15,7 +15,7 @@
 #include "server/participant/shard_tables.h"
 #include "server/participant/waiter_claims.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Chooses the ranges that answer one AcquireRequest: the required ones, then what is available of
 // the desired ones and of the prefetch. Changes no lease. Use an instance once.
@@ -85,4 +85,4 @@ class GrantPlanner {
   GrantDraft& draft_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

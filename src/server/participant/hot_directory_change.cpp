@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "model/hot_directory.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 bool is_hot_directory_change(const ShardTables& tables, const proto::ObjectChange& change) {
   return change.has_expected_version() && !change.has_access() && !change.is_unreferenced() &&
@@ -34,4 +34,4 @@ proto::ObjectChange rebase_hot_directory_change(const ShardTables& tables,
   return rebased;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

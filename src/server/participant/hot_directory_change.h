@@ -3,7 +3,7 @@
 #include "proto/model.pb.h"
 #include "server/participant/shard_tables.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Whether `change` is to the entries of a hot directory, for which a shared lease on the status
 // suffices. The expected version and the counts of such a change are meaningless.
@@ -14,4 +14,4 @@ namespace epochfs {
 [[nodiscard]] proto::ObjectChange rebase_hot_directory_change(const ShardTables& tables,
                                                               const proto::ObjectChange& change);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

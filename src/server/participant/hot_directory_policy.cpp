@@ -9,7 +9,7 @@
 #include "model/hot_directory.h"
 #include "server/participant/session_progress.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr KeyRange get_status_range(InodeId inode_id) {
@@ -190,8 +190,8 @@ bool HotDirectoryPolicy::should_be_hot(InodeId directory_id) const {
 }
 
 bool HotDirectoryPolicy::is_status_held(InodeId directory_id) const {
-  return tables_.leases.get_table().has_conflict(kNoSessionId, get_status_range(directory_id),
-                                                 proto::LEASE_MODE_EXCLUSIVE);
+  return tables_.leases.get_table().has_conflict(
+      lease::kNoSessionId, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE);
 }
 
 void HotDirectoryPolicy::set_hot(InodeId directory_id, bool is_hot) {
@@ -214,7 +214,7 @@ void HotDirectoryPolicy::cool_directory(InodeId directory_id) {
   LeaseLimits limits;
   limits.add_limit(get_status_range(directory_id), proto::LEASE_MODE_NONE);
   tables_.leases.get_table().visit_conflicts(
-      kNoSessionId, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE,
+      lease::kNoSessionId, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE,
       [&](SessionId holder_id, const KeyRange&) {
         recalls_.share_or_start_recall(holder_id, limits, {.priority = UINT64_MAX});
       });
@@ -237,4 +237,4 @@ void HotDirectoryPolicy::advance_snapshot_time(InodeId directory_id) {
   snapshot_times_ns_[directory_id] = status.change_time_ns();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -10,7 +10,7 @@
 #include "server/participant/shard_tables.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Decides which directories are hot (model/hot_directory.h), and adapts lease requests to that.
 //
@@ -56,4 +56,4 @@ class HotDirectoryPolicy {
   absl::btree_map<InodeId, int64_t> snapshot_times_ns_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

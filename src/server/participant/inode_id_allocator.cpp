@@ -5,9 +5,9 @@
 #include "base/check.h"
 #include "server/participant/record_format.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
-InodeIdAllocator::InodeIdAllocator(RecordStore& records, ShardId shard_id)
+InodeIdAllocator::InodeIdAllocator(storage::RecordStore& records, ShardId shard_id)
     : records_(records), first_id_(make_id(shard_id, 1)), next_id_(first_id_ + 1) {
   const auto value = records_.get_value(encode_record_key(RecordPrefix::kShardState));
   if (!value) {
@@ -34,4 +34,4 @@ void InodeIdAllocator::persist_state() {
                       encode_record_fields({kParticipantFormatVersion, next_id_}));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,13 +6,13 @@
 #include "model/key.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Allocates the inode ids of one shard in ascending order, each at most once. Its record also
 // carries the participant's format version; the constructor aborts on an unknown one.
 class InodeIdAllocator {
  public:
-  InodeIdAllocator(RecordStore& records, ShardId shard_id);
+  InodeIdAllocator(storage::RecordStore& records, ShardId shard_id);
 
   // Returns the keys of `count` unused ids, or of fewer if the shard's ids are exhausted.
   KeyRange allocate_ids(uint32_t count);
@@ -27,9 +27,9 @@ class InodeIdAllocator {
  private:
   void persist_state();
 
-  RecordStore& records_;
+  storage::RecordStore& records_;
   InodeId first_id_;
   InodeId next_id_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

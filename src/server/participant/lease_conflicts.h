@@ -7,18 +7,18 @@
 #include "server/participant/lease_limits.h"
 
 // Computes what other sessions must give up before a session can get leases.
-namespace epochfs {
+namespace epochfs::server {
 
 using LimitsByHolder = std::map<SessionId, LeaseLimits>;
 
-[[nodiscard]] LimitsByHolder find_required_conflicts(const LeaseIntervalTable& leases,
+[[nodiscard]] LimitsByHolder find_required_conflicts(const lease::LeaseIntervalTable& leases,
                                                      SessionId session_id,
                                                      const proto::AcquireRequest& request);
-[[nodiscard]] LimitsByHolder find_conflicts(const LeaseIntervalTable& leases, SessionId session_id,
-                                            const RangeMap<LeaseMode>& modes);
+[[nodiscard]] LimitsByHolder find_conflicts(const lease::LeaseIntervalTable& leases,
+                                            SessionId session_id, const RangeMap<LeaseMode>& modes);
 
 // A writer that loses an object's status cannot use its other keys either, so downgrading those
 // that the reader desires costs the writer nothing and saves the reader a second recall.
 void add_desired_downgrades(const proto::AcquireRequest& request, LimitsByHolder& conflicts);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

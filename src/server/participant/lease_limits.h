@@ -5,7 +5,7 @@
 #include "model/lease_mode.h"
 #include "model/range_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Maps keys to the strongest mode that their holder may keep.
 class LeaseLimits {
@@ -38,4 +38,4 @@ class LeaseLimits {
   RangeMap<Limit> limits_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 bool contains_access_key(const KeyRange& range) {
@@ -147,4 +147,4 @@ void LeaseService::lower_lease(SessionId session_id, const KeyRange& range, Leas
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Handles the requests that raise and lower leases. All requests must be well-formed.
 class LeaseService {
@@ -52,4 +52,4 @@ class LeaseService {
   AcquireScheduler scheduler_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,9 +5,9 @@
 #include "server/participant/record_format.h"
 #include "server/record_key.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
-MarkerSet::MarkerSet(RecordStore& records, RecordPrefix prefix)
+MarkerSet::MarkerSet(storage::RecordStore& records, RecordPrefix prefix)
     : records_(records), prefix_(prefix) {
   records.scan_range(encode_record_key(prefix), encode_record_prefix_end(prefix),
                      [&](std::string_view key, std::string_view) {
@@ -24,4 +24,4 @@ void MarkerSet::set_marker(InodeId inode_id, bool is_marked) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

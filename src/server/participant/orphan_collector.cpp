@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kOrphansPerStep = 1024;
@@ -77,4 +77,4 @@ Space OrphanCollector::destroy_unleased_orphans() {
   return cost;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

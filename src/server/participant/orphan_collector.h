@@ -9,7 +9,7 @@
 #include "server/shard_context.h"
 #include "server/space_ledger.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Destroys the objects that have no parent and no lease on their access key, and erases garbage
 // blocks. It works in bounded steps, each after the commit of the previous one, so that mass
@@ -41,4 +41,4 @@ class OrphanCollector {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "server/participant/change_cost.h"
 #include "server/participant/hot_directory_change.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // Applies `change` to the entries, to the blocks and to `record`, which it does not store.
@@ -86,4 +86,4 @@ void PartApplier::apply_part(SessionId session_id, proto::ChangeSet part) {
   orphans_.schedule_step();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 #include "server/participant/shard_tables.h"
 #include "server/space_ledger.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Writes validated changes to the shard and accounts for their space.
 class PartApplier {
@@ -24,4 +24,4 @@ class PartApplier {
   OrphanCollector& orphans_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

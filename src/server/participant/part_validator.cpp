@@ -11,7 +11,7 @@
 #include "server/participant/change_form.h"
 #include "server/participant/hot_directory_change.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr std::errc kInvalid = std::errc::invalid_argument;
@@ -224,4 +224,4 @@ Result<void> PartValidator::check_entry_changes(const proto::ObjectChange& chang
   return {};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

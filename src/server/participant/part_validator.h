@@ -12,7 +12,7 @@
 #include "server/participant/session_progress.h"
 #include "server/participant/shard_tables.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Checks one part against the state of the shard, and changes nothing. The result lists the
 // imbalances of the links that have one end on another shard, and the entitlements.
@@ -52,4 +52,4 @@ class PartValidator final : public PartValidation {
   LinkBalance links_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -12,7 +12,7 @@
 #include "server/participant/request_form.h"
 #include "server/participant/session_progress.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 class ShardParticipant final : public Participant {
@@ -187,7 +187,7 @@ class ShardParticipant final : public Participant {
   }
 
   ShardId shard_id_;
-  RecordStore& records_;
+  storage::RecordStore& records_;
   SpaceLedger& ledger_;
   ShardTables tables_;
   OrphanCollector orphans_;
@@ -202,4 +202,4 @@ std::unique_ptr<Participant> make_participant(ShardContext& context, SpaceLedger
   return std::make_unique<ShardParticipant>(context, ledger);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 using Verdict = AncestorWalk::Verdict;
@@ -182,4 +182,4 @@ PathQuery make_path_query(const proto::SearchCheckRequest& request) {
   return query;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

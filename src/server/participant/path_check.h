@@ -11,7 +11,7 @@
 #include "server/participant/change_log.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The objects that one request of a restricted session names.
 struct PathQuery {
@@ -70,4 +70,4 @@ class PathCheck {
 [[nodiscard]] PathQuery make_path_query(const proto::RelayedRequest& relayed);
 [[nodiscard]] PathQuery make_path_query(const proto::SearchCheckRequest& request);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -4,18 +4,18 @@
 
 #include "model/name.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
-void add_holders(const LeaseIntervalTable& leases, proto::PathReport& report) {
+void add_holders(const lease::LeaseIntervalTable& leases, proto::PathReport& report) {
   const KeyRange range = make_object_range(report.inode_id());
   std::map<SessionId, bool> is_writer_by_session;
-  leases.visit_conflicts(kNoSessionId, range, proto::LEASE_MODE_EXCLUSIVE,
+  leases.visit_conflicts(lease::kNoSessionId, range, proto::LEASE_MODE_EXCLUSIVE,
                          [&](SessionId holder_id, const KeyRange&) {
                            is_writer_by_session.emplace(holder_id, false);
                          });
   leases.visit_conflicts(
-      kNoSessionId, range, proto::LEASE_MODE_SHARED,
+      lease::kNoSessionId, range, proto::LEASE_MODE_SHARED,
       [&](SessionId holder_id, const KeyRange&) { is_writer_by_session[holder_id] = true; });
   for (const auto& [session_id, is_writer] : is_writer_by_session) {
     proto::LeaseHolder& holder = *report.add_holders();
@@ -46,4 +46,4 @@ proto::PathReport make_path_report(const ShardTables& tables, const proto::PathQ
   return report;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

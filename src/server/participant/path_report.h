@@ -3,10 +3,10 @@
 #include "proto/session.pb.h"
 #include "server/participant/shard_tables.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Answers `query`, whose object is on this shard, from the committed state. Recalls nothing.
 [[nodiscard]] proto::PathReport make_path_report(const ShardTables& tables,
                                                  const proto::PathQuery& query);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "base/metrics.h"
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kRepeatInterval = std::chrono::seconds(1);
@@ -160,4 +160,4 @@ void RecallDispatcher::send_recall(SessionId holder_id, uint64_t generation, Rec
   recall.call = context_.call_shard(get_shard_id(holder_id), std::move(request), on_reply);
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

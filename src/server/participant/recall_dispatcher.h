@@ -13,7 +13,7 @@
 #include "server/participant/lease_limits.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // On whose behalf a recall is sent. Lower values are served first.
 struct RecallOrigin {
@@ -96,4 +96,4 @@ class RecallDispatcher {
   absl::btree_set<SessionId> stalled_session_ids_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -2,7 +2,7 @@
 
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr size_t kEntryNameOffset = 1 + (2 * kRecordFieldBytes);
@@ -58,4 +58,4 @@ Result<EntryRecord> decode_entry_record(std::string_view key, std::string_view v
                      .child_type = static_cast<proto::FileType>(value.back())};
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

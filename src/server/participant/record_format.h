@@ -14,7 +14,7 @@
 #include "server/record_key.h"
 
 // The participant's records. docs/formats.md lists the keys and values.
-namespace epochfs {
+namespace epochfs::server {
 
 // The first field of the kShardState record.
 inline constexpr uint64_t kParticipantFormatVersion = 1;
@@ -50,4 +50,4 @@ T require_well_formed(Result<T> result) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

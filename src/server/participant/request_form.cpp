@@ -6,7 +6,7 @@
 #include "model/lease_mode.h"
 #include "model/limits.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr std::errc kInvalid = std::errc::invalid_argument;
@@ -93,4 +93,4 @@ proto::PeerReply make_shard_request_failure(const Error& error) {
   return reply;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -4,7 +4,7 @@
 #include "proto/peer.pb.h"
 #include "server/participant/inode_id_allocator.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Checks the modes, ranges and sizes in a session's request. A required range on an id that was
 // never allocated fails with ESTALE.
@@ -13,4 +13,4 @@ namespace epochfs {
 
 [[nodiscard]] proto::PeerReply make_shard_request_failure(const Error& error);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

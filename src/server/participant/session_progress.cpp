@@ -5,7 +5,7 @@
 
 #include "server/participant/record_format.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kRecoveringFlag = 1;
@@ -14,7 +14,7 @@ constexpr uint64_t kRetainedSessionCount = 4096;
 
 }  // namespace
 
-SessionProgress read_session_progress(const RecordStore& records, SessionId session_id) {
+SessionProgress read_session_progress(const storage::RecordStore& records, SessionId session_id) {
   const auto value = records.get_value(encode_record_key(RecordPrefix::kParticipant, {session_id}));
   if (!value) {
     return {};
@@ -25,7 +25,7 @@ SessionProgress read_session_progress(const RecordStore& records, SessionId sess
           .is_ended = (flags & kEndedFlag) != 0};
 }
 
-void write_session_progress(RecordStore& records, SessionId session_id,
+void write_session_progress(storage::RecordStore& records, SessionId session_id,
                             const SessionProgress& progress) {
   const uint64_t flags =
       (progress.is_recovering ? kRecoveringFlag : 0) | (progress.is_ended ? kEndedFlag : 0);
@@ -33,7 +33,7 @@ void write_session_progress(RecordStore& records, SessionId session_id,
                      encode_record_fields({progress.applied_sequence, flags}));
 }
 
-void erase_old_session_progress(RecordStore& records, SessionId session_id) {
+void erase_old_session_progress(storage::RecordStore& records, SessionId session_id) {
   const SessionId first_id = make_id(get_shard_id(session_id), 0);
   if (session_id - first_id <= kRetainedSessionCount) {
     return;
@@ -53,4 +53,4 @@ void erase_old_session_progress(RecordStore& records, SessionId session_id) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

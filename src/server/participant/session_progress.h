@@ -3,7 +3,7 @@
 #include "model/identifiers.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // What a shard stores about a session besides its leases. The record outlives the session, because
 // a duplicate of any request may arrive soon after the end.
@@ -13,11 +13,11 @@ struct SessionProgress {
   bool is_ended = false;
 };
 
-[[nodiscard]] SessionProgress read_session_progress(const RecordStore& records,
+[[nodiscard]] SessionProgress read_session_progress(const storage::RecordStore& records,
                                                     SessionId session_id);
-void write_session_progress(RecordStore& records, SessionId session_id,
+void write_session_progress(storage::RecordStore& records, SessionId session_id,
                             const SessionProgress& progress);
 // Erases the records of ended sessions that their home shard opened long before `session_id`.
-void erase_old_session_progress(RecordStore& records, SessionId session_id);
+void erase_old_session_progress(storage::RecordStore& records, SessionId session_id);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "server/participant/record_format.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // The number of blocks that are erased in the task that discards them.
@@ -117,4 +117,4 @@ ShardBlockStore::ErasedBlocks ShardBlockStore::erase_blocks(InodeId inode_id, co
   return erased;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

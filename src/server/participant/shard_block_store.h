@@ -12,7 +12,7 @@
 #include "server/participant/garbage_runs.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The blocks of the files that are not stored inline. Each block has a second, small record with
 // its length, so that accounting and deletion never read file data.
@@ -24,7 +24,7 @@ class ShardBlockStore {
   // Returns whether the scan continues. Must not write.
   using BlockVisitor = absl::FunctionRef<bool(uint64_t block_index, std::string_view data)>;
 
-  explicit ShardBlockStore(RecordStore& records) : records_(records), garbage_(records) {}
+  explicit ShardBlockStore(storage::RecordStore& records) : records_(records), garbage_(records) {}
 
   // A hole has length 0 and empty data.
   [[nodiscard]] uint64_t get_length(InodeId inode_id, uint64_t block_index) const;
@@ -52,8 +52,8 @@ class ShardBlockStore {
   // Erases the first `count_limit` stored blocks in `run`, garbage or not.
   ErasedBlocks erase_blocks(InodeId inode_id, const BlockRun& run, uint64_t count_limit);
 
-  RecordStore& records_;
+  storage::RecordStore& records_;
   GarbageRuns garbage_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

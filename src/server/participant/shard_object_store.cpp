@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-namespace epochfs {
+namespace epochfs::server {
 
 bool ShardObjectStore::read_inode(InodeId inode_id, proto::Object& record) const {
   const auto value = records_.get_value(encode_inode_key(inode_id));
@@ -90,4 +90,4 @@ void ShardObjectStore::apply_entry_changes(const proto::ObjectChange& change) {
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -10,7 +10,7 @@
 #include "server/participant/record_format.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The inode records and directory entries of one shard.
 class ShardObjectStore {
@@ -20,7 +20,7 @@ class ShardObjectStore {
     proto::FileType type = proto::FILE_TYPE_UNSPECIFIED;
   };
 
-  explicit ShardObjectStore(RecordStore& records) : records_(records) {}
+  explicit ShardObjectStore(storage::RecordStore& records) : records_(records) {}
 
   // Replaces the content of `record`, whose memory a loop can reuse. Returns false, and leaves
   // `record` unchanged, if the object does not exist.
@@ -38,7 +38,7 @@ class ShardObjectStore {
   void apply_entry_changes(const proto::ObjectChange& change);
 
  private:
-  RecordStore& records_;
+  storage::RecordStore& records_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

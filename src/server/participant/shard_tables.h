@@ -6,11 +6,11 @@
 #include "server/participant/shard_block_store.h"
 #include "server/participant/shard_object_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The replicated state that the components of a participant share.
 struct ShardTables {
-  ShardTables(RecordStore& records, ShardId shard_id)
+  ShardTables(storage::RecordStore& records, ShardId shard_id)
       : inode_ids(records, shard_id),
         objects(records),
         blocks(records),
@@ -24,4 +24,4 @@ struct ShardTables {
   MarkerSet hot_directories;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -6,7 +6,7 @@
 #include "model/lease_mode.h"
 #include "model/range_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The ranges that waiters require. Granting a conflicting lease on them could starve a waiter.
 class WaiterClaims {
@@ -51,4 +51,4 @@ class WaiterClaims {
   RangeMap<Claim> claims_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -9,7 +9,7 @@
 #include "model/cluster_map.h"
 #include "raft/membership.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // Returns the previous preferred leader.
@@ -19,7 +19,7 @@ ServerId set_preferred_leader(proto::ClusterMap& map, int shard_id, ServerId lea
   std::vector<ServerId> target_ids(placement.server_ids().begin(), placement.server_ids().end());
   const ServerId previous_id = target_ids.front();
   std::swap(target_ids.front(), *std::ranges::find(target_ids, leader_id));
-  set_target_servers(placement, target_ids, map.version());
+  raft::set_target_servers(placement, target_ids, map.version());
   return previous_id;
 }
 
@@ -64,4 +64,4 @@ bool balance_leaders(proto::ClusterMap& map, const std::vector<ServerId>& server
   return is_changed;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

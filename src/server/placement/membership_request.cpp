@@ -6,7 +6,7 @@
 
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 Result<void> check_unused_address(const proto::ClusterMap& map, const std::string& address) {
@@ -102,4 +102,4 @@ Result<proto::ClusterMap> apply_membership_request(proto::ClusterMap map,
   return map;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

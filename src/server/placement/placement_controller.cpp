@@ -10,7 +10,7 @@
 #include "server/placement/membership_request.h"
 #include "server/placement/placement_planner.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kIdleInterval = std::chrono::seconds(1);
@@ -119,4 +119,4 @@ std::optional<proto::ClusterMap> PlacementController::plan_step(
                .has_capacity = std::bind_front(&SpacePool::has_capacity, &dependencies_.pool)});
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -12,7 +12,7 @@
 #include "server/shard_node.h"
 #include "server/space/space_pool.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The service of the root shard that creates every version of the cluster map. Its decisions are
 // all in the map, so a new leader continues them from the reports of servers and shards.
@@ -49,4 +49,4 @@ class PlacementController {
   Timer timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -10,7 +10,7 @@
 #include "raft/membership.h"
 #include "server/placement/leader_balance.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 class PlacementPlanner {
@@ -56,8 +56,8 @@ class PlacementPlanner {
 
   void record_progress() {
     for (int shard_id = 0; shard_id < map_.shards_size(); ++shard_id) {
-      is_changed_ |=
-          record_membership(*map_.mutable_shards(shard_id), status_.shards(shard_id).membership());
+      is_changed_ |= raft::record_membership(*map_.mutable_shards(shard_id),
+                                             status_.shards(shard_id).membership());
     }
     advance_new_shards();
     demote_lost_founders();
@@ -105,7 +105,7 @@ class PlacementPlanner {
         continue;
       }
       PROBE("placement.founder_demoted");
-      proto::ShardMembership membership = get_known_membership(placement);
+      proto::ShardMembership membership = raft::get_known_membership(placement);
       membership.set_version(1);
       auto& voter_ids = *membership.mutable_voter_ids();
       voter_ids.erase(std::ranges::find(voter_ids, silent_ids.front()));
@@ -220,7 +220,7 @@ class PlacementPlanner {
     proto::ShardPlacement& placement = *map_.mutable_shards(shard_id);
     std::vector<ServerId> target_ids(placement.server_ids().begin(), placement.server_ids().end());
     std::ranges::replace(target_ids, source_id, destination_id);
-    set_target_servers(placement, target_ids, map_.version());
+    raft::set_target_servers(placement, target_ids, map_.version());
     --replica_counts_[source_id];
     ++replica_counts_[destination_id];
     receiving_ids_.insert(destination_id);
@@ -243,4 +243,4 @@ std::optional<proto::ClusterMap> plan_next_map(const proto::MembershipStatus& st
   return PlacementPlanner(status, limits).plan_next_map();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

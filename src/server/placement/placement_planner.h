@@ -6,7 +6,7 @@
 #include "model/identifiers.h"
 #include "proto/placement.pb.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 struct PlacementLimits {
   bool may_open_shards = true;
@@ -26,4 +26,4 @@ struct PlacementLimits {
 [[nodiscard]] std::optional<proto::ClusterMap> plan_next_map(const proto::MembershipStatus& status,
                                                              const PlacementLimits& limits);
 
-}  // namespace epochfs
+}  // namespace epochfs::server

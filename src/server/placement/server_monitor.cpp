@@ -5,7 +5,7 @@
 
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kUnreachableTimeout = std::chrono::seconds(3);
@@ -65,4 +65,4 @@ void ServerMonitor::connect_to_server(ServerId server_id) {
        .on_closed = [&server](const Error&) { server.connection.reset(); }});
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

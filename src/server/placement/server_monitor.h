@@ -9,7 +9,7 @@
 #include "proto/placement.pb.h"
 #include "runtime/runtime.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Probes every server that is not removed, and brings it the current map.
 class ServerMonitor {
@@ -37,4 +37,4 @@ class ServerMonitor {
   std::deque<MonitoredServer> servers_;  // By server_id.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

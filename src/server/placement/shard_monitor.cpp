@@ -7,7 +7,7 @@
 
 #include "model/cluster_map.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kReportTimeout = std::chrono::seconds(3);
@@ -81,4 +81,4 @@ void ShardMonitor::record_report(MonitoredShard& shard, proto::ShardReport repor
   shard.call.reset();
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

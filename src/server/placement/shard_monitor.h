@@ -8,7 +8,7 @@
 #include "proto/placement.pb.h"
 #include "server/shard_context.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Probes the leader of every shard, brings it the current map, and spreads new sessions by the
 // reports.
@@ -42,4 +42,4 @@ class ShardMonitor {
   ShardId next_home_shard_id_ = 0;     // Wins a tie.
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 #include "model/space.h"
 #include "runtime/timer.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Limits a shard's unused grants to what the fullest disk of its replicas can still take. This
 // matters when something else fills a disk, or while deleted data is not yet compacted away.
@@ -52,4 +52,4 @@ class DiskLimit {
   Task on_timeout_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

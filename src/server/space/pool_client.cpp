@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace epochfs {
+namespace epochfs::server {
 
 void PoolClient::start_exchange(const Demand& demand) {
   ++started_number_;
@@ -38,4 +38,4 @@ void PoolClient::set_server_capacities(const std::vector<uint64_t>& capacity_byt
   }
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -8,7 +8,7 @@
 #include "server/shard_context.h"
 #include "server/space/space_accounts.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // A shard's exchanges with the pool, one at a time. Each reports what the shard has returned and
 // the capacities of its servers, and borrows.
@@ -54,4 +54,4 @@ class PoolClient {
   std::unique_ptr<PeerCall> call_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

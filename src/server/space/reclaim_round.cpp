@@ -5,7 +5,7 @@
 #include "base/probe.h"
 #include "server/space/space_reclaimer.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // Long enough for a shard to elect a new leader.
@@ -47,4 +47,4 @@ bool ReclaimRound::is_space_expected(const Space& shortfall) const {
   return expected_.covers(get_maximum(shortfall, negligible));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

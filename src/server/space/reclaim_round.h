@@ -9,7 +9,7 @@
 #include "server/shard_context.h"
 #include "server/space/pool_client.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Sends one ReclaimRequest to every shard, this one included, and waits a bounded time.
 class ReclaimRound {
@@ -33,4 +33,4 @@ class ReclaimRound {
   Timer timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "server/space/space_pool.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 // A request that the shard can serve alone waits this long for the pool to enlarge its grant.
@@ -294,4 +294,4 @@ void ShardLedger::answer_waiter(const Waiter& waiter) {
   waiter.responder(std::move(reply));
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

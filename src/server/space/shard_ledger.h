@@ -14,7 +14,7 @@
 #include "server/space/space_reclaimer.h"
 #include "server/space_ledger.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Serves a space request from the shard's free space, else from the pool, else from the idle
 // allowances of all shards, else from the idle grants of all sessions. Only then is it refused,
@@ -82,4 +82,4 @@ class ShardLedger final : public SpaceLedger {
   Lifetime lifetime_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -3,9 +3,9 @@
 #include "proto/coordinator_records.pb.h"
 #include "server/message_record.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
-SpaceAccounts::SpaceAccounts(RecordStore& records) : records_(records) {
+SpaceAccounts::SpaceAccounts(storage::RecordStore& records) : records_(records) {
   if (const auto record = load_message_record<proto::ShardSpaceRecord>(
           records, encode_record_key(RecordPrefix::kSpace))) {
     used_ = decode_space(record->used());
@@ -79,4 +79,4 @@ void SpaceAccounts::store_shard_record() {
   records_.put_record(encode_record_key(RecordPrefix::kSpace), record.SerializeAsString());
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

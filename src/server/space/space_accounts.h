@@ -6,7 +6,7 @@
 #include "model/space.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The stored space counters of one shard. Each update writes its record.
 class SpaceAccounts {
@@ -18,7 +18,7 @@ class SpaceAccounts {
     [[nodiscard]] Space get_unused_space() const { return granted_total - charged_total; }
   };
 
-  explicit SpaceAccounts(RecordStore& records);
+  explicit SpaceAccounts(storage::RecordStore& records);
 
   [[nodiscard]] Space get_used_space() const { return used_; }
   // The sum of the unused grants.
@@ -42,7 +42,7 @@ class SpaceAccounts {
  private:
   void store_shard_record();
 
-  RecordStore& records_;
+  storage::RecordStore& records_;
   Space used_;
   Space granted_;
   Space borrowed_total_;
@@ -50,4 +50,4 @@ class SpaceAccounts {
   std::map<SessionId, Grant> grants_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

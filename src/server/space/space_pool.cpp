@@ -8,14 +8,14 @@
 #include "model/cluster_map.h"
 #include "server/message_record.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kUnlimitedCapacityBytes = uint64_t{1} << 56U;
 
 }  // namespace
 
-SpacePool::SpacePool(RecordStore& records, const proto::ClusterMap& cluster_map)
+SpacePool::SpacePool(storage::RecordStore& records, const proto::ClusterMap& cluster_map)
     : records_(records),
       cluster_map_(cluster_map),
       record_(load_message_record<proto::SpacePoolRecord>(
@@ -131,4 +131,4 @@ Space SpacePool::get_unlent_space(ServerId server_id) const {
   return unlent;
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

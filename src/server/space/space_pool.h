@@ -10,7 +10,7 @@
 #include "proto/peer.pb.h"
 #include "storage/record_store.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // The bytes and inodes that `capacity_bytes` of storage provide.
 constexpr Space make_capacity(uint64_t capacity_bytes) {
@@ -28,7 +28,7 @@ constexpr Space get_speculative_share(const Space& available) {
 class SpacePool {
  public:
   // Both references must outlive this object.
-  SpacePool(RecordStore& records, const proto::ClusterMap& cluster_map);
+  SpacePool(storage::RecordStore& records, const proto::ClusterMap& cluster_map);
 
   [[nodiscard]] proto::PeerReply handle_request(const proto::AllowanceRequest& request);
   // Must follow each change of the cluster map.
@@ -47,9 +47,9 @@ class SpacePool {
   [[nodiscard]] Space get_allowance(int shard_id) const;
   [[nodiscard]] Space get_unlent_space(ServerId server_id) const;
 
-  RecordStore& records_;
+  storage::RecordStore& records_;
   const proto::ClusterMap& cluster_map_;
   proto::SpacePoolRecord record_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace epochfs {
+namespace epochfs::server {
 namespace {
 
 constexpr Duration kRecallInterval = std::chrono::seconds(1);
@@ -138,4 +138,4 @@ void SpaceReclaimer::send_recall(SessionId session_id, const Space& granted_tota
                           });
 }
 
-}  // namespace epochfs
+}  // namespace epochfs::server

@@ -13,7 +13,7 @@
 #include "server/space/pool_client.h"
 #include "server/space/space_accounts.h"
 
-namespace epochfs {
+namespace epochfs::server {
 
 // Serves the ReclaimRequests to one shard: recalls grants, and returns free space to the pool.
 class SpaceReclaimer {
@@ -73,4 +73,4 @@ class SpaceReclaimer {
   Timer repeat_timer_;
 };
 
-}  // namespace epochfs
+}  // namespace epochfs::server

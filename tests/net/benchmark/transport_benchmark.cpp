@@ -7,7 +7,7 @@
 
 #include "net/test_network.h"
 
-namespace epochfs {
+namespace epochfs::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -178,6 +178,6 @@ void run_benchmarks() {
 }
 
 }  // namespace
-}  // namespace epochfs
+}  // namespace epochfs::net
 
-int main() { epochfs::run_benchmarks(); }
+int main() { epochfs::net::run_benchmarks(); }

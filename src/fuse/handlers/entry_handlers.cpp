@@ -1,0 +1,164 @@
+// Requests that add, remove or move directory entries, except CREATE.
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <string>
+
+#include "client/attribute_conversion.h"
+#include "fuse/handlers/handlers.h"
+#include "model/limits.h"
+#include "model/range_map.h"
+
+namespace epochfs::fuse {
+namespace {
+
+struct EntryName {
+  InodeId parent_id = 0;
+  std::string name;
+};
+
+Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry,
+                              const client::InodeView& child) {
+  const fuse_entry_param parameters =
+      get_adapter(request.handle).make_entry(request, entry.parent_id, entry.name, &child);
+  fuse_reply_entry(request.handle, &parameters);
+  return {};
+}
+
+// Repeats the kernel's check that the caller may remove or replace `entry`, which may be absent.
+Result<void> recheck_removal(const FuseRequest& request, client::Operation& operation,
+                             const EntryName& entry) {
+  if (!needs_permission_check(request, operation, entry.parent_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(entry.parent_id));
+  RETURN_IF_ERROR(request.caller.check_access(*parent, W_OK | X_OK));
+  if ((parent->mode() & S_ISVTX) == 0) {
+    return {};
+  }
+  Result<client::InodeView> child = operation.look_up_entry(entry.parent_id, entry.name);
+  if (child) {
+    return request.caller.check_sticky_bit(*parent, *child->access);
+  }
+  if (child.error().code == std::errc::no_such_file_or_directory) {
+    return {};
+  }
+  return tl::unexpected(std::move(child.error()));
+}
+
+void create_entry(fuse_req_t handle, EntryName entry, mode_t mode, dev_t device_number,
+                  std::string symlink_target) {
+  get_adapter(handle).run_mutation(
+      handle,
+      [mode, device_number, entry = std::move(entry), target = std::move(symlink_target)](
+          FuseRequest& request, client::Operation& operation) -> Result<void> {
+        const client::CreateOptions options{.type = client::get_file_type(mode),
+                                            .mode = mode & kModeMask,
+                                            .symlink_target = target,
+                                            .device_number = device_number};
+        ASSIGN_OR_RETURN(const client::InodeView child,
+                         create_object(request, operation, entry.parent_id, entry.name, options));
+        return reply_with_entry(request, entry, child);
+      });
+}
+
+void handle_mknod(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
+                  dev_t device_number) {
+  create_entry(handle, {parent_id, name}, mode, device_number, {});
+}
+
+void handle_mkdir(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode) {
+  create_entry(handle, {parent_id, name}, S_IFDIR | (mode & kModeMask), 0, {});
+}
+
+void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id, const char* name) {
+  create_entry(handle, {parent_id, name}, S_IFLNK | ACCESSPERMS, 0, target);
+}
+
+// A new link can loosen access to the file, so its mapped pages are written back first.
+void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
+  const FuseRequestPointer link_request = get_adapter(handle).make_mutation_request(
+      handle,
+      [inode_id, entry = EntryName{parent_id, name}](FuseRequest& request,
+                                                     client::Operation& operation) -> Result<void> {
+        RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
+        ASSIGN_OR_RETURN(const client::InodeView child,
+                         operation.link_object(inode_id, entry.parent_id, entry.name));
+        return reply_with_entry(request, entry, child);
+      });
+  get_adapter(handle).run_after_write_back(make_object_range(inode_id), 0, link_request);
+}
+
+template <Result<void> (client::Operation::*Remove)(InodeId, std::string_view)>
+void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
+  get_adapter(handle).run_mutation(
+      handle,
+      [entry = EntryName{parent_id, name}](FuseRequest& request,
+                                           client::Operation& operation) -> Result<void> {
+        RETURN_IF_ERROR(recheck_removal(request, operation, entry));
+        RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
+        get_adapter(request.handle).get_cache().remove_name(entry.parent_id, entry.name);
+        return reply_with_success(request);
+      });
+}
+
+// The kernel moves the dentry that it had before the request, and so would move a stale one out of
+// the reach of its pending invalidation.
+void invalidate_moved_name(FuseAdapter& adapter, const EntryName& source, const EntryName& target) {
+  if (const auto expiry_time = adapter.get_fences().get_name_expiry_time(source.parent_id)) {
+    adapter.get_invalidator().invalidate_name(target.parent_id, target.name, *expiry_time);
+  }
+}
+
+Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
+                          const EntryName& source, const EntryName& target,
+                          client::RenameMode mode) {
+  RETURN_IF_ERROR(recheck_removal(request, operation, source));
+  RETURN_IF_ERROR(recheck_removal(request, operation, target));
+  RETURN_IF_ERROR(
+      operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
+  FuseAdapter& adapter = get_adapter(request.handle);
+  const bool is_exchange = mode == client::RenameMode::kExchange;
+  adapter.get_cache().move_name(source.parent_id, source.name, target.parent_id, target.name,
+                                is_exchange);
+  invalidate_moved_name(adapter, source, target);
+  if (is_exchange) {
+    invalidate_moved_name(adapter, target, source);
+  }
+  return reply_with_success(request);
+}
+
+void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* source_name,
+                   fuse_ino_t target_parent_id, const char* target_name, unsigned int flags) {
+  if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
+    fuse_reply_err(handle, EINVAL);
+    return;
+  }
+  const client::RenameMode mode = flags == RENAME_EXCHANGE    ? client::RenameMode::kExchange
+                                  : flags == RENAME_NOREPLACE ? client::RenameMode::kNoReplace
+                                                              : client::RenameMode::kReplace;
+  const FuseRequestPointer rename_request = get_adapter(handle).make_mutation_request(
+      handle, [mode, source = EntryName{source_parent_id, source_name},
+               target = EntryName{target_parent_id, target_name}](FuseRequest& request,
+                                                                  client::Operation& operation) {
+        return rename_entry(request, operation, source, target, mode);
+      });
+  // A move between directories can loosen access to everything below the moved entry.
+  get_adapter(handle).run_after_write_back(
+      source_parent_id == target_parent_id ? KeyRange{} : kAllKeys, 0, rename_request);
+}
+
+}  // namespace
+
+void add_entry_handlers(fuse_lowlevel_ops& operations) {
+  operations.mknod = handle_mknod;
+  operations.mkdir = handle_mkdir;
+  operations.symlink = handle_symlink;
+  operations.link = handle_link;
+  operations.unlink = handle_removal<&client::Operation::unlink_file>;
+  operations.rmdir = handle_removal<&client::Operation::remove_directory>;
+  operations.rename = handle_rename;
+}
+
+}  // namespace epochfs::fuse

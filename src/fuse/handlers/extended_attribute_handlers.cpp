@@ -1,0 +1,155 @@
+// GETXATTR, LISTXATTR, SETXATTR and REMOVEXATTR, also for POSIX ACLs.
+
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <string>
+
+#include "fuse/handlers/handlers.h"
+#include "model/attribute_namespace.h"
+#include "model/credential_rights.h"
+#include "model/posix_acl.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A request with `capacity_bytes` of 0 asks only for the size.
+Result<void> reply_with_value(const FuseRequest& request, std::string_view value,
+                              size_t capacity_bytes) {
+  if (capacity_bytes == 0) {
+    fuse_reply_xattr(request.handle, value.size());
+  } else if (value.size() > capacity_bytes) {
+    fuse_reply_err(request.handle, ERANGE);
+  } else {
+    fuse_reply_buf(request.handle, value.data(), value.size());
+  }
+  return {};
+}
+
+Result<const proto::Access*> get_checked_access(const FuseRequest& request,
+                                                client::Operation& operation, InodeId inode_id,
+                                                std::string_view name, uint32_t mask) {
+  RETURN_IF_ERROR(validate_attribute_namespace(name));
+  if (name.starts_with(kUserPrefix)) {
+    RETURN_IF_ERROR(recheck_access(request, operation, inode_id, mask));
+  }
+  return operation.get_access(inode_id);
+}
+
+void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_name,
+                     size_t capacity_bytes) {
+  get_adapter(handle).run_request(
+      handle,
+      [=, name = std::string(raw_name)](FuseRequest& request,
+                                        client::Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const proto::Access* access,
+                         get_checked_access(request, operation, inode_id, name, R_OK));
+        if (KernelInode* inode = get_adapter(request.handle).get_cache().find_inode(inode_id)) {
+          inode->has_attributes |= is_acl_name(name);  // The kernel caches ACLs without a timeout.
+        }
+        const proto::ExtendedAttribute* attribute = find_extended_attribute(*access, name);
+        if (attribute == nullptr) {
+          return tl::unexpected(Error{std::errc::no_message_available});
+        }
+        if (is_value_hidden(*access, name)) {
+          return tl::unexpected(Error{std::errc::permission_denied});
+        }
+        return reply_with_value(request, attribute->value(), capacity_bytes);
+      });
+}
+
+void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_bytes) {
+  get_adapter(handle).run_request(
+      handle, [=](FuseRequest& request, client::Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+        std::string names;
+        for (const proto::ExtendedAttribute& attribute : access->extended_attributes()) {
+          if (request.caller.is_root() || !attribute.name().starts_with(kTrustedPrefix)) {
+            names.append(attribute.name()).push_back('\0');
+          }
+        }
+        return reply_with_value(request, names, capacity_bytes);
+      });
+}
+
+// An access ACL also sets the mode, and is stored only if it says more than that.
+Result<void> change_acl(const FuseRequest& request, client::Operation& operation, InodeId inode_id,
+                        const std::string& name, const std::optional<std::string>& value) {
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  if (needs_permission_check(request, operation, inode_id)) {
+    RETURN_IF_ERROR(request.caller.check_changes(*access, {.mode = access->mode()}));
+  }
+  client::AttributeChanges changes;
+  if (find_extended_attribute(*access, name) != nullptr) {
+    changes.extended_attribute = {name, std::nullopt};
+  }
+  if (value) {
+    ASSIGN_OR_RETURN(const PosixAcl acl, PosixAcl::decode_value(*value));
+    if (name == kDefaultAclName || acl.is_extended()) {
+      changes.extended_attribute = {name, *value};
+    }
+    if (name == kAccessAclName) {
+      changes.mode = (access->mode() & ~ACCESSPERMS) | acl.get_mode_bits();
+      if ((*changes.mode & S_ISGID) != 0 && !request.caller.may_keep_set_group_id(*access)) {
+        *changes.mode &= ~S_ISGID;
+      }
+    }
+  }
+  if (changes.mode || changes.extended_attribute) {
+    RETURN_IF_ERROR(operation.set_attributes(inode_id, changes));
+    get_adapter(request.handle).record_change(inode_id);
+  }
+  return reply_with_success(request);
+}
+
+// Removes the attribute if `value` is absent.
+void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
+                      std::optional<std::string> value, int flags) {
+  if (is_acl_name(raw_name)) {
+    FuseAdapter& adapter = get_adapter(handle);
+    const auto body = [inode_id, name = std::string(raw_name), value = std::move(value)](
+                          FuseRequest& request, client::Operation& operation) {
+      return change_acl(request, operation, inode_id, name, value);
+    };
+    adapter.run_after_write_back(adapter.get_protected_range(inode_id), 0,
+                                 adapter.make_mutation_request(handle, body));
+    return;
+  }
+  get_adapter(handle).run_mutation(
+      handle,
+      [inode_id, flags, name = std::string(raw_name), value = std::move(value)](
+          FuseRequest& request, client::Operation& operation) -> Result<void> {
+        ASSIGN_OR_RETURN(const proto::Access* access,
+                         get_checked_access(request, operation, inode_id, name, W_OK));
+        const bool exists = find_extended_attribute(*access, name) != nullptr;
+        if ((flags & (exists ? XATTR_CREATE : XATTR_REPLACE)) != 0) {
+          return make_error(exists ? std::errc::file_exists : std::errc::no_message_available,
+                            "extended attribute {:?} conflicts with flags={}", name, flags);
+        }
+        RETURN_IF_ERROR(operation.set_attributes(
+            inode_id, {.extended_attribute = client::ExtendedAttributeChange{name, value}}));
+        get_adapter(request.handle).record_change(inode_id);
+        return reply_with_success(request);
+      });
+}
+
+void handle_setxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name, const char* value,
+                     size_t size_bytes, int flags) {
+  change_attribute(handle, inode_id, name, std::string(value, size_bytes), flags);
+}
+
+void handle_removexattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name) {
+  change_attribute(handle, inode_id, name, std::nullopt, XATTR_REPLACE);
+}
+
+}  // namespace
+
+void add_extended_attribute_handlers(fuse_lowlevel_ops& operations) {
+  operations.getxattr = handle_getxattr;
+  operations.listxattr = handle_listxattr;
+  operations.setxattr = handle_setxattr;
+  operations.removexattr = handle_removexattr;
+}
+
+}  // namespace epochfs::fuse

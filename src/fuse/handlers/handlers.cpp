@@ -1,0 +1,55 @@
+#include "fuse/handlers/handlers.h"
+
+#include <unistd.h>
+
+#include "fuse/transport/fuse_channel.h"
+#include "model/posix_acl.h"
+
+namespace epochfs::fuse {
+
+FuseAdapter& get_adapter(fuse_req_t handle) {
+  return *static_cast<FuseAdapter*>(FuseChannel::get_handler_context(handle));
+}
+
+bool needs_permission_check(const FuseRequest& request, const client::Operation& operation,
+                            InodeId inode_id) {
+  return !request.caller.is_root() && (operation.has_waited() || request.is_held ||
+                                       get_adapter(request.handle).has_uncertain_access(inode_id));
+}
+
+Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
+                            InodeId inode_id, uint32_t mask) {
+  if (!needs_permission_check(request, operation, inode_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  return request.caller.check_access(*access, mask);
+}
+
+Result<client::InodeView> create_object(const FuseRequest& request, client::Operation& operation,
+                                        InodeId parent_id, std::string_view name,
+                                        client::CreateOptions options) {
+  RETURN_IF_ERROR(recheck_access(request, operation, parent_id, W_OK | X_OK));
+  ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(parent_id));
+  InitialPermissions permissions =
+      derive_permissions(*parent, options.type, options.mode, fuse_req_ctx(request.handle)->umask);
+  options.mode = permissions.mode;
+  options.extended_attributes = std::move(permissions.acls);
+  options.user_id = request.caller.get_user_id();
+  options.group_id = request.caller.get_group_id();
+  return operation.create_object(parent_id, name, options);
+}
+
+void clear_set_id_bits(const Caller& caller, const proto::Access& access,
+                       client::AttributeChanges& changes) {
+  if (const uint32_t bits = caller.get_set_id_bits_to_clear(access); bits != 0 && !changes.mode) {
+    changes.mode = access.mode() & ~bits;
+  }
+}
+
+Result<void> reply_with_success(const FuseRequest& request) {
+  fuse_reply_err(request.handle, 0);
+  return {};
+}
+
+}  // namespace epochfs::fuse

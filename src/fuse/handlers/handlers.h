@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "fuse/handlers/fuse_adapter.h"
+#include "fuse/transport/libfuse.h"
+
+namespace epochfs::fuse {
+
+// Each installs the handlers of one file. Handlers run serialized with the tasks of the mount's
+// Runtime and never block.
+void add_attribute_handlers(fuse_lowlevel_ops& operations);
+void add_data_handlers(fuse_lowlevel_ops& operations);
+void add_entry_handlers(fuse_lowlevel_ops& operations);
+void add_extended_attribute_handlers(fuse_lowlevel_ops& operations);
+void add_lock_handlers(fuse_lowlevel_ops& operations);
+void add_lookup_handlers(fuse_lowlevel_ops& operations);
+void add_open_file_handlers(fuse_lowlevel_ops& operations);
+
+[[nodiscard]] FuseAdapter& get_adapter(fuse_req_t handle);
+
+// Whether the kernel's permission check on `inode_id` may be outdated.
+[[nodiscard]] bool needs_permission_check(const FuseRequest& request,
+                                          const client::Operation& operation, InodeId inode_id);
+// Repeats the kernel's check of `mask`, which combines R_OK, W_OK and X_OK, if it may be outdated.
+[[nodiscard]] Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
+                                          InodeId inode_id, uint32_t mask);
+
+// Creates an object for the caller. Of `options`, it sets the owner and the ACLs, and applies the
+// umask or the parent's default ACL to the mode.
+[[nodiscard]] Result<client::InodeView> create_object(const FuseRequest& request,
+                                                      client::Operation& operation,
+                                                      InodeId parent_id, std::string_view name,
+                                                      client::CreateOptions options);
+
+// Adds the removal of the set-id bits of `access` to `changes`.
+void clear_set_id_bits(const Caller& caller, const proto::Access& access,
+                       client::AttributeChanges& changes);
+
+// Replies to `handle` once all mapped pages and earlier mutations are saved.
+void save_all_files(FuseAdapter& adapter, fuse_req_t handle);
+
+// Replies to a request that returns no data, and returns success.
+Result<void> reply_with_success(const FuseRequest& request);
+
+}  // namespace epochfs::fuse

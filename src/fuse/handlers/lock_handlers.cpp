@@ -1,0 +1,100 @@
+// GETLK, SETLK and SETLKW, which carry fcntl and flock locks on regular files.
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cerrno>
+
+#include "fuse/handlers/handlers.h"
+
+namespace epochfs::fuse {
+namespace {
+
+proto::LockMode get_lock_mode(bool is_shared, bool is_exclusive) {
+  if (is_exclusive) {
+    return proto::LOCK_MODE_EXCLUSIVE;
+  }
+  return is_shared ? proto::LOCK_MODE_SHARED : proto::LOCK_MODE_NONE;
+}
+
+// The kernel has made the start absolute and the length non-negative.
+client::FileLock make_fcntl_lock(InodeId inode_id, const fuse_file_info& info,
+                                 const struct flock& lock) {
+  const auto begin_offset = static_cast<uint64_t>(lock.l_start);
+  return {.target = {inode_id, proto::LOCK_FAMILY_FCNTL},
+          .range = {begin_offset, lock.l_len == 0 ? kMaxLockOffset : begin_offset + lock.l_len,
+                    get_lock_mode(lock.l_type == F_RDLCK, lock.l_type == F_WRLCK)},
+          .owner_id = info.lock_owner,
+          .file_handle = info.fh,
+          .process_id = static_cast<uint32_t>(lock.l_pid)};
+}
+
+void reply_with_conflict(fuse_req_t handle, const std::optional<client::FileLock>& conflict) {
+  struct flock lock{};
+  lock.l_type = F_UNLCK;
+  if (conflict) {
+    const auto& [begin_offset, end_offset, mode] = conflict->range;
+    lock.l_type = mode == proto::LOCK_MODE_EXCLUSIVE ? F_WRLCK : F_RDLCK;
+    lock.l_start = static_cast<off_t>(begin_offset);
+    lock.l_len = end_offset == kMaxLockOffset ? 0 : static_cast<off_t>(end_offset - begin_offset);
+    lock.l_pid = static_cast<pid_t>(conflict->process_id);
+  }
+  fuse_reply_lock(handle, &lock);
+}
+
+void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::LockAction action) {
+  FuseAdapter& adapter = get_adapter(handle);
+  const FuseRequestPointer lock_request = adapter.make_request(
+      handle,
+      [&adapter, lock, action](FuseRequest& request, client::Operation& operation) -> Result<void> {
+        RETURN_IF_ERROR(adapter.find_open_file(lock.file_handle));
+        ASSIGN_OR_RETURN(const auto conflict, operation.lock_range(lock, action));
+        if (action == client::LockAction::kTest) {
+          reply_with_conflict(request.handle, conflict);
+        } else {
+          fuse_reply_err(request.handle, conflict ? EAGAIN : 0);
+        }
+        return {};
+      });
+  lock_request->is_cancelled_by_any_signal = action == client::LockAction::kWait;
+  adapter.get_runner().run_request(lock_request);
+}
+
+void set_lock(fuse_req_t handle, const client::FileLock& lock, bool is_blocking) {
+  if (lock.range.mode != proto::LOCK_MODE_NONE) {
+    run_lock_request(handle, lock,
+                     is_blocking ? client::LockAction::kWait : client::LockAction::kTry);
+    return;
+  }
+  const Result<void> result = get_adapter(handle).get_client().unlock_range(lock);
+  fuse_reply_err(handle, result ? 0 : static_cast<int>(result.error().code));
+}
+
+void handle_getlk(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info,
+                  struct flock* lock) {
+  run_lock_request(handle, make_fcntl_lock(inode_id, *info, *lock), client::LockAction::kTest);
+}
+
+void handle_setlk(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info, struct flock* lock,
+                  int is_blocking) {
+  set_lock(handle, make_fcntl_lock(inode_id, *info, *lock), is_blocking != 0);
+}
+
+void handle_flock(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info, int flags) {
+  set_lock(handle,
+           {.target = {inode_id, proto::LOCK_FAMILY_FLOCK},
+            .range = {.mode = get_lock_mode((flags & LOCK_SH) != 0, (flags & LOCK_EX) != 0)},
+            .owner_id = info->lock_owner,
+            .file_handle = info->fh},
+           (flags & LOCK_NB) == 0);
+}
+
+}  // namespace
+
+void add_lock_handlers(fuse_lowlevel_ops& operations) {
+  operations.getlk = handle_getlk;
+  operations.setlk = handle_setlk;
+  operations.flock = handle_flock;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,198 @@
+// OPEN, CREATE, RELEASE, and the requests that save: FLUSH, FSYNC and FSYNCDIR.
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <string>
+#include <tuple>
+
+#include "base/probe.h"
+#include "fuse/handlers/handlers.h"
+#include "fuse/transport/fuse_channel.h"
+#include "model/limits.h"
+#include "model/range_map.h"
+
+namespace epochfs::fuse {
+namespace {
+
+uint32_t get_access_mask(int open_flags) {
+  constexpr int kExecuteFlag = 040;  // The kernel's FMODE_EXEC, in the open of an execve.
+  if ((open_flags & kExecuteFlag) != 0) {
+    return X_OK;
+  }
+  const int access_mode = open_flags & O_ACCMODE;
+  return (access_mode != O_WRONLY ? R_OK : 0) |
+         (access_mode != O_RDONLY || (open_flags & O_TRUNC) != 0 ? W_OK : 0);
+}
+
+Result<client::InodeView> truncate_file(const FuseRequest& request, client::Operation& operation,
+                                        InodeId inode_id, bool clears_set_id_bits) {
+  client::AttributeChanges changes{.size_bytes = 0};
+  if (clears_set_id_bits) {
+    ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+    clear_set_id_bits(request.caller, *access, changes);
+  }
+  ASSIGN_OR_RETURN(const client::InodeView inode, operation.set_attributes(inode_id, changes));
+  if (changes.mode) {
+    get_adapter(request.handle).get_notifier().invalidate_attributes(inode_id);
+  }
+  return inode;
+}
+
+// Most opens need no lease, because the kernel has just checked valid attributes.
+void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_info) {
+  FuseAdapter& adapter = get_adapter(handle);
+  adapter.get_fences().end_system_call(fuse_req_ctx(handle)->pid);
+  if ((raw_info->flags & O_TRUNC) == 0 &&
+      (fuse_req_ctx(handle)->uid == 0 || !adapter.has_uncertain_access(inode_id))) {
+    adapter.open_file(inode_id, *raw_info);
+    fuse_reply_open(handle, raw_info);
+    return;
+  }
+  adapter.run_request(
+      handle,
+      [&adapter, inode_id, info = *raw_info, clears_bits = FuseChannel::must_clear_set_id_bits()](
+          FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
+        RETURN_IF_ERROR(recheck_access(request, operation, inode_id, get_access_mask(info.flags)));
+        const bool truncates = (info.flags & O_TRUNC) != 0;
+        if (truncates) {
+          RETURN_IF_ERROR(truncate_file(request, operation, inode_id, clears_bits));
+        }
+        adapter.open_file(inode_id, info);
+        if (truncates) {
+          adapter.record_change(inode_id);
+        }
+        fuse_reply_open(request.handle, &info);
+        return {};
+      });
+}
+
+struct CreateArguments {
+  InodeId parent_id = 0;
+  std::string name;
+  mode_t mode = 0;
+  fuse_file_info info{};
+  bool clears_set_id_bits = false;
+};
+
+// Another client created the name after the kernel found it absent. The kernel believes that it is
+// opening a new file, and checks no permission.
+Result<client::InodeView> open_existing_file(const FuseRequest& request,
+                                             client::Operation& operation,
+                                             const CreateArguments& arguments) {
+  PROBE("fuse.create_found_existing");
+  ASSIGN_OR_RETURN(const client::InodeView file,
+                   operation.look_up_entry(arguments.parent_id, arguments.name));
+  if (file.access->type() != proto::FILE_TYPE_REGULAR) {
+    return make_error(file.access->type() == proto::FILE_TYPE_DIRECTORY ? std::errc::is_a_directory
+                                                                        : std::errc{ESTALE},
+                      "name={:?} is not a regular file", arguments.name);
+  }
+  RETURN_IF_ERROR(request.caller.check_access(*file.access, get_access_mask(arguments.info.flags)));
+  if ((arguments.info.flags & O_TRUNC) == 0) {
+    return file;
+  }
+  return truncate_file(request, operation, file.inode_id, arguments.clears_set_id_bits);
+}
+
+Result<void> create_file(const FuseRequest& request, client::Operation& operation,
+                         const CreateArguments& arguments) {
+  Result<client::InodeView> file =
+      create_object(request, operation, arguments.parent_id, arguments.name,
+                    {.mode = arguments.mode & kModeMask});
+  if (!file && file.error().code == std::errc::file_exists &&
+      (arguments.info.flags & O_EXCL) == 0) {
+    file = open_existing_file(request, operation, arguments);
+  }
+  if (!file) {
+    return tl::unexpected(std::move(file.error()));
+  }
+  FuseAdapter& adapter = get_adapter(request.handle);
+  const fuse_entry_param entry =
+      adapter.make_entry(request, arguments.parent_id, arguments.name, &*file);
+  fuse_file_info info = arguments.info;
+  adapter.open_file(entry.ino, info);
+  adapter.record_change(entry.ino);
+  fuse_reply_create(request.handle, &entry, &info);
+  return {};
+}
+
+void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
+                   fuse_file_info* info) {
+  get_adapter(handle).run_mutation(
+      handle, [arguments = CreateArguments{parent_id, name, mode, *info,
+                                           FuseChannel::must_clear_set_id_bits()}](
+                  FuseRequest& request, client::Operation& operation) {
+        return create_file(request, operation, arguments);
+      });
+}
+
+void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
+  get_adapter(handle).close_file(inode_id, info->fh);
+  fuse_reply_err(handle, 0);
+}
+
+// The kernel has already written back the mapped pages of the file itself.
+void save_file(fuse_req_t handle, InodeId inode_id, uint64_t file_handle, bool is_close) {
+  FuseAdapter& adapter = get_adapter(handle);
+  const Result<OpenFile*> file = adapter.find_open_file(file_handle);
+  const KernelInode* inode = adapter.get_cache().find_inode(inode_id);
+  if (!file || inode == nullptr) {
+    fuse_reply_err(handle, static_cast<int>(file ? std::errc{ESTALE} : file.error().code));
+    return;
+  }
+  const uint64_t change_count = inode->change_count;
+  if (is_close &&
+      (!adapter.get_options().is_close_durable || (*file)->saved_change_count == change_count)) {
+    fuse_reply_err(handle, 0);
+    return;
+  }
+  const auto save = [&adapter, file_handle, change_count](
+                        FuseRequest& request, client::Operation& operation) -> Result<void> {
+    RETURN_IF_ERROR(operation.save_mutations());
+    ASSIGN_OR_RETURN(OpenFile* const saved_file, adapter.find_open_file(file_handle));
+    saved_file->saved_change_count = change_count;
+    adapter.get_save_replier().reply_to_save(request.handle);
+    return {};
+  };
+  adapter.run_after_write_back(kAllKeys, inode_id, adapter.make_request(handle, save));
+}
+
+void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
+  // Unlocking a whole file splits no lock, so it cannot fail.
+  std::ignore = get_adapter(handle).get_client().unlock_range(
+      {.target = {inode_id, proto::LOCK_FAMILY_FCNTL}, .owner_id = info->lock_owner});
+  save_file(handle, inode_id, info->fh, /*is_close=*/true);
+}
+
+void handle_fsync(fuse_req_t handle, fuse_ino_t inode_id, int /*is_data_only*/,
+                  fuse_file_info* info) {
+  save_file(handle, inode_id, info->fh, /*is_close=*/false);
+}
+
+// Also receives SYNCFS and DESTROY; see FuseChannel.
+void handle_fsyncdir(fuse_req_t handle, fuse_ino_t /*inode_id*/, int /*is_data_only*/,
+                     fuse_file_info* /*info*/) {
+  save_all_files(get_adapter(handle), handle);
+}
+
+}  // namespace
+
+void save_all_files(FuseAdapter& adapter, fuse_req_t handle) {
+  const auto save = [](FuseRequest& request, client::Operation& operation) -> Result<void> {
+    RETURN_IF_ERROR(operation.save_mutations());
+    return reply_with_success(request);
+  };
+  adapter.run_after_write_back(kAllKeys, 0, adapter.make_request(handle, save));
+}
+
+void add_open_file_handlers(fuse_lowlevel_ops& operations) {
+  operations.open = handle_open;
+  operations.create = handle_create;
+  operations.release = handle_release;
+  operations.flush = handle_flush;
+  operations.fsync = handle_fsync;
+  operations.fsyncdir = handle_fsyncdir;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,121 @@
+#include "fuse/handlers/request_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+#include <vector>
+
+#include "base/probe.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// The kernel reports only the first signal of a request, so later ones are found by polling.
+constexpr Duration kSignalPollInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void RequestRunner::run_request(const FuseRequestPointer& request) {
+  if (request->handle == nullptr) {
+    return;
+  }
+  const client::Client::OperationId operation_id = client_.run_operation(
+      [this, request](client::Operation& operation) { run_attempt(request, operation); });
+  if (operation_id != 0 && request->handle != nullptr) {
+    request->operation_id = operation_id;
+    invalidator_.add_blocked_request(request->locked_file_id);
+    hold_request(request);
+  }
+}
+
+void RequestRunner::fail_request(const FuseRequestPointer& request, std::errc code) {
+  if (request->handle == nullptr) {
+    return;
+  }
+  if (request->operation_id != 0) {
+    client_.cancel_operation(request->operation_id);
+  }
+  fuse_reply_err(request->handle, static_cast<int>(code));
+  finish_request(request);
+}
+
+void RequestRunner::hold_request(const FuseRequestPointer& request) {
+  if (std::exchange(request->is_held, true)) {
+    return;
+  }
+  request->data_copy = request->data;
+  request->data = request->data_copy;
+  held_requests_.insert(request);
+  fuse_req_interrupt_func(request->handle, handle_interrupt, this);
+}
+
+void RequestRunner::fail_all_requests(std::errc code) {
+  for (const FuseRequestPointer& request : std::exchange(held_requests_, {})) {
+    fail_request(request, code);
+  }
+}
+
+bool RequestRunner::has_held_read(InodeId inode_id) const {
+  return std::ranges::any_of(held_requests_, [inode_id](const FuseRequestPointer& request) {
+    return request->read_inode_id == inode_id;
+  });
+}
+
+// libfuse holds the lock of the request during this call, so the reply is left to a task.
+void RequestRunner::handle_interrupt(fuse_req_t /*handle*/, void* runner) {
+  auto* self = static_cast<RequestRunner*>(runner);
+  self->interrupt_timer_.start_once(Duration::zero(),
+                                    [self] { self->cancel_terminated_requests(); });
+}
+
+void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Operation& operation) {
+  if (request->handle == nullptr) {
+    return;
+  }
+  const Result<void> result = request->body(*request, operation);
+  if (result) {
+    finish_request(request);
+  } else if (result.error().code == kPostponed) {
+    end_operation(*request);
+    hold_request(request);
+  } else if (result.error().code != client::kWouldBlock) {
+    spdlog::debug("request failed: {}", result.error().message);
+    fuse_reply_err(request->handle, static_cast<int>(result.error().code));
+    finish_request(request);
+  }
+}
+
+void RequestRunner::end_operation(FuseRequest& request) {
+  if (std::exchange(request.operation_id, 0) != 0) {
+    invalidator_.remove_blocked_request(request.locked_file_id);
+  }
+}
+
+void RequestRunner::finish_request(const FuseRequestPointer& request) {
+  end_operation(*request);
+  request->handle = nullptr;
+  if (request->is_held) {
+    held_requests_.erase(request);
+  }
+}
+
+// Programs do not expect EINTR from a file system, so signals such as SIGCHLD cancel only a
+// wait for a lock.
+void RequestRunner::cancel_terminated_requests() {
+  const std::vector<FuseRequestPointer> requests(held_requests_.begin(), held_requests_.end());
+  for (const FuseRequestPointer& request : requests) {
+    if (request->handle == nullptr || fuse_req_interrupted(request->handle) == 0) {
+      continue;
+    }
+    const std::optional<ThreadStatus> status = read_thread_status(request->caller.get_thread_id());
+    if (request->is_cancelled_by_any_signal || !status || status->has_termination_signal) {
+      PROBE("fuse.request_interrupted");
+      fail_request(request, std::errc::interrupted);
+    } else {
+      interrupt_timer_.start_once(kSignalPollInterval, [this] { cancel_terminated_requests(); });
+    }
+  }
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,311 @@
+#include "fuse/transport/fuse_channel.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <chrono>
+
+#include "base/cpu_count.h"
+#include "base/thread_name.h"
+#include "fuse/transport/kernel_protocol.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A worker that finds this many requests in a row without waiting activates another one. One caller
+// alone queues up to three: a RELEASE, a FORGET and its next request.
+constexpr uint32_t kBacklogRequestCount = 4;
+// For this long after a backlog, all active workers poll for an expected request.
+constexpr Duration kBacklogMemoryDuration = std::chrono::milliseconds(2);
+constexpr uint32_t kMaxDefaultWorkerCount = 8;
+constexpr Duration kDefaultBusyPollDuration = std::chrono::milliseconds(1);
+constexpr Duration kWriteConfirmationTimeout = std::chrono::microseconds(500);
+// With fewer active workers, the others cannot spare one for DispatchDelegate.
+constexpr uint32_t kMinDelegateWorkerCount = 6;
+// Only one worker polls for longer, and only if no other thread has recently needed its CPU.
+constexpr Duration kShortPollDuration = std::chrono::microseconds(50);
+// With fewer CPUs, a polling thread takes the time of its callers.
+constexpr uint32_t kMinBusyPollCpuCount = 4;
+
+ssize_t read_message(int descriptor, void* buffer, size_t size_bytes, void* /*context*/) {
+  return read(descriptor, buffer, size_bytes);
+}
+
+}  // namespace
+
+uint32_t get_default_worker_count() {
+  return std::clamp(get_cpu_count() / 2, 1U, kMaxDefaultWorkerCount);
+}
+
+Duration get_default_busy_poll_duration() {
+  return get_cpu_count() >= kMinBusyPollCpuCount ? kDefaultBusyPollDuration : Duration::zero();
+}
+
+Result<std::unique_ptr<FuseChannel>> FuseChannel::create(Serializer serializer,
+                                                         fuse_lowlevel_ops operations,
+                                                         FuseChannelOptions options) {
+  std::unique_ptr<FuseChannel> channel(new FuseChannel(std::move(serializer), std::move(options)));
+  if (!channel->stop_event_.is_valid()) {
+    return make_system_error("cannot create an eventfd");
+  }
+  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
+  for (const char* argument : {"epochfs", "-o", channel->options_.mount_options.c_str()}) {
+    fuse_opt_add_arg(&arguments, argument);
+  }
+  if (operations.init == nullptr) {
+    operations.init = [](void* context, fuse_conn_info* connection) {
+      negotiate_capabilities(context, connection);
+      connection->max_write = static_cast<FuseChannel*>(context)->options_.max_write_bytes;
+    };
+  }
+  channel->session_ = fuse_session_new(&arguments, &operations, sizeof(operations), channel.get());
+  fuse_opt_free_args(&arguments);
+  if (channel->session_ == nullptr) {
+    return make_error(std::errc::invalid_argument, "libfuse rejected mount_options={:?}",
+                      channel->options_.mount_options);
+  }
+  return channel;
+}
+
+FuseChannel::FuseChannel(Serializer serializer, FuseChannelOptions options)
+    : serializer_(std::move(serializer)),
+      options_(std::move(options)),
+      stop_event_(eventfd(0, EFD_CLOEXEC)),
+      workers_(options_.max_worker_count),
+      delegate_(options_.max_worker_count) {}
+
+FuseChannel::~FuseChannel() {
+  stop_workers();
+  for (Worker& worker : workers_) {
+    if (worker.thread.joinable()) {
+      worker.thread.join();
+    }
+  }
+  wait_for_replies();  // `reply_writers_` outlives the connection, for which an execve may wait.
+  if (session_ != nullptr) {
+    fuse_session_unmount(session_);
+    fuse_session_destroy(session_);
+  }
+}
+
+Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_context) {
+  mount_path_ = mount_path;
+  handler_context_ = handler_context;
+  if (fuse_session_mount(session_, mount_path.c_str()) != 0) {
+    return make_error(std::errc::io_error, "cannot mount {:?} with options {:?}", mount_path,
+                      options_.mount_options);
+  }
+  const int descriptor = fuse_session_fd(session_);
+  const fuse_custom_io io{.writev = DispatchScope::write_message, .read = read_message};
+  if (fuse_session_custom_io(session_, &io, descriptor) != 0 ||
+      fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
+    return make_system_error("cannot configure the FUSE device");
+  }
+  if (options_.has_local_replies && options_.busy_poll_duration > Duration::zero() &&
+      ReplyWriters::is_supported()) {
+    reply_writers_ = std::make_unique<ReplyWriters>(std::bind_front(write_reply, descriptor),
+                                                    options_.busy_poll_duration);
+  }
+  for (uint32_t index = 0; Worker & worker : workers_) {
+    worker.index = index++;
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  }
+  activate_worker();
+  return {};
+}
+
+void FuseChannel::wait_for_replies() const {
+  for (const Worker& worker : workers_) {
+    const uint64_t phase = worker.reply_phase;
+    while (phase % 2 == 1 && worker.reply_phase == phase) {
+      std::this_thread::sleep_for(std::chrono::microseconds(20));
+    }
+  }
+  if (reply_writers_) {
+    reply_writers_->wait_for_replies();
+  }
+}
+
+std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
+  std::map<std::string, uint64_t> counts;
+  for (uint32_t opcode = 0; opcode < request_counts_.size(); ++opcode) {
+    if (request_counts_[opcode] != 0) {
+      counts[get_opcode_name(opcode)] += request_counts_[opcode];
+    }
+  }
+  return counts;
+}
+
+void* FuseChannel::get_handler_context(fuse_req_t handle) {
+  return static_cast<FuseChannel*>(fuse_req_userdata(handle))->handler_context_;
+}
+
+bool FuseChannel::must_clear_set_id_bits() { return DispatchScope::has_clear_set_id_flag(); }
+
+// Idle workers wait here and not on the device, where each request would wake one of them.
+void FuseChannel::run_worker(Worker& worker) {
+  set_thread_name("fuse-worker");
+
+  const auto buffer = std::make_unique_for_overwrite<char[]>(kRequestBufferBytes);
+  while (true) {
+    {
+      std::unique_lock lock(mutex_);
+      activation_.wait(lock, [this] { return is_stopping_ || pending_activation_count_ != 0; });
+      if (is_stopping_) {
+        return;
+      }
+      --pending_activation_count_;
+    }
+    serve_requests(worker, buffer.get());
+  }
+}
+
+void FuseChannel::serve_requests(Worker& worker, char* buffer) {
+  uint32_t consecutive_count = 0;
+  auto request_time = std::chrono::steady_clock::now();
+  auto repetition_time = request_time;
+  while (!is_stopping_) {
+    const bool has_request =
+        serve_request(worker, buffer, ++consecutive_count % kBacklogRequestCount == 0);
+    if (!has_request && errno != EAGAIN && errno != EINTR && errno != ENOENT) {
+      stop_workers();
+      if (options_.on_unmounted) {
+        options_.on_unmounted();
+      }
+      return;
+    }
+    const auto now = std::chrono::steady_clock::now();
+    if (now - repetition_time >= kWriteConfirmationTimeout) {
+      repetition_time = now;
+      repeat_unconfirmed_writes(kWriteConfirmationTimeout);
+    }
+    if (!has_request) {
+      consecutive_count = 0;
+      if (!wait_for_request(now - request_time)) {
+        return;
+      }
+      continue;
+    }
+    if (consecutive_count >= kBacklogRequestCount &&
+        active_worker_count_ >= kMinDelegateWorkerCount) {
+      delegate_.serve_while_busy();
+    }
+    request_time = now;
+  }
+}
+
+bool FuseChannel::wait_for_request(Duration idle_duration) {
+  if (idle_duration < std::min(options_.busy_poll_duration, kShortPollDuration)) {
+    return true;
+  }
+  const bool is_request_expected = options_.is_request_expected();
+  if (!(is_request_expected && has_recent_backlog()) && try_to_deactivate_worker()) {
+    repeat_unconfirmed_writes(Duration::zero());
+    return false;
+  }
+  if ((is_request_expected || idle_duration < options_.busy_poll_duration) &&
+      poll_guard_.may_poll()) {
+    poll_guard_.yield_cpu();
+    return true;
+  }
+  repeat_unconfirmed_writes(Duration::zero());
+  std::array<pollfd, 2> events{
+      {{fuse_session_fd(session_), POLLIN, 0}, {stop_event_.get(), POLLIN, 0}}};
+  poll(events.data(), events.size(), -1);
+  return true;
+}
+
+void FuseChannel::repeat_unconfirmed_writes(Duration min_age) {
+  if (reply_writers_) {
+    reply_writers_->repeat_unconfirmed_writes(min_age);
+  }
+}
+
+// close(2) does not wait for the RELEASE that removes a lock, so a lock request must not pass it.
+bool FuseChannel::serve_request(Worker& worker, char* buffer, bool must_activate_worker) {
+  ++worker.read_phase;
+  const bool has_request = read(fuse_session_fd(session_), buffer, kRequestBufferBytes) > 0;
+  if (has_request && must_activate_worker) {
+    activate_worker();
+  }
+  const bool must_wait = has_request && is_lock_request(buffer);
+  if (has_request && !must_wait) {
+    dispatch_request(worker, buffer);
+  }
+  ++worker.read_phase;
+  if (must_wait) {
+    wait_for_earlier_requests();
+    dispatch_request(worker, buffer);
+  }
+  return has_request;
+}
+
+void FuseChannel::wait_for_earlier_requests() const {
+  for (const Worker& worker : workers_) {
+    const uint64_t phase = worker.read_phase;
+    while (phase % 2 == 1 && worker.read_phase == phase) {
+      std::this_thread::yield();
+    }
+  }
+}
+
+void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
+  DispatchScope scope(fuse_session_fd(session_), buffer, worker.replies);
+  const fuse_buf request{.size = scope.translate_request(), .mem = buffer};
+  const auto run_handler = [&] {
+    ++worker.reply_phase;
+    ++request_counts_[std::min<size_t>(scope.get_opcode(), request_counts_.size() - 1)];
+    if (is_refusing_) {
+      scope.refuse_request();
+    } else {
+      fuse_session_process_buf(session_, &request);
+    }
+  };
+  delegate_.run_function(worker.index,
+                         [&] { scope.collect_replies([&] { serializer_(run_handler); }); });
+  scope.write_replies(reply_writers_.get());
+  ++worker.reply_phase;
+}
+
+bool FuseChannel::has_recent_backlog() const {
+  return std::chrono::steady_clock::now() - backlog_time_.load(std::memory_order_relaxed) <
+         kBacklogMemoryDuration;
+}
+
+void FuseChannel::activate_worker() {
+  backlog_time_.store(std::chrono::steady_clock::now(), std::memory_order_relaxed);
+  {
+    const std::lock_guard lock(mutex_);
+    if (active_worker_count_ == workers_.size() || pending_activation_count_ != 0) {
+      return;
+    }
+    ++active_worker_count_;
+    ++pending_activation_count_;
+  }
+  activation_.notify_one();
+}
+
+bool FuseChannel::try_to_deactivate_worker() {
+  const std::lock_guard lock(mutex_);
+  if (active_worker_count_ - pending_activation_count_ == 1) {
+    return false;
+  }
+  --active_worker_count_;
+  return true;
+}
+
+void FuseChannel::stop_workers() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  activation_.notify_all();
+  eventfd_write(stop_event_.get(), 1);
+}
+
+}  // namespace epochfs::fuse

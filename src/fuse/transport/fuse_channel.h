@@ -1,0 +1,127 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/poll_guard.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "fuse/transport/dispatch_delegate.h"
+#include "fuse/transport/libfuse.h"
+#include "fuse/transport/reply_writers.h"
+
+namespace epochfs::fuse {
+
+// The defaults suit the CPUs on which this process may run.
+[[nodiscard]] uint32_t get_default_worker_count();
+[[nodiscard]] Duration get_default_busy_poll_duration();
+
+struct FuseChannelOptions {
+  std::string mount_options;  // Comma-separated, as libfuse takes them.
+  uint32_t max_worker_count = 1;
+  uint32_t max_write_bytes = kMiB;  // At most 1 MiB. The kernel splits larger writes and reads.
+  // How long a thread polls for the next request or reply before it sleeps. Most of the cost of a
+  // request is the wake-up of a sleeping thread.
+  Duration busy_poll_duration{};
+  // While it returns true, a worker polls beyond that duration. Runs on a worker thread.
+  std::function<bool()> is_request_expected = [] { return false; };
+  // Whether to use ReplyWriters. They need polling workers and CAP_SYS_NICE.
+  bool has_local_replies = true;
+  std::function<void()> on_unmounted;  // Optional. Runs on a worker thread.
+};
+
+// A libfuse session and the threads that serve it.
+//
+// Handlers run under one lock. The system calls that read a request and
+// write its reply run outside that lock. SYNCFS and DESTROY, for which libfuse has no asynchronous
+// handlers, are dispatched as FSYNCDIR of the root.
+class FuseChannel {
+ public:
+  // Runs its argument under the lock that protects the handlers, like
+  // ThreadedRuntime::run_serialized.
+  using Serializer = std::function<void(absl::FunctionRef<void()>)>;
+
+  [[nodiscard]] static Result<std::unique_ptr<FuseChannel>> create(Serializer serializer,
+                                                                   fuse_lowlevel_ops operations,
+                                                                   FuseChannelOptions options);
+  // Aborts the connection and unmounts. Every request must have been answered.
+  ~FuseChannel();
+
+  // Mounts and starts serving. Handlers obtain `handler_context` from get_handler_context.
+  [[nodiscard]] Result<void> mount_at(const std::string& mount_path, void* handler_context);
+  // Fails all further requests with ENOTCONN. Requires the lock.
+  void refuse_requests() { is_refusing_ = true; }
+  // Returns once every reply that a handler has made so far is written. The lock must not be held.
+  void wait_for_replies() const;
+
+  // Returns the number of requests so far, by opcode name. Requires the lock.
+  [[nodiscard]] std::map<std::string, uint64_t> get_request_counts() const;
+
+  [[nodiscard]] fuse_session* get_session() const { return session_; }
+  [[nodiscard]] const std::string& get_mount_path() const { return mount_path_; }
+
+  [[nodiscard]] static void* get_handler_context(fuse_req_t handle);
+  // Whether the OPEN, CREATE or WRITE that is being dispatched asks to clear set-id bits.
+  [[nodiscard]] static bool must_clear_set_id_bits();
+
+ private:
+  struct alignas(64) Worker {
+    uint32_t index = 0;
+    std::string replies;
+    std::thread thread;
+    std::atomic<uint64_t> reply_phase = 0;  // Odd while it may hold unwritten replies.
+    // Odd while it may have read a RELEASE that it has not dispatched.
+    std::atomic<uint64_t> read_phase = 0;
+  };
+
+  FuseChannel(Serializer serializer, FuseChannelOptions options);
+
+  void run_worker(Worker& worker);
+  // Returns when another worker is active and this one is idle, or when the channel stops.
+  void serve_requests(Worker& worker, char* buffer);
+  // Reads and dispatches one request. Returns false, with errno set, if the read fails.
+  [[nodiscard]] bool serve_request(Worker& worker, char* buffer, bool must_activate_worker);
+  void repeat_unconfirmed_writes(Duration min_age);
+  void wait_for_earlier_requests() const;
+  void dispatch_request(Worker& worker, char* buffer);
+  // Follows a read that found no request. Returns false if the worker has been deactivated.
+  [[nodiscard]] bool wait_for_request(Duration idle_duration);
+  [[nodiscard]] bool has_recent_backlog() const;
+  void activate_worker();
+  [[nodiscard]] bool try_to_deactivate_worker();
+  void stop_workers();
+
+  Serializer serializer_;
+  FuseChannelOptions options_;
+  fuse_session* session_ = nullptr;
+  std::string mount_path_;
+  void* handler_context_ = nullptr;
+  bool is_refusing_ = false;
+  std::array<uint64_t, 64> request_counts_{};  // By opcode.
+  FileDescriptor stop_event_;
+  std::deque<Worker> workers_;
+  DispatchDelegate delegate_;
+  std::unique_ptr<ReplyWriters> reply_writers_;  // Optional.
+
+  std::mutex mutex_;
+  std::condition_variable activation_;
+  std::atomic<uint32_t> active_worker_count_ = 0;  // Includes pending activations.
+  uint32_t pending_activation_count_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> backlog_time_;
+  PollGuard poll_guard_;
+  std::atomic<bool> is_stopping_ = false;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,215 @@
+#include "fuse/transport/kernel_protocol.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <span>
+#include <string>
+
+#include "base/file_descriptor.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// Read-ahead that waits for a lease must not hold up the RELEASE and write-back requests behind it.
+constexpr uint32_t kMaxBackgroundRequestCount = 4096;
+
+constexpr auto kOpcodeNames = std::to_array<std::pair<uint32_t, const char*>>({
+    {FUSE_LOOKUP, "lookup"},       {FUSE_FORGET, "forget"},
+    {FUSE_GETATTR, "getattr"},     {FUSE_SETATTR, "setattr"},
+    {FUSE_READLINK, "readlink"},   {FUSE_SYMLINK, "symlink"},
+    {FUSE_MKNOD, "mknod"},         {FUSE_MKDIR, "mkdir"},
+    {FUSE_UNLINK, "unlink"},       {FUSE_RMDIR, "rmdir"},
+    {FUSE_RENAME, "rename"},       {FUSE_LINK, "link"},
+    {FUSE_OPEN, "open"},           {FUSE_READ, "read"},
+    {FUSE_WRITE, "write"},         {FUSE_STATFS, "statfs"},
+    {FUSE_RELEASE, "release"},     {FUSE_FSYNC, "fsync"},
+    {FUSE_SETXATTR, "setxattr"},   {FUSE_GETXATTR, "getxattr"},
+    {FUSE_LISTXATTR, "listxattr"}, {FUSE_FLUSH, "flush"},
+    {FUSE_READDIR, "readdir"},     {FUSE_FSYNCDIR, "fsyncdir"},
+    {FUSE_CREATE, "create"},       {FUSE_READDIRPLUS, "readdirplus"},
+    {FUSE_RENAME2, "rename"},      {FUSE_BATCH_FORGET, "forget"},
+});
+
+thread_local DispatchScope* current_scope = nullptr;
+
+template <typename T>
+T load_struct(const char* bytes) {
+  T value;
+  std::memcpy(&value, bytes, sizeof(value));
+  return value;
+}
+
+template <typename T>
+T load_arguments(const char* request) {
+  return load_struct<T>(request + sizeof(fuse_in_header));
+}
+
+void write_parts(int descriptor, std::span<const iovec> parts) {
+  if (writev(descriptor, parts.data(), static_cast<int>(parts.size())) < 0 && errno == EINVAL) {
+    const auto header = load_struct<fuse_out_header>(static_cast<const char*>(parts[0].iov_base));
+    // After an unmount, the kernel rejects every notification.
+    spdlog::log(header.unique == 0 ? spdlog::level::debug : spdlog::level::warn,
+                "the kernel rejected a FUSE message with unique={} error={}", header.unique,
+                header.error);
+  }
+}
+
+// HANDLE_KILLPRIV_V2 removes a GETXATTR from each write. PARALLEL_DIROPS keeps a LOOKUP that waits
+// for a lease from blocking the other lookups in its directory.
+void add_init_flags(const char* request, std::span<iovec> reply_parts) {
+  if (reply_parts.size() == 2) {
+    static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags |=
+        load_arguments<fuse_init_in>(request).flags &
+        (FUSE_HANDLE_KILLPRIV_V2 | FUSE_PARALLEL_DIROPS);
+  }
+}
+
+}  // namespace
+
+void negotiate_capabilities(void* /*context*/, fuse_conn_info* connection) {
+  // AUTO_INVAL_DATA makes each read check the attributes, on which InodeFences relies.
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                      FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
+  connection->want |= connection->capable & (FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+  // A default ACL replaces the umask, so the adapter applies both.
+  connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK);
+  connection->max_background = kMaxBackgroundRequestCount;
+}
+
+bool is_lock_request(const char* request) {
+  const uint32_t opcode = load_struct<fuse_in_header>(request).opcode;
+  return opcode == FUSE_GETLK || opcode == FUSE_SETLK || opcode == FUSE_SETLKW;
+}
+
+const char* get_opcode_name(uint32_t opcode) {
+  const auto* entry = std::ranges::find(kOpcodeNames, opcode, [](auto pair) { return pair.first; });
+  return entry == kOpcodeNames.end() ? "other" : entry->second;
+}
+
+void write_reply(int device_descriptor, std::string_view reply) {
+  const iovec part{const_cast<char*>(reply.data()), reply.size()};
+  write_parts(device_descriptor, {&part, 1});
+}
+
+void DispatchScope::collect_replies(absl::FunctionRef<void()> function) {
+  current_scope = this;
+  function();
+  current_scope = nullptr;
+}
+
+void DispatchScope::write_replies(ReplyWriters* reply_writers) {
+  const auto request = load_struct<fuse_in_header>(buffer_);
+  // Nobody waits for a RELEASE.
+  const bool may_pass_reply = reply_writers != nullptr && request.opcode != FUSE_RELEASE;
+  for (std::string_view replies = replies_; !replies.empty();) {
+    const auto header = load_struct<fuse_out_header>(&replies.front());
+    if (may_pass_reply && header.unique == request.unique) {
+      reply_writers->send_reply(static_cast<pid_t>(request.pid), replies.substr(0, header.len));
+    } else {
+      write_reply(device_descriptor_, replies.substr(0, header.len));
+    }
+    replies.remove_prefix(header.len);
+  }
+  replies_.clear();
+}
+
+size_t DispatchScope::translate_request() {
+  auto header = load_struct<fuse_in_header>(buffer_);
+  if (header.opcode == FUSE_SYNCFS || header.opcode == FUSE_DESTROY) {
+    header.opcode = FUSE_FSYNCDIR;
+    header.nodeid = FUSE_ROOT_ID;
+    header.len = sizeof(header) + sizeof(fuse_fsync_in);
+    std::memcpy(buffer_, &header, sizeof(header));
+    std::memset(buffer_ + sizeof(header), 0, sizeof(fuse_fsync_in));
+  }
+  return header.len;
+}
+
+uint32_t DispatchScope::get_opcode() const { return load_struct<fuse_in_header>(buffer_).opcode; }
+
+void DispatchScope::refuse_request() {
+  const auto header = load_struct<fuse_in_header>(buffer_);
+  if (header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET &&
+      header.opcode != FUSE_INTERRUPT) {
+    fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = header.unique};
+    iovec part{&reply, sizeof(reply)};
+    write_message(device_descriptor_, &part, 1, nullptr);
+  }
+}
+
+bool DispatchScope::has_clear_set_id_flag() {
+  const char* request = current_scope->buffer_;
+  switch (current_scope->get_opcode()) {
+    case FUSE_OPEN:
+      return (load_arguments<fuse_open_in>(request).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
+    case FUSE_CREATE:
+      return (load_arguments<fuse_create_in>(request).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
+    case FUSE_WRITE:
+      return (load_arguments<fuse_write_in>(request).write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
+    default:
+      return false;
+  }
+}
+
+ssize_t DispatchScope::write_message(int descriptor, iovec* parts, int part_count,
+                                     void* /*context*/) {
+  const std::span all_parts(parts, part_count);
+  const auto header = load_struct<fuse_out_header>(static_cast<const char*>(parts[0].iov_base));
+  const bool is_notification = header.unique == 0;
+  if (is_notification || current_scope == nullptr ||
+      current_scope->device_descriptor_ != descriptor) {
+    write_parts(descriptor, all_parts);
+    return header.len;
+  }
+  if (current_scope->get_opcode() == FUSE_INIT) {
+    add_init_flags(current_scope->buffer_, all_parts);
+  }
+  for (const iovec& part : all_parts) {
+    current_scope->replies_.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  }
+  return header.len;
+}
+
+void stat_cached_inode(const std::string& mount_path, uint64_t inode_id) {
+  if (geteuid() != 0) {
+    return;
+  }
+  // The layout of fuse_encode_fh: the halves of the node id, and the generation.
+  constexpr int kHandleType = 0x81;
+  const std::array<uint32_t, 3> words{static_cast<uint32_t>(inode_id >> 32),
+                                      static_cast<uint32_t>(inode_id), 0};
+  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> buffer{};
+  auto* handle = new (buffer.data()) file_handle{sizeof(words), kHandleType};
+  std::memcpy(buffer.data() + sizeof(file_handle), words.data(), sizeof(words));
+  const FileDescriptor root(open(mount_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor inode(open_by_handle_at(root.get(), handle, O_PATH | O_CLOEXEC));
+  struct statx attributes{};
+  statx(inode.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &attributes);
+}
+
+void send_prune_notification(int device_descriptor, std::span<const uint64_t> inode_ids) {
+  constexpr int32_t kPruneNotificationCode = 9;
+  struct {
+    fuse_out_header header;
+    uint32_t count;
+    uint32_t padding;
+    uint64_t spare;
+  } prefix{.header = {.error = kPruneNotificationCode},
+           .count = static_cast<uint32_t>(inode_ids.size())};
+  prefix.header.len = static_cast<uint32_t>(sizeof(prefix) + inode_ids.size_bytes());
+  const std::array<iovec, 2> parts{
+      {{&prefix, sizeof(prefix)},
+       {const_cast<uint64_t*>(inode_ids.data()), inode_ids.size_bytes()}}};
+  std::ignore = writev(device_descriptor, parts.data(), parts.size());
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/units.h"
+#include "fuse/transport/libfuse.h"
+#include "fuse/transport/reply_writers.h"
+
+// The parts of the FUSE wire protocol that libfuse 3.14 does not expose.
+
+namespace epochfs::fuse {
+
+// Holds the largest WRITE that libfuse negotiates.
+inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
+
+// The default INIT handler.
+void negotiate_capabilities(void* context, fuse_conn_info* connection);
+
+// Whether `request` is a GETLK, SETLK or SETLKW.
+[[nodiscard]] bool is_lock_request(const char* request);
+
+// Returns "other" for rare and unknown opcodes.
+[[nodiscard]] const char* get_opcode_name(uint32_t opcode);
+
+// Writes one complete message.
+void write_reply(int device_descriptor, std::string_view reply);
+
+// One request that libfuse dispatches, and the replies that are made meanwhile.
+class DispatchScope {
+ public:
+  // `buffer` holds a request, and has kRequestBufferBytes of capacity. `replies` is empty.
+  DispatchScope(int device_descriptor, char* buffer, std::string& replies)
+      : device_descriptor_(device_descriptor), buffer_(buffer), replies_(replies) {}
+
+  // Runs `function`, and buffers the replies that the calling thread makes in it.
+  void collect_replies(absl::FunctionRef<void()> function);
+  // Writes and clears them. `reply_writers` is optional.
+  void write_replies(ReplyWriters* reply_writers);
+
+  // Turns a SYNCFS or DESTROY into an FSYNCDIR. Returns the size of the request.
+  size_t translate_request();
+  [[nodiscard]] uint32_t get_opcode() const;
+  // Fails the request with ENOTCONN, unless it takes no reply.
+  void refuse_request();
+
+  // Whether the request of this thread's scope has a flag that asks to clear set-id bits.
+  [[nodiscard]] static bool has_clear_set_id_flag();
+  // The write function of every session. It never reports an error, because a failed reply or
+  // notification means only that the kernel no longer has the request or inode.
+  static ssize_t write_message(int descriptor, iovec* parts, int part_count, void* context);
+
+ private:
+  int device_descriptor_;
+  char* buffer_;
+  std::string& replies_;
+};
+
+// Makes the kernel send a GETATTR for an inode that it has cached, and waits for it. Reaches the
+// inode through its file handle, which needs root, and opens `mount_path` for that.
+void stat_cached_inode(const std::string& mount_path, uint64_t inode_id);
+
+// Sends FUSE_NOTIFY_PRUNE, which libfuse 3.14 does not know. Older kernels refuse it.
+void send_prune_notification(int device_descriptor, std::span<const uint64_t> inode_ids);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,235 @@
+#include "fuse/transport/thread_state.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <chrono>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <thread>
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+
+constexpr uint64_t kTerminationSignalMask = get_signal_bit(SIGHUP) | get_signal_bit(SIGINT) |
+                                            get_signal_bit(SIGQUIT) | get_signal_bit(SIGABRT) |
+                                            get_signal_bit(SIGKILL) | get_signal_bit(SIGTERM);
+
+// The function of fs/namei.c that checks each directory on a path, and callers that do nothing
+// else.
+constexpr std::array<std::string_view, 3> kPathWalkFunctions{"link_path_walk", "path_lookupat",
+                                                             "path_parentat"};
+
+constexpr Duration kSleepTimeout = std::chrono::milliseconds(50);
+constexpr auto kChownNumbers = std::to_array<int>({
+#ifdef SYS_chown
+    SYS_chown, SYS_lchown,
+#endif
+    SYS_fchown, SYS_fchownat});
+
+std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
+  return std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
+}
+
+uint64_t read_mask(std::istream& stream) {
+  uint64_t mask = 0;
+  stream >> std::hex >> mask;
+  return mask;
+}
+
+SystemCallKind classify_open(uint64_t flags) {
+  return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kPathWalk;
+}
+
+SystemCallKind classify_system_call(int64_t number, const std::array<uint64_t, 3>& arguments) {
+  switch (number) {
+    case SYS_openat:
+      return classify_open(arguments[2]);
+#ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
+    case SYS_open:
+      return classify_open(arguments[1]);
+    case SYS_creat:
+    case SYS_link:
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_rename:
+    case SYS_rmdir:
+    case SYS_symlink:
+    case SYS_unlink:
+#endif
+#ifdef SYS_renameat
+    case SYS_renameat:
+#endif
+    case SYS_linkat:
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_openat2:
+    case SYS_renameat2:
+    case SYS_symlinkat:
+    case SYS_unlinkat:
+      return SystemCallKind::kEntryMutation;
+    case SYS_utimensat:
+      return arguments[1] == 0 ? SystemCallKind::kOutsidePathWalk
+                               : SystemCallKind::kAttributeMutation;
+    case SYS_lremovexattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_setxattr:
+      return SystemCallKind::kAttributeMutation;
+#ifdef SYS_getdents
+    case SYS_getdents:
+#endif
+    case SYS_fremovexattr:
+    case SYS_fsetxattr:
+    case SYS_getdents64:
+      return SystemCallKind::kOutsidePathWalk;
+    default:
+      return SystemCallKind::kPathWalk;
+  }
+}
+
+std::string read_kernel_stack(pid_t thread_id) {
+  std::string stack;
+  std::getline(open_thread_file(thread_id, "stack"), stack, '\0');
+  return stack;
+}
+
+std::optional<SystemCallKind> classify_kernel_stack(pid_t thread_id) {
+  const std::string stack = read_kernel_stack(thread_id);
+  const auto has_frame = [&](std::string_view name) {
+    return stack.find(name) != std::string::npos;
+  };
+  if (!has_frame("fuse_")) {
+    return std::nullopt;  // Unreadable or without symbols.
+  }
+  return std::ranges::any_of(kPathWalkFunctions, has_frame) ? SystemCallKind::kPathWalk
+                                                            : SystemCallKind::kOutsidePathWalk;
+}
+
+}  // namespace
+
+// Reads "status" and not "stat", which takes a lock that a thread holds while execve waits for the
+// replies to its FLUSH requests.
+std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
+  std::ifstream file = open_thread_file(thread_id, "status");
+  if (!file) {
+    return std::nullopt;
+  }
+  ThreadStatus status;
+  uint64_t pending_mask = 0;
+  uint64_t blocked_mask = 0;
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream values(line);
+    std::string field;
+    values >> field;
+    if (field == "State:") {
+      status.is_runnable = (values >> std::ws).peek() == 'R';
+    } else if (field == "Groups:") {
+      status.group_ids.assign(std::istream_iterator<uint32_t>(values), {});
+    } else if (field == "SigPnd:" || field == "ShdPnd:") {
+      pending_mask |= read_mask(values);
+    } else if (field == "SigBlk:") {
+      blocked_mask = read_mask(values);
+    } else if (field == "CapEff:") {
+      status.capability_mask = read_mask(values);
+      break;
+    }
+  }
+  status.has_termination_signal = (pending_mask & ~blocked_mask & kTerminationSignalMask) != 0;
+  return status;
+}
+
+bool stat_descriptor(pid_t thread_id, InodeId inode_id) {
+  const auto stat_link = [](const std::filesystem::path& link, int flags) {
+    struct statx attributes{};
+    return statx(AT_FDCWD, link.c_str(), flags, STATX_BASIC_STATS, &attributes) == 0
+               ? attributes.stx_ino
+               : 0;
+  };
+  bool is_found = false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator link(fmt::format("/proc/{0}/task/{0}/fd", thread_id),
+                                                error);
+       link != end(link); link.increment(error)) {
+    // The same number on another file system costs only a needless call.
+    if (stat_link(link->path(), AT_STATX_DONT_SYNC) == inode_id) {
+      is_found |= stat_link(link->path(), AT_STATX_FORCE_SYNC) == inode_id;
+    }
+  }
+  return is_found;
+}
+
+std::optional<bool> is_changing_owner(pid_t thread_id) {
+  const auto deadline = std::chrono::steady_clock::now() + kSleepTimeout;
+  std::string number;
+  while (open_thread_file(thread_id, "syscall") >> number) {
+    if (number != "running") {
+      return std::ranges::any_of(
+          kChownNumbers, [&](int chown_number) { return number == std::to_string(chown_number); });
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      break;
+    }
+    std::this_thread::yield();
+  }
+  return std::nullopt;
+}
+
+bool can_read_kernel_stacks() { return !read_kernel_stack(gettid()).empty(); }
+
+std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {
+  int64_t cpu_time_ns = 0;
+  if (!(open_thread_file(thread_id, "schedstat") >> cpu_time_ns)) {
+    return std::nullopt;
+  }
+  return Duration(cpu_time_ns);
+}
+
+std::optional<int> read_thread_cpu_index(pid_t thread_id) {
+  constexpr int kFieldsAfterName = 37;  // Up to "processor".
+  std::string line;
+  std::getline(open_thread_file(thread_id, "stat"), line, '\0');
+  size_t offset = line.rfind(')');
+  for (int count = 0; count < kFieldsAfterName && offset != std::string::npos; ++count) {
+    offset = line.find(' ', offset + 1);
+  }
+  int cpu_index = 0;
+  if (offset == std::string::npos ||
+      std::from_chars(&line[offset + 1], &line[line.size()], cpu_index).ec != std::errc{}) {
+    return std::nullopt;
+  }
+  return cpu_index;
+}
+
+int read_runnable_thread_count() {
+  std::string load_average;
+  int count = 0;
+  std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> count;
+  return count;
+}
+
+std::optional<SystemCall> read_system_call(pid_t thread_id) {
+  SystemCall call;
+  std::getline(open_thread_file(thread_id, "syscall"), call.registers);
+  std::istringstream values(call.registers);
+  int64_t number = 0;
+  std::array<uint64_t, 3> arguments{};
+  if (!(values >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2])) {
+    return std::nullopt;
+  }
+  call.kind = classify_kernel_stack(thread_id).value_or(classify_system_call(number, arguments));
+  return call;
+}
+
+}  // namespace epochfs::fuse

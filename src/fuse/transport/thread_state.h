@@ -1,0 +1,60 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "model/identifiers.h"
+
+namespace epochfs::fuse {
+
+// What /proc reveals about the thread that sent a FUSE request. Each function returns nothing if
+// the thread has exited, is in another PID namespace (`thread_id` is 0), or may not be inspected.
+
+struct ThreadStatus {
+  bool is_runnable = false;
+  std::vector<uint32_t> group_ids;  // Supplementary groups.
+  uint64_t capability_mask = 0;     // Bit N is effective capability N.
+  // A signal is pending that asks the process to terminate, whether it has a handler or not.
+  bool has_termination_signal = false;
+};
+
+[[nodiscard]] std::optional<ThreadStatus> read_thread_status(pid_t thread_id);
+[[nodiscard]] std::optional<Duration> read_thread_cpu_time(pid_t thread_id);
+// Returns the CPU on which the thread last ran. Blocks while the thread is in execve.
+[[nodiscard]] std::optional<int> read_thread_cpu_index(pid_t thread_id);
+// Counts the whole host. Returns 0 if /proc/loadavg is unreadable.
+[[nodiscard]] int read_runnable_thread_count();
+
+// Where a system call that waits for the attributes of a directory may be.
+enum class SystemCallKind : uint8_t {
+  kPathWalk,         // It holds no lock, and may use a dentry of the directory next.
+  kOutsidePathWalk,  // It may hold the lock of the directory, and starts no lookup in it.
+  // Either of those, in a call that adds or removes an entry. The kernel restarts it once if the
+  // request fails with ESTALE.
+  kEntryMutation,
+  // The same for a call that changes attributes. Its restart revalidates every dentry on the path.
+  kAttributeMutation,
+};
+
+struct SystemCall {
+  SystemCallKind kind = SystemCallKind::kPathWalk;
+  std::string registers;  // Number, arguments, stack pointer and program counter.
+};
+
+// Returns the system call in which the thread sleeps. The kind is exact if the kernel stack of the
+// thread is readable, which needs root. Otherwise it is derived from the system call number.
+[[nodiscard]] std::optional<SystemCall> read_system_call(pid_t thread_id);
+// Returns whether that call is one of the chown family. Waits briefly for the thread to sleep.
+[[nodiscard]] std::optional<bool> is_changing_owner(pid_t thread_id);
+[[nodiscard]] bool can_read_kernel_stacks();
+
+// Makes the kernel send a GETATTR for a file that the thread has open, and waits for it. Returns
+// false if it finds no such descriptor.
+[[nodiscard]] bool stat_descriptor(pid_t thread_id, InodeId inode_id);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,1 @@
+epochfs_add_library(mount epochfs_config epochfs_fuse epochfs_monitor nlohmann_json::nlohmann_json)

@@ -1,0 +1,186 @@
+#include "mount/control_handlers.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/probe.h"
+#include "model/range_map.h"
+#include "mount/status_report.h"
+
+namespace epochfs::mount {
+namespace {
+
+using nlohmann::json;
+
+// Runs as a task.
+using CommandFunction = void (*)(fuse::FuseAdapter&, const ControlRequest&, ControlReplyCallback);
+
+void handle_flush(fuse::FuseAdapter& adapter, const ControlRequest& /*request*/,
+                  ControlReplyCallback on_reply) {
+  flush_mount(adapter, [on_reply = std::move(on_reply)](Result<void> result) {
+    on_reply(result.map([] { return json::object(); }));
+  });
+}
+
+// Returns the names of a C-escaped path.
+std::vector<std::string> decode_path_argument(const ControlRequest& request) {
+  const auto argument = request.arguments.find("path");
+  std::string path;
+  if (argument == request.arguments.end() || !argument->is_string() ||
+      !absl::CUnescape(argument->get<std::string>(), &path) || path == ".") {
+    return {};
+  }
+  return absl::StrSplit(path, '/', absl::SkipEmpty());
+}
+
+// The client's part is read first, so that it describes the time of the request.
+void handle_status(fuse::FuseAdapter& adapter, const ControlRequest& request,
+                   ControlReplyCallback on_reply) {
+  const client::ClientStatus status = adapter.get_client().get_status();
+  // Other users could learn names from directories that they may not list.
+  const bool includes_paths = request.is_from_owner || status.sole_user_id == request.user_id;
+  const auto names = includes_paths ? decode_path_argument(request) : std::vector<std::string>();
+  adapter.get_client().inspect_activity(
+      names, [&adapter, names, status, includes_paths,
+              on_reply = std::move(on_reply)](const client::Inspection& inspection) {
+        json report = encode_status(status, inspection, names, includes_paths);
+        report["kernel"] = {{"inode_count", adapter.get_cache().get_inode_count()},
+                            {"name_count", adapter.get_cache().get_name_count()},
+                            {"request_counts", adapter.get_channel().get_request_counts()}};
+        report["daemon_pid"] = getpid();
+        report["probes"] = get_probe_counts();
+        on_reply(std::move(report));
+      });
+}
+
+void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
+                    ControlReplyCallback on_reply) {
+  if (!request.is_from_owner) {
+    on_reply(make_error(std::errc::operation_not_permitted,
+                        "only root and the user who mounted may recover"));
+    return;
+  }
+  json report = {{"discarded", nullptr}};
+  if (const auto discarded = adapter.get_client().acknowledge_discarded_epochs()) {
+    spdlog::info("acknowledged a discard of epoch_count={}", discarded->epoch_count);
+    report["discarded"] = encode_discarded_epochs(*discarded, /*includes_paths=*/true);
+  }
+  on_reply(std::move(report));
+}
+
+// The flush comes first, so that the check covers this mount's mutations. A failed flush is no
+// reason to leave the committed state unchecked.
+void handle_fsck(fuse::FuseAdapter& adapter, const ControlRequest& request,
+                 ControlReplyCallback on_reply) {
+  if (!request.is_from_owner) {
+    on_reply(make_error(std::errc::operation_not_permitted,
+                        "only root and the user who mounted may run a check"));
+    return;
+  }
+  const auto encode_report = [](const client::CheckReport& report) {
+    return json{{"object_count", report.object_count},
+                {"used_bytes", report.used.bytes},
+                {"compared_replica_count", report.compared_replica_count},
+                {"defects", report.defects},
+                {"warnings", report.warnings}};
+  };
+  flush_mount(adapter, [&adapter, encode_report, on_reply = std::move(on_reply)](Result<void>) {
+    adapter.get_client().check_file_system(
+        [encode_report, on_reply](Result<client::CheckReport> report) {
+          on_reply(report.map(encode_report));
+        });
+  });
+}
+
+// Replies with the sum over the labels of each metric. Runs outside a task, because it starts one.
+// `arguments` is {"ranges": [[INODE_ID, OFFSET, SIZE_BYTES], ...]}.
+Result<std::vector<client::DataRange>> decode_ranges(const json& arguments) {
+  const auto is_range = [](const json& range) {
+    return range.is_array() && range.size() == 3 &&
+           std::all_of(range.begin(), range.end(), std::mem_fn(&json::is_number_unsigned));
+  };
+  const auto list = arguments.find("ranges");
+  if (list == arguments.end() || !list->is_array() ||
+      !std::all_of(list->begin(), list->end(), is_range)) {
+    return make_error(std::errc::invalid_argument,
+                      "ranges is not a list of [inode_id, offset, size_bytes]");
+  }
+  std::vector<client::DataRange> ranges;
+  for (const json& range : *list) {
+    ranges.push_back({range[0], range[1], range[2]});
+  }
+  return ranges;
+}
+
+void handle_warmup(fuse::FuseAdapter& adapter, const ControlRequest& request,
+                   ControlReplyCallback on_reply) {
+  Result<std::vector<client::DataRange>> ranges = decode_ranges(request.arguments);
+  if (!ranges) {
+    on_reply(tl::unexpected(std::move(ranges.error())));
+    return;
+  }
+  // Other users cannot cause the recall of an object that no path lookup on this host has reached.
+  std::erase_if(*ranges, [&](const client::DataRange& range) {
+    return !request.is_from_owner && adapter.get_cache().find_inode(range.inode_id) == nullptr;
+  });
+  adapter.get_client().run_operation(
+      [ranges = *std::move(ranges), on_reply = std::move(on_reply)](client::Operation& operation) {
+        const Result<client::CacheCapacity> result = operation.prefetch_data(ranges);
+        if (result || result.error().code != client::kWouldBlock) {
+          on_reply(result.map([](const client::CacheCapacity& capacity) {
+            return json{{"object_count", capacity.object_count},
+                        {"block_count", capacity.block_count},
+                        {"data_bytes", capacity.data_bytes},
+                        {"prefetch_bytes", capacity.prefetch_bytes}};
+          }));
+        }
+      });
+}
+
+void handle_metrics(const ControlRequest& /*request*/, const ControlReplyCallback& on_reply) {
+  std::map<std::string, double> sums;
+  for (const Metric& metric : collect_metrics()) {
+    sums[metric.name] += metric.value;
+  }
+  on_reply(json(sums));
+}
+
+}  // namespace
+
+void flush_mount(fuse::FuseAdapter& adapter, std::function<void(Result<void>)> on_done) {
+  adapter.run_after_write_back(kAllKeys, 0, [&adapter, on_done = std::move(on_done)] {
+    adapter.get_client().run_operation([&adapter, on_done](client::Operation& operation) {
+      Result<void> result = operation.flush_mutations();
+      if (result || result.error().code != client::kWouldBlock) {
+        adapter.get_recent_usage().discard_usage();
+        on_done(std::move(result));
+      }
+    });
+  });
+}
+
+ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseAdapter& adapter) {
+  const auto make_handler = [&](CommandFunction function) -> ControlHandler {
+    return [&runtime, &adapter, function](const ControlRequest& request,
+                                          ControlReplyCallback on_reply) {
+      runtime.run_serialized([&] { function(adapter, request, std::move(on_reply)); });
+    };
+  };
+  return {
+      {"flush", make_handler(handle_flush)},
+      {"fsck", make_handler(handle_fsck)},
+      {"metrics", handle_metrics},
+      {"recover", make_handler(handle_recover)},
+      {"status", make_handler(handle_status)},
+      {"warmup", make_handler(handle_warmup)},
+  };
+}
+
+}  // namespace epochfs::mount

@@ -1,0 +1,215 @@
+#include "mount/control_socket.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <array>
+#include <chrono>
+#include <future>
+
+#include "base/units.h"
+
+namespace epochfs::mount {
+namespace {
+
+using nlohmann::json;
+using namespace std::chrono_literals;
+
+constexpr int kProtocolVersion = 1;
+constexpr size_t kMaxRequestBytes = 64 * kKiB;
+constexpr size_t kMaxReplyBytes = 256 * kMiB;
+constexpr size_t kMaxPeerCount = 256;
+constexpr timeval kPeerTimeout{.tv_sec = 10};
+constexpr Duration kHangupPollInterval = 100ms;
+// The daemon of an earlier mount with the same device number may still be exiting.
+constexpr int kBindAttemptCount = 20;
+constexpr int kConnectAttemptCount = 5;
+constexpr Duration kRetryInterval = 100ms;
+
+// `function` is bind or connect.
+Result<FileDescriptor> open_socket(const system::MountEntry& mount, decltype(&connect) function,
+                                   int flags = 0) {
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | flags, 0));
+  const std::string name = "epochfs/" + mount.device_number;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t name_bytes = name.copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
+  if (!descriptor.is_valid() ||
+      function(descriptor.get(), reinterpret_cast<const sockaddr*>(&address),
+               offsetof(sockaddr_un, sun_path) + 1 + name_bytes) != 0) {
+    return make_system_error(
+        fmt::format("cannot open control socket @{} of {:?}", name, mount.mount_path.string()));
+  }
+  return descriptor;
+}
+
+Result<uid_t> get_peer_user_id(int socket) {
+  ucred credentials{};
+  socklen_t size_bytes = sizeof(credentials);
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size_bytes) != 0) {
+    return make_system_error("cannot identify the peer of the control socket");
+  }
+  return credentials.uid;
+}
+
+Result<void> send_message(int socket, json message) {
+  message["version"] = kProtocolVersion;
+  const std::string line = message.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
+  for (std::string_view rest = line; !rest.empty();) {
+    const ssize_t sent_bytes = send(socket, rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (sent_bytes < 0) {
+      return make_system_error("cannot write to the control socket");
+    }
+    rest.remove_prefix(sent_bytes);
+  }
+  return {};
+}
+
+Result<json> receive_message(int socket, size_t max_bytes) {
+  std::string line;
+  std::array<char, 4 * kKiB> buffer{};
+  while (!line.ends_with('\n') && line.size() < max_bytes) {
+    const ssize_t size_bytes = recv(socket, buffer.data(), buffer.size(), 0);
+    if (size_bytes <= 0) {
+      return make_error(std::errc::connection_reset, "the control connection was closed");
+    }
+    line.append(buffer.data(), size_bytes);
+  }
+  // Copying a value recurses, so the nesting of untrusted input is limited.
+  constexpr int kMaxDepth = 32;
+  json message = json::parse(
+      line, [](int depth, json::parse_event_t, json&) { return depth <= kMaxDepth; },
+      /*allow_exceptions=*/false);
+  if (!message.is_object() || message["version"] != kProtocolVersion) {
+    return make_error(std::errc::protocol_error, "expected a control message with version={}",
+                      kProtocolVersion);
+  }
+  return message;
+}
+
+json encode_reply(Result<json> result) {
+  if (result) {
+    return {{"result", std::move(*result)}};
+  }
+  return {{"error_number", static_cast<int>(result.error().code)},
+          {"error_message", result.error().message}};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ControlServer>> ControlServer::start(const system::MountEntry& mount,
+                                                            bool admits_all_users,
+                                                            ControlHandlers handlers) {
+  Result<FileDescriptor> listener = open_socket(mount, bind);
+  for (int attempt = 1; !listener && attempt < kBindAttemptCount; ++attempt) {
+    std::this_thread::sleep_for(kRetryInterval);
+    listener = open_socket(mount, bind);
+  }
+  if (!listener) {
+    return tl::unexpected(std::move(listener.error()));
+  }
+  if (listen(listener->get(), SOMAXCONN) != 0) {
+    return make_system_error("cannot listen on the control socket");
+  }
+  return std::unique_ptr<ControlServer>(new ControlServer(std::move(*listener), mount.owner_id,
+                                                          admits_all_users, std::move(handlers)));
+}
+
+ControlServer::ControlServer(FileDescriptor listener, uid_t owner_id, bool admits_all_users,
+                             ControlHandlers handlers)
+    : listener_(std::move(listener)),
+      owner_id_(owner_id),
+      admits_all_users_(admits_all_users),
+      handlers_(std::move(handlers)),
+      accept_thread_([this] { accept_connections(); }) {}
+
+ControlServer::~ControlServer() {
+  shutdown(listener_.get(), SHUT_RDWR);
+  accept_thread_.join();
+  for (const Peer& peer : peers_) {
+    shutdown(peer.socket.get(), SHUT_RD);  // A reply that is ready is still sent.
+  }
+}
+
+void ControlServer::accept_connections() {
+  while (true) {
+    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!socket.is_valid() && errno == EINVAL) {
+      return;
+    }
+    std::erase_if(peers_, [](const Peer& peer) { return peer.is_finished.load(); });
+    if (!socket.is_valid() || peers_.size() >= kMaxPeerCount) {
+      std::this_thread::sleep_for(kRetryInterval);
+      continue;
+    }
+    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+      setsockopt(socket.get(), SOL_SOCKET, option, &kPeerTimeout, sizeof(kPeerTimeout));
+    }
+    Peer& peer = peers_.emplace_back();
+    peer.socket = std::move(socket);
+    peer.thread = std::jthread([this, &peer] {
+      std::ignore = send_message(peer.socket.get(), encode_reply(serve_request(peer.socket.get())));
+      shutdown(peer.socket.get(), SHUT_RDWR);
+      peer.is_finished = true;
+    });
+  }
+}
+
+Result<json> ControlServer::serve_request(int socket) const {
+  ASSIGN_OR_RETURN(const uid_t user_id, get_peer_user_id(socket));
+  ASSIGN_OR_RETURN(json message, receive_message(socket, kMaxRequestBytes));
+  const bool is_from_owner = user_id == 0 || user_id == owner_id_;
+  if (!is_from_owner && !admits_all_users_) {
+    return make_error(std::errc::permission_denied, "user_id={} may not use this mount", user_id);
+  }
+  const json& command = message["command"];
+  const auto handler = handlers_.find(command.is_string() ? command.get<std::string>() : "");
+  if (handler == handlers_.end()) {
+    return make_error(std::errc::not_supported, "the daemon does not know command {}",
+                      command.dump());
+  }
+  const auto promise = std::make_shared<std::promise<Result<json>>>();
+  std::future<Result<json>> future = promise->get_future();
+  handler->second({std::move(message["arguments"]), is_from_owner, user_id},
+                  [promise](Result<json> result) { promise->set_value(std::move(result)); });
+  while (future.wait_for(kHangupPollInterval) != std::future_status::ready) {
+    pollfd hangup{socket, POLLRDHUP, 0};
+    if (poll(&hangup, 1, 0) > 0) {
+      return make_error(std::errc::connection_aborted, "the mount stopped before it could answer");
+    }
+  }
+  return future.get();
+}
+
+Result<json> send_control_request(const system::MountEntry& mount, const std::string& command,
+                                  const json& arguments) {
+  // The daemon listens just after its mount appears.
+  Result<FileDescriptor> socket = open_socket(mount, connect);
+  for (int attempt = 1; !socket && attempt < kConnectAttemptCount; ++attempt) {
+    std::this_thread::sleep_for(kRetryInterval);
+    socket = open_socket(mount, connect);
+  }
+  if (!socket) {
+    return make_error(socket.error().code, "the daemon is not running: {}", socket.error().message);
+  }
+  ASSIGN_OR_RETURN(const uid_t user_id, get_peer_user_id(socket->get()));
+  if (user_id != mount.owner_id && user_id != 0) {
+    return make_error(std::errc::operation_not_permitted,
+                      "the control socket of {:?} belongs to user_id={}; expected {}",
+                      mount.mount_path.string(), user_id, mount.owner_id);
+  }
+  RETURN_IF_ERROR(send_message(socket->get(), {{"command", command}, {"arguments", arguments}}));
+  ASSIGN_OR_RETURN(json reply, receive_message(socket->get(), kMaxReplyBytes));
+  if (reply.contains("result")) {
+    return std::move(reply["result"]);
+  }
+  return tl::unexpected(Error{static_cast<std::errc>(reply.value("error_number", EPROTO)),
+                              reply.value("error_message", "malformed control reply")});
+}
+
+bool has_control_listener(const system::MountEntry& mount) {
+  const Result<FileDescriptor> socket = open_socket(mount, connect, SOCK_NONBLOCK);
+  return socket || socket.error().code != std::errc::connection_refused;
+}
+
+}  // namespace epochfs::mount

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+#include "system/mount_table.h"
+
+// Commands reach the daemon of a mount through an abstract Unix socket that is named after the
+// device number of the mount. A connection carries one request and one reply, each a line of JSON.
+
+namespace epochfs::mount {
+
+struct ControlRequest {
+  nlohmann::json arguments;
+  bool is_from_owner = false;  // From root or from the user who mounted.
+  uid_t user_id = 0;
+};
+
+// Must be called once, from any thread. It may outlive the server.
+using ControlReplyCallback = std::function<void(Result<nlohmann::json>)>;
+// Called on a thread of the server. It must not block.
+using ControlHandler = std::function<void(const ControlRequest&, ControlReplyCallback)>;
+using ControlHandlers = std::map<std::string, ControlHandler>;  // By command name.
+
+class ControlServer {
+ public:
+  // Unless `admits_all_users`, only the owner of `mount` and root are served.
+  [[nodiscard]] static Result<std::unique_ptr<ControlServer>> start(const system::MountEntry& mount,
+                                                                    bool admits_all_users,
+                                                                    ControlHandlers handlers);
+  // Closes all connections, also those that wait for a reply.
+  ~ControlServer();
+
+ private:
+  struct Peer {
+    FileDescriptor socket;
+    std::atomic<bool> is_finished = false;
+    std::jthread thread;
+  };
+
+  ControlServer(FileDescriptor listener, uid_t owner_id, bool admits_all_users,
+                ControlHandlers handlers);
+
+  void accept_connections();
+  [[nodiscard]] Result<nlohmann::json> serve_request(int socket) const;
+
+  FileDescriptor listener_;
+  uid_t owner_id_;
+  bool admits_all_users_;
+  ControlHandlers handlers_;
+  std::list<Peer> peers_;
+  std::thread accept_thread_;
+};
+
+// Sends `command` to the daemon of `mount` and waits for the reply, however long that takes. Fails
+// with ECONNREFUSED if the daemon is dead, and with EPERM if another user answers in its place.
+[[nodiscard]] Result<nlohmann::json> send_control_request(const system::MountEntry& mount,
+                                                          const std::string& command,
+                                                          const nlohmann::json& arguments = {});
+
+// Returns whether any process listens on the socket of `mount`. Does not wait for it.
+[[nodiscard]] bool has_control_listener(const system::MountEntry& mount);
+
+}  // namespace epochfs::mount

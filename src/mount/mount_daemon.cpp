@@ -1,0 +1,336 @@
+#include "mount/mount_daemon.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+#include <sys/utsname.h>
+
+#include <atomic>
+#include <chrono>
+#include <sstream>
+
+#include "base/check.h"
+#include "fuse/handlers/sync_relay.h"
+#include "fuse/transport/kernel_notifier.h"
+#include "monitor/metrics_server.h"
+#include "mount/control_handlers.h"
+#include "mount/event_waiter.h"
+#include "mount/memory_budget.h"
+#include "mount/mount_metrics.h"
+#include "mount/state_directory.h"
+#include "system/loop_device.h"
+#include "system/mount_point.h"
+
+namespace epochfs::mount {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = EventWaiter::Outcome;
+using CompletionCallback = std::function<void(Result<void>)>;
+
+constexpr Duration kStateLockTimeout = 10s;
+
+tl::unexpected<Error> make_sync_error(std::string_view reason) {
+  return make_error(std::errc::operation_not_permitted,
+                    "this mount cannot observe sync(2): {}. With -o sync=ignore it mounts anyway, "
+                    "and only close, fsync and `epochfs flush` save",
+                    reason);
+}
+
+// Whether the kernel sends SYNCFS to fuseblk mounts.
+bool has_syncfs_support() {
+  constexpr std::pair kFirstSyncfsRelease{6, 18};
+  utsname system{};
+  uname(&system);
+  std::pair release{0, 0};
+  char separator = 0;
+  std::istringstream(system.release) >> release.first >> separator >> release.second;
+  return release >= kFirstSyncfsRelease;
+}
+
+class MountDaemon {
+ public:
+  MountDaemon(const MountDaemonOptions& options, StateDirectory state)
+      : options_(options),
+        budget_(divide_memory_limit(options.mount.memory_limit_bytes,
+                                    fuse::get_default_worker_count())),
+        state_(std::move(state)) {}
+  MountDaemon(const MountDaemon&) = delete;
+  MountDaemon& operator=(const MountDaemon&) = delete;
+  ~MountDaemon();
+
+  Result<void> start_client();
+  Result<void> export_metrics();
+  Result<void> wait_for_session();
+  Result<void> mount_file_system(const std::filesystem::path& mount_path);
+  void wait_for_termination();
+  Result<void> shut_down();
+
+ private:
+  Result<fuse::FuseChannelOptions> make_channel_options();
+  Result<client::ClientOptions> make_client_options() const;
+  client::ClientCallbacks make_client_callbacks();
+  // Runs `start` as a task, and waits for its completion or a signal.
+  Result<void> run_step(const std::function<void(CompletionCallback)>& start);
+  bool evaluate_serialized(const std::function<bool()>& condition);
+  void stop_requests();
+
+  const MountDaemonOptions& options_;
+  const MemoryBudget budget_;
+  StateDirectory state_;
+  EventWaiter waiter_;
+  bool uses_sync_relay_ = false;
+  system::LoopDevice source_device_;
+  std::unique_ptr<net::NetworkNode> network_;
+  net::ThreadedRuntime* runtime_ = nullptr;
+  std::unique_ptr<fuse::FuseChannel> channel_;
+  std::unique_ptr<fuse::KernelNotifier> notifier_;
+  std::unique_ptr<fuse::FuseAdapter> adapter_;
+  std::unique_ptr<client::Client> client_;
+  std::unique_ptr<fuse::SyncRelay> sync_relay_;
+  std::unique_ptr<ControlServer> control_server_;
+  std::optional<MetricSource> metric_source_;
+  std::unique_ptr<monitor::MetricsServer> metrics_server_;
+
+  std::atomic<bool> is_unmounted_ = false;
+  std::optional<Result<void>> session_result_;  // Accessed only in tasks.
+};
+
+MountDaemon::~MountDaemon() {
+  control_server_.reset();
+  metric_source_.reset();
+  if (client_) {
+    stop_requests();
+  }
+  sync_relay_.reset();
+  if (notifier_) {
+    notifier_->stop_threads();
+  }
+  if (network_) {
+    network_->stop();
+  }
+  channel_.reset();
+}
+
+Result<void> MountDaemon::start_client() {
+  ASSIGN_OR_RETURN(fuse::FuseChannelOptions channel_options, make_channel_options());
+  ASSIGN_OR_RETURN(client::ClientOptions client_options, make_client_options());
+  net::NetworkNodeOptions network_options = options_.network;
+  network_options.bulk_thread_count = budget_.bulk_thread_count;
+  ASSIGN_OR_RETURN(network_, net::NetworkNode::create(network_options));
+  runtime_ = &network_->create_runtime(0);
+  const bool may_poll = channel_options.busy_poll_duration > Duration::zero();
+  channel_options.is_request_expected =
+      std::bind_front(&net::ThreadedRuntime::is_polling, runtime_);
+  ASSIGN_OR_RETURN(channel_, fuse::FuseChannel::create(
+                                 std::bind_front(&net::ThreadedRuntime::run_serialized, runtime_),
+                                 fuse::FuseAdapter::make_operations(), std::move(channel_options)));
+  notifier_ = std::make_unique<fuse::KernelNotifier>(*runtime_, *channel_);
+  const fuse::FuseAdapterOptions adapter_options{
+      .is_close_durable = options_.mount.is_close_durable,
+      .may_poll = may_poll,
+      .entry_timeout = options_.mount.entry_timeout,
+      .max_name_count = budget_.kernel_name_count};
+  Result<void> result;
+  runtime_->run_serialized([&] {
+    adapter_ =
+        std::make_unique<fuse::FuseAdapter>(*runtime_, *channel_, *notifier_, adapter_options);
+    result = client::make_client(*runtime_, std::move(client_options), make_client_callbacks())
+                 .map([&](std::unique_ptr<client::Client> client) {
+                   client_ = std::move(client);
+                   adapter_->attach_client(*client_);
+                 });
+  });
+  return result;
+}
+
+Result<void> MountDaemon::export_metrics() {
+  metric_source_.emplace([this](MetricList& list) {
+    runtime_->run_serialized([&] { add_mount_metrics(*adapter_, list); });
+  });
+  ASSIGN_OR_RETURN(metrics_server_,
+                   monitor::start_metrics_server({.address = options_.metrics_address,
+                                                  .default_port = monitor::kMountMetricsPort,
+                                                  .directory = options_.state_directory}));
+  return {};
+}
+
+Result<void> MountDaemon::wait_for_session() {
+  const Outcome outcome = waiter_.wait_until(
+      [this] { return evaluate_serialized([this] { return session_result_.has_value(); }); },
+      options_.mount.connect_timeout);
+  Result<void> result;
+  runtime_->run_serialized([&] {
+    result = session_result_.value_or(
+        make_error(std::errc::timed_out, "{} before a session was open with {}: {}",
+                   outcome == Outcome::kSignal ? "interrupted" : "connect_timeout passed",
+                   absl::StrJoin(options_.client.server_addresses, ", "),
+                   client_->get_status().connection_error));
+  });
+  return result;
+}
+
+Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_path) {
+  if (uses_sync_relay_) {
+    Result<std::unique_ptr<fuse::SyncRelay>> relay = fuse::SyncRelay::start(*runtime_, *adapter_);
+    if (!relay) {
+      return make_sync_error(relay.error().message);
+    }
+    sync_relay_ = std::move(*relay);
+    spdlog::warn("sync(2) is observed through a relay, and syncfs(2) returns without saving");
+  }
+  RETURN_IF_ERROR(channel_->mount_at(mount_path, adapter_.get()));
+  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(mount_path));
+  ASSIGN_OR_RETURN(control_server_,
+                   ControlServer::start(mount, options_.mount.admits_all_users,
+                                        make_control_handlers(*runtime_, *adapter_)));
+  spdlog::info("mounted {:?}", mount_path.string());
+  options_.on_mounted(state_.get_log_path());
+  return {};
+}
+
+void MountDaemon::wait_for_termination() {
+  const Outcome outcome = waiter_.wait_until([this] { return is_unmounted_.load(); });
+  spdlog::info("{}; flushing", outcome == Outcome::kSignal ? "stopping on a signal" : "unmounted");
+  if (is_unmounted_) {
+    control_server_.reset();  // The next mount may get the same device number.
+  }
+}
+
+// The first flush runs while saves are still served.
+Result<void> MountDaemon::shut_down() {
+  Result<void> flush_result =
+      run_step([this](CompletionCallback on_done) { flush_mount(*adapter_, std::move(on_done)); });
+  if (!flush_result && flush_result.error().code == std::errc::interrupted) {
+    return flush_result;
+  }
+  control_server_.reset();
+  stop_requests();
+  RETURN_IF_ERROR(
+      run_step([this](CompletionCallback on_done) { client_->shut_down(std::move(on_done)); }));
+  return state_.write_session_id(0);
+}
+
+Result<fuse::FuseChannelOptions> MountDaemon::make_channel_options() {
+  const MountOptions& mount = options_.mount;
+  std::vector<std::string> kernel_options = mount.kernel_options;
+  kernel_options.emplace_back("default_permissions,noatime,subtype=epochfs");
+  if (mount.sync_mode != SyncMode::kIgnore && geteuid() != 0) {
+    return make_sync_error("that needs root");
+  }
+  // Otherwise a fence may have to wait for that timeout.
+  if (mount.entry_timeout > Duration::zero() && !fuse::can_read_kernel_stacks()) {
+    return make_error(std::errc::operation_not_permitted,
+                      "mount option entry_timeout needs read access to /proc/PID/stack");
+  }
+  if (mount.sync_mode == SyncMode::kAutomatic && has_syncfs_support()) {
+    Result<system::LoopDevice> device = system::attach_placeholder_device();
+    if (!device) {
+      return make_sync_error(device.error().message);
+    }
+    source_device_ = std::move(*device);
+    kernel_options.push_back("blkdev,fsname=" + source_device_.path);
+  } else {
+    uses_sync_relay_ = mount.sync_mode != SyncMode::kIgnore;
+  }
+  return fuse::FuseChannelOptions{
+      .mount_options = absl::StrJoin(kernel_options, ","),
+      .max_worker_count = mount.worker_count.value_or(budget_.worker_count),
+      .max_write_bytes = budget_.max_write_bytes,
+      .busy_poll_duration =
+          mount.busy_poll_duration.value_or(fuse::get_default_busy_poll_duration()),
+      .has_local_replies = mount.has_local_replies,
+      .on_unmounted = [this] {
+        is_unmounted_ = true;
+        waiter_.notify_waiter();
+      }};
+}
+
+Result<client::ClientOptions> MountDaemon::make_client_options() const {
+  const MountOptions& mount = options_.mount;
+  client::ClientOptions client = options_.client;
+  ASSIGN_OR_RETURN(client.previous_session_id, state_.read_session_id());
+  client.memory_limit_bytes = budget_.client_bytes;
+  client.fold_duration = mount.fold_duration.value_or(client.fold_duration);
+  client.disk_cache_bytes = mount.disk_cache_bytes.value_or(client.disk_cache_bytes);
+  if (client.disk_cache_bytes != 0) {
+    client.disk_cache_path = state_.get_disk_cache_path();
+  }
+  return client;
+}
+
+client::ClientCallbacks MountDaemon::make_client_callbacks() {
+  const auto report_session = [this](Result<void> result) {
+    if (!session_result_) {
+      session_result_ = std::move(result);
+      waiter_.notify_waiter();
+    }
+  };
+  return {.upper_cache = &adapter_->get_invalidator(),
+          .on_session_opened =
+              [this, report_session](SessionId session_id) {
+                if (const Result<void> result = state_.write_session_id(session_id); !result) {
+                  spdlog::warn("cannot record session {}: {}", session_id, result.error().message);
+                }
+                report_session({});
+              },
+          .on_session_refused =
+              [report_session](const Error& error) {
+                report_session(
+                    make_error(error.code, "the servers refused a session: {}", error.message));
+              },
+          .has_open_files = [this] { return adapter_->has_open_files(); }};
+}
+
+Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>& start) {
+  const auto result = std::make_shared<std::optional<Result<void>>>();
+  runtime_->run_serialized([&] {
+    start([this, result](Result<void> value) {
+      *result = std::move(value);
+      waiter_.notify_waiter();
+    });
+  });
+  if (waiter_.wait_until([&] {
+        return evaluate_serialized([&] { return result->has_value(); });
+      }) == Outcome::kSignal) {
+    return make_error(std::errc::interrupted, "a signal abandoned the flush; unsaved work is lost");
+  }
+  return **result;
+}
+
+bool MountDaemon::evaluate_serialized(const std::function<bool()>& condition) {
+  bool value = false;
+  runtime_->run_serialized([&] { value = condition(); });
+  return value;
+}
+
+void MountDaemon::stop_requests() {
+  runtime_->run_serialized([this] {
+    channel_->refuse_requests();
+    if (sync_relay_) {
+      sync_relay_->stop_relaying();
+    }
+    adapter_->get_runner().fail_all_requests(std::errc::not_connected);
+  });
+}
+
+}  // namespace
+
+Result<void> run_mount_daemon(const MountDaemonOptions& options) {
+  CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  ASSIGN_OR_RETURN(const std::filesystem::path mount_path,
+                   system::prepare_mount_point(options.mount_path, has_control_listener));
+  ASSIGN_OR_RETURN(StateDirectory state,
+                   StateDirectory::open_path(options.state_directory, kStateLockTimeout));
+  MountDaemon daemon(options, std::move(state));
+  RETURN_IF_ERROR(daemon.start_client());
+  RETURN_IF_ERROR(daemon.export_metrics());
+  RETURN_IF_ERROR(daemon.wait_for_session());
+  if (Result<void> result = daemon.mount_file_system(mount_path); !result) {
+    std::ignore = daemon.shut_down();
+    return result;
+  }
+  daemon.wait_for_termination();
+  return daemon.shut_down();
+}
+
+}  // namespace epochfs::mount

@@ -1,0 +1,112 @@
+#include "mount/mount_options.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+
+#include "config/quantity.h"
+#include "mount/memory_budget.h"
+
+namespace epochfs::mount {
+namespace {
+
+constexpr uint32_t kMaxWorkerCount = 64;
+constexpr std::array<std::string_view, 9> kKernelOptions{
+    "allow_other", "ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec"};
+
+Result<SyncMode> parse_sync_mode(std::string_view value) {
+  if (value == "auto") {
+    return SyncMode::kAutomatic;
+  }
+  if (value == "relay") {
+    return SyncMode::kRelay;
+  }
+  if (value == "ignore") {
+    return SyncMode::kIgnore;
+  }
+  return make_error(std::errc::invalid_argument, "expected auto, relay or ignore");
+}
+
+Result<void> apply_option(const std::string& option, MountOptions& options) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(option, absl::MaxSplits('=', 1));
+  const auto& [name, value] = parts;
+  if (std::ranges::count(kKernelOptions, option) != 0) {
+    options.kernel_options.push_back(option);
+    options.admits_all_users |= option == "allow_other";
+  } else if (name == "close") {
+    if (value != "sync" && value != "async") {
+      return make_error(std::errc::invalid_argument, "expected sync or async");
+    }
+    options.is_close_durable = value == "sync";
+  } else if (name == "sync") {
+    ASSIGN_OR_RETURN(options.sync_mode, parse_sync_mode(value));
+  } else if (name == "memory_limit") {
+    ASSIGN_OR_RETURN(options.memory_limit_bytes, config::parse_size_bytes(value));
+    if (options.memory_limit_bytes < kMinMemoryLimitBytes) {
+      return make_error(std::errc::invalid_argument, "expected at least {}",
+                        config::format_size_bytes(kMinMemoryLimitBytes));
+    }
+  } else if (name == "disk_cache") {
+    ASSIGN_OR_RETURN(options.disk_cache_bytes, config::parse_size_bytes(value));
+  } else if (name == "fold_time") {
+    ASSIGN_OR_RETURN(options.fold_duration, config::parse_duration(value));
+  } else if (name == "entry_timeout") {
+    ASSIGN_OR_RETURN(options.entry_timeout, config::parse_duration(value));
+  } else if (name == "busy_poll") {
+    ASSIGN_OR_RETURN(options.busy_poll_duration, config::parse_duration(value));
+  } else if (name == "local_replies") {
+    if (value != "on" && value != "off") {
+      return make_error(std::errc::invalid_argument, "expected on or off");
+    }
+    options.has_local_replies = value == "on";
+  } else if (name == "workers") {
+    uint32_t& count = options.worker_count.emplace();
+    if (!absl::SimpleAtoi(value, &count) || count == 0 || count > kMaxWorkerCount) {
+      return make_error(std::errc::invalid_argument, "expected 1 to {}", kMaxWorkerCount);
+    }
+  } else if (name == "connect_timeout") {
+    ASSIGN_OR_RETURN(options.connect_timeout, config::parse_duration(value));
+  } else {
+    return make_error(std::errc::invalid_argument, "unknown option (see `epochfs mount --help`)");
+  }
+  return {};
+}
+
+}  // namespace
+
+const char* const kMountOptionsHelp = R"(Mount options (-o):
+  close=sync|async         Whether close saves a changed file (default: sync)
+  sync=auto|relay|ignore   How sync(2) is observed. Only ignore works without root; with it,
+                           sync and syncfs return without saving (default: auto)
+  memory_limit=SIZE        Limit on the daemon's resident size, from 64MiB (default: 1GiB)
+  disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB)
+  fold_time=DURATION       How long epochs wait to be folded (default: 5s)
+  entry_timeout=DURATION   How long the kernel keeps names and the attributes of closed files.
+                           Needs root (default and minimum: the lease)
+  busy_poll=DURATION       How long a thread polls for the next request (default: 1ms,
+                           or 0 with fewer than 4 CPUs)
+  local_replies=on|off     Whether idle-priority threads wake callers on their own CPUs.
+                           Needs root and busy_poll (default: on)
+  workers=COUNT            Limit on the threads that serve the kernel (default: half of the
+                           CPUs, at most 8)
+  connect_timeout=DURATION How long to wait for the first session (default: 60s)
+  allow_other              Admit all local users
+  ro, suid, dev, noexec    As in mount(8))";
+
+Result<MountOptions> parse_mount_options(const std::vector<std::string>& lists) {
+  MountOptions options;
+  for (const std::string& list : lists) {
+    const std::vector<std::string> elements = absl::StrSplit(list, ',', absl::SkipEmpty());
+    for (const std::string& option : elements) {
+      if (const Result<void> result = apply_option(option, options); !result) {
+        return make_error(result.error().code, "mount option {:?}: {}", option,
+                          result.error().message);
+      }
+    }
+  }
+  return options;
+}
+
+}  // namespace epochfs::mount

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace epochfs::mount {
+
+// How sync(2) reaches the daemon.
+enum class SyncMode : uint8_t {
+  kAutomatic,  // A fuseblk mount on Linux 6.18 or later, and otherwise kRelay. Needs root.
+  kRelay,      // See SyncRelay. Needs root.
+  kIgnore,     // sync and syncfs return without saving.
+};
+
+// The values of `epochfs mount -o`.
+struct MountOptions {
+  bool is_close_durable = true;
+  SyncMode sync_mode = SyncMode::kAutomatic;
+  uint64_t memory_limit_bytes = kGiB;
+  std::optional<uint64_t> disk_cache_bytes;
+  std::optional<Duration> fold_duration;
+  // If longer than the lease, the kernel keeps names and the attributes of closed files this long,
+  // and a path walk after a pause costs one request per directory instead of one per name. Off by
+  // default because `stat` on an O_PATH descriptor then outlasts the lease of a paused daemon. Use
+  // it for large, mostly idle trees. See journal/kernel-performance.md.
+  Duration entry_timeout{};
+  std::optional<Duration> busy_poll_duration;
+  bool has_local_replies = true;  // See ReplyWriters.
+  std::optional<uint32_t> worker_count;
+  Duration connect_timeout = std::chrono::seconds(60);
+  bool admits_all_users = false;
+  std::vector<std::string> kernel_options;  // Passed to libfuse.
+};
+
+// Describes the options for --help.
+extern const char* const kMountOptionsHelp;
+
+// Each element of `lists` is a comma-separated list. A later option overrides an earlier one.
+[[nodiscard]] Result<MountOptions> parse_mount_options(const std::vector<std::string>& lists);
+
+}  // namespace epochfs::mount

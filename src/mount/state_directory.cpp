@@ -1,0 +1,77 @@
+#include "mount/state_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <xxhash.h>
+
+#include <chrono>
+#include <sstream>
+#include <thread>
+
+#include "base/whole_file.h"
+
+namespace epochfs::mount {
+namespace {
+
+constexpr std::string_view kSessionFileName = "session";
+constexpr std::string_view kFormatName = "epochfs-session";
+constexpr uint32_t kFormatVersion = 1;
+constexpr Duration kLockRetryInterval = std::chrono::milliseconds(20);
+
+std::string encode_session_id(SessionId session_id) {
+  const std::string fields = fmt::format("{} {} {}", kFormatName, kFormatVersion, session_id);
+  return fmt::format("{} {:016x}\n", fields, XXH3_64bits(fields.data(), fields.size()));
+}
+
+}  // namespace
+
+Result<StateDirectory> StateDirectory::open_path(const std::filesystem::path& path,
+                                                 Duration lock_timeout) {
+  std::error_code error;
+  std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
+  if (std::filesystem::create_directories(absolute_path, error)) {
+    std::filesystem::permissions(absolute_path, std::filesystem::perms::owner_all, error);
+  }
+  FileDescriptor lock(open(absolute_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_valid()) {
+    return make_system_error(fmt::format("cannot open state directory {:?}", path.string()));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + lock_timeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(std::errc::device_or_resource_busy,
+                        "state directory {:?} is in use by another mount", path.string());
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+  return StateDirectory(std::move(absolute_path), std::move(lock));
+}
+
+Result<SessionId> StateDirectory::read_session_id() const {
+  const std::filesystem::path path = path_ / kSessionFileName;
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return 0;
+  }
+  ASSIGN_OR_RETURN(const std::string text, read_whole_file(path));
+  std::string format_name;
+  uint32_t version = kFormatVersion;
+  SessionId session_id = 0;
+  std::istringstream(text) >> format_name >> version >> session_id;
+  if (format_name == kFormatName && version != kFormatVersion) {
+    return make_error(std::errc::not_supported, "{:?} has format version {}; expected {}",
+                      path.string(), version, kFormatVersion);
+  }
+  if (text != encode_session_id(session_id)) {
+    return make_error(
+        std::errc::bad_message,
+        "{:?} is damaged; delete it to mount without a report on the previous session",
+        path.string());
+  }
+  return session_id;
+}
+
+Result<void> StateDirectory::write_session_id(SessionId session_id) const {
+  return replace_file(path_ / kSessionFileName, encode_session_id(session_id));
+}
+
+}  // namespace epochfs::mount

@@ -1,0 +1,201 @@
+#include "mount/warmup.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fts.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "client/client_status.h"
+#include "client/operation.h"
+#include "config/quantity.h"
+#include "model/block_set.h"
+#include "model/limits.h"
+#include "mount/control_socket.h"
+
+namespace epochfs::mount {
+namespace {
+
+using nlohmann::json;
+
+// Twice as many requests as the daemon admits at once, so that it never waits for the next.
+constexpr size_t kThreadCount = 8;
+constexpr uint64_t kBatchesPerBudget = 4;
+
+class Warmup {
+ public:
+  Warmup(const WarmupOptions& options, system::MountEntry mount,
+         const client::CacheCapacity& capacity,
+         const std::function<void(const WarmupProgress&)>& on_progress)
+      : options_(options),
+        mount_(std::move(mount)),
+        capacity_(capacity),
+        on_progress_(on_progress) {}
+
+  Result<WarmupProgress> run_warmup() {
+    RETURN_IF_ERROR(list_tree());
+    RETURN_IF_ERROR(check_data_capacity());
+    {
+      std::array<std::jthread, kThreadCount> threads;
+      for (std::jthread& thread : threads) {
+        thread = std::jthread([this] { load_batches(); });
+      }
+    }
+    if (load_error_) {
+      return tl::unexpected(*load_error_);
+    }
+    return progress_;
+  }
+
+ private:
+  Result<void> list_tree() {
+    std::string root = options_.path.string();
+    const std::array<char*, 2> roots = {root.data(), nullptr};
+    const std::unique_ptr<FTS, decltype(&fts_close)> tree(
+        fts_open(roots.data(), FTS_PHYSICAL | FTS_COMFOLLOW | FTS_XDEV, nullptr), fts_close);
+    if (!tree) {
+      return make_system_error(fmt::format("cannot open {:?}", root));
+    }
+    while (const FTSENT* entry = fts_read(tree.get())) {
+      RETURN_IF_ERROR(add_path(*entry));
+      on_progress_(progress_);
+    }
+    if (errno != 0) {
+      return make_system_error(fmt::format("cannot list {:?}", root));
+    }
+    return {};
+  }
+
+  Result<void> add_path(const FTSENT& entry) {
+    if (entry.fts_info == FTS_DNR || entry.fts_info == FTS_ERR || entry.fts_info == FTS_NS) {
+      errno = entry.fts_errno;
+      const auto error =
+          make_system_error(fmt::format("cannot read {:?}", std::string(entry.fts_path)));
+      if (entry.fts_level == FTS_ROOTLEVEL) {
+        return error;
+      }
+      // A path that was removed meanwhile needs no cache.
+      if (entry.fts_errno != ENOENT && progress_.skipped_path_count++ == 0) {
+        progress_.first_error = error.value();
+      }
+      return {};
+    }
+    if (entry.fts_info != FTS_DP && ++progress_.path_count > capacity_.object_count) {
+      return make_error(std::errc::no_space_on_device,
+                        "{:?} has more than the {} paths that the metadata cache holds; name a "
+                        "smaller tree, or mount with a larger -o memory_limit",
+                        options_.path.string(), capacity_.object_count);
+    }
+    if (entry.fts_info == FTS_F && !options_.is_metadata_only) {
+      add_file(*entry.fts_statp);
+    }
+    return {};
+  }
+
+  void add_file(const struct stat& status) {
+    const auto size_bytes = static_cast<uint64_t>(status.st_size);
+    if (size_bytes == 0 || (status.st_nlink > 1 && !linked_ids_.insert(status.st_ino).second)) {
+      return;
+    }
+    files_.push_back({status.st_ino, 0, size_bytes});
+    // Sparse files can add up to more than 64 bits.
+    progress_.total_bytes += std::min(size_bytes, UINT64_MAX - progress_.total_bytes);
+    block_count_ += get_block_count(size_bytes);
+  }
+
+  [[nodiscard]] Result<void> check_data_capacity() const {
+    if (progress_.total_bytes > capacity_.data_bytes) {
+      return make_error(std::errc::no_space_on_device,
+                        "{:?} has {} of data, but the data cache holds {}; name a smaller tree, "
+                        "pass --metadata-only, or mount with a larger -o disk_cache",
+                        options_.path.string(), config::format_size_bytes(progress_.total_bytes),
+                        config::format_size_bytes(capacity_.data_bytes));
+    }
+    if (block_count_ > capacity_.block_count) {
+      return make_error(std::errc::no_space_on_device,
+                        "{:?} has {} blocks of data, but the cache can index {}; name a smaller "
+                        "tree, pass --metadata-only, or mount with a larger -o memory_limit",
+                        options_.path.string(), block_count_, capacity_.block_count);
+    }
+    return {};
+  }
+
+  void load_batches() {
+    std::unique_lock lock(mutex_);
+    while (!load_error_ && next_file_index_ < files_.size()) {
+      json ranges = json::array();
+      const uint64_t batch_bytes = take_batch(ranges);
+      lock.unlock();
+      const Result<json> reply = send_control_request(mount_, "warmup", {{"ranges", ranges}});
+      lock.lock();
+      if (!reply) {
+        load_error_ = reply.error();
+        return;
+      }
+      progress_.loaded_bytes += batch_bytes;
+      on_progress_(progress_);
+    }
+  }
+
+  // Moves the next ranges from `files_` to `ranges`, and returns their size.
+  uint64_t take_batch(json& ranges) {
+    const uint64_t limit_bytes =
+        std::max(capacity_.prefetch_bytes / kBatchesPerBudget, kBlockBytes);
+    uint64_t batch_bytes = 0;
+    while (next_file_index_ < files_.size() && ranges.size() < client::kMaxPrefetchRangeCount &&
+           batch_bytes + kBlockBytes <= limit_bytes) {
+      client::DataRange& file = files_[next_file_index_];
+      const uint64_t size_bytes =
+          std::min(file.size_bytes, (limit_bytes - batch_bytes) / kBlockBytes * kBlockBytes);
+      ranges.push_back({file.inode_id, file.offset, size_bytes});
+      batch_bytes += size_bytes;
+      file.offset += size_bytes;
+      file.size_bytes -= size_bytes;
+      next_file_index_ += file.size_bytes == 0 ? 1 : 0;
+    }
+    return batch_bytes;
+  }
+
+  const WarmupOptions& options_;
+  system::MountEntry mount_;
+  client::CacheCapacity capacity_;
+  const std::function<void(const WarmupProgress&)>& on_progress_;
+  absl::flat_hash_set<InodeId> linked_ids_;  // Of the listed files with several links.
+  uint64_t block_count_ = 0;
+
+  std::mutex mutex_;  // Guards the following while data is loaded.
+  WarmupProgress progress_;
+  std::vector<client::DataRange> files_;  // What remains to be requested of each.
+  size_t next_file_index_ = 0;
+  std::optional<Error> load_error_;
+};
+
+}  // namespace
+
+Result<WarmupProgress> warm_up_tree(const WarmupOptions& options,
+                                    const std::function<void(const WarmupProgress&)>& on_progress) {
+  // A symlink within a mount may lead to another file system.
+  std::error_code error;
+  const std::filesystem::path real_path = std::filesystem::canonical(options.path, error);
+  if (error) {
+    return make_error(static_cast<std::errc>(error.value()), "cannot resolve {:?}: {}",
+                      options.path.string(), error.message());
+  }
+  ASSIGN_OR_RETURN(system::MountEntry mount, system::find_epochfs_mount(real_path));
+  ASSIGN_OR_RETURN(const json reply,
+                   send_control_request(mount, "warmup", {{"ranges", json::array()}}));
+  const client::CacheCapacity capacity{
+      .object_count = reply.value("object_count", uint64_t{0}),
+      .block_count = reply.value("block_count", uint64_t{0}),
+      .data_bytes = reply.value("data_bytes", uint64_t{0}),
+      .prefetch_bytes = reply.value("prefetch_bytes", uint64_t{0})};
+  return Warmup(options, std::move(mount), capacity, on_progress).run_warmup();
+}
+
+}  // namespace epochfs::mount

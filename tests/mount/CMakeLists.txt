@@ -1,0 +1,1 @@
+epochfs_add_test(mount epochfs_mount epochfs_test_support)
