@@ -27,6 +27,9 @@ enum class RecordPrefix : char {
   kHotDirectory = 'h',    // Directories whose entry changes the shard merges.
   kLockDelegation = 'w',  // Byte ranges for advisory locks, by file and session.
   kLockCreator = 'y',     // The sessions that received fresh inode ids.
+
+  kHistory = 'H',      // The terms in which the shard has served.
+  kPeerHistory = 'P',  // The latest state of each other shard that a session has used.
 };
 
 // The compiler rejects a missing case, and two cases with one byte.
@@ -54,6 +57,8 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kHotDirectory:
     case RecordPrefix::kLockDelegation:
     case RecordPrefix::kLockCreator:
+    case RecordPrefix::kHistory:
+    case RecordPrefix::kPeerHistory:
       return true;
   }
   return false;
