@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/serialization.h"
 #include "base/whole_file.h"
 #include "model/cluster_map.h"
 
@@ -26,7 +27,7 @@ std::string prepend_checksum(std::string_view body) {
 Result<void> store_cluster_map(const std::filesystem::path& data_directory,
                                const proto::ClusterMap& map) {
   return replace_file(data_directory / kFileName,
-                      prepend_checksum(std::string(kFormatLine) + map.SerializeAsString()));
+                      prepend_checksum(std::string(kFormatLine) + serialize_message(map)));
 }
 
 Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(

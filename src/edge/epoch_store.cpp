@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "base/serialization.h"
 
 namespace epochfs::edge {
 namespace {
@@ -161,7 +162,7 @@ void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
   record.set_committed_sequence(log.committed_sequence);
   record.set_is_fenced(log.is_fenced);
   record.set_is_discarded(log.is_discarded);
-  std::string bytes = record.SerializeAsString();
+  std::string bytes = serialize_message(record);
   const uint64_t size_bytes = bytes.size();
   index_record(log, record, append_log_.append_record(std::move(bytes)), size_bytes);
   start_compaction_if_needed();

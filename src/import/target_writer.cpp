@@ -1,5 +1,6 @@
 #include "import/target_writer.h"
 
+#include "base/serialization.h"
 #include "client/attribute_conversion.h"
 #include "client/operation/privileges.h"
 #include "model/key.h"
@@ -11,7 +12,7 @@ namespace {
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
 
 bool are_equal(const proto::Access& left, const proto::Access& right) {
-  return left.SerializeAsString() == right.SerializeAsString();
+  return serialize_message(left) == serialize_message(right);
 }
 
 TargetObject copy_view(const client::InodeView& view) {

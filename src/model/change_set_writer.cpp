@@ -6,6 +6,8 @@
 #include <array>
 #include <utility>
 
+#include "base/serialization.h"
+
 namespace epochfs {
 namespace {
 
@@ -24,7 +26,7 @@ ChangeSetWriter::ChangeSetWriter(Sequence first_sequence, Sequence last_sequence
   proto::ChangeSet header;
   header.set_first_sequence(first_sequence);
   header.set_last_sequence(last_sequence);
-  header.AppendToString(&output_);
+  append_serialized_message(header, output_);
 }
 
 void ChangeSetWriter::append_object(const proto::ObjectChange& change) {
@@ -56,7 +58,7 @@ std::string ChangeSetWriter::take_result(const absl::btree_map<ShardId, Space>& 
     charge.set_shard_id(shard_id);
     *charge.mutable_space() = encode_space(space);
   }
-  trailer.AppendToString(&output_);
+  append_serialized_message(trailer, output_);
   if (output_.capacity() - output_.size() > output_.capacity() / kUnusedCapacityDivisor) {
     output_.shrink_to_fit();
   }

@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "base/serialization.h"
 #include "base/whole_file.h"
 
 namespace epochfs::net {
@@ -36,7 +37,7 @@ bool add_standard_extension(X509* certificate, int extension_id, const char* val
 
 // The extension's value is a DER OCTET STRING that holds the serialized credential.
 bool add_credential_extension(X509* certificate, const proto::Credential& credential) {
-  const std::string serialized = credential.SerializeAsString();
+  const std::string serialized = serialize_message(credential);
   const OctetStringPointer content(ASN1_OCTET_STRING_new());
   if (!content || ASN1_OCTET_STRING_set(content.get(), get_unsigned_data(serialized),
                                         static_cast<int>(serialized.size())) != 1) {

@@ -4,6 +4,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/serialization.h"
+
 namespace epochfs::net {
 namespace {
 
@@ -73,7 +75,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
                         proto::Role_Name(expected_role_));
     }
     std::string frame;
-    append_frame(FrameType::kHello, result_.hello.SerializeAsString(), frame);
+    append_frame(FrameType::kHello, serialize_message(result_.hello), frame);
     RETURN_IF_ERROR(result_.stream->write_bytes(frame));
     return true;
   }

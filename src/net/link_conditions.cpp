@@ -12,6 +12,7 @@
 #include <span>
 
 #include "base/file_descriptor.h"
+#include "base/serialization.h"
 #include "base/whole_file.h"
 #include "net/link_path.h"
 #include "proto/transport.pb.h"
@@ -62,7 +63,7 @@ Result<proto::EmulatedNetwork> convert_topology(const LinkTopology& topology) {
 }
 
 std::string encode_file(const proto::EmulatedNetwork& network) {
-  const std::string serialized = network.SerializeAsString();
+  const std::string serialized = serialize_message(network);
   std::string contents(sizeof(FileHeader) + network.members_size() * sizeof(LinkMemberState), '\0');
   const FileHeader header{kFormatVersion, static_cast<uint32_t>(network.members_size()),
                           XXH3_64bits(serialized.data(), serialized.size())};
@@ -131,7 +132,7 @@ Result<LinkConditions> LinkConditions::create(const std::filesystem::path& path,
                                               const LinkTopology& topology) {
   ASSIGN_OR_RETURN(const proto::EmulatedNetwork network, convert_topology(topology));
   Result<LinkConditions> existing = open(path);
-  if (existing && existing->mapping_->network.SerializeAsString() == network.SerializeAsString()) {
+  if (existing && serialize_message(existing->mapping_->network) == serialize_message(network)) {
     // Times from before a reboot would block the links.
     for (LinkMemberState& state : existing->mapping_->states) {
       state.upload.busy_until_ns = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/serialization.h"
+
 namespace epochfs::raft {
 
 void ProposalQueue::add_proposal(proto::WriteBatch batch, Task on_applied) {
@@ -17,7 +19,7 @@ void ProposalQueue::submit_proposals(Leadership& leadership) {
     if (proposal.batch.writes().empty()) {
       proposal.round = leadership.request_round();
     } else {
-      proposal.index = leadership.append_batch(proposal.batch.SerializeAsString());
+      proposal.index = leadership.append_batch(serialize_message(proposal.batch));
     }
     submitted_proposals_.push_back(std::move(proposal));
   }

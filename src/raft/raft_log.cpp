@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "base/serialization.h"
 
 namespace epochfs::raft {
 namespace {
@@ -160,7 +161,7 @@ uint64_t RaftLog::get_end_offset(uint64_t index) const {
 storage::AppendLog::Position RaftLog::append_record(proto::RaftLogRecord& record) {
   record.set_format_version(kRaftFormatVersion);
   needs_sync_ = true;
-  return records_.append_record(record.SerializeAsString());
+  return records_.append_record(serialize_message(record));
 }
 
 void RaftLog::add_slot(storage::AppendLog::Position record_position, proto::RaftEntry entry) {

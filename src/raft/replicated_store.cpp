@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "base/serialization.h"
 
 namespace epochfs::raft {
 namespace {
@@ -137,7 +138,7 @@ void ReplicatedStore::write_batch(proto::WriteBatch batch, std::optional<LogPosi
   }
   proto::KeyValueWrite& write = *batch.add_writes();
   write.set_key(std::string(kStoreRecordKey));
-  write.set_value(record.SerializeAsString());
+  write.set_value(serialize_message(record));
   store_.apply_batch(batch);
 }
 

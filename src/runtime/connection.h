@@ -14,6 +14,9 @@ namespace epochfs {
 
 // Limit on a serialized message. A larger one closes the connection.
 inline constexpr uint64_t kMaxMessageBytes = 64 * kMiB;
+// See Connection::set_stall_message.
+inline constexpr Duration kStallMessageInterval = std::chrono::milliseconds(200);
+inline constexpr Duration kMaxStallDuration = std::chrono::seconds(30);
 
 struct ConnectOptions {
   std::string address;      // HOST:PORT.
@@ -46,6 +49,11 @@ class Connection {
   void send_message(proto::Message message) {
     send_shared_message(std::make_shared<const proto::Message>(std::move(message)));
   }
+  // Makes the transport send `message` on behalf of a busy runtime: once in each
+  // kStallMessageInterval without a further call, and for at most kMaxStallDuration, so that a
+  // runtime that is blocked for good falls silent. A process that is paused sends nothing. Null
+  // clears the message. Only for a bulk connection.
+  virtual void set_stall_message(const std::shared_ptr<const proto::Message>& /*message*/) {}
 
   // Valid on an accepted connection, and on any connection that has delivered a message.
   [[nodiscard]] virtual const proto::Credential& get_peer_credential() const = 0;

@@ -8,6 +8,9 @@ enum class RecordPrefix : char {
   kObject = 'o',       // Attributes, inline data and entries.
   kBlock = 'b',        // File data.
   kBlockLength = 'f',  // The length of each block.
+  kBlockPatch = 'i',   // Small writes that are not merged into their block yet.
+  kPartCursor = 'j',   // Parts that are partially applied.
+  kStagedChunk = 'z',  // The content of large outbox parts.
   kGarbage = 'd',      // Runs of removed blocks that are not erased yet.
   kOrphan = 'n',       // Objects without a parent.
   kLease = 'l',        // Leases, by session.
@@ -39,6 +42,9 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kObject:
     case RecordPrefix::kBlock:
     case RecordPrefix::kBlockLength:
+    case RecordPrefix::kBlockPatch:
+    case RecordPrefix::kPartCursor:
+    case RecordPrefix::kStagedChunk:
     case RecordPrefix::kGarbage:
     case RecordPrefix::kOrphan:
     case RecordPrefix::kLease:

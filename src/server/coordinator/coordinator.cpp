@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "base/serialization.h"
 #include "model/limits.h"
 #include "server/message_record.h"
 
@@ -180,7 +181,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   }
   record_.set_last_session_number(record_.last_session_number() + 1);
   context_.get_records().put_record(encode_record_key(RecordPrefix::kCoordinator),
-                                    record_.SerializeAsString());
+                                    serialize_message(record_));
   SessionContext session{context_, participant_, flow_control_};
   proto::SessionState& state = *session.record.mutable_state();
   state.set_session_id(make_id(context_.get_shard_id(), record_.last_session_number()));
@@ -288,7 +289,7 @@ void Coordinator::replace_session_with_outcome(SessionId session_id) {
   outcome.set_end_time_ns(context_.get_runtime().get_wall_time_ns());
   storage::RecordStore& records = context_.get_records();
   records.put_record(encode_record_key(RecordPrefix::kOutcome, {session_id}),
-                     outcome.SerializeAsString());
+                     serialize_message(outcome));
   records.erase_record(encode_record_key(RecordPrefix::kSession, {session_id}));
   edge_discarder_.discard_logs(record);
   sessions_.erase(session_id);

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/serialization.h"
 #include "model/cluster_map.h"
 #include "server/coordinator/session_edges.h"
 #include "server/message_record.h"
@@ -35,7 +36,7 @@ void EdgeDiscarder::discard_logs(const proto::SessionRecord& session) {
   for (const std::string& address :
        list_edge_addresses(context_.get_cluster_map(), session.site_name())) {
     context_.get_records().put_record(make_discard_key(address, request.session_id()),
-                                      request.SerializeAsString());
+                                      serialize_message(request));
     if (!links_.contains(address)) {
       send_discards(address);
     }

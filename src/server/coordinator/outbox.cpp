@@ -1,6 +1,7 @@
 #include "server/coordinator/outbox.h"
 
 #include "base/probe.h"
+#include "base/serialization.h"
 
 namespace epochfs::server {
 namespace {
@@ -31,7 +32,7 @@ void Outbox::add_part(ShardId shard_id, proto::ChangeSet change_set) {
   part.set_session_id(session_.get_session_id());
   *part.mutable_change_set() = std::move(change_set);
   session_.leader.get_records().put_record(make_key(shard_id, part.change_set().last_sequence()),
-                                           part.SerializeAsString());
+                                           serialize_message(part));
   send_part(shard_id, std::move(part));
 }
 

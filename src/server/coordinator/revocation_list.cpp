@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/probe.h"
+#include "base/serialization.h"
 #include "model/cluster_map.h"
 #include "server/message_record.h"
 
@@ -56,7 +57,7 @@ void RevocationList::add_revocations(const proto::CredentialRevocations& revocat
   credential_ids_.insert(revocations.credential_ids().begin(), revocations.credential_ids().end());
   if (credential_ids_.size() != previous_count) {
     context_.get_records().put_record(encode_record_key(RecordPrefix::kRevocations),
-                                      make_list_message().revocations().SerializeAsString());
+                                      serialize_message(make_list_message().revocations()));
     on_revoked_();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/serialization.h"
 #include "model/identifiers.h"
 #include "proto/coordinator_records.pb.h"
 #include "server/leader_context.h"
@@ -26,7 +27,7 @@ struct SessionContext {
   }
   void store_record() const {
     leader.get_records().put_record(encode_record_key(RecordPrefix::kSession, {get_session_id()}),
-                                    record.SerializeAsString());
+                                    serialize_message(record));
   }
 };
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "base/serialization.h"
 #include "server/message_record.h"
 #include "server/participant/request_form.h"
 
@@ -252,7 +253,7 @@ void LockArbiter::persist_delegation(SessionId session_id, const Session& sessio
   record.set_session_id(session_id);
   record.set_request_number(session.request_number);
   *record.mutable_ranges() = session.delegation.encode_ranges();
-  records.put_record(key, record.SerializeAsString());
+  records.put_record(key, serialize_message(record));
 }
 
 }  // namespace epochfs::server

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/serialization.h"
 #include "model/credential_rights.h"
 #include "server/message_record.h"
 #include "server/participant/request_form.h"
@@ -93,7 +94,7 @@ PeerResponder LockService::delegate_fresh_ids(SessionId session_id, PeerResponde
       record.set_session_id(session_id);
       context_.shard.get_records().put_record(
           encode_record_key(RecordPrefix::kLockCreator, {record.first_inode_id()}),
-          record.SerializeAsString());
+          serialize_message(record));
     }
     responder(std::move(reply));
   };

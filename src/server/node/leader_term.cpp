@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/serialization.h"
 #include "model/cluster_map.h"
 #include "server/check/checked_store.h"
 #include "server/coordinator/session_context.h"
@@ -58,7 +59,7 @@ void LeaderTerm::adopt_cluster_map(const proto::ClusterMap& map) {
     return;
   }
   cluster_map_ = apply_cluster_file(map, options_.file_map);
-  group_commit_.put_record(encode_record_key(RecordPrefix::kClusterMap), map.SerializeAsString());
+  group_commit_.put_record(encode_record_key(RecordPrefix::kClusterMap), serialize_message(map));
   run_after_commit([this, map] { offer_cluster_map(options_, map); });
   if (space_pool_ != nullptr) {
     space_pool_->handle_map_change();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "base/serialization.h"
 #include "proto/coordinator_records.pb.h"
 #include "server/message_record.h"
 
@@ -23,7 +24,7 @@ void PeerFence::handle_hello(const proto::PeerHello& hello, const Requester& req
   }
   if (hello.term() > record.term()) {
     record.set_term(hello.term());
-    records_.put_record(key, record.SerializeAsString());
+    records_.put_record(key, serialize_message(record));
   }
   peer.requester.close_connection();
   peer = {hello.connection_number(), requester};

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/serialization.h"
+
 namespace epochfs::server {
 
 bool ShardObjectStore::read_inode(InodeId inode_id, proto::Object& record) const {
@@ -25,7 +27,7 @@ bool ShardObjectStore::has_inode_in_range(InodeId begin_id, InodeId end_id) cons
 }
 
 void ShardObjectStore::write_inode(InodeId inode_id, const proto::Object& record) {
-  records_.put_record(encode_inode_key(inode_id), record.SerializeAsString());
+  records_.put_record(encode_inode_key(inode_id), serialize_message(record));
 }
 
 void ShardObjectStore::erase_inode(InodeId inode_id) {

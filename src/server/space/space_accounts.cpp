@@ -1,5 +1,6 @@
 #include "server/space/space_accounts.h"
 
+#include "base/serialization.h"
 #include "proto/coordinator_records.pb.h"
 #include "server/message_record.h"
 
@@ -61,7 +62,7 @@ void SpaceAccounts::update_grant(SessionId session_id, const Space& granted, con
   *record.mutable_granted_total() = encode_space(grant.granted_total);
   *record.mutable_charged_total() = encode_space(grant.charged_total);
   records_.put_record(encode_record_key(RecordPrefix::kSpaceGrant, {session_id}),
-                      record.SerializeAsString());
+                      serialize_message(record));
 }
 
 void SpaceAccounts::erase_grant(SessionId session_id) {
@@ -76,7 +77,7 @@ void SpaceAccounts::store_shard_record() {
   *record.mutable_used() = encode_space(used_);
   *record.mutable_borrowed_total() = encode_space(borrowed_total_);
   *record.mutable_returned_total() = encode_space(returned_total_);
-  records_.put_record(encode_record_key(RecordPrefix::kSpace), record.SerializeAsString());
+  records_.put_record(encode_record_key(RecordPrefix::kSpace), serialize_message(record));
 }
 
 }  // namespace epochfs::server

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "base/serialization.h"
 #include "model/cluster_map.h"
 #include "server/message_record.h"
 
@@ -34,7 +35,7 @@ void SpacePool::handle_map_change() {
 void SpacePool::set_server_capacity(int server_id, uint64_t capacity_bytes) {
   if (capacity_bytes != 0 && capacity_bytes != record_.server_capacity_bytes(server_id)) {
     record_.set_server_capacity_bytes(server_id, capacity_bytes);
-    records_.put_record(encode_record_key(RecordPrefix::kSpacePool), record_.SerializeAsString());
+    records_.put_record(encode_record_key(RecordPrefix::kSpacePool), serialize_message(record_));
   }
 }
 
@@ -71,7 +72,7 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
                               get_speculative_share(available - required));
     *loan.mutable_lent_total() = encode_space(lent_total);
   }
-  records_.put_record(encode_record_key(RecordPrefix::kSpacePool), record_.SerializeAsString());
+  records_.put_record(encode_record_key(RecordPrefix::kSpacePool), serialize_message(record_));
   *reply.mutable_allowance()->mutable_lent_total() = encode_space(lent_total);
   *reply.mutable_allowance()->mutable_available() = encode_space(get_available_space(shard_id));
   for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
