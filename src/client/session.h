@@ -31,6 +31,7 @@ struct SessionEnvironment {
   Runtime& runtime;
   const ClientOptions& options;
   ClientCounters& counters;
+  ServerClock& clock;
   const ReferenceTable& references;
   DiskCache* disk_cache = nullptr;
   UpperCache* upper_cache = nullptr;

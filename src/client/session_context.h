@@ -4,6 +4,7 @@
 
 #include "client/client.h"
 #include "client/link/shard_link.h"
+#include "client/server_clock.h"
 #include "model/identifiers.h"
 #include "model/limits.h"
 #include "runtime/runtime.h"
@@ -26,6 +27,7 @@ struct SessionContext {
   Runtime& runtime;
   const ClientOptions& options;
   ClientCounters& counters;
+  ServerClock& clock;
   ShardLink& link;
   SessionId session_id = 0;
   // Runs the waiting operations again. Never call it from an attempt.

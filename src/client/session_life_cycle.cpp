@@ -110,6 +110,9 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   }
   cluster_map_ = opened.cluster_map;
   end_reason_.reset();
+  if (opened.server_time_ns) {
+    clock_.record_sample(opened.request_time, *opened.server_time_ns);
+  }
   session_ = std::make_unique<Session>(make_environment(), std::move(opened));
   gate_.session = session_.get();
   if (!options_.home_shard_id) {
@@ -126,6 +129,7 @@ SessionEnvironment SessionLifeCycle::make_environment() {
       .runtime = runtime_,
       .options = options_,
       .counters = counters_,
+      .clock = clock_,
       .references = references_,
       .disk_cache = disk_cache_.get(),
       .upper_cache = callbacks_.upper_cache,

@@ -62,6 +62,7 @@ class SessionLifeCycle {
   std::unique_ptr<DiskCache> disk_cache_;
   const ReferenceTable& references_;
   ClientCounters counters_;
+  ServerClock clock_{runtime_};
   ClientGate gate_;
   OperationQueue operations_;
   std::unique_ptr<SessionOpener> opener_;

@@ -221,6 +221,9 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
       });
     }
   }
+  for (const proto::Object& object : reply.objects()) {
+    context_.clock.record_change_time(object.status().change_time_ns());
+  }
   cache_.install_grant(granted, request.required, *reply.mutable_objects());
   install_snapshots(request, reply);
 
@@ -243,6 +246,7 @@ SharedOutcome LeaseAcquirer::request_snapshot(InodeId directory_id) {
 void LeaseAcquirer::install_snapshots(const Request& request, const proto::AcquireReply& reply) {
   for (const proto::StatusSnapshot& snapshot : reply.snapshots()) {
     const InodeId directory_id = snapshot.inode_id();
+    context_.clock.record_change_time(snapshot.status().change_time_ns());
     if (std::ranges::none_of(request.barriers, [&](const LeaseBarrier& barrier) {
           return barrier.generation > reply.generation() && !is_readable(barrier.limit) &&
                  barrier.range.overlaps(make_object_range(directory_id));

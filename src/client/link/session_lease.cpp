@@ -56,6 +56,9 @@ void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_
   if (reply.session_state().phase() == proto::SESSION_PHASE_ACTIVE) {
     const bool was_valid = is_valid();
     last_confirmed_time_ = request_time;
+    if (reply.session_state().has_server_time_ns()) {
+      context_.clock.record_sample(request_time, reply.session_state().server_time_ns());
+    }
     context_.standing_credit_bytes = reply.session_state().standing_credit_bytes();
     const TimePoint next_time = request_time + lease_duration_ / kRenewalsPerLease;
     timer_.start_once(std::max(next_time - context_.runtime.get_time(), Duration::zero()),

@@ -121,6 +121,9 @@ void SessionOpener::open_session(ShardId shard_id) {
                                 }
                                 session_.session_id = reply.session_state().session_id();
                                 session_.credential = reply.session_state().credential();
+                                if (reply.session_state().has_server_time_ns()) {
+                                  session_.server_time_ns = reply.session_state().server_time_ns();
+                                }
                                 std::exchange(on_opened_, nullptr)(std::move(session_));
                               });
 }

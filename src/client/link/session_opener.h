@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace epochfs::client {
 struct OpenedSession {
   SessionId session_id = 0;
   TimePoint request_time;  // The first lease period starts no earlier.
+  std::optional<int64_t> server_time_ns;
   proto::Credential credential;
   proto::ClusterMap cluster_map;
   std::vector<std::string> edge_addresses;

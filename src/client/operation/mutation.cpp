@@ -12,7 +12,7 @@ Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const Sh
     : session_(session),
       epoch_(session.pipeline.begin_mutation(check.is_edge_backed())),
       start_time_(check.get_start_time()),
-      time_ns_(session.context.runtime.get_wall_time_ns()) {
+      time_ns_(session.context.clock.take_timestamp(start_time_)) {
   for (const auto& [shard_id, cost] : costs) {
     session_.grants.charge_grant(shard_id, cost, epoch_);
   }

@@ -17,6 +17,7 @@ CoordinatedSession::CoordinatedSession(SessionContext session, Task on_freed)
       outbox_(session_,
               [this] {
                 if (cleanup_ != nullptr) {
+                  update_unapplied_parts();
                   cleanup_->end_session_on_drained_shards();
                 }
               }),
@@ -139,7 +140,13 @@ void CoordinatedSession::expire_session() {
 }
 
 void CoordinatedSession::change_phase(proto::SessionPhase phase) {
-  session_.record.mutable_state()->set_phase(phase);
+  proto::SessionState& state = *session_.record.mutable_state();
+  state.set_phase(phase);
+  if (phase == proto::SESSION_PHASE_RECOVERING) {
+    state.set_expiry_sequence(state.committed_sequence());
+  } else {
+    update_unapplied_parts();
+  }
   session_.store_record();
   if (active_ != nullptr) {
     active_->answer_all_requests();
@@ -147,6 +154,10 @@ void CoordinatedSession::change_phase(proto::SessionPhase phase) {
   active_.reset();
   recovery_.reset();
   start_phase();
+}
+
+void CoordinatedSession::update_unapplied_parts() {
+  session_.record.mutable_state()->set_has_unapplied_parts(!outbox_.is_empty());
 }
 
 void CoordinatedSession::start_phase() {
@@ -160,6 +171,7 @@ void CoordinatedSession::start_phase() {
           session_, outbox_, recalls_, [this] { change_phase(proto::SESSION_PHASE_ENDED); });
       break;
     default:
+      update_unapplied_parts();
       cleanup_ =
           std::make_unique<SessionCleanup>(session_, outbox_, [this] { free_session_if_unused(); });
       break;

@@ -36,6 +36,7 @@ class CoordinatedSession {
   // Returns the reply.
   proto::Message set_edge_attachment(const proto::SetEdgeAttachmentRequest& request);
   void change_phase(proto::SessionPhase phase);
+  void update_unapplied_parts();
   void start_phase();
 
   SessionContext session_;

@@ -192,6 +192,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   session.store_record();
   proto::Message reply = make_state_reply(state);
   *reply.mutable_session_state()->mutable_credential() = credential;
+  reply.mutable_session_state()->set_server_time_ns(context_.get_runtime().get_wall_time_ns());
   send_reply_after_commit(context_, requester, std::move(reply));
   add_session(std::move(session.record));
   return {};

@@ -16,6 +16,7 @@ class Outbox {
   Outbox(SessionContext& session, Task on_part_applied);
 
   void add_part(ShardId shard_id, proto::ChangeSet change_set);
+  [[nodiscard]] bool is_empty() const { return calls_.empty(); }
   [[nodiscard]] bool has_parts(ShardId shard_id) const;
 
  private:
