@@ -148,3 +148,66 @@ Two reports were bugs of the check. A model that did not write the fixes accepte
   a loss. With that name removed, the recorded hour has no violation.
 - B: a tree's deletion was recorded as an instant, so the new capacity check judged a usage that a running
   deletion had lowered.
+
+## Third round: mappings, locks, credentials, hard links and a contended directory
+
+The first two rounds passed while shared mappings broke four promises, because no load mapped a file
+and no two mounts changed the same page. This round adds those loads.
+
+| Promise | Source | Check |
+|---|---|---|
+| `msync`, `fsync` and `close` save a store | P1 | Three more save methods of the streams |
+| A write-back undoes no other mount's change | P1, P4 | Single-writer integers in one page |
+| A write-back restores no erased secret | P3 | One mount keeps the page dirty, another erases and loosens |
+| A store without space is refused | P5 | Stores to holes after `ENOSPC` |
+| Locks exclude other mounts, and their loss is an error | Lock design | Four counters, and the intervals of their holders |
+| A directory's times and link count do not lag | P2 | Bounds from each mount's own changes |
+| A mount gets no more than its credential | Security | 18 forbidden calls and the streams' secrets, as root on a fourth mount |
+| `link` counts as tightening and loosening; all names agree | Rules 3 and 6 | Two more guards of a secret; audits through each name |
+| Still not checked | | Shared and byte-range locks, the memory limit, eviction, a full real disk, a client that skips its own checks |
+
+### Options
+
+| Option | Outcome |
+|---|---|
+| Run the new loads beside the streams | Not built. Their saves would shorten the streams' unsaved suffixes, and a discard of only their mutations would break "no error if nothing was lost". |
+| Run them between generations, in windows of the wall clock | Chosen. No message between mounts is needed. The streams lose up to 5 s of every 12. |
+| Store directly in the streams' threads | Not built. `SIGBUS` would end the writer. They store with read(2) from a pipe, which takes the same page fault and returns `EFAULT`. The phases use a process per load and real stores. |
+| Draw old disks at random only | They were in all earlier runs, but the other servers always returned within 15 s, so the timeout that loses data never expired. `old_disk_outage` aims at it. |
+
+The new episodes and the fourth mount change which faults a seed draws. No limit of an older check changed.
+
+### Violations of 0.1.0 (d5e000e)
+
+Each run lasted 100 to 160 s on a shared machine, without sync(2). Runs A to C omitted `old_disk_outage`.
+
+| Check | A: edges | B: no edges, 32 MiB | C: as A, longer |
+|---|---|---|---|
+| A mapping undoes another mount's saved write | 86 | 59 | 151 |
+| A read misses a saved store to a contended page | 128 | 50 | 162 |
+| A read misses an earlier store or write that was saved later | 5 | 5 | 14 |
+| A mapping restores an erased secret | 11 | 7 | 4 |
+| A store is accepted and its save fails with `ENOSPC` | | 8 of 8 | |
+| A mapped counter loses an increment | 2 | 0 | 3 |
+| A written counter loses an increment | 0 | 0 | 2 |
+| A process writes after it lost its lock | 1 of 1 | 1 of 1 | no case |
+| A directory's link count lags | 93 | 100 | 197 |
+| Its times miss a change | 16 | 14 | 89 |
+| Its times change without a change | 40 | 51 | 115 |
+
+The counts are wrong reads, so one lost write counts many times. In both lost increments of a written
+counter, the `pwrite` began just before the mount was paused, and succeeded although another mount had
+taken the lock meanwhile. Inferred: it was waiting for its lease, and was applied in the next session.
+
+One `old_disk_outage` alone lost saved data (1,557 stale reads), and the intact replicas halted.
+
+Restricted credentials, hard links, uncontended stores and exclusion without an expiry had no violation.
+As a control, three recorders ran for 40 s in one ext4 directory, without the restricted client: no
+check reported a violation.
+
+### A wrong guess in the check
+
+Run A also reported a `syncfs` that failed with `EIO` although nothing had been discarded. It was that
+mount's first `syncfs` since an expiry 10 s earlier had failed the write-back of a mapped counter. Linux
+keeps such an error for the next `syncfs`, and for the next `fsync` of the file, on any file system. The
+writer now consumes both after a recovery. Run C repeats A's seed with that change.

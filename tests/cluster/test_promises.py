@@ -15,7 +15,7 @@ from promises.layout import SLOT_NAMES, Workload, format_stream_name, open_descr
 from promises.local_run import run_local_check
 from promises.reader import audit_stream
 from promises.scenarios import mutate_randomly
-from promises.stream import Stream, list_save_methods
+from promises.stream import SAVE_METHODS, Stream, list_save_methods
 from promises.topology import Topology
 
 pytestmark = [needs_root, pytest.mark.calls_sync]
@@ -80,10 +80,16 @@ def save_and_lose_mount(cluster, workload, method, history):
 
 @pytest.mark.parametrize("edge_count", [3, 0])
 def test_each_save_method_survives_the_loss_of_its_mount(start_cluster, tmp_path, edge_count):
+    count = len(SAVE_METHODS) + 1
     cluster = start_cluster(
-        servers=3, edges=edge_count, mounts=8, rtt="10ms", lease="5s", mount_options="fold_time=1h"
+        servers=3,
+        edges=edge_count,
+        mounts=count,
+        rtt="10ms",
+        lease="5s",
+        mount_options="fold_time=1h",
     )
-    auditor, *writers = [Workload(m, i, 8, EPOCHFS, 1) for i, m in enumerate(cluster.mounts)]
+    auditor, *writers = [Workload(m, i, count, EPOCHFS, 1) for i, m in enumerate(cluster.mounts)]
     methods = list_save_methods(auditor.root)
     history = HistoryFile(tmp_path / "history.jsonl")
     for writer in writers:

@@ -3,6 +3,7 @@
 import argparse
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from harness import EPOCHFS
@@ -11,8 +12,7 @@ from promises.checker import REQUIRED_EVIDENCE, check_history
 from promises.history import HistoryFile, read_history
 from promises.layout import Workload
 from promises.local_run import STOP_TIMEOUT_SECONDS, run_local_check
-from promises.reader import audit_finished_streams
-from promises.recorder import Recorder
+from promises.recorder import Recorder, audit_tree
 from promises.topology import Topology
 
 
@@ -27,12 +27,22 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("directory", type=Path, help="holds the history")
     for command in (local, record):
         command.add_argument("--seconds", type=float, default=60)
+        command.add_argument(
+            "--omit",
+            action="append",
+            default=[],
+            metavar="KIND",
+            help="a save method, such as sync, or a kind of fault episode",
+        )
     for command in (local, record, audit):
         command.add_argument("--seed", type=int, default=1)
     for command in (record, audit):
         command.add_argument("--root", type=Path, required=True, help="MOUNT_POINT/NEW_NAME")
-        command.add_argument("--mount-index", type=int, required=True)
+        command.add_argument(
+            "--mount-index", type=int, required=True, help="MOUNT_COUNT for the restricted mount"
+        )
         command.add_argument("--mount-count", type=int, required=True)
+    record.add_argument("--fills-space", action="store_true", help="for a small capacity")
     local.add_argument("--edges", type=int, default=3, help="edges per site")
     local.add_argument("--spares", type=int, default=0, help="nodes for membership changes")
     local.add_argument("--capacity", help="a small size, such as 48MiB, which the load fills")
@@ -48,9 +58,13 @@ def record_mount(arguments: argparse.Namespace) -> list[str]:
         arguments.root, arguments.mount_index, arguments.mount_count, EPOCHFS, arguments.seed
     )
     if arguments.command == "audit":
+        arguments.directory.mkdir(parents=True, exist_ok=True)
         path = arguments.directory / f"audit-{workload.mount_index}.jsonl"
-        audit_finished_streams(workload, HistoryFile(path))
+        audit_tree(workload, HistoryFile(path))
         return []
+    workload = replace(
+        workload, fills_space=arguments.fills_space, omitted_kinds=tuple(arguments.omit)
+    )
     recorder = Recorder(workload, arguments.directory)
     time.sleep(arguments.seconds)
     recorder.request_stop()
@@ -64,7 +78,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         print("\n".join(failures), file=sys.stderr)
         return int(bool(failures))
     if arguments.command == "local":
-        settings = (arguments.seed, arguments.seconds, arguments.capacity)
+        settings = (arguments.seed, arguments.seconds, arguments.capacity, tuple(arguments.omit))
         report = run_local_check(directory, Topology(arguments.edges, arguments.spares), *settings)
     else:
         report = check_history(read_history(directory), int(arguments.clock_error_ms * 1e6))

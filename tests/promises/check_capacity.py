@@ -16,10 +16,11 @@ def can_lower_usage(record: Record) -> bool:
 
 def check_usable_capacity(records: list[Record], clock_error_ns: int, report: Report) -> None:
     """The usage is read after the failed call. It is judged only if it cannot have fallen since."""
-    failures = {m.stream: m for m in select_records(records, Mutation) if m.error == "ENOSPC"}
+    mutations = select_records(records, Mutation)
+    first_failures = {m.stream: m for m in reversed(mutations) if m.error == "ENOSPC"}
     reductions = [record for record in records if can_lower_usage(record)]
     for usage in select_records(records, SpaceUsage):
-        start_ns = failures[usage.stream].start_ns - clock_error_ns
+        start_ns = first_failures[usage.stream].start_ns - clock_error_ns
         end_ns = usage.end_ns + clock_error_ns
         if any(r.start_ns < end_ns and start_ns < r.end_ns for r in reductions):
             percent = int(usage.used_fraction * 10) * 10

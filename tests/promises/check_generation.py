@@ -5,11 +5,13 @@ from itertools import permutations
 from promises.check_prefixes import StreamOutcome
 from promises.history import (
     DISCONNECTION_ERRORS,
+    LOCK_PHASE,
     Fault,
     Generation,
     MaintenanceFailure,
     Mutation,
     Save,
+    SharingPhase,
 )
 from promises.report import Report
 
@@ -78,13 +80,15 @@ def check_errors(
     report.judge_case("P4 every error after a discard is EIO", errors == {"EIO"}, generation)
     may_have_loss = any(
         outcome.final_prefixes[0] < outcome.timeline.accepted_count
-        or any(m.error and m.name == "O_SYNC" for m in outcome.timeline.mutations)
+        or any(m.error and m.name in ("O_SYNC", "store") for m in outcome.timeline.mutations)
         for outcome in outcomes.values()
     )
     report.judge_case("P4 no error if nothing was lost", may_have_loss, generation)
 
 
-def check_discard_reason(record: Generation | MaintenanceFailure, report: Report) -> None:
+def check_discard_reason(
+    record: Generation | MaintenanceFailure | SharingPhase, report: Report
+) -> None:
     is_expired = EXPIRY_MESSAGE in record.recovery_report.splitlines()[0]
     report.judge_case("P5 replay never fails: only an expiry discards", is_expired, record)
 
@@ -97,6 +101,23 @@ def check_maintenance_failure(failure: MaintenanceFailure, report: Report) -> No
         is_unmounted = failure.error == "ENOENT" and ": '/" in failure.message
         is_valid = is_unmounted or failure.error in ("ENOSPC", *DISCONNECTION_ERRORS)
         report.judge_case("no error between generations without a cause", is_valid, failure)
+
+
+def check_sharing_phase(phase: SharingPhase, faults: list[Fault], report: Report) -> None:
+    """Any fault may cost a lock. A history without recorded faults may have had one at any time."""
+    errors = set(phase.errors)
+    if errors & set(DISCONNECTION_ERRORS):
+        report.evidence["sharing phases ended by the death of their mount"] += 1
+        return
+    is_discarded = DISCARD_MESSAGE in phase.recovery_report
+    if is_discarded:
+        check_discard_reason(phase, report)
+    has_fault = any(f.start_ns < phase.end_ns and phase.start_ns < f.end_ns for f in faults)
+    if is_discarded or phase.kind == LOCK_PHASE and (has_fault or not faults):
+        errors -= {"EIO", "SIGBUS"}
+    if phase.fills_space:
+        errors -= {"ENOSPC", "SIGBUS"}
+    report.judge_case("no error in a sharing phase without a cause", not errors, phase)
 
 
 def check_harmless_faults(

@@ -1,13 +1,14 @@
 """Checks a merged history against all promises."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
-from promises import check_generation
+from promises import check_access, check_directory, check_generation, check_locks, check_mappings
 from promises.check_prefixes import StreamOutcome, check_observations, find_final_prefixes
 from promises.check_capacity import check_usable_capacity
 from promises.history import (
     DISCONNECTION_ERRORS,
+    MIN_LEASE_NS,
     Audit,
     Fault,
     Generation,
@@ -19,12 +20,13 @@ from promises.history import (
     Retirement,
     Save,
     SecretRead,
+    SharingPhase,
     select_records,
 )
+from promises.layout import COUNTER_NAMES
 from promises.report import Report
 from promises.timeline import Timeline
 
-MIN_LEASE_NS = 10**9
 MAX_NOTICE_DELAY_NS = 10 * 10**9
 REQUIRED_EVIDENCE = [
     "P1 a read includes what was saved before it",
@@ -34,7 +36,22 @@ REQUIRED_EVIDENCE = [
     "P4 a read includes what was accepted before it and not discarded",
     "mutations across shards",
     "reads of a running stream",
+    check_mappings.SAVED_WRITE_CHECK,
+    check_mappings.SAVED_STORE_CHECK,
+    check_mappings.SECRET_CHECK,
+    check_locks.EXCLUSION_CHECK,
+    *map(check_locks.format_counter_check, COUNTER_NAMES),
+    check_directory.LINK_COUNT_CHECK,
+    check_directory.NEW_TIMES_CHECK,
+    check_directory.STABLE_TIMES_CHECK,
+    check_access.FORBIDDEN_CHECK,
+    check_access.PERMITTED_CHECK,
+    check_access.UNCHANGED_CHECK,
+    check_access.RESTRICTED_SECRET_CHECK,
+    check_access.LINK_CHECK,
+    check_access.LINKED_SECRET_CHECK,
 ]
+FULL_FILE_SYSTEM_EVIDENCE = ["P5 deletions after ENOSPC", check_mappings.SPACE_CHECK]
 
 
 def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
@@ -42,6 +59,7 @@ def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
     report = Report()
     records = list(records)
     check_usable_capacity(records, clock_error_ns, report)
+    check_mappings.check_store_space(records, report)
     records_by_stream: dict[str, list[Record]] = defaultdict(list)
     for record in records:
         records_by_stream[record.stream].append(record)
@@ -62,11 +80,29 @@ def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
                 )
     for failure in select_records(common_records, MaintenanceFailure):
         check_generation.check_maintenance_failure(failure, report)
+    check_shared_objects(common_records, faults, clock_error_ns, report)
+    writer_failures = [
+        r
+        for r in common_records
+        if r.error and isinstance(r, Generation | MaintenanceFailure | SharingPhase)
+    ]
     for read in select_records(common_records, ReadFailure):
-        check_read_failure(read, common_records, report)
+        check_read_failure(read, writer_failures, report)
     for stream in records_by_stream:
         report.add_violation("every stream ends and is audited", f"stream={stream} did not end")
     return report
+
+
+def check_shared_objects(
+    records: list[Record], faults: list[Fault], clock_error_ns: int, report: Report
+) -> None:
+    check_mappings.check_registers(records, clock_error_ns, report)
+    check_mappings.check_mapped_secrets(records, report)
+    check_locks.check_locks(records, clock_error_ns, report)
+    check_directory.check_directory(records, clock_error_ns, report)
+    check_access.check_restricted_calls(records, report)
+    for phase in select_records(records, SharingPhase):
+        check_generation.check_sharing_phase(phase, faults, report)
 
 
 def check_streams(
@@ -112,6 +148,8 @@ def check_stream(
     if not audits:
         report.add_violation("every stream ends and is audited", f"stream={stream} has no audit")
         return None
+    for audit in audits:
+        check_access.check_hard_links(audit, report)
     outcome = StreamOutcome(timeline, find_final_prefixes(timeline, audits, report))
     if not outcome.final_prefixes:
         return None
@@ -125,14 +163,14 @@ def is_orphan_expired(read: Record) -> bool:
     return read.error == "ESTALE" and read.end_ns - read.start_ns >= MIN_LEASE_NS
 
 
-def check_read_failure(read: ReadFailure, records: list[Record], report: Report) -> None:
+def check_read_failure(
+    read: ReadFailure, writer_failures: Sequence[Record], report: Report
+) -> None:
     """Open descriptors may fail after a discard, which the mount's writer must notice as well."""
     has_writer_failed = any(
-        isinstance(record, Generation | MaintenanceFailure)
-        and record.error
-        and record.mount_index == read.mount_index
+        record.mount_index == read.mount_index
         and read.start_ns < record.end_ns < read.end_ns + MAX_NOTICE_DELAY_NS
-        for record in records
+        for record in writer_failures
     )
     is_allowed = read.error in DISCONNECTION_ERRORS or read.error == "EIO" and has_writer_failed
     report.judge_case(f"read error {read.error}", is_allowed or is_orphan_expired(read), read)
@@ -144,5 +182,10 @@ def check_secret_read(read: SecretRead, report: Report) -> None:
     if read.error == "EACCES" or read.content:
         kind = read.content.partition(" ")[0]
         is_leaked = kind == "erased" or kind == "secret" and read.second_content == read.content
-        report.judge_case("P3 no unprivileged open reads a secret", not is_leaked, read)
+        if read.is_restricted:
+            report.judge_case(check_access.RESTRICTED_SECRET_CHECK, not is_leaked, read)
+        else:
+            report.judge_case("P3 no unprivileged open reads a secret", not is_leaked, read)
+        if " link" in read.content:
+            report.judge_case(check_access.LINKED_SECRET_CHECK, not is_leaked, read)
         report.evidence[f"P3 result: {read.error or read.content.rpartition(' ')[0]}"] += 1

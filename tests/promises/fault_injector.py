@@ -1,38 +1,47 @@
 """Injects seeded random faults into a local cluster, within the fault model.
 
 An episode applies some faults together, repairs them, and waits until all replicas are healthy. It
-damages at most a minority of the servers and of each site's edges.
+damages at most a minority of the servers and of each site's edges. The repair
+starts and reconnects every server, because a restarted replica may wait for any of them.
 """
 
 import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from random import Random
 
-from harness import Cluster, wait_until
+from harness import Cluster, run_epochfs, wait_until
 
-from promises.history import Fault, HistoryFile
+from promises.history import LOCK_PHASE, Fault, HistoryFile
+from promises.layout import Workload
 from promises.membership_changer import MembershipChanger
+from promises.sharing_phase import get_current_window
 from promises.supervisor import CORRUPTED_SERVER, Supervisor
 from promises.topology import Topology
 
 DISK_FAULTS = ("empty", "old", "corrupt")
 PROCESS_FAULTS = ("kill", "pause", "partition")
+OLD_DISK_OUTAGE = "old_disk_outage"
+# Long enough for a replica that gives up waiting for the absent servers to lose committed data.
+OLD_DISK_OUTAGE_SECONDS = 20
+EXPIRING_KINDS = ("mount_expiry", "office_cut", "lock_expiry")
 Action = tuple[str, str]
 
 
 class FaultInjector:
     def __init__(
-        self, cluster: Cluster, topology: Topology, seed: int, history: HistoryFile
+        self, cluster: Cluster, topology: Topology, workload: Workload, history: HistoryFile
     ) -> None:
         self._cluster = cluster
         self._topology = topology
         self._history = history
-        self._random = Random(seed)
+        self._random = Random(workload.seed)
+        self._omitted_kinds = workload.omitted_kinds
         self._supervisor = Supervisor(cluster)
-        self._membership = MembershipChanger(cluster, topology, seed)
+        self._membership = MembershipChanger(cluster, topology, workload.seed)
         self._nodes = self._supervisor.nodes
         self._servers = [name for name in self._nodes if name.startswith("server")]
         self._edges = [name for name in self._nodes if name.startswith("edge")]
@@ -49,19 +58,23 @@ class FaultInjector:
     def run_episode(self) -> None:
         time.sleep(self._random.uniform(1, 3))
         self._copy_disk(self._random.choice(self._servers + self._edges))
-        episodes = self._draw_episodes()
+        episodes = {k: v for k, v in self._draw_episodes().items() if k not in self._omitted_kinds}
         if not self._pending_kinds:
             self._pending_kinds = self._random.sample(list(episodes), len(episodes))
         kind = self._pending_kinds.pop()
+        if kind == OLD_DISK_OUTAGE:
+            return self._run_old_disk_outage(episodes[kind])
         actions = self._random.sample(episodes[kind], len(episodes[kind]))
         lease_seconds = self._topology.lease_seconds
-        minimum, maximum = (1.5, 2) if kind in ("mount_expiry", "office_cut") else (0, 1.2)
+        minimum, maximum = (1.5, 2) if kind in EXPIRING_KINDS else (0, 1.2)
         duration_seconds = self._random.uniform(minimum, maximum) * lease_seconds
         # A second fault after about one lease hits the recovery from the first.
         is_staggered = len(actions) == 2 and self._random.random() < 0.5
         delay_seconds = self._random.uniform(0.5, 1.2) * lease_seconds * is_staggered
         self._supervisor.check_running_nodes()
-        if actions[0][1].startswith("mount"):
+        if kind == "lock_expiry":
+            wait_until(is_lock_phase_running)
+        elif actions[0][1].startswith("mount"):
             self._wait_for_unsaved_mutations(int(actions[0][1].removeprefix("mount-")))
         start_ns = time.time_ns()
         descriptions = self._membership.change_randomly() + [" ".join(a) for a in actions]
@@ -71,6 +84,28 @@ class FaultInjector:
             time.sleep(delay_seconds if group[0] == actions[0] else 0)
         time.sleep(duration_seconds)
         self._repair_actions(actions)
+        self._record_fault(start_ns, kind, descriptions)
+
+    def _run_old_disk_outage(self, actions: list[Action]) -> None:
+        """Leaves one restored server and two that missed the last commits as the only majority."""
+        start_ns = time.time_ns()
+        descriptions = [" ".join(action) for action in actions]
+        print(f"{start_ns} {OLD_DISK_OUTAGE} {descriptions}", flush=True)
+        self._supervisor.check_running_nodes()
+        lagging, restored, absent = actions[:2], actions[2:3], actions[3:]
+        self._copy_disk(restored[0][1])
+        self._apply_actions(lagging)
+        time.sleep(self._topology.lease_seconds)
+        self._apply_actions(absent + restored)
+        with ThreadPoolExecutor() as executor:
+            # The command starts the stopped servers at once, and then waits for their recovery.
+            executor.submit(run_epochfs, "cluster", "up", self._cluster.directory, check=False)
+            time.sleep(OLD_DISK_OUTAGE_SECONDS)
+            self._cluster.heal()
+        self._repair_actions(actions)
+        self._record_fault(start_ns, OLD_DISK_OUTAGE, descriptions)
+
+    def _record_fault(self, start_ns: int, kind: str, descriptions: list[str]) -> None:
         self._history.append_record(
             Fault(start_ns, time.time_ns(), 0, "", "", kind, descriptions, bool(self._edges))
         )
@@ -102,6 +137,8 @@ class FaultInjector:
             "restart": [("kill", name) for name in restarted_nodes],
             "mount_loss": [("empty", mount), ("kill", servers[0])][: choose([1, 2])],
             "mount_expiry": [(choose(["pause", "partition"]), mount)],
+            "lock_expiry": [(choose(["pause", "partition"]), mount)],
+            OLD_DISK_OUTAGE: list(zip(["kill", "kill", "old", "partition", "partition"], servers)),
             "mount_termination": [("terminate", mount)],
             "office_cut": [("partition", f"site-{site_index}")],
             "mount_loss_in_cut_office": [("partition", f"site-{site_index}"), ("empty", mount)],
@@ -166,6 +203,12 @@ class FaultInjector:
                 byte = os.pread(file.fileno(), 1, offset)[0]
                 os.pwrite(file.fileno(), bytes([byte ^ 0xFF]), offset)
                 print(f"inverted offset={offset} of {path}", flush=True)
+
+
+def is_lock_phase_running() -> bool:
+    """True in the late part of a window, which all mounts have joined."""
+    kind, remaining_seconds = get_current_window()
+    return kind == LOCK_PHASE and 0.5 < remaining_seconds < 1.5
 
 
 def is_process_stopped(pid: int) -> bool:

@@ -2,7 +2,8 @@
 
 A stream is the sequence of mutations that one thread applies to a tree of its own. The state of the
 tree is a map from keys to values, and prefix N is the state after the first N mutations. A
-generation is a set of streams that run concurrently on one mount, between two recoveries.
+generation is a set of streams that run concurrently on one mount, between two recoveries. A
+sharing phase runs between two generations, and changes objects that all mounts change.
 """
 
 import errno
@@ -18,6 +19,9 @@ ABSENT = "absent"
 # Stands for the inode number of an object whose creator could not learn it.
 UNKNOWN_INODE = "#?"
 DISCONNECTION_ERRORS = ("ENOTCONN", "ECONNABORTED")
+STORE_SAVE_METHODS = ("msync", "fsync after a store", "close after a store")
+MIN_LEASE_NS = 10**9
+LOCK_PHASE = "locks"
 
 
 @dataclass(frozen=True)
@@ -81,7 +85,12 @@ class ReadFailure(Record):
 
 @dataclass(frozen=True)
 class Audit(Observation):
-    """The complete tree of a stream that has ended."""
+    """The complete tree of a stream that has ended.
+
+    `file_names` has the inode, link count and digest that each name of a regular file gave.
+    """
+
+    file_names: list[tuple[str, int, str]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -95,6 +104,87 @@ class SecretRead(Record):
 
     content: str = ""
     second_content: str = ""
+    is_restricted: bool = False
+
+
+@dataclass(frozen=True)
+class RestrictedCall(Record):
+    """A call by root on the mount with a restricted credential."""
+
+    name: str = ""
+    is_permitted: bool = False
+
+
+@dataclass(frozen=True)
+class ProtectedAudit(Record):
+    """The mode, owner, group, extended attribute count and content of each protected object."""
+
+    objects: dict[str, list[object]] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class SharingPhase(Record):
+    """`errors` has the errno or signal name that ended each failed activity or the final save."""
+
+    kind: str = ""
+    errors: list[str] = field(default_factory=list)
+    recovery_report: str = ""
+    fills_space: bool = False
+
+
+@dataclass(frozen=True)
+class RegisterWrite(Record):
+    """A store or write, and the end of its successful save. The values of a register ascend."""
+
+    name: str = ""
+    value: int = 0
+    saved_ns: int = 0
+
+
+@dataclass(frozen=True)
+class RegisterRead(Record):
+    """The values of all registers, and in an audit also those of the counters."""
+
+    values: dict[str, int] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class MappedSecret(Record):
+    """What a dirty mapped page held, and then the mode and the content after its msync."""
+
+    mapped_content: str = ""
+    mode: int = 0
+    content: str = ""
+
+
+@dataclass(frozen=True)
+class LockedIncrement(Record):
+    """Starts once the lock is acquired, and is saved unless it has an error.
+
+    `change_ns` is the start of the write under the lock, or 0 if that write did not succeed.
+    """
+
+    name: str = ""
+    old_value: int = 0
+    change_ns: int = 0
+
+
+@dataclass(frozen=True)
+class DirectoryChange(Record):
+    """`subdirectory_count` is this mount's afterwards. An unsaved change may have no effect."""
+
+    subdirectory_count: int = 0
+    is_saved: bool = False
+
+
+@dataclass(frozen=True)
+class DirectoryStatus(Record):
+    """`is_saved` means that a later save succeeded, so the status shows no discarded change."""
+
+    link_count: int = 0
+    mtime_ns: int = 0
+    ctime_ns: int = 0
+    is_saved: bool = False
 
 
 @dataclass(frozen=True)

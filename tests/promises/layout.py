@@ -4,10 +4,13 @@ ROOT/observed/STREAM    the tree of a stream that other mounts read while it run
 ROOT/private-N/STREAM   the tree of any other stream of mount N
 ROOT/pool-N/            created by mount N, thus on its shard; all observed streams use it
 ROOT/finished/STREAM    marks a stream that has ended
+ROOT/shared/            the objects of the sharing phases
+ROOT/protected/         objects that the restricted mount may not change
 """
 
 import os
 import stat
+import sys
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -28,11 +31,28 @@ SECTOR_BYTES = 512
 SECTOR_OFFSETS = (0, 512, 1024, 4096, 61440, 65536, 131072)
 UNPRIVILEGED_ID = 65534
 SHARD_ID_SHIFT = 48
+SHARED, REGISTER_FILE, CONTENDED_DIRECTORY = "shared", "registers", "directory"
+COUNTER_NAMES = ("flock-written", "fcntl-written", "flock-mapped", "fcntl-mapped")
+INTEGER_BYTES = 8
+PROTECTED = "protected"
+# The mode and the content. Root owns all of them.
+PROTECTED_OBJECTS = {
+    ".": (stat.S_IFDIR | 0o755, ""),
+    "readable": (stat.S_IFREG | 0o644, "readable"),
+    "secret": (stat.S_IFREG | 0o600, "secret"),
+    "closed": (stat.S_IFDIR | 0o700, ""),
+    "closed/file": (stat.S_IFREG | 0o644, "secret"),
+    "sticky": (stat.S_IFDIR | 0o1777, ""),
+    "sticky/file": (stat.S_IFREG | 0o644, "readable"),
+}
 
 
 @dataclass(frozen=True)
 class Workload:
-    """The settings of the recorder of one mount. `root` is the same directory on all mounts."""
+    """The settings of the recorder of one mount. `root` is the same directory on all mounts.
+
+    The mount with a restricted credential has the index `mount_count`.
+    """
 
     root: Path
     mount_index: int
@@ -40,6 +60,10 @@ class Workload:
     binary: Path
     seed: int
     fills_space: bool = False
+    omitted_kinds: tuple[str, ...] = ()  # Save methods and kinds of fault episodes.
+
+    def is_restricted(self) -> bool:
+        return self.mount_index == self.mount_count
 
 
 def format_stream_name(kind: str, mount_index: int, generation_index: int, thread: int) -> str:
@@ -65,6 +89,22 @@ def list_shared_entries(stream: str, mount_count: int) -> list[tuple[str, str]]:
     """Returns the (directory, name) pairs that `stream` may use, starting with its own tree."""
     pools = list_pool_names(mount_count) if get_parent_name(stream) == OBSERVED else []
     return [(get_parent_name(stream), stream)] + [(pool, stream) for pool in pools]
+
+
+def list_register_names(mount_count: int) -> list[str]:
+    return [f"{kind}-{index}" for index in range(mount_count) for kind in ("written", "stored")]
+
+
+def format_secret_name(mount_index: int) -> str:
+    return f"secret-{mount_index}"
+
+
+def encode_integer(value: int) -> bytes:
+    return value.to_bytes(INTEGER_BYTES, sys.byteorder)
+
+
+def decode_integer(data: bytes) -> int:
+    return int.from_bytes(data[:INTEGER_BYTES], sys.byteorder)
 
 
 def format_inode(status: os.stat_result) -> str:

@@ -38,7 +38,10 @@ def read_log(stream: str, root: int) -> dict[str, str]:
     return {layout.LOG_KEY: format_digest(b"".join(x for x in lines if x.startswith(prefix)))}
 
 
-def read_tree(parent: int, parent_label: str, name: str) -> dict[str, str]:
+def read_tree(
+    parent: int, parent_label: str, name: str, file_names: list[tuple[str, int, str]]
+) -> dict[str, str]:
+    """Appends to `file_names` what each name of a regular file gives."""
     key = f"{parent_label}/entry/{name}"
     try:
         os.stat(name, dir_fd=parent)
@@ -49,26 +52,24 @@ def read_tree(parent: int, parent_label: str, name: str) -> dict[str, str]:
         label = format_inode(status)
         values = {key: label} | read_attributes(descriptor)
         if not stat.S_ISDIR(status.st_mode):
-            return values | {f"{label}/content": format_digest(read_content(descriptor))}
+            digest = format_digest(read_content(descriptor))
+            file_names.append((label, status.st_nlink, digest))
+            return values | {f"{label}/content": digest}
         names = sorted(os.listdir(descriptor))
         for child_name in names:
-            values |= read_tree(descriptor, label, child_name)
+            values |= read_tree(descriptor, label, child_name, file_names)
         return values | {f"{label}/names": ",".join(names)}
 
 
 def audit_stream(stream: str, workload: Workload, root: int, history: HistoryFile) -> None:
     start_ns = time.time_ns()
     values = read_log(stream, root) if stream.startswith(layout.OBSERVED) else {}
+    file_names: list[tuple[str, int, str]] = []
     for directory, name in layout.list_shared_entries(stream, workload.mount_count):
         with open_descriptor(directory, os.O_PATH, root) as parent:
-            values |= read_tree(parent, directory, name)
-    history.append_record(Audit(start_ns, time.time_ns(), workload.mount_index, stream, "", values))
-
-
-def audit_finished_streams(workload: Workload, history: HistoryFile) -> None:
-    with open_descriptor(workload.root, os.O_PATH) as root:
-        for stream in os.listdir(workload.root / layout.FINISHED):
-            audit_stream(stream, workload, root, history)
+            values |= read_tree(parent, directory, name, file_names)
+    header = (start_ns, time.time_ns(), workload.mount_index, stream, "")
+    history.append_record(Audit(*header, values, file_names))
 
 
 def choose_stream(workload: Workload, root: int, random: Random) -> str:

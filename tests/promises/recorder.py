@@ -1,14 +1,17 @@
-"""Runs the writer, the observer and the unprivileged reader of one mount, each in a process."""
+"""Runs the roles of one mount, each in a process, and the audit that follows them."""
 
 import multiprocessing
+import os
 import time
 from pathlib import Path
 
 from harness import wait_until
 
 from promises.history import HistoryFile
-from promises.layout import Workload
-from promises.reader import Observer
+from promises.layout import FINISHED, Workload, open_descriptor
+from promises.reader import Observer, audit_stream
+from promises.restricted_client import audit_protected_objects, run_restricted_client
+from promises.sharing_phase import audit_shared_objects
 from promises.unprivileged_reader import read_secrets
 from promises.writer import Writer, is_tree_prepared
 
@@ -22,7 +25,7 @@ class Recorder:
         self._stop_event = multiprocessing.Event()
         self._processes = [
             multiprocessing.Process(target=self._run_role, args=[role], name=role, daemon=True)
-            for role in ROLES
+            for role in (["restricted"] if workload.is_restricted() else ROLES)
         ]
         output_directory.mkdir(parents=True, exist_ok=True)
         for process in self._processes:
@@ -52,5 +55,15 @@ class Recorder:
         wait_until(lambda: is_tree_prepared(self._workload))
         if role == "observer":
             Observer(self._workload, history).observe_streams(is_stopped)
+        elif role == "restricted":
+            run_restricted_client(self._workload, history, is_stopped)
         else:
             read_secrets(self._workload, history, is_stopped)
+
+
+def audit_tree(workload: Workload, history: HistoryFile) -> None:
+    with open_descriptor(workload.root, os.O_PATH) as root:
+        for stream in os.listdir(workload.root / FINISHED):
+            audit_stream(stream, workload, root, history)
+        audit_shared_objects(workload, root, history)
+    audit_protected_objects(workload, history)

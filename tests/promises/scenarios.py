@@ -5,10 +5,10 @@ import os
 import stat
 import time
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from random import Random
 
-from promises.history import SpaceUsage
+from promises.history import STORE_SAVE_METHODS, SpaceUsage
 from promises.layout import (
     GUARDED_FILE,
     PRIVATE_DIRECTORY,
@@ -18,13 +18,15 @@ from promises.layout import (
     SLOT_NAMES,
     UNPRIVILEGED_ID,
 )
+from promises.mapping import PAGE_BYTES
 from promises.stream import Stream
 from promises.tree_model import Node
 
-PAGE_BYTES = 4096
 FILL_WRITE_BYTES = 32 * PAGE_BYTES
 FILL_FILE_BYTES = 8 * FILL_WRITE_BYTES
-GUARD_METHODS = ("chmod", "chown", "acl", "ancestor", "move")
+# More pages than a refused write of FILL_WRITE_BYTES can leave free, each in a block of its own.
+SPARSE_OFFSETS = range(15 * PAGE_BYTES, 48 * 16 * PAGE_BYTES, 16 * PAGE_BYTES)
+GUARD_METHODS = ("chmod", "chown", "acl", "ancestor", "move", "link", "link_chmod")
 Slot = tuple[Node, str]
 
 
@@ -72,7 +74,9 @@ def cycle_secrets(stream: Stream, tree: Node, random: Random) -> Iterator[None]:
         yield from run_cycle(stream, tree, method, random.choice([SECTOR_BYTES, PAGE_BYTES]))
         yield from [None] * 3
         public = tree.entries[PUBLIC_DIRECTORY]
-        stream.remove_entry(public if public.entries else private, GUARDED_FILE)
+        for directory in (public, private):
+            if directory.entries:
+                stream.remove_entry(directory, GUARDED_FILE)
         stream.remove_entry(tree, PUBLIC_DIRECTORY)
 
 
@@ -85,8 +89,15 @@ def tighten_and_write(stream: Stream, tree: Node, method: str, size_bytes: int) 
     permissions, user_id = (0o600, UNPRIVILEGED_ID) if method == "chown" else (0o644, 0)
     node = stream.create_node(public, GUARDED_FILE, stat.S_IFREG | permissions, user_id)
     stream.write_data(node, 0, format_guarded_content("before", method, node, size_bytes))
+    private = tree.entries[PRIVATE_DIRECTORY]
+    if method.startswith("link"):
+        stream.move_entry(public, GUARDED_FILE, private, GUARDED_FILE, keeps_source=True)
     yield from [None] * 3
-    if method == "chmod":
+    if method == "link":
+        stream.remove_entry(public, GUARDED_FILE)
+    elif method == "link_chmod":
+        stream.change_mode(private, GUARDED_FILE, 0o600)
+    elif method == "chmod":
         stream.change_mode(public, GUARDED_FILE, 0o600)
     elif method == "chown":
         stream.change_owner(public, GUARDED_FILE, 0)
@@ -95,25 +106,27 @@ def tighten_and_write(stream: Stream, tree: Node, method: str, size_bytes: int) 
     elif method == "ancestor":
         stream.change_mode(tree, PUBLIC_DIRECTORY, 0o700)
     else:
-        stream.move_entry(public, GUARDED_FILE, tree.entries[PRIVATE_DIRECTORY], GUARDED_FILE)
+        stream.move_entry(public, GUARDED_FILE, private, GUARDED_FILE)
     stream.write_data(node, 0, format_guarded_content("secret", method, node, size_bytes))
 
 
 def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -> Iterator[None]:
     directory_mode = stat.S_IFDIR | (0o700 if method == "ancestor" else 0o755)
     public = stream.create_node(tree, PUBLIC_DIRECTORY, directory_mode)
-    parent = tree.entries[PRIVATE_DIRECTORY] if method == "move" else public
-    permissions = 0o600 if method in ("chmod", "chown", "acl") else 0o644
+    parent = tree.entries[PRIVATE_DIRECTORY] if method in ("move", "link", "link_chmod") else public
+    permissions = 0o600 if method in ("chmod", "chown", "acl", "link_chmod") else 0o644
     node = stream.create_node(parent, GUARDED_FILE, stat.S_IFREG | permissions)
     if method == "acl":
         stream.set_acl(node, 0)
+    elif method == "link_chmod":
+        stream.move_entry(parent, GUARDED_FILE, public, GUARDED_FILE, keeps_source=True)
     stream.write_data(node, 0, format_guarded_content("erased", method, node, size_bytes))
     yield from [None] * 3
     if size_bytes == PAGE_BYTES:
         stream.truncate_file(node, 0)
     stream.write_data(node, 0, format_guarded_content("after", method, node, size_bytes))
-    if method == "chmod":
-        stream.change_mode(public, GUARDED_FILE, 0o644)
+    if method in ("chmod", "link_chmod"):
+        stream.change_mode(parent, GUARDED_FILE, 0o644)
     elif method == "chown":
         stream.change_owner(public, GUARDED_FILE, UNPRIVILEGED_ID)
     elif method == "acl":
@@ -121,25 +134,36 @@ def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -
     elif method == "ancestor":
         stream.change_mode(tree, PUBLIC_DIRECTORY, 0o755)
     else:
-        stream.move_entry(parent, GUARDED_FILE, public, GUARDED_FILE)
+        stream.move_entry(parent, GUARDED_FILE, public, GUARDED_FILE, keeps_source=method == "link")
+
+
+@contextmanager
+def stop_at_enospc() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.ENOSPC:
+            raise
 
 
 def fill_and_delete(stream: Stream, tree: Node, random: Random) -> None:
-    """Writes until ENOSPC, waits for the replay, and deletes all but the last two files."""
-    try:
+    """Writes until ENOSPC, stores to a sparse file until a refusal, and deletes most files."""
+    sparse_file = stream.create_node(tree, "sparse", stat.S_IFREG | 0o644)
+    stream.truncate_file(sparse_file, SPARSE_OFFSETS.stop)
+    with stop_at_enospc():
         while True:
             node = stream.create_node(tree, f"fill{len(tree.entries):06}", stat.S_IFREG | 0o644)
             while len(node.content) < FILL_FILE_BYTES:
                 stream.write_data(node, len(node.content), random.randbytes(FILL_WRITE_BYTES))
             stream.close_file(node)
-    except OSError as error:
-        if error.errno != errno.ENOSPC:
-            raise
     stream.flush_mount()
     stream.save_mutations()
     with suppress(OSError):
         usage = os.fstatvfs(stream.root)
         header = (time.time_ns(), time.time_ns(), stream.workload.mount_index, stream.name)
         stream.history.append_record(SpaceUsage(*header, "", 1 - usage.f_bfree / usage.f_blocks))
-    for name in sorted(tree.entries)[:-2]:
+    with stop_at_enospc():
+        for offset in SPARSE_OFFSETS:
+            stream.store_and_save(random.choice(STORE_SAVE_METHODS), sparse_file, offset)
+    for name in sorted(tree.entries)[:-3]:
         stream.remove_entry(tree, name)

@@ -1,6 +1,5 @@
 """Applies the calls of one stream to a mount and to the model, and records them."""
 
-import ctypes
 import errno
 import os
 import stat
@@ -8,10 +7,17 @@ import struct
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from promises.history import UNKNOWN_INODE, HistoryFile, Mutation, Save, get_error_name
+from promises.history import (
+    STORE_SAVE_METHODS,
+    UNKNOWN_INODE,
+    HistoryFile,
+    Mutation,
+    Save,
+    get_error_name,
+)
 from promises.layout import (
     APPEND_LOG,
     LOG_KEY,
@@ -23,11 +29,12 @@ from promises.layout import (
     format_log_record,
     open_descriptor,
 )
+from promises.mapping import LIBC, MappedPage, check_result, map_page
 from promises.tree_model import Node, compute_effects, encode_nodes
 
-SAVE_METHODS = ("close", "fsync", "fdatasync", "directory_fsync", "O_SYNC", "syncfs", "sync")
+WRITE_SAVE_METHODS = ("close", "fsync", "fdatasync", "directory_fsync", "O_SYNC", "syncfs", "sync")
+SAVE_METHODS = WRITE_SAVE_METHODS + STORE_SAVE_METHODS
 ACL_VERSION = 2
-LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 def list_save_methods(path: Path) -> list[str]:
@@ -44,8 +51,7 @@ def sync_directory(descriptor: int) -> None:
 
 def sync_file_system(descriptor: int) -> None:
     with open_descriptor(".", os.O_RDONLY, descriptor) as directory:
-        if LIBC.syncfs(directory) != 0:
-            raise OSError(ctypes.get_errno(), "syncfs failed")
+        check_result(LIBC.syncfs(directory) == 0, "syncfs")
 
 
 def capture_error(call: Callable[[], object]) -> OSError | None:
@@ -216,6 +222,8 @@ class Stream:
     def write_and_save(self, method: str, node: Node, data: bytes) -> None:
         start_ns = time.time_ns()
         self.write_data(node, 0, data, is_sync=method == "O_SYNC")
+        if method in STORE_SAVE_METHODS:
+            return self.store_and_save(method, node, 0)
         calls: dict[str, Callable[[], object]] = {
             "close": lambda: self._reopen_file(node),
             "fsync": lambda: os.fsync(node.descriptor),
@@ -231,6 +239,39 @@ class Stream:
             # sync reports no error. A later mutation fails if epochs were discarded before it.
             self.write_data(node, 0, data[::-1])
         self.history.append_record(save)
+        if error:
+            raise error
+
+    def store_and_save(self, method: str, node: Node, offset: int) -> None:
+        """Changes the byte at `offset`, the start of a page, through a mapping.
+
+        The store and its save are one mutation, because the write-back orders a store.
+        """
+        value = node.content[offset] ^ 0xFF
+        start_ns = time.time_ns()
+        descriptor = self._open_file(f"/proc/self/fd/{node.descriptor}", os.O_RDWR, self.root)
+        is_stored = False
+
+        def store_byte() -> None:
+            nonlocal is_stored
+            page = stack.enter_context(map_page(descriptor, offset))
+            self._store_byte(page, value, descriptor)
+            is_stored = True
+            if method == "msync":
+                page.sync_page()
+            elif method.startswith("fsync"):
+                os.fsync(descriptor)
+            else:
+                self.writable_descriptors.remove(descriptor)
+                os.close(descriptor)
+
+        def update_model() -> None:
+            node.write_content(offset, bytes([value]))
+
+        with ExitStack() as stack:
+            error = capture_error(lambda: self._mutate("store", store_byte, update_model, [node]))
+            if is_stored:
+                self.history.append_record(self._make_save(method, start_ns, error))
         if error:
             raise error
 
@@ -254,6 +295,16 @@ class Stream:
         """Waits for the replay. Is no recorded save, because it may reach a restarted mount."""
         command = [self.workload.binary, "flush", self.workload.root]
         subprocess.run(list(map(str, command)), capture_output=True)
+
+    def _store_byte(self, page: MappedPage, value: int, descriptor: int) -> None:
+        """Translates a refusal into the mount's error, or into ENOSPC if the mount has none."""
+        try:
+            page.store_first_byte(value)
+        except OSError as error:
+            os.fsync(descriptor)
+            if self.workload.fills_space:
+                raise OSError(errno.ENOSPC, "the store was refused") from error
+            raise
 
     def _make_save(self, method: str, start_ns: int, error: OSError | None) -> Save:
         header = (start_ns, time.time_ns(), self.workload.mount_index, self.name)

@@ -1,4 +1,4 @@
-"""Runs the generations of one mount. Nothing else mutates through that mount, or recovers it."""
+"""Runs the generations and sharing phases of one mount. Nothing else mutates or recovers it."""
 
 import errno
 import itertools
@@ -12,10 +12,19 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from random import Random
 
-from promises import layout
-from promises.history import Generation, HistoryFile, MaintenanceFailure, Retirement, get_error_name
+from promises import layout, sharing_phase
+from promises.activity import Activity
+from promises.history import (
+    Generation,
+    HistoryFile,
+    MaintenanceFailure,
+    Retirement,
+    SharingPhase,
+    get_error_name,
+)
 from promises.layout import FINISHED, OBSERVED, Workload, open_descriptor, parse_stream_name
 from promises.reader import audit_stream
+from promises.restricted_client import create_protected_objects
 from promises.scenarios import cycle_secrets, fill_and_delete, mutate_randomly
 from promises.stream import Stream, capture_error, list_save_methods, sync_directory
 
@@ -23,6 +32,7 @@ STREAM_COUNT = 2
 GENERATION_SECONDS = 3.0
 # Steps from one save to the next. The long ones leave an unsaved suffix for a fault to discard.
 SAVE_INTERVALS = (5, 30, 100, 300)
+MIN_PHASE_SECONDS = 1
 RETRY_SECONDS = 0.1
 RETAINED_STREAM_COUNT = 6
 # The trees of every 50th generation stay until the final audit.
@@ -39,18 +49,25 @@ class Writer:
         self._workload = workload
         self._history = history
         self._random = Random(f"{workload.seed} {workload.mount_index}")
-        self._save_methods = list_save_methods(workload.root.parent)
+        self._save_methods = [
+            m for m in list_save_methods(workload.root.parent) if m not in workload.omitted_kinds
+        ]
         self._unmarked_streams: list[str] = []
         self._audited_streams: set[str] = set()
+        self._may_have_write_back_errors = False
 
     def run_generations(self, is_stopped: Callable[[], bool]) -> None:
         os.umask(0)
         self._prepare_tree()
+        for kind in sharing_phase.ACTIVITIES:
+            self._run_sharing_phase(kind, sharing_phase.INITIAL_PHASE_SECONDS)
         for index in itertools.count():
-            while error := capture_error(self._maintain_tree):
-                self._recover_from_maintenance_failure(error)
+            self._retry_maintenance()
             if is_stopped():
                 return
+            kind, remaining_seconds = sharing_phase.get_current_window()
+            if remaining_seconds > MIN_PHASE_SECONDS:
+                self._run_sharing_phase(kind, remaining_seconds)
             with suppress(OSError), open_descriptor(self._workload.root, os.O_PATH) as root:
                 sync_directory(root)
                 self._run_generation(index, root)
@@ -60,9 +77,34 @@ class Writer:
         for name in (OBSERVED, FINISHED, f"private-{index}", f"pool-{index}"):
             (root / name).mkdir(0o755, parents=True, exist_ok=True)
         if index == 0:
+            sharing_phase.create_shared_objects(self._workload)
+            create_protected_objects(self._workload)
             (root / layout.APPEND_LOG).touch()
         while not is_tree_prepared(self._workload):
             time.sleep(RETRY_SECONDS)
+
+    def _run_sharing_phase(self, kind: str, duration_seconds: float) -> None:
+        with suppress(OSError), open_descriptor(self._workload.root, os.O_PATH) as root:
+            sync_directory(root)
+            start_ns, deadline = time.time_ns(), time.monotonic() + duration_seconds
+            # A generator of its own keeps the streams of a seed independent of the phases.
+            random = Random(f"{self._workload.seed} {self._workload.mount_index} {start_ns}")
+            activity = Activity(self._workload, root, self._history, deadline, random)
+            errors = sharing_phase.run_activities(kind, activity)
+            if error := capture_error(lambda: sync_directory(root)):
+                errors.append(get_error_name(error))
+            report = self._recover_mount() if errors else ""
+            if errors and (error := capture_error(lambda: os.fstatvfs(root))):
+                errors.append(get_error_name(error))
+            header = (start_ns, time.time_ns(), self._workload.mount_index, "", "".join(errors[:1]))
+            phase = SharingPhase(*header, kind, errors, report, self._workload.fills_space)
+            self._history.append_record(phase)
+        if self._may_have_write_back_errors:
+            self._retry_maintenance()
+
+    def _retry_maintenance(self) -> None:
+        while error := capture_error(self._maintain_tree):
+            self._recover_from_maintenance_failure(error)
 
     def _run_generation(self, index: int, root: int) -> None:
         mount_index = self._workload.mount_index
@@ -95,6 +137,7 @@ class Writer:
         self._unmarked_streams += names
 
     def _recover_mount(self) -> str:
+        self._may_have_write_back_errors = True
         command = [str(self._workload.binary), "recover", str(self._workload.root)]
         result = subprocess.run(command, capture_output=True, text=True)
         return result.stdout + result.stderr
@@ -109,6 +152,9 @@ class Writer:
     def _maintain_tree(self) -> None:
         """Audits and marks this mount's ended streams. Audits and deletes the next mount's."""
         with open_descriptor(self._workload.root, os.O_PATH) as root:
+            if self._may_have_write_back_errors:
+                sharing_phase.clear_write_back_errors(root)
+                self._may_have_write_back_errors = False
             for stream in self._unmarked_streams:
                 audit_stream(stream, self._workload, root, self._history)
                 if stream.startswith("fill"):

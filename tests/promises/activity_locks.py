@@ -1,0 +1,66 @@
+"""Activities in which all mounts increment a counter under an exclusive file lock."""
+
+import fcntl
+import os
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import replace
+
+from promises.activity import Activity
+from promises.history import LockedIncrement, get_error_name
+from promises.layout import INTEGER_BYTES, decode_integer, encode_integer
+from promises.mapping import MappedPage, map_page
+
+
+def read_counter(descriptor: int) -> int:
+    return decode_integer(os.pread(descriptor, INTEGER_BYTES, 0))
+
+
+class LockedCounter:
+    """`name` is "flock" or "fcntl", a dash, and "written" or "mapped".
+
+    A written counter has a separate lock file. A mapped counter is locked itself, and each store is
+    followed by a write to the separate file, because a store returns no error.
+    """
+
+    def __init__(self, activity: Activity, name: str, stack: ExitStack) -> None:
+        self._activity = activity
+        self._name = name
+        self._set_lock: Callable[[int, int], None] = fcntl.flock
+        if name.startswith("fcntl"):
+            self._set_lock = fcntl.lockf
+        self._counter = stack.enter_context(activity.open_shared(name))
+        separate_file = stack.enter_context(activity.open_shared(f"{name}.lock"))
+        self._page: MappedPage | None = None
+        self._locked_file, self._written_file = separate_file, self._counter
+        if name.endswith("mapped"):
+            self._page = stack.enter_context(map_page(self._counter))
+            self._locked_file, self._written_file = self._counter, separate_file
+
+    def increment_value(self) -> None:
+        """Unlocks before it saves, so the next holder depends on the recall."""
+        self._set_lock(self._locked_file, fcntl.LOCK_EX)
+        record = LockedIncrement(*self._activity.make_header(time.time_ns()), self._name)
+        try:
+            value = self._page.load_integer(0) if self._page else read_counter(self._counter)
+            self._activity.sleep_randomly(0, 0.01, 0.1, 0.3)
+            if self._page:
+                self._page.store_integer(0, value + 1)
+            change_ns = time.time_ns()
+            os.pwrite(self._written_file, encode_integer(value + 1), 0)
+            record = replace(record, old_value=value, change_ns=change_ns)
+            self._set_lock(self._locked_file, fcntl.LOCK_UN)
+            os.fsync(self._counter)
+        except OSError as error:
+            record = replace(record, error=get_error_name(error))
+            raise
+        finally:
+            self._activity.history.append_record(replace(record, end_ns=time.time_ns()))
+
+
+def increment_counter(name: str, activity: Activity) -> None:
+    with ExitStack() as stack:
+        counter = LockedCounter(activity, name, stack)
+        while activity.is_running():
+            counter.increment_value()

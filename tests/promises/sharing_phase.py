@@ -1,0 +1,106 @@
+"""Runs the activities of one mount, between two generations.
+
+The wall clock selects the windows for these phases, so that those of all mounts overlap.
+"""
+
+import errno
+import faulthandler
+import os
+import resource
+import signal
+import time
+import traceback
+from functools import partial
+from random import Random
+
+from promises import activity_mappings, layout
+from promises.activity import Activity, ActivityFunction
+from promises.activity_directory import change_directory, read_status
+from promises.activity_locks import increment_counter, read_counter
+from promises.history import LOCK_PHASE, HistoryFile, RegisterRead
+from promises.layout import COUNTER_NAMES, Workload, open_descriptor
+from promises.mapping import PAGE_BYTES
+from promises.stream import capture_error, sync_file_system
+
+PERIOD_SECONDS, WINDOW_SECONDS = 12, 5
+# Each mount starts with one phase of each kind, so that the shortest run judges all checks.
+INITIAL_PHASE_SECONDS = 3
+ACTIVITIES: dict[str, list[ActivityFunction]] = {
+    LOCK_PHASE: [partial(increment_counter, name) for name in COUNTER_NAMES],
+    "mappings and directory": [
+        activity_mappings.update_registers,
+        activity_mappings.erase_secrets,
+        activity_mappings.store_beside_secrets,
+        change_directory,
+    ],
+}
+EXCEPTION_EXIT_CODE = 255
+
+
+def get_current_window() -> tuple[str, float]:
+    """Returns the kind of the latest window and its remaining seconds, negative after its end."""
+    index, elapsed_seconds = divmod(time.time(), PERIOD_SECONDS)
+    return list(ACTIVITIES)[int(index) % len(ACTIVITIES)], WINDOW_SECONDS - elapsed_seconds
+
+
+def create_shared_objects(workload: Workload) -> None:
+    directory = workload.root / layout.SHARED
+    (directory / layout.CONTENDED_DIRECTORY).mkdir(0o755, parents=True)
+    for name in (layout.REGISTER_FILE, *COUNTER_NAMES, *(f"{n}.lock" for n in COUNTER_NAMES)):
+        (directory / name).write_bytes(bytes(PAGE_BYTES))
+
+
+def run_activities(kind: str, activity: Activity) -> list[str]:
+    """Returns the errno or signal names of the activities that failed."""
+    pids = [start_process(function, activity) for function in ACTIVITIES[kind]]
+    exit_codes = [os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in pids]
+    return [
+        signal.Signals(-code).name if code < 0 else errno.errorcode.get(code, "exception")
+        for code in exit_codes
+        if code
+    ]
+
+
+def start_process(function: ActivityFunction, activity: Activity) -> int:
+    """Returns the pid of a process that exits with the errno of its first failed call."""
+    seed = activity.random.random()
+    if pid := os.fork():
+        return pid
+    exit_code = EXCEPTION_EXIT_CODE
+    try:
+        faulthandler.disable()
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        activity.random.seed(seed)
+        function(activity)
+        exit_code = 0
+    except OSError as error:
+        exit_code = error.errno
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(exit_code)
+
+
+def clear_write_back_errors(root: int) -> None:
+    """Linux keeps a failed write-back of a mapped page for the next fsync, and for the next syncfs.
+
+    That holds on any file system and for descriptors opened later, so those calls would report a
+    loss from before the recovery.
+    """
+    capture_error(lambda: sync_file_system(root))
+    for name in (layout.REGISTER_FILE, *COUNTER_NAMES):
+        with open_descriptor(f"{layout.SHARED}/{name}", os.O_RDONLY, root) as descriptor:
+            capture_error(lambda: os.fsync(descriptor))
+
+
+def audit_shared_objects(workload: Workload, root: int, history: HistoryFile) -> None:
+    activity = Activity(workload, root, history, 0, Random(workload.seed))
+    start_ns = time.time_ns()
+    with activity.open_shared(layout.REGISTER_FILE, os.O_RDONLY) as descriptor:
+        values = activity_mappings.read_registers(descriptor, workload.mount_count)
+    for name in COUNTER_NAMES:
+        with activity.open_shared(name, os.O_RDONLY) as descriptor:
+            values[name] = read_counter(descriptor)
+    history.append_record(RegisterRead(*activity.make_header(start_ns), values))
+    with activity.open_shared(layout.CONTENDED_DIRECTORY, os.O_RDONLY) as directory:
+        history.append_record(read_status(activity, directory))
