@@ -55,6 +55,7 @@ SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options)
       world_(options.seed),
       site_addresses_(options.site_count),
       edges_(options.site_count) {
+  world_.get_scheduler().set_work_costs(options.work_costs);
   get_network().set_default_link(options.lan_link);
   for (ServerId server_id = 0; server_id < options.server_count + options.spare_server_count;
        ++server_id) {
@@ -91,6 +92,11 @@ SimulatedProcess& SimulatedCluster::add_raw_client() {
 
 SimulatedHost& SimulatedCluster::get_edge(uint32_t site_index, uint32_t edge_index) {
   return edges_.at(site_index).at(edge_index);
+}
+
+SimulatedHost* SimulatedCluster::find_host(const std::string& address) {
+  const auto host = hosts_.find(address);
+  return host == hosts_.end() ? nullptr : host->second;
 }
 
 std::optional<ServerId> SimulatedCluster::find_leader(ShardId shard_id) const {
@@ -173,6 +179,7 @@ void SimulatedCluster::add_server() {
           .cache_bytes = options_.shard_cache_bytes,
           .slice_record_count = options_.slice_record_count,
           .replica = options_.replica_options});
+  hosts_[address] = &servers_.back();
 }
 
 void SimulatedCluster::add_edge(uint32_t site_index) {
@@ -180,6 +187,7 @@ void SimulatedCluster::add_edge(uint32_t site_index) {
   add_to_site(site_index, address);
   edges_[site_index].emplace_back(world_, make_process_options(address, proto::ROLE_EDGE),
                                   options_.log_options, options_.edge_options);
+  hosts_[address] = &edges_[site_index].back();
 }
 
 Result<proto::MembershipStatus> SimulatedCluster::change_membership(

@@ -44,6 +44,7 @@ struct SimulatedClusterOptions {
                           .jitter = std::chrono::milliseconds(1),
                           .bytes_per_second = 125'000'000};
   int64_t max_clock_drift_ppm = 100;  // Each host draws its drift, in either direction.
+  WorkCosts work_costs;
 };
 
 struct TestClientOptions {
@@ -84,6 +85,10 @@ class SimulatedCluster {
   }
   [[nodiscard]] SimulatedHost& get_server(ServerId server_id) { return servers_.at(server_id); }
   [[nodiscard]] SimulatedHost& get_edge(uint32_t site_index, uint32_t edge_index);
+  // Returns null unless `address` is that of a server or an edge.
+  [[nodiscard]] SimulatedHost* find_host(const std::string& address);
+  // Includes the crashed ones.
+  [[nodiscard]] std::deque<TestClient>& get_clients() { return clients_; }
   // Returns a running server that considers itself the leader. It may have been deposed.
   [[nodiscard]] std::optional<ServerId> find_leader(ShardId shard_id) const;
   // Runs the world until find_leader succeeds. Aborts on a timeout.
@@ -121,6 +126,7 @@ class SimulatedCluster {
   std::vector<std::vector<std::string>> site_addresses_;
   std::deque<SimulatedHost> servers_;
   std::deque<std::deque<SimulatedHost>> edges_;  // By site.
+  std::map<std::string, SimulatedHost*> hosts_;  // By address.
   std::deque<TestClient> clients_;
   uint32_t raw_client_count_ = 0;
   SimulatedProcess* request_process_ = nullptr;

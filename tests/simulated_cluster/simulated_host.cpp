@@ -71,6 +71,12 @@ void SimulatedHost::step_wall_clock(Duration step) {
   }
 }
 
+void SimulatedHost::occupy_threads(Duration duration) {
+  for (const auto& [service_id, process] : processes_) {
+    process->occupy_thread(duration);
+  }
+}
+
 SimulatedHost::Disk SimulatedHost::back_up_disk() {
   Disk disk = disk_;
   for (auto& [service_id, service_disk] : disk.services) {
@@ -82,6 +88,7 @@ SimulatedHost::Disk SimulatedHost::back_up_disk() {
 
 void SimulatedHost::replace_disk(Disk disk) {
   CHECK(!is_running_, "address={} must be down", get_address());
+  ++disk_replacement_count_;
   disk_ = std::move(disk);
 }
 
@@ -139,9 +146,11 @@ SimulatedProcess& SimulatedHost::get_process(uint32_t service_id) {
 
 HostedService& SimulatedHost::open_service(uint32_t service_id) {
   ServiceDisk& disk = disk_.services[service_id];
+  SimulatedProcess& process = get_process(service_id);
   return services_[service_id] = {
-             std::make_unique<MemoryAppendLog>(get_process(service_id), disk.log, log_options_),
-             std::make_unique<MemoryKeyValueStore>(disk.store)};
+             std::make_unique<MemoryAppendLog>(process, disk.log, log_options_,
+                                               &process.get_work_meter()),
+             std::make_unique<MemoryKeyValueStore>(disk.store, &process.get_work_meter())};
 }
 
 }  // namespace epochfs

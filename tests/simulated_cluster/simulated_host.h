@@ -49,12 +49,20 @@ class SimulatedHost final : private server::ServerPlatform {
   void pause_host();
   void resume_host();
   void step_wall_clock(Duration step);
+  // See SimulatedProcess::occupy_thread.
+  void occupy_threads(Duration duration);
 
   // Returns what a power loss could leave now.
   [[nodiscard]] Disk back_up_disk();
   // The host must be down. An empty `disk` wipes it.
   void replace_disk(Disk disk);
 
+  // This must be a server. A change takes effect at its next start.
+  [[nodiscard]] server::ShardNodeOptions& get_server_options() {
+    return std::get<server::ShardNodeOptions>(node_options_);
+  }
+
+  [[nodiscard]] uint64_t get_disk_replacement_count() const { return disk_replacement_count_; }
   [[nodiscard]] const std::string& get_address() const { return options_.address; }
   [[nodiscard]] bool is_running() const { return is_running_; }
   // Returns null if the host is down or has no storage for `service_id`.
@@ -84,6 +92,7 @@ class SimulatedHost final : private server::ServerPlatform {
   std::map<uint32_t, HostedService> services_;
   std::unique_ptr<server::ServerHost> server_;
   std::unique_ptr<edge::EdgeNode> edge_;
+  uint64_t disk_replacement_count_ = 0;
   bool is_running_ = false;
 };
 

@@ -43,7 +43,9 @@ class TestClient {
   template <typename Attempt>
   std::shared_ptr<std::optional<ResultOf<Attempt>>> start_attempt(Attempt attempt) {
     auto outcome = std::make_shared<std::optional<ResultOf<Attempt>>>();
-    last_operation_id_ = client_->run_operation([outcome, attempt](client::Operation& operation) {
+    last_operation_id_ = client_->run_operation([this, outcome,
+                                                 attempt](client::Operation& operation) {
+      process_.get_work_meter().charge_work({.attempt_count = 1});
       if (auto result = attempt(operation); result || result.error().code != client::kWouldBlock) {
         outcome->emplace(std::move(result));
       }

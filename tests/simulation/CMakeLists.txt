@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "_(main|test)\\.cpp$")
 add_library(epochfs_simulation STATIC ${sources})
 target_link_libraries(epochfs_simulation PUBLIC epochfs_simulated_cluster)

@@ -23,10 +23,23 @@ constexpr std::array kTriggers = {
     Message::kShardNotification, Message::kEdgeAppend,         Message::kEdgeProgress,
     Message::kSetEdgeAttachment, Message::kEdgeRecoverRequest, Message::kEdgeRecoverReply,
     Message::kPeerRequest,       Message::kPeerRequest,        Message::kPeerReply};
-constexpr std::array kFaultNames = {
-    "crash",          "pause",     "isolation",   "one_way_cut",     "pair_cut", "connection_reset",
-    "clock_step",     "disk_loss", "server_loss", "client_shutdown", "site_cut", "site_power_loss",
-    "cluster_restart"};
+constexpr std::array kFaultNames = {"crash",
+                                    "pause",
+                                    "isolation",
+                                    "one_way_cut",
+                                    "pair_cut",
+                                    "connection_reset",
+                                    "clock_step",
+                                    "disk_loss",
+                                    "server_loss",
+                                    "client_shutdown",
+                                    "site_cut",
+                                    "site_power_loss",
+                                    "cluster_restart",
+                                    "stale_majority",
+                                    "isolated_failover",
+                                    "interrupted_recovery",
+                                    "setting_change"};
 
 }  // namespace
 
@@ -38,27 +51,38 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario
       scenario_(scenario),
       clients_(clients),
       add_client_(std::move(add_client)),
+      message_faults_(world_, scenario, std::bind_front(&FaultInjector::inject_fault, this)),
+      end_time_(scenario.duration),
       remaining_site_strike_count_(scenario.fault_count / 2) {
   register_hosts();
   for (uint32_t index = 0; index < scenario.fault_count; ++index) {
     schedule_fault();
   }
+  if (scenario.has_short_isolations) {
+    schedule_short_isolation();
+  }
 }
 
-void FaultInjector::observe_message(const SimulatedProcess& sender,
-                                    const SimulatedProcess& receiver, const Message& message) {
+DeliveryFault FaultInjector::draw_delivery_fault(const Transmission& transmission) {
+  const Message& message = transmission.message;
   // The controller's periodic probes would use up the triggers that are meant for commits.
   if (message.peer_request().has_shard_probe() || message.peer_reply().has_shard_report()) {
-    return;
+    return {};
+  }
+  if (message.has_edge_recover_reply() && !recovering_clients_.empty() && random_.draw_chance(50)) {
+    world_.schedule_task(Duration(0), [this] { interrupt_recovery(); });
   }
   const auto trigger = triggers_.find(message.body_case());
   if (trigger != triggers_.end() && random_.draw_chance(50)) {
     triggers_.erase(trigger);
     const std::string& address =
-        (random_.draw_chance(50) ? sender : receiver).get_options().address;
+        (random_.draw_chance(50) ? transmission.sender : *transmission.receiver)
+            .get_options()
+            .address;
     world_.schedule_task(random_.draw_duration(Duration(0), kMaxTriggerDelay),
                          [this, address] { inject_fault(address); });
   }
+  return message_faults_.draw_fault(transmission);
 }
 
 void FaultInjector::observe_edge_save(const std::string& client_address) {
@@ -71,6 +95,7 @@ void FaultInjector::observe_edge_save(const std::string& client_address) {
 void FaultInjector::stop_faults() {
   TRACE_SIMULATION(spdlog::level::debug, world_, "all faults end");
   is_stopped_ = true;
+  message_faults_.stop_faults();
   for (const auto& [id, undo] : std::exchange(pending_undos_, {})) {
     undo();
   }
@@ -170,6 +195,14 @@ void FaultInjector::inject_fault(const std::string& address) {
       return cut_network([this, site_index] { cluster_.cut_site(site_index); }, duration);
     case FaultKind::kSitePowerLoss:
       return cut_site_power(site_index, duration);
+    case FaultKind::kStaleMajority:
+      return form_stale_majority();
+    case FaultKind::kIsolatedFailover:
+      return fail_over_without_client();
+    case FaultKind::kInterruptedRecovery:
+      return start_interrupted_recovery();
+    case FaultKind::kSettingChange:
+      return change_settings();
     case FaultKind::kClusterRestart:
       for (ServerId server_id = 0; server_id < cluster_.get_server_count(); ++server_id) {
         crash_node(cluster_.get_server(server_id).get_address(), CrashKind::kPowerLoss,

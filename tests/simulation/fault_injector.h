@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "simulation/message_faults.h"
 #include "simulation/scenario.h"
 #include "simulation/workload_client.h"
 
@@ -24,12 +25,13 @@ class FaultInjector {
 
   // Half of the faults wait for a message and then strike its sender or its receiver, because
   // random times would seldom fall within the steps of a protocol.
-  void observe_message(const SimulatedProcess& sender, const SimulatedProcess& receiver,
-                       const proto::Message& message);
+  [[nodiscard]] DeliveryFault draw_delivery_fault(const Transmission& transmission);
   // Sometimes strikes the client and its edges at once, while only the edges hold the saved epochs.
   void observe_edge_save(const std::string& client_address);
   // Ends all faults, except the loss of servers, and injects no more.
   void stop_faults();
+  // When stop_faults is due. A long outage postpones it beyond the scenario's duration.
+  [[nodiscard]] Duration get_end_time() const { return end_time_; }
   [[nodiscard]] bool has_lost_servers() const { return !lost_addresses_.empty(); }
 
  private:
@@ -45,6 +47,13 @@ class FaultInjector {
   void cut_network(Task apply_cut, Duration duration);
   void cut_site_power(uint32_t site_index, Duration duration);
   void step_wall_clock(const std::string& address);
+  void form_stale_majority();
+  void fail_over_without_client();
+  void start_interrupted_recovery();
+  void interrupt_recovery();
+  void change_settings();
+  void schedule_short_isolation();
+  void make_unreachable(const std::string& address, Duration duration);
   // Runs `undo` after `duration`, or in stop_faults.
   void schedule_undo(Duration duration, Task undo);
 
@@ -59,6 +68,7 @@ class FaultInjector {
   const Scenario& scenario_;
   std::deque<WorkloadClient>& clients_;
   ClientFactory add_client_;
+  MessageFaults message_faults_;
   std::map<std::string, SimulatedHost*> hosts_;
   // The hosts that may lose their disks, with the latest backup of each.
   std::map<std::string, SimulatedHost::Disk> backups_;
@@ -66,6 +76,8 @@ class FaultInjector {
   std::multiset<proto::Message::BodyCase> triggers_;
   std::map<uint64_t, Task> active_cuts_;
   std::map<uint64_t, Task> pending_undos_;
+  std::vector<WorkloadClient*> recovering_clients_;  // Whose recovery is to be interrupted.
+  Duration end_time_;
   uint32_t remaining_site_strike_count_;
   uint64_t last_id_ = 0;
   bool is_stopped_ = false;

@@ -1,4 +1,5 @@
 // The individual faults of FaultInjector, and how each one ends.
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -9,6 +10,8 @@ namespace epochfs {
 namespace {
 
 constexpr Duration kMaxClockStep = std::chrono::hours(1);
+// Unlike the other faults, a long task does not end in stop_faults.
+constexpr Duration kMaxBusyDuration = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -36,7 +39,10 @@ void FaultInjector::crash_node(const std::string& address, CrashKind kind, Durat
 }
 
 void FaultInjector::pause_node(const std::string& address, Duration duration) {
-  if (const auto entry = hosts_.find(address); entry != hosts_.end()) {
+  if (const auto entry = hosts_.find(address); entry != hosts_.end() && random_.draw_chance(30)) {
+    TRACE_SIMULATION(spdlog::level::debug, world_, "{} is busy instead", address);
+    entry->second->occupy_threads(std::min(duration, kMaxBusyDuration));
+  } else if (entry != hosts_.end()) {
     entry->second->pause_host();
     schedule_undo(duration, [host = entry->second] { host->resume_host(); });
   } else if (WorkloadClient* client = find_running_client(address)) {

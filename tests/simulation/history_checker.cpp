@@ -54,6 +54,9 @@ class HistoryChecker {
                             loss->session_id, loss->first_sequence);
     }
     if (call.sequence > get_committed_sequence(event.session_id)) {
+      if (!facts_.is_loss_permitted) {
+        return make_violation("P4: the mutation is lost, but no fault has outlasted the lease");
+      }
       record_lost_mutation(event, call);
     }
     if (const auto view = private_views_.find(event.session_id); view != private_views_.end()) {

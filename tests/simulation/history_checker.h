@@ -13,6 +13,7 @@ struct HistoryFacts {
   std::map<SessionId, Sequence> committed_sequences;
   uint64_t capacity_bytes = 0;  // 0 if space cannot run out.
   bool is_credential_restricted = false;
+  bool is_loss_permitted = true;  // False if no client was unreachable for as long as its lease.
 };
 
 // Checks the promises:

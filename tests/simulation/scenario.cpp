@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <cstdlib>
 #include <filesystem>
 #include <initializer_list>
 #include <utility>
@@ -13,11 +15,6 @@ using std::chrono::microseconds;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-template <typename Value>
-Value draw_one_of(SeededRandom& random, std::initializer_list<Value> values) {
-  return random.draw_element(values);
-}
-
 // Scales each weight by a random factor, which may be 0.
 template <typename Kind>
 std::vector<Kind> draw_mix(SeededRandom& random,
@@ -27,38 +24,6 @@ std::vector<Kind> draw_mix(SeededRandom& random,
     mix.insert(mix.end(), weight * draw_one_of(random, {0, 1, 1, 1, 3}), kind);
   }
   return mix;
-}
-
-SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
-  SimulatedClusterOptions options;
-  options.seed = random.draw_number();
-  options.server_count = draw_one_of(random, {1, 3, 3, 3, 3, 4, 5});
-  options.replica_count = options.server_count == 5 ? draw_one_of(random, {3, 5}) : 3;
-  options.shard_count = draw_one_of(random, {1, 2, 2, 3});
-  options.site_count = random.draw_between(1, 2);
-  options.edge_count = draw_one_of(random, {0, 1, 3, 3, 3});
-  options.lease_duration = seconds(draw_one_of(random, {2, 3, 5, 5, 20}));
-  options.capacity_bytes = draw_one_of<uint64_t>(random, {0, 0, 0, 0, 256 * kKiB, kMiB});
-  options.shard_cache_bytes = draw_one_of(random, {4 * kKiB, 16 * kMiB});
-  if (options.shard_cache_bytes < kMiB) {
-    options.slice_record_count = 2;
-  }
-  options.edge_options.capacity_bytes = draw_one_of(random, {64 * kKiB, kGiB, kGiB, kGiB});
-  options.edge_options.log_slack_bytes = draw_one_of(random, {kKiB, kMiB});
-  options.edge_options.recover_reply_bytes = draw_one_of(random, {kKiB, kMiB});
-  raft::ReplicaOptions& replica = options.replica_options;
-  replica.fragment_bytes = draw_one_of(random, {2 * kKiB, kMiB});
-  replica.window_bytes = 16 * replica.fragment_bytes;
-  replica.entry_cache_bytes = draw_one_of(random, {4 * kKiB, 32 * kMiB});
-  replica.flush_interval_bytes = draw_one_of(random, {2 * kKiB, 32 * kKiB, 64 * kMiB});
-  replica.max_log_bytes = 8 * replica.flush_interval_bytes;
-  options.log_options.max_sync_latency = milliseconds(draw_one_of(random, {1, 2, 20}));
-  options.lan_link.jitter = microseconds(draw_one_of(random, {50, 500, 5000}));
-  options.wan_link.latency = milliseconds(draw_one_of(random, {1, 20, 20, 30}));
-  options.wan_link.jitter = milliseconds(draw_one_of(random, {1, 10, 40}));
-  options.wan_link.bytes_per_second = draw_one_of(random, {4 * kMiB, 125 * kMiB});
-  options.max_clock_drift_ppm = draw_one_of(random, {0, 100, 1000});
-  return options;
 }
 
 client::ClientOptions draw_client_options(SeededRandom& random) {
@@ -112,7 +77,7 @@ WorkloadOptions draw_workload_options(SeededRandom& random, Duration duration) {
 
 std::vector<FaultKind> draw_faults(SeededRandom& random) {
   using enum FaultKind;
-  if (random.draw_chance(10)) {
+  if (random.draw_chance(15)) {
     return {};
   }
   return draw_mix<FaultKind>(random, {{kCrash, 5},
@@ -127,7 +92,11 @@ std::vector<FaultKind> draw_faults(SeededRandom& random) {
                                       {kClientShutdown, 1},
                                       {kSiteCut, 2},
                                       {kSitePowerLoss, 1},
-                                      {kClusterRestart, 1}});
+                                      {kClusterRestart, 1},
+                                      {kStaleMajority, 2},
+                                      {kIsolatedFailover, 1},
+                                      {kInterruptedRecovery, 1},
+                                      {kSettingChange, 1}});
 }
 
 // It owns everything that the workload creates, but is not exempt from the servers' checks.
@@ -145,6 +114,52 @@ proto::Credential make_restricted_credential() {
 
 }  // namespace
 
+bool is_draw_enabled(std::string_view name) {
+  const char* names = std::getenv("SIMULATE_DRAWS");
+  return names != nullptr && std::string_view(names).find(name) != std::string_view::npos;
+}
+
+SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
+  SimulatedClusterOptions options;
+  options.seed = random.draw_number();
+  options.server_count = draw_one_of(random, {1, 3, 3, 3, 3, 4, 5});
+  options.replica_count = options.server_count == 5 ? draw_one_of(random, {3, 5}) : 3;
+  options.shard_count = draw_one_of(random, {1, 2, 2, 3});
+  options.site_count = random.draw_between(1, 2);
+  options.edge_count = draw_one_of(random, {0, 1, 3, 3, 3});
+  options.lease_duration = seconds(draw_one_of(random, {2, 3, 5, 5, 20}));
+  options.capacity_bytes = draw_one_of<uint64_t>(random, {0, 0, 0, 0, 256 * kKiB, kMiB});
+  options.shard_cache_bytes = draw_one_of(random, {4 * kKiB, 16 * kMiB});
+  if (options.shard_cache_bytes < kMiB) {
+    options.slice_record_count = draw_one_of(random, {1, 2, 8});
+  }
+  options.edge_options.capacity_bytes = draw_one_of(random, {64 * kKiB, kGiB, kGiB, kGiB});
+  options.edge_options.log_slack_bytes = draw_one_of(random, {kKiB, kMiB});
+  options.edge_options.recover_reply_bytes = draw_one_of(random, {kKiB, kMiB});
+  raft::ReplicaOptions& replica = options.replica_options;
+  replica.fragment_bytes = draw_one_of(random, {2 * kKiB, kMiB});
+  replica.window_bytes = 16 * replica.fragment_bytes;
+  replica.entry_cache_bytes = draw_one_of(random, {4 * kKiB, 32 * kMiB});
+  replica.flush_interval_bytes = draw_one_of(random, {2 * kKiB, 32 * kKiB, 64 * kMiB});
+  replica.max_log_bytes = 8 * replica.flush_interval_bytes;
+  options.log_options.max_sync_latency = milliseconds(draw_one_of(random, {1, 2, 20}));
+  options.lan_link.jitter = microseconds(draw_one_of(random, {50, 500, 5000}));
+  options.wan_link.latency = milliseconds(draw_one_of(random, {1, 20, 20, 30}));
+  options.wan_link.jitter = milliseconds(draw_one_of(random, {1, 10, 40}));
+  options.wan_link.bytes_per_second = draw_one_of(random, {4 * kMiB, 125 * kMiB});
+  options.max_clock_drift_ppm = draw_one_of(random, {0, 100, 1000});
+  if (random.draw_chance(25)) {
+    // Even group sizes, and clocks at the documented limit on the difference of their rates.
+    options.server_count = draw_one_of(random, {2, 4, 5, 6});
+    options.replica_count = draw_one_of(random, {2, 3, 4, 5});
+    options.shard_count = draw_one_of(random, {2, 4});
+    options.edge_count = draw_one_of(random, {2, 3, 4, 5});
+    options.max_clock_drift_ppm = 45'000;
+  }
+  options.work_costs = kNominalWorkCosts.scale_by(draw_one_of(random, {0, 1, 1, 10}));
+  return options;
+}
+
 Scenario draw_scenario(uint64_t seed) {
   SeededRandom random(seed);
   Scenario scenario;
@@ -153,10 +168,13 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.duration = seconds(5) + scenario.cluster.lease_duration * random.draw_between(2, 4);
   scenario.workload = draw_workload_options(random, scenario.duration);
   scenario.faults = draw_faults(random);
-  scenario.fault_count = scenario.faults.empty() ? 0 : draw_one_of(random, {2, 5, 10, 20});
+  scenario.fault_count = scenario.faults.empty() ? 0 : draw_one_of(random, {2, 5, 5, 10, 20, 40});
+  scenario.faulty_message_type_percent =
+      scenario.faults.empty() ? 0 : draw_one_of(random, {0, 10, 30});
+  scenario.has_short_isolations = scenario.faults.empty() && random.draw_chance(35);
   scenario.may_restore_servers = random.draw_chance(50);
-  if (scenario.may_restore_servers) {
-    scenario.cluster.replica_options.absent_member_timeout = 2 * scenario.duration;
+  if (scenario.may_restore_servers && !is_draw_enabled("old_disk")) {
+    scenario.cluster.replica_options.absent_member_timeout = 2 * scenario.duration + seconds(80);
   }
   if (random.draw_chance(20)) {
     scenario.credential = make_restricted_credential();
@@ -169,6 +187,10 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.cluster.replica_options.learner_bytes_per_second =
         draw_one_of(random, {256 * kKiB, 64 * kMiB});
   }
+  if (!is_draw_enabled("settings")) {
+    std::ranges::replace(scenario.faults, FaultKind::kSettingChange, FaultKind::kClusterRestart);
+  }
+  scenario.has_short_isolations &= is_draw_enabled("isolation");
   return scenario;
 }
 

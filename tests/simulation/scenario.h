@@ -44,6 +44,10 @@ enum class FaultKind : uint8_t {
   kSiteCut,
   kSitePowerLoss,
   kClusterRestart,
+  kStaleMajority,        // Only a lagging replica and one with an old or empty disk are reachable.
+  kIsolatedFailover,     // A client is isolated just as its coordinator crashes.
+  kInterruptedRecovery,  // A site is cut off during the recovery of a session.
+  kSettingChange,        // Servers restart with other settings in their cluster files.
 };
 
 // The workload uses the user ids and the group ids below this.
@@ -71,6 +75,9 @@ struct Scenario {
   WorkloadOptions workload;
   std::vector<FaultKind> faults;  // Like `actions`. Empty for a run without faults.
   uint32_t fault_count = 0;
+  uint32_t faulty_message_type_percent = 0;  // See MessageFaults.
+  // Only without `faults`. Clients and sites are cut off for less than the lease.
+  bool has_short_isolations = false;
   uint32_t membership_change_count = 0;
   // An old disk is safe only while no server is absent for longer than the replicas wait for it.
   // So a scenario either restores the disks of servers, or loses servers for good.
@@ -78,6 +85,9 @@ struct Scenario {
   Duration duration{0};
 };
 
+// Draws that find an open fault run only if the environment variable SIMULATE_DRAWS names them.
+[[nodiscard]] bool is_draw_enabled(std::string_view name);
+[[nodiscard]] SimulatedClusterOptions draw_cluster_options(SeededRandom& random);
 [[nodiscard]] Scenario draw_scenario(uint64_t seed);
 [[nodiscard]] std::string describe_scenario(const Scenario& scenario);
 

@@ -98,6 +98,72 @@ TEST_F(SimulatedConnection, IsClosedByAnOversizedMessage) {
   EXPECT_EQ(close_reason_, std::errc::message_size);
 }
 
+TEST_F(SimulatedConnection, WorkDelaysTheMessagesThatFollowIt) {
+  world_.get_scheduler().set_work_costs({.read = seconds(1)});
+  client_.post_task([&] {
+    send_message(1);
+    client_.get_work_meter().charge_work({.read_count = 2});
+    send_message(2);
+  });
+
+  world_.run_for(seconds(2));
+  EXPECT_THAT(received_ids_, ElementsAre(1));
+  world_.run_for(seconds(1));
+  EXPECT_THAT(received_ids_, ElementsAre(1, 2));
+}
+
+TEST_F(SimulatedConnection, StallMessagePrecedesTheMessagesOfALongTask) {
+  const auto stall_message = std::make_shared<proto::Message>();
+  stall_message->set_request_id(7);
+  client_.post_task([&] {
+    connection_->set_stall_message(stall_message);
+    client_.occupy_thread(kStallMessageInterval * 5 / 2);
+    send_message(1);
+    client_.post_task([&] { connection_->set_stall_message(nullptr); });
+  });
+
+  world_.run_for(seconds(5));
+  EXPECT_THAT(received_ids_, ElementsAre(7, 7, 1));
+}
+
+TEST(SimulatedWork, DelaysTheTasksOfItsThreadInOrder) {
+  SimulatedWorld world(1);
+  world.get_scheduler().set_work_costs({.read = seconds(1)});
+  SimulatedProcess& busy = world.add_process({.address = "busy"});
+  SimulatedProcess& idle = world.add_process({.address = "idle"});
+  std::vector<Duration> run_times;
+  const auto make_task = [&](SimulatedProcess& process, uint64_t read_count) {
+    return [&, read_count] {
+      run_times.push_back(world.get_elapsed_time());
+      process.get_work_meter().charge_work({.read_count = read_count});
+    };
+  };
+  busy.post_task(make_task(busy, 5));
+  busy.start_timer(seconds(2), make_task(busy, 0));
+  busy.start_timer(seconds(1), make_task(busy, 2));
+  idle.start_timer(seconds(3), make_task(idle, 0));
+
+  world.run_for(seconds(10));
+  EXPECT_THAT(run_times, ElementsAre(seconds(0), seconds(3), seconds(5), seconds(7)));
+}
+
+TEST(SimulatedWork, InTheBackgroundDelaysOnlyItsCompletion) {
+  SimulatedWorld world(1);
+  world.get_scheduler().set_work_costs({.read = seconds(1)});
+  SimulatedProcess& process = world.add_process({.address = "server"});
+  bool is_done = false;
+  bool has_timer_fired = false;
+  process.run_in_background([&] { process.get_work_meter().charge_work({.read_count = 5}); },
+                            [&] { is_done = true; });
+  process.start_timer(seconds(1), [&] { has_timer_fired = true; });
+
+  world.run_for(seconds(4));
+  EXPECT_TRUE(has_timer_fired);
+  EXPECT_FALSE(is_done);
+  world.run_for(seconds(2));
+  EXPECT_TRUE(is_done);
+}
+
 TEST(SimulatedClock, TimerFollowsTheDriftingClock) {
   SimulatedWorld world(1);
   SimulatedProcess& process = world.add_process({.address = "slow", .clock_drift_ppm = -200'000});

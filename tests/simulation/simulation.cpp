@@ -10,6 +10,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/final_audit.h"
 #include "simulation/history_checker.h"
+#include "simulation/invariants/invariant_monitor.h"
 #include "simulation/membership_changer.h"
 #include "simulation/trace.h"
 #include "simulation/violation.h"
@@ -17,25 +18,10 @@
 namespace epochfs {
 namespace {
 
-constexpr size_t kMaxTracedMessageLength = 2000;
 // No operation may wait longer in a run without faults, however contended.
 constexpr Duration kMaxWaitWithoutFaults = std::chrono::seconds(20);
-
-std::string describe_message(const proto::Message& message) {
-  std::string text = message.ShortDebugString();
-  if (proto::ChangeSet change_set;
-      message.has_commit_request() &&
-      change_set.ParseFromString(message.commit_request().change_set())) {
-    for (proto::ObjectChange& object : *change_set.mutable_objects()) {
-      for (proto::DataWrite& write : *object.mutable_writes()) {
-        write.set_data(fmt::format("<{} bytes>", write.data().size()));
-      }
-    }
-    text = fmt::format("request_id: {} commit {{ {} }}", message.request_id(),
-                       change_set.ShortDebugString());
-  }
-  return text.substr(0, kMaxTracedMessageLength);
-}
+// From the seal of an epoch, in a run without faults.
+constexpr Duration kMaxEdgeSendDelay = std::chrono::milliseconds(500);
 
 std::string describe_status(const client::ClientStatus& status) {
   return fmt::format(
@@ -58,11 +44,6 @@ class Simulation {
                                           previous_session_id);
                   }) {
     TRACE_SIMULATION(spdlog::level::debug, world_, "{}", describe_scenario(scenario_));
-    cluster_.get_network().set_message_filter(
-        [this](const auto& sender, const auto& receiver, const proto::Message& message) {
-          observe_message(sender, receiver, message);
-          return true;
-        });
     recording_.on_edge_save = std::bind_front(&FaultInjector::observe_edge_save, &injector_);
     for (uint32_t home_index = 0; home_index < scenario_.workload.client_count; ++home_index) {
       clients_.emplace_back(cluster_, recording_, scenario_, home_index, 0);
@@ -72,11 +53,17 @@ class Simulation {
   Result<SimulationSummary> run_all_phases() {
     world_.schedule_task(world_.get_random().draw_duration(Duration(0), scenario_.duration),
                          [this] { start_concurrent_check(); });
-    world_.run_for(scenario_.duration);
+    if (is_free_of_faults() && scenario_.membership_change_count == 0 &&
+        scenario_.cluster.edge_options.capacity_bytes >= kGiB) {
+      monitor_.expect_epochs_on_edges(scenario_.client.epoch_duration + kMaxEdgeSendDelay);
+    }
+    while (world_.get_elapsed_time() < injector_.get_end_time()) {
+      world_.run_for(injector_.get_end_time() - world_.get_elapsed_time());
+    }
     injector_.stop_faults();
     const Result<void> result = finish_clients().and_then([this] { return audit_cluster(); });
     // A wrong answer is closer to the cause than the failure of a later phase.
-    RETURN_IF_ERROR(running_check_);
+    RETURN_IF_ERROR(monitor_.get_result());
     RETURN_IF_ERROR(recording_.locks.get_result());
     const Result<HistoryFacts> facts = end_all_sessions();
     if (facts) {
@@ -87,30 +74,15 @@ class Simulation {
     RETURN_IF_ERROR(wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_));
     RETURN_IF_ERROR(finish_membership_changes());
     RETURN_IF_ERROR(wait_until_replicas_agree(cluster_, liveness_timeout_));
+    RETURN_IF_ERROR(monitor_.get_result());
     const EventScheduler& scheduler = world_.get_scheduler();
     return SimulationSummary{scheduler.get_trace_hash(), scheduler.get_event_count(),
                              recording_.history.size()};
   }
 
  private:
-  void observe_message(const SimulatedProcess& sender, const SimulatedProcess& receiver,
-                       const proto::Message& message) {
-    const auto describe_delivery = [&] {
-      return fmt::format("{}/{} > {}/{} {}", sender.get_options().address,
-                         sender.get_options().service_id, receiver.get_options().address,
-                         receiver.get_options().service_id, describe_message(message));
-    };
-    TRACE_SIMULATION(spdlog::level::trace, world_, "{}", describe_delivery());
-    // ETIMEDOUT is how a lagging replica answers the polling of fsck. EACCES answers a restricted
-    // request for an object that was unlinked meanwhile; the model checks that no call fails with
-    // it.
-    const int error_number = message.failure().error_number();
-    const bool is_refusal = message.has_failure() && error_number != ETIMEDOUT &&
-                            !(error_number == EACCES && scenario_.credential);
-    if (running_check_ && (is_refusal || message.commit_reply().has_rejection())) {
-      running_check_ = make_violation("an honest request was refused: {}", describe_delivery());
-    }
-    injector_.observe_message(sender, receiver, message);
+  [[nodiscard]] bool is_free_of_faults() const {
+    return scenario_.faults.empty() && !scenario_.has_short_isolations;
   }
 
   // Once the faults have ended, every operation completes.
@@ -119,7 +91,7 @@ class Simulation {
       client.stop_threads();
     }
     RETURN_IF_ERROR(wait_until_clients_are_idle());
-    if (scenario_.faults.empty()) {
+    if (is_free_of_faults()) {
       RETURN_IF_ERROR(check_run_without_faults());
     }
     for (WorkloadClient& client : clients_) {
@@ -169,9 +141,9 @@ class Simulation {
       return;
     }
     client.get_client().check_file_system([this](const Result<client::CheckReport>& report) {
-      if (report && running_check_) {
+      if (report) {
         PROBE("simulation.concurrent_fsck");
-        running_check_ = check_no_defects(*report);
+        monitor_.record_result(check_no_defects(*report));
       }
     });
   }
@@ -227,7 +199,8 @@ class Simulation {
       auditor_->get_test_client().crash_client();
     }
     HistoryFacts facts{.capacity_bytes = scenario_.cluster.capacity_bytes,
-                       .is_credential_restricted = scenario_.credential.has_value()};
+                       .is_credential_restricted = scenario_.credential.has_value(),
+                       .is_loss_permitted = !scenario_.has_short_isolations};
     for (const SessionId session_id : recording_.session_ids) {
       RETURN_IF_ERROR(poll_until_success(cluster_, liveness_timeout_, [&]() -> Result<void> {
         ASSIGN_OR_RETURN(const proto::SessionState state, cluster_.query_session(session_id));
@@ -255,7 +228,9 @@ class Simulation {
   std::optional<RecordingClient> auditor_;
   FaultInjector injector_;
   MembershipChanger changer_{cluster_, scenario_};
-  Result<void> running_check_;                          // The first violation that a task found.
+  InvariantMonitor monitor_{cluster_,
+                            {.is_denial_permitted = scenario_.credential.has_value()},
+                            std::bind_front(&FaultInjector::draw_delivery_fault, &injector_)};
   std::vector<proto::SessionState> reported_outcomes_;  // Of previous sessions.
   Space root_cost_;
 };

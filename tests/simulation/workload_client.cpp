@@ -122,7 +122,8 @@ void WorkloadClient::start_operation(std::function<bool(client::Operation&)> att
   ++pending_operation_count_;
   client::Client& client = get_test_client().get_client();
   const client::Client::OperationId operation_id = client.run_operation(
-      [attempt = std::move(attempt), finish_operation](client::Operation& operation) {
+      [this, attempt = std::move(attempt), finish_operation](client::Operation& operation) {
+        get_test_client().get_process().get_work_meter().charge_work({.attempt_count = 1});
         if (attempt(operation)) {
           finish_operation();
         }

@@ -28,8 +28,9 @@ uint64_t MemoryLogDisk::get_untrimmed_bytes() const {
   return end_position_ - std::min(trim_position_, end_position_);
 }
 
-MemoryAppendLog::MemoryAppendLog(Runtime& runtime, MemoryLogDisk& disk, MemoryLogOptions options)
-    : runtime_(runtime), disk_(disk), options_(options), sync_timer_(runtime) {
+MemoryAppendLog::MemoryAppendLog(Runtime& runtime, MemoryLogDisk& disk, MemoryLogOptions options,
+                                 WorkMeter* meter)
+    : runtime_(runtime), disk_(disk), options_(options), meter_(meter), sync_timer_(runtime) {
   disk_.synced_position_ = disk_.end_position_;
   disk_.trim_position_ =
       disk_.records_.empty() ? disk_.end_position_ : disk_.records_.begin()->first;
@@ -42,6 +43,7 @@ void MemoryAppendLog::replay_records(const Visitor& visitor) {
 }
 
 storage::AppendLog::Position MemoryAppendLog::append_record(std::string record) {
+  charge_work(meter_, {.written_count = 1, .size_bytes = record.size()});
   const Position position = disk_.end_position_;
   disk_.end_position_ += kRecordHeaderBytes + record.size();
   disk_.records_.emplace(position, std::move(record));
@@ -60,6 +62,7 @@ Result<std::string> MemoryAppendLog::read_record(Position position) const {
   if (position < disk_.trim_position_ || record == disk_.records_.end()) {
     return make_error(std::errc::invalid_argument, "no log record at position={}", position);
   }
+  charge_work(meter_, {.read_count = 1, .size_bytes = record->second.size()});
   return record->second;
 }
 
@@ -67,6 +70,13 @@ void MemoryAppendLog::trim_records(Position position) {
   disk_.trim_position_ = std::max(disk_.trim_position_, std::min(position, disk_.end_position_));
   if (runtime_.generate_random_number() % kTrimsPerDeletion == 0) {
     disk_.records_.erase(disk_.records_.begin(), disk_.records_.lower_bound(disk_.trim_position_));
+  }
+}
+
+void MemoryAppendLog::visit_unsynced_records(const Visitor& visitor) const {
+  for (auto record = disk_.records_.lower_bound(disk_.synced_position_);
+       record != disk_.records_.end(); ++record) {
+    visitor(record->first, record->second);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "base/lifetime.h"
 #include "runtime/timer.h"
 #include "storage/append_log.h"
+#include "support/work.h"
 
 namespace epochfs {
 
@@ -38,16 +39,20 @@ struct MemoryLogOptions {
 };
 
 // An AppendLog whose sync latency and trimming depend on the runtime's random numbers. As in the
-// real log, some trimmed records reappear in the next replay. `disk` must outlive it.
+// real log, some trimmed records reappear in the next replay. `disk` and `meter` must outlive it.
 class MemoryAppendLog final : public storage::AppendLog {
  public:
-  MemoryAppendLog(Runtime& runtime, MemoryLogDisk& disk, MemoryLogOptions options = {});
+  MemoryAppendLog(Runtime& runtime, MemoryLogDisk& disk, MemoryLogOptions options = {},
+                  WorkMeter* meter = nullptr);
 
   void replay_records(const Visitor& visitor) override;
   Position append_record(std::string record) override;
   void sync_records(std::function<void()> on_synced) override;
   [[nodiscard]] Result<std::string> read_record(Position position) const override;
   void trim_records(Position position) override;
+
+  // Visits the records that a power loss could lose now.
+  void visit_unsynced_records(const Visitor& visitor) const;
 
   // Applies to the syncs that start later.
   void set_options(MemoryLogOptions options) { options_ = options; }
@@ -59,6 +64,7 @@ class MemoryAppendLog final : public storage::AppendLog {
   Runtime& runtime_;
   MemoryLogDisk& disk_;
   MemoryLogOptions options_;
+  WorkMeter* meter_;
   std::vector<Task> waiting_callbacks_;
   Timer sync_timer_;
   Lifetime lifetime_;

@@ -6,15 +6,21 @@
 namespace epochfs {
 namespace {
 
-std::optional<std::string> find_value(const MemoryRecords& records, std::string_view key) {
+std::optional<std::string> find_value(const MemoryRecords& records, std::string_view key,
+                                      WorkMeter* meter) {
   const auto record = records.find(key);
+  charge_work(
+      meter, {.read_count = 1, .size_bytes = record == records.end() ? 0 : record->second->size()});
   return record == records.end() ? std::nullopt : std::optional(*record->second);
 }
 
 void scan_records(const MemoryRecords& records, std::string_view begin, std::string_view end,
-                  const storage::KeyValueVisitor& visitor) {
-  for (auto record = records.lower_bound(begin); record != records.end(); ++record) {
-    if ((!end.empty() && record->first >= end) || !visitor(record->first, *record->second)) {
+                  const storage::KeyValueVisitor& visitor, WorkMeter* meter) {
+  charge_work(meter, {.read_count = 1});
+  for (auto record = records.lower_bound(begin);
+       record != records.end() && (end.empty() || record->first < end); ++record) {
+    charge_work(meter, {.scanned_count = 1, .size_bytes = record->second->size()});
+    if (!visitor(record->first, *record->second)) {
       return;
     }
   }
@@ -22,18 +28,20 @@ void scan_records(const MemoryRecords& records, std::string_view begin, std::str
 
 class MemorySnapshot final : public storage::KeyValueReader {
  public:
-  explicit MemorySnapshot(MemoryRecords records) : records_(std::move(records)) {}
+  MemorySnapshot(MemoryRecords records, WorkMeter* meter)
+      : records_(std::move(records)), meter_(meter) {}
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
-    return find_value(records_, key);
+    return find_value(records_, key, meter_);
   }
   void scan_range(std::string_view begin, std::string_view end,
                   const storage::KeyValueVisitor& visitor) const override {
-    scan_records(records_, begin, end, visitor);
+    scan_records(records_, begin, end, visitor, meter_);
   }
 
  private:
   MemoryRecords records_;
+  WorkMeter* meter_;
 };
 
 }  // namespace
@@ -61,23 +69,25 @@ void MemoryStoreDisk::flush_changes() {
   }
 }
 
-MemoryKeyValueStore::MemoryKeyValueStore(MemoryStoreDisk& disk) : disk_(disk) {
+MemoryKeyValueStore::MemoryKeyValueStore(MemoryStoreDisk& disk, WorkMeter* meter)
+    : disk_(disk), meter_(meter) {
   disk_.flush_changes();
   records_ = disk_.flushed_records_;
 }
 
 std::optional<std::string> MemoryKeyValueStore::get_value(std::string_view key) const {
-  return find_value(records_, key);
+  return find_value(records_, key, meter_);
 }
 
 void MemoryKeyValueStore::scan_range(std::string_view begin, std::string_view end,
                                      const storage::KeyValueVisitor& visitor) const {
-  scan_records(records_, begin, end, visitor);
+  scan_records(records_, begin, end, visitor, meter_);
 }
 
 void MemoryKeyValueStore::apply_batch(const proto::WriteBatch& batch) {
   MemoryStoreDisk::Change change;
   for (const proto::KeyValueWrite& write : batch.writes()) {
+    charge_work(meter_, {.written_count = 1, .size_bytes = write.value().size()});
     change.writes[write.key()] =
         write.has_value() ? std::make_shared<const std::string>(write.value()) : nullptr;
   }
@@ -87,7 +97,7 @@ void MemoryKeyValueStore::apply_batch(const proto::WriteBatch& batch) {
 void MemoryKeyValueStore::flush_batches() { disk_.flush_changes(); }
 
 std::shared_ptr<const storage::KeyValueReader> MemoryKeyValueStore::create_snapshot() {
-  return std::make_shared<MemorySnapshot>(records_);
+  return std::make_shared<MemorySnapshot>(records_, meter_);
 }
 
 void MemoryKeyValueStore::erase_all() { record_change({.erases_all = true}); }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/key_value_store.h"
+#include "support/work.h"
 
 namespace epochfs {
 
@@ -37,10 +38,10 @@ class MemoryStoreDisk {
   std::vector<Change> unflushed_changes_;
 };
 
-// A KeyValueStore for one thread. `disk` must outlive it.
+// A KeyValueStore for one thread. `disk` and `meter` must outlive it.
 class MemoryKeyValueStore final : public storage::KeyValueStore {
  public:
-  explicit MemoryKeyValueStore(MemoryStoreDisk& disk);
+  explicit MemoryKeyValueStore(MemoryStoreDisk& disk, WorkMeter* meter = nullptr);
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override;
   void scan_range(std::string_view begin, std::string_view end,
@@ -54,6 +55,7 @@ class MemoryKeyValueStore final : public storage::KeyValueStore {
   void record_change(MemoryStoreDisk::Change change);
 
   MemoryStoreDisk& disk_;
+  WorkMeter* meter_;
   MemoryRecords records_;
 };
 

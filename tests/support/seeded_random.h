@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <iterator>
 #include <random>
 
@@ -35,5 +36,10 @@ class SeededRandom {
  private:
   std::mt19937_64 engine_;
 };
+
+template <typename Value>
+Value draw_one_of(SeededRandom& random, std::initializer_list<Value> values) {
+  return random.draw_element(values);
+}
 
 }  // namespace epochfs

@@ -33,6 +33,11 @@ class SimulatedNetwork::EndpointHandle final : public Connection {
       network_.enqueue_message(endpoint_, *message);
     }
   }
+  void set_stall_message(const std::shared_ptr<const proto::Message>& message) override {
+    endpoint_->stall_message = message;
+    endpoint_->stall_message_time = network_.scheduler_.get_elapsed_time();
+    network_.schedule_stall_message(endpoint_);
+  }
   [[nodiscard]] const proto::Credential& get_peer_credential() const override {
     CHECK(endpoint_->peer_process != nullptr, "the connection is not established");
     return endpoint_->peer_process->get_options().credential;
@@ -97,6 +102,7 @@ void SimulatedNetwork::complete_handshake(const EndpointPointer& initiator) {
   }
 
   const EndpointPointer acceptor = create_endpoint(*listener, options, address);
+  acceptor->connection_id = initiator->connection_id;
   acceptor->peer = initiator;
   acceptor->peer_process = initiator->process;
   initiator->peer = acceptor;
@@ -122,7 +128,15 @@ void SimulatedNetwork::enqueue_message(const EndpointPointer& sender,
     return;
   }
   sender->sent_bytes += payload.size();
-  Duration departure_time = std::max(sender->last_departure_time, scheduler_.get_elapsed_time());
+  if (hooks_.on_send) {
+    hooks_.on_send(
+        {*sender->process, sender->peer_process, sender->connection_id, payload.size(), message});
+  }
+  TaskGroup& tasks = sender->process->tasks_;
+  // Another thread encodes the messages of a bulk connection.
+  tasks.charge_work(
+      {.message_count = 1, .size_bytes = sender->options.is_bulk ? 0 : payload.size()});
+  Duration departure_time = std::max(sender->last_departure_time, tasks.get_thread_time());
   if (const uint64_t bytes_per_second = get_link(*sender).bytes_per_second; bytes_per_second > 0) {
     departure_time += Duration(payload.size() * std::nano::den / bytes_per_second);
   }
@@ -137,14 +151,51 @@ void SimulatedNetwork::enqueue_message(const EndpointPointer& sender,
   }
 }
 
+void SimulatedNetwork::schedule_stall_message(const EndpointPointer& sender) {
+  if (sender->stall_message == nullptr || sender->is_closed || sender->is_reset ||
+      std::exchange(sender->has_stall_task, true)) {
+    return;
+  }
+  const Duration stall = scheduler_.get_elapsed_time() - sender->stall_message_time;
+  const Duration delay = kStallMessageInterval - (stall % kStallMessageInterval);
+  transport_tasks_.schedule_task(delay, [this, sender] {
+    sender->has_stall_task = false;
+    const Duration stall_duration = scheduler_.get_elapsed_time() - sender->stall_message_time;
+    if (stall_duration >= kStallMessageInterval) {
+      send_stall_message(sender);
+    }
+    if (stall_duration < kMaxStallDuration) {
+      schedule_stall_message(sender);
+    }
+  });
+}
+
+void SimulatedNetwork::send_stall_message(const EndpointPointer& sender) {
+  const EndpointPointer& receiver = sender->peer;
+  if (sender->stall_message == nullptr || sender->is_reset || sender->process->is_paused() ||
+      receiver == nullptr || receiver->is_closed) {
+    return;
+  }
+  // It precedes the messages that the running task sends later in simulated time.
+  const Duration now = scheduler_.get_elapsed_time();
+  auto& segments = receiver->incoming_segments;
+  const auto later = std::ranges::find_if(
+      segments, [&](const auto& segment) { return segment.departure_time > now; });
+  if (later == segments.begin()) {
+    receiver->has_pending_task = false;
+  }
+  segments.insert(later,
+                  {now, now + draw_latency(*sender), sender->stall_message->SerializeAsString()});
+  schedule_delivery(receiver);
+}
+
 void SimulatedNetwork::schedule_delivery(const EndpointPointer& receiver) {
   if (receiver->has_pending_task || receiver->incoming_segments.empty()) {
     return;
   }
   receiver->has_pending_task = true;
-  receiver->process->tasks_.schedule_task(
-      receiver->incoming_segments.front().arrival_time - scheduler_.get_elapsed_time(),
-      [this, receiver] { deliver_message(receiver); });
+  receiver->process->tasks_.schedule_task_at(receiver->incoming_segments.front().arrival_time,
+                                             [this, receiver] { deliver_message(receiver); });
 }
 
 void SimulatedNetwork::deliver_message(const EndpointPointer& receiver) {
@@ -157,7 +208,7 @@ void SimulatedNetwork::deliver_message(const EndpointPointer& receiver) {
     schedule_delivery(receiver);
     return;
   }
-  const Endpoint::Segment segment = std::move(receiver->incoming_segments.front());
+  Endpoint::Segment segment = std::move(receiver->incoming_segments.front());
   receiver->incoming_segments.pop_front();
   if (segment.is_end_of_stream) {
     fail_endpoint(receiver, {std::errc::connection_reset, "the peer closed the connection"});
@@ -165,7 +216,17 @@ void SimulatedNetwork::deliver_message(const EndpointPointer& receiver) {
   }
   proto::Message message;
   CHECK(message.ParseFromString(segment.payload), "a string field holds invalid UTF-8");
-  if (message_filter_ && !message_filter_(*receiver->peer_process, *receiver->process, message)) {
+  const Transmission transmission{*receiver->peer_process, receiver->process,
+                                  receiver->connection_id, segment.payload.size(), message};
+  const DeliveryFault fault = hooks_.draw_fault ? hooks_.draw_fault(transmission) : DeliveryFault();
+  if (fault.delay > Duration(0)) {
+    segment.arrival_time = scheduler_.get_elapsed_time() + fault.delay;
+    receiver->incoming_segments.push_front(std::move(segment));
+    schedule_delivery(receiver);
+    return;
+  }
+  if (fault.is_connection_reset ||
+      (message_filter_ && !message_filter_(*receiver->peer_process, *receiver->process, message))) {
     fail_endpoint(receiver, {std::errc::connection_reset, "the filter rejected a message"});
     return;
   }
@@ -173,7 +234,11 @@ void SimulatedNetwork::deliver_message(const EndpointPointer& receiver) {
   if (receiver->is_closed) {
     return;
   }
+  if (hooks_.on_delivery) {
+    hooks_.on_delivery(transmission);
+  }
   receiver->received_bytes += segment.payload.size();
+  receiver->process->tasks_.charge_work({.message_count = 1, .size_bytes = segment.payload.size()});
   schedule_delivery(receiver);
   if (const auto on_message = receiver->handlers.on_message) {
     on_message(std::move(message));
@@ -217,7 +282,9 @@ void SimulatedNetwork::close_endpoint(const EndpointPointer& endpoint) {
     segments.pop_back();
   }
   if (endpoint->process->has_power_) {
-    segments.push_back({now, now + draw_latency(*endpoint), {}, /*is_end_of_stream=*/true});
+    const Duration close_time = endpoint->process->tasks_.get_thread_time();
+    segments.push_back(
+        {close_time, close_time + draw_latency(*endpoint), {}, /*is_end_of_stream=*/true});
     schedule_delivery(peer);
   }
   update_idle_timeout(peer);

@@ -19,6 +19,7 @@ struct SimulatedNetwork::Endpoint {
   };
 
   uint64_t id = 0;
+  uint64_t connection_id = id;  // The id of the initiating end.
   SimulatedProcess* process = nullptr;
   ConnectOptions options;
   std::string peer_address;
@@ -33,6 +34,9 @@ struct SimulatedNetwork::Endpoint {
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
   uint64_t timeout_task_id = 0;
+  std::shared_ptr<const proto::Message> stall_message;
+  Duration stall_message_time{0};  // Of the latest call of set_stall_message.
+  bool has_stall_task = false;
   bool is_closed = false;
   bool is_reset = false;          // It exchanges nothing more, and its failure is scheduled.
   bool has_pending_task = false;  // A handshake or a delivery is scheduled.

@@ -8,7 +8,7 @@
 namespace epochfs {
 
 SimulatedNetwork::SimulatedNetwork(EventScheduler& scheduler, uint64_t seed)
-    : scheduler_(scheduler), random_(seed) {}
+    : scheduler_(scheduler), transport_tasks_(scheduler, "network"), random_(seed) {}
 
 void SimulatedNetwork::set_link(const std::string& address, const std::string& other_address,
                                 const LinkOptions& options) {

@@ -23,6 +23,29 @@ struct LinkOptions {
   uint64_t bytes_per_second = 0;                      // For each connection. 0 is unlimited.
 };
 
+// A message at the instant at which it is sent or delivered.
+struct Transmission {
+  const SimulatedProcess& sender;
+  const SimulatedProcess* receiver;  // Null for a message that is sent before the handshake ends.
+  uint64_t connection_id;            // The same in both directions, and never reused.
+  uint64_t size_bytes;
+  const proto::Message& message;
+};
+
+// What happens to a message that is about to be delivered.
+struct DeliveryFault {
+  Duration delay{0};  // Like a retransmission, it also delays the later messages of the connection.
+  bool is_connection_reset = false;
+};
+
+// Each hook is optional. None may crash a process or change the network before it returns.
+struct NetworkHooks {
+  std::function<void(const Transmission&)> on_send;
+  // A delayed message is passed to it again.
+  std::function<DeliveryFault(const Transmission&)> draw_fault;
+  std::function<void(const Transmission&)> on_delivery;
+};
+
 // TCP connections between simulated processes. Messages keep their order within a connection and
 // overtake those of other connections. A cut delays them until it heals or an end times out.
 // Keepalives are not events: a timeout is scheduled only while they could not arrive.
@@ -39,6 +62,7 @@ class SimulatedNetwork {
   void set_link(const std::string& address, const std::string& other_address,
                 const LinkOptions& options);
   void set_message_filter(MessageFilter filter) { message_filter_ = std::move(filter); }
+  void set_hooks(NetworkHooks hooks) { hooks_ = std::move(hooks); }
 
   void cut_one_way(const std::string& source_address, const std::string& destination_address);
   // Cuts both directions between each of `addresses` and each of `other_addresses`.
@@ -69,6 +93,8 @@ class SimulatedNetwork {
   void schedule_handshake(const EndpointPointer& initiator);
   void complete_handshake(const EndpointPointer& initiator);
   void enqueue_message(const EndpointPointer& sender, const proto::Message& message);
+  void schedule_stall_message(const EndpointPointer& sender);
+  void send_stall_message(const EndpointPointer& sender);
   void schedule_delivery(const EndpointPointer& receiver);
   void deliver_message(const EndpointPointer& receiver);
   void update_idle_timeout(const EndpointPointer& endpoint);
@@ -82,11 +108,13 @@ class SimulatedNetwork {
   [[nodiscard]] std::vector<EndpointPointer> list_open_endpoints() const;
 
   EventScheduler& scheduler_;
+  TaskGroup transport_tasks_;  // They run also while the thread of their process is busy.
   SeededRandom random_;
   LinkOptions default_link_;
   std::map<AddressPair, LinkOptions> links_;
   std::set<AddressPair> cuts_;
   MessageFilter message_filter_;
+  NetworkHooks hooks_;
   std::map<std::pair<std::string, uint32_t>, SimulatedProcess*> processes_;
   std::map<uint64_t, EndpointPointer> open_endpoints_;
   uint64_t last_endpoint_id_ = 0;

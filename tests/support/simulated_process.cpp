@@ -23,11 +23,10 @@ Duration scale_duration(Duration duration, int64_t numerator, int64_t denominato
 
 SimulatedProcess::SimulatedProcess(EventScheduler& scheduler, SimulatedNetwork& network,
                                    uint64_t seed, ProcessOptions options)
-    : scheduler_(scheduler),
-      network_(network),
+    : network_(network),
       random_(seed),
       options_(std::move(options)),
-      tasks_(scheduler),
+      tasks_(scheduler, fmt::format("{}/{}", options_.address, options_.service_id)),
       wall_clock_offset_(kInitialWallTime) {
   network_.register_process(*this);
   restart_process();
@@ -38,18 +37,18 @@ Duration SimulatedProcess::apply_drift(Duration true_time) const {
 }
 
 TimePoint SimulatedProcess::get_time() const {
-  return clock_origin_ + apply_drift(scheduler_.get_elapsed_time());
+  return clock_origin_ + apply_drift(tasks_.get_thread_time());
 }
 
 int64_t SimulatedProcess::get_wall_time_ns() const {
-  return (wall_clock_offset_ + apply_drift(scheduler_.get_elapsed_time())).count();
+  return (wall_clock_offset_ + apply_drift(tasks_.get_thread_time())).count();
 }
 
 void SimulatedProcess::post_task(Task task) { tasks_.schedule_task(Duration(0), std::move(task)); }
 
 Runtime::TimerId SimulatedProcess::start_timer(Duration delay, Task task) {
   delay = std::clamp(delay, Duration(0), kMaxTimerDelay);
-  const Duration now = scheduler_.get_elapsed_time();
+  const Duration now = tasks_.get_thread_time();
   Duration true_delay = scale_duration(delay, kMillion, kMillion + options_.clock_drift_ppm);
   // Rounding must not make the timer early by the local clock.
   while (apply_drift(now + true_delay) < apply_drift(now) + delay) {
@@ -61,8 +60,10 @@ Runtime::TimerId SimulatedProcess::start_timer(Duration delay, Task task) {
 void SimulatedProcess::run_in_background(Task work, Task on_done) {
   const Duration work_delay = random_.draw_duration(Duration(1), options_.max_background_delay);
   const Duration done_delay = random_.draw_duration(Duration(0), options_.max_background_delay);
-  tasks_.schedule_task(work_delay, std::move(work));
-  tasks_.schedule_task(work_delay + done_delay, std::move(on_done));
+  tasks_.schedule_task(work_delay, [this, done_delay, work = std::move(work),
+                                    on_done = std::move(on_done)]() mutable {
+    tasks_.schedule_task(tasks_.run_background_work(work) + done_delay, std::move(on_done));
+  });
 }
 
 std::unique_ptr<Connection> SimulatedProcess::connect(const ConnectOptions& options) {
@@ -89,6 +90,7 @@ void SimulatedProcess::restart_process() {
   network_.close_connections_of(*this);
   tasks_.cancel_all_tasks();
   is_running_ = true;
+  ++start_count_;
   has_power_ = true;
   clock_origin_ = TimePoint(random_.draw_duration(std::chrono::seconds(1), kMaxUptime));
   resume_process();

@@ -53,6 +53,11 @@ class SimulatedProcess final : public Runtime {
   void resume_process();
   void step_wall_clock(Duration step) { wall_clock_offset_ += step; }
 
+  // Work that is charged within a task of this process delays its later tasks and messages.
+  [[nodiscard]] WorkMeter& get_work_meter() { return tasks_; }
+  // Like a task that takes `duration`. Unlike in a pause, the connections stay alive meanwhile.
+  void occupy_thread(Duration duration) { tasks_.occupy_thread(duration); }
+  [[nodiscard]] uint64_t get_start_count() const { return start_count_; }
   [[nodiscard]] bool is_running() const { return is_running_; }
   [[nodiscard]] bool is_paused() const { return tasks_.is_paused(); }
   [[nodiscard]] const ProcessOptions& get_options() const { return options_; }
@@ -62,7 +67,6 @@ class SimulatedProcess final : public Runtime {
 
   [[nodiscard]] Duration apply_drift(Duration true_time) const;
 
-  EventScheduler& scheduler_;
   SimulatedNetwork& network_;
   SeededRandom random_;
   ProcessOptions options_;
@@ -70,6 +74,7 @@ class SimulatedProcess final : public Runtime {
   AcceptHandler accept_handler_;
   TimePoint clock_origin_;
   Duration wall_clock_offset_;
+  uint64_t start_count_ = 0;
   bool is_running_ = false;
   bool has_power_ = true;
 };

@@ -5,7 +5,7 @@
 namespace epochfs {
 
 SimulatedWorld::SimulatedWorld(uint64_t seed)
-    : random_(seed), network_(scheduler_, random_.draw_number()), tasks_(scheduler_) {}
+    : random_(seed), network_(scheduler_, random_.draw_number()), tasks_(scheduler_, "world") {}
 
 SimulatedWorld::~SimulatedWorld() {
   // Tasks may own connections, whose destructors need the network and the processes.

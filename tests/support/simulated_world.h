@@ -41,6 +41,7 @@ class SimulatedWorld {
 
   [[nodiscard]] Duration get_elapsed_time() const { return scheduler_.get_elapsed_time(); }
   [[nodiscard]] const EventScheduler& get_scheduler() const { return scheduler_; }
+  [[nodiscard]] EventScheduler& get_scheduler() { return scheduler_; }
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
   [[nodiscard]] SeededRandom& get_random() { return random_; }
 
