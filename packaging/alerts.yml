@@ -14,6 +14,14 @@ groups:
           summary: Shard {{ $labels.shard }} has no leader
           description: Calls that need the shard wait. See "Lost server".
 
+      - alert: EpochfsServerAwaited
+        expr: group by (job, server) (epochfs_shard_awaited_server)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Shards without a leader wait for server {{ $labels.server }}
+          description: Start it, or declare it lost. See "Shard waits for a server".
+
       - alert: EpochfsReplicaMissing
         expr: epochfs_shard_healthy_replicas < epochfs_shard_replicas
         for: 10m

@@ -1,6 +1,7 @@
 #include "admin/admin_connection.h"
 
 #include <future>
+#include <optional>
 #include <utility>
 
 #include "client/link/reply_error.h"
@@ -10,6 +11,7 @@ namespace epochfs::admin {
 namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(30);
+constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 
 }  // namespace
@@ -26,7 +28,7 @@ Result<std::unique_ptr<AdminConnection>> AdminConnection::create(
   ASSIGN_OR_RETURN(
       const proto::Message reply,
       connection->send_request(client::make_bootstrap_options({addresses.begin(), addresses.end()}),
-                               request));
+                               request, kTimeout));
   if (!is_valid_cluster_map(reply.cluster_map())) {
     return make_error(std::errc::protocol_error, "the server sent an invalid cluster map");
   }
@@ -55,11 +57,33 @@ Result<proto::Message> AdminConnection::call_shard(ShardId shard_id, proto::Mess
     return make_error(std::errc::invalid_argument, "shard_id={} is not below shard_count={}",
                       shard_id, cluster_map_.shards_size());
   }
-  return send_request(client::make_link_options(cluster_map_, shard_id), std::move(request));
+  return send_request(client::make_link_options(cluster_map_, shard_id), std::move(request),
+                      kTimeout);
+}
+
+std::vector<client::ReplicaReply> AdminConnection::survey_replicas(const proto::Message& request) {
+  std::promise<std::vector<client::ReplicaReply>> promise;
+  std::future<std::vector<client::ReplicaReply>> future = promise.get_future();
+  std::optional<client::ReplicaSurvey> survey;
+  runtime_.run_serialized([&] {
+    survey.emplace(runtime_, cluster_map_, request,
+                   [&](auto replies) { promise.set_value(std::move(replies)); });
+  });
+  std::vector<client::ReplicaReply> replies = future.get();
+  runtime_.run_serialized([&] { survey.reset(); });
+  return replies;
+}
+
+bool AdminConnection::is_server_answering(ServerId server_id) {
+  proto::Message request;
+  request.mutable_cluster_map_request();
+  const std::string& address = cluster_map_.server_addresses(static_cast<int>(server_id));
+  return send_request(client::make_bootstrap_options({address}), request, kProbeTimeout)
+      .has_value();
 }
 
 Result<proto::Message> AdminConnection::send_request(client::ShardLinkOptions options,
-                                                     proto::Message request) {
+                                                     proto::Message request, Duration timeout) {
   std::promise<proto::Message> promise;
   std::future<proto::Message> future = promise.get_future();
   std::unique_ptr<client::ShardLink> link;
@@ -68,7 +92,7 @@ Result<proto::Message> AdminConnection::send_request(client::ShardLinkOptions op
     link->send_request(std::move(request), client::Channel::kControl,
                        [&](proto::Message reply) { promise.set_value(std::move(reply)); });
   });
-  const bool has_reply = future.wait_for(kTimeout) == std::future_status::ready;
+  const bool has_reply = future.wait_for(timeout) == std::future_status::ready;
   std::string connection_error;
   runtime_.run_serialized([&] {
     connection_error = link->get_connection_error();

@@ -3,9 +3,11 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/result.h"
 #include "client/client.h"
+#include "client/link/replica_survey.h"
 #include "client/link/shard_link.h"
 #include "net/network_node.h"
 
@@ -23,13 +25,17 @@ class AdminConnection {
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
   // Sends an idempotent request to the shard's leader. Returns a Failure as an error.
   Result<proto::Message> call_shard(ShardId shard_id, proto::Message request);
+  // See ReplicaSurvey.
+  [[nodiscard]] std::vector<client::ReplicaReply> survey_replicas(const proto::Message& request);
+  [[nodiscard]] bool is_server_answering(ServerId server_id);
   // Runs `attempt` until it returns anything but kWouldBlock. The first call opens a session.
   Result<void> run_operation(std::function<Result<void>(client::Operation&)> attempt);
 
  private:
   AdminConnection(proto::ClusterMap cluster_map, std::unique_ptr<net::NetworkNode> network);
 
-  Result<proto::Message> send_request(client::ShardLinkOptions options, proto::Message request);
+  Result<proto::Message> send_request(client::ShardLinkOptions options, proto::Message request,
+                                      Duration timeout);
 
   proto::ClusterMap cluster_map_;
   std::unique_ptr<net::NetworkNode> network_;

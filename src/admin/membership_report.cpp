@@ -70,6 +70,7 @@ Json describe_shard(const proto::MembershipStatus& status, ShardId shard_id) {
           {"leader", report.has_leader_server_id() ? Json(report.leader_server_id()) : Json()},
           {"servers", placement.server_ids()},
           {"leaving_servers", placement.leaving_server_ids()},
+          {"absent_servers", report.membership().absent_ids()},
           {"healthy_servers", report.healthy_server_ids()},
           {"session_count", report.session_count()},
           {"used_bytes", report.used_bytes()},
@@ -118,6 +119,9 @@ std::string format_shard(const Json& shard) {
   if (!shard["leaving_servers"].empty()) {
     replicas += "; leaving " + format_value(shard["leaving_servers"]);
   }
+  if (!shard["absent_servers"].empty()) {
+    replicas += "; absent " + format_value(shard["absent_servers"]);
+  }
   if (shard["copied_bytes"] != 0) {
     replicas += "; copied " + config::format_size_bytes(shard["copied_bytes"]);
   }
@@ -128,9 +132,7 @@ std::string format_shard(const Json& shard) {
                      format_value(shard["healthy_servers"]), replicas);
 }
 
-}  // namespace
-
-Json make_membership_report(const proto::MembershipStatus& status) {
+Json describe_cluster(const proto::MembershipStatus& status) {
   Json report = {{"map_version", status.cluster_map().version()},
                  {"settled", status.is_settled()},
                  {"edges", describe_edges(status)}};
@@ -146,7 +148,7 @@ Json make_membership_report(const proto::MembershipStatus& status) {
   return report;
 }
 
-std::string format_membership_report(const Json& report) {
+std::string format_cluster(const Json& report) {
   std::string text = "SERVER STATE     REPLICAS LEADERS USED        CAPACITY    ADDRESS\n";
   for (const Json& server : report["servers"]) {
     text += fmt::format(
@@ -167,6 +169,30 @@ std::string format_membership_report(const Json& report) {
   }
   return text + fmt::format("\nMap version {}: {}\n", format_value(report["map_version"]),
                             report["settled"] ? "settled" : "changes are in progress");
+}
+
+}  // namespace
+
+Json make_membership_report(const std::optional<proto::MembershipStatus>& status,
+                            const std::vector<client::AwaitedServer>& awaited_servers) {
+  Json report = status ? describe_cluster(*status) : Json{{"settled", false}};
+  report["awaited_servers"] = Json::array();
+  for (const client::AwaitedServer& server : awaited_servers) {
+    report["awaited_servers"].push_back(
+        {{"id", server.server_id}, {"address", server.address}, {"shards", server.shard_ids}});
+  }
+  return report;
+}
+
+std::string format_membership_report(const Json& report) {
+  std::string text = report.contains("shards") ? format_cluster(report) : "";
+  for (const Json& server : report["awaited_servers"]) {
+    text += fmt::format("Outage: {}\n",
+                        client::advise_on_awaited_server({.server_id = server["id"],
+                                                          .address = server["address"],
+                                                          .shard_ids = server["shards"]}));
+  }
+  return text;
 }
 
 }  // namespace epochfs::admin

@@ -1,15 +1,21 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "client/link/replica_survey.h"
 #include "proto/placement.pb.h"
 
 // The output of `epochfs admin status`.
 namespace epochfs::admin {
 
-// `status` has a valid map, and an element for each of its servers and shards.
-[[nodiscard]] nlohmann::ordered_json make_membership_report(const proto::MembershipStatus& status);
+// `status` has a valid map, and an element for each of its servers and shards. It is absent while
+// the root shard has no leader.
+[[nodiscard]] nlohmann::ordered_json make_membership_report(
+    const std::optional<proto::MembershipStatus>& status,
+    const std::vector<client::AwaitedServer>& awaited_servers);
 // Formats that report as tables.
 [[nodiscard]] std::string format_membership_report(const nlohmann::ordered_json& report);
 

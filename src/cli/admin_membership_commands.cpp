@@ -1,11 +1,15 @@
 // The subcommands of `epochfs admin` that show and change the servers and edges.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "admin/lost_server.h"
 #include "admin/membership_report.h"
 #include "admin/node_bundle.h"
 #include "cli/admin_command.h"
@@ -27,7 +31,9 @@ struct MembershipOptions {
   std::string site_name;
   std::vector<std::string> added_edge_addresses;
   std::vector<std::string> removed_edge_addresses;
+  std::vector<ServerId> lost_server_ids;
   Duration wait_timeout{0};
+  Duration declaration_timeout = std::chrono::minutes(1);
   bool is_json = false;
 };
 
@@ -45,12 +51,25 @@ Result<proto::MembershipStatus> send_request(admin::AdminConnection& connection,
   return status;
 }
 
+std::vector<client::AwaitedServer> find_awaited_servers(admin::AdminConnection& connection) {
+  proto::Message request;
+  request.mutable_leader_request();
+  return client::list_awaited_servers(connection.get_cluster_map(),
+                                      connection.survey_replicas(request));
+}
+
 Result<void> print_status(admin::AdminConnection& connection, const MembershipOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + options.wait_timeout;
   nlohmann::ordered_json report;
   for (int settled_count = 0;; std::this_thread::sleep_for(kPollInterval)) {
-    ASSIGN_OR_RETURN(const proto::MembershipStatus status, send_request(connection, {}));
-    report = admin::make_membership_report(status);
+    const std::vector<client::AwaitedServer> awaited = find_awaited_servers(connection);
+    std::optional<proto::MembershipStatus> status;
+    if (std::ranges::none_of(awaited, [](const client::AwaitedServer& server) {
+          return server.shard_ids.front() == kRootShardId;
+        })) {
+      ASSIGN_OR_RETURN(status, send_request(connection, {}));
+    }
+    report = admin::make_membership_report(status, awaited);
     settled_count = report["settled"] ? settled_count + 1 : 0;
     if (settled_count == kSettledPollCount || std::chrono::steady_clock::now() >= deadline) {
       break;
@@ -58,6 +77,9 @@ Result<void> print_status(admin::AdminConnection& connection, const MembershipOp
   }
   fmt::print("{}",
              options.is_json ? report.dump() + "\n" : admin::format_membership_report(report));
+  if (!report.contains("shards")) {
+    return make_error(std::errc::timed_out, "shard_id={} has no leader", kRootShardId);
+  }
   if (options.wait_timeout != Duration::zero() && !report["settled"]) {
     return make_error(std::errc::timed_out, "changes are still in progress after --wait");
   }
@@ -127,6 +149,15 @@ Result<void> change_membership(admin::AdminConnection& connection,
   return {};
 }
 
+Result<void> declare_lost(admin::AdminConnection& connection, const MembershipOptions& options) {
+  RETURN_IF_ERROR(admin::declare_servers_lost(connection, options.lost_server_ids,
+                                              options.declaration_timeout));
+  fmt::print(
+      "The shards run without servers {}. Replace them with `epochfs admin replace-server`.\n",
+      options.lost_server_ids);
+  return {};
+}
+
 }  // namespace
 
 void add_membership_commands(CLI::App& admin) {
@@ -171,6 +202,13 @@ void add_membership_commands(CLI::App& admin) {
   add_single(replace_server, "ID", options->drained_server_ids, "The old server, up or not");
   add_single(replace_server, "ADDRESS", options->added_server_addresses, "The new server");
   add_setup_option(replace_server);
+
+  CLI::App& lost =
+      add_command("declare-lost", "Stop waiting for servers that are gone for good", declare_lost);
+  lost.add_option("ID", options->lost_server_ids, "As `admin status` prints it")->required();
+  add_duration_option(lost, "--timeout", options->declaration_timeout,
+                      "Fail if a shard has not recorded the loss after this long")
+      ->default_str("1min");
 
   CLI::App& add_edge = add_edge_command("add-edge", "Add edges to a site, which may be new");
   add_edge.add_option("ADDRESS", options->added_edge_addresses, "HOST:PORT");

@@ -134,6 +134,16 @@ json encode_cluster(const proto::ClusterStatusReply& cluster) {
           {"shards", std::move(shards)}};
 }
 
+json encode_awaited_servers(const std::vector<client::AwaitedServer>& servers) {
+  json elements = json::array();
+  for (const client::AwaitedServer& server : servers) {
+    elements.push_back({{"server_id", server.server_id},
+                        {"address", server.address},
+                        {"shard_ids", server.shard_ids}});
+  }
+  return elements;
+}
+
 }  // namespace
 
 json encode_discarded_epochs(const client::DiscardedEpochs& discarded, bool includes_paths) {
@@ -197,6 +207,7 @@ json encode_status(const client::ClientStatus& status, const client::Inspection&
        status.discarded ? encode_discarded_epochs(*status.discarded, includes_paths) : json()},
       {"previous_session",
        status.previous_session ? encode_session_state(*status.previous_session) : json()},
+      {"awaited_servers", encode_awaited_servers(inspection.awaited_servers)},
       {"cluster", cluster ? encode_cluster(*cluster) : json{{"error", cluster.error().message}}},
   };
 }

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "client/link/replica_survey.h"
 #include "config/quantity.h"
 
 namespace epochfs::mount {
@@ -236,6 +237,12 @@ std::string format_status(const json& status) {
     text += format_row("Path", "only root and the owner of this mount see paths");
   }
   text += format_cluster(status.at("cluster"));
+  for (const json& server : status.value("awaited_servers", json::array())) {
+    text += format_row("Outage",
+                       client::advise_on_awaited_server({.server_id = server.at("server_id"),
+                                                         .address = server.at("address"),
+                                                         .shard_ids = server.at("shard_ids")}));
+  }
   if (const json& previous = status.at("previous_session"); !previous.is_null()) {
     text += format_row(
         "Previous", fmt::format("session {} did not shut down; its first {} mutations were saved",

@@ -61,7 +61,7 @@ void Campaign::advance_phases() {
 }
 
 bool Campaign::has_majority() const {
-  return has_voter_majority(context_.get_membership(), [this](ServerId voter_id) {
+  return context_.has_quorum(context_.get_membership(), [this](ServerId voter_id) {
     return voter_id == context_.get_server_id() || grants_.contains(voter_id);
   });
 }

@@ -26,6 +26,7 @@ void FollowerProgress::record_process_id(uint64_t process_id) {
   if (process_id_ && *process_id_ != process_id) {
     matched_index_ = 0;
     durable_index_ = 0;
+    unconfirmed_index_ = 0;
     applied_index_ = 0;
     snapshot_index_ = 0;
     is_verified_ = false;

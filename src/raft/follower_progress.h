@@ -28,6 +28,15 @@ class FollowerProgress {
   void set_snapshot_index(uint64_t index) { snapshot_index_ = index; }
   void finish_snapshot(uint64_t snapshot_index);
 
+  // Remembers the durable index. It is confirmed once the same process has answered `round`.
+  void begin_confirmation(uint64_t round) {
+    confirmation_round_ = round;
+    unconfirmed_index_ = durable_index_;
+  }
+  [[nodiscard]] uint64_t get_confirmed_index() const {
+    return acknowledged_round_ >= confirmation_round_ ? unconfirmed_index_ : 0;
+  }
+
   [[nodiscard]] uint64_t get_durable_index() const { return durable_index_; }
   // The follower needs no entry up to this index.
   [[nodiscard]] uint64_t get_replicated_index() const;
@@ -60,6 +69,8 @@ class FollowerProgress {
   uint64_t snapshot_index_ = 0;
   uint64_t sent_round_ = 0;
   uint64_t acknowledged_round_ = 0;
+  uint64_t confirmation_round_ = 0;
+  uint64_t unconfirmed_index_ = 0;
   uint64_t silent_tick_count_ = 0;
   bool is_verified_ = false;
   bool is_stopping_ = false;

@@ -1,11 +1,9 @@
 #include "raft/leadership.h"
 
-#include <absl/container/inlined_vector.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "base/probe.h"
@@ -41,13 +39,7 @@ void Leadership::advance_tick() {
 
 void Leadership::send_requests() {
   update_followers();
-  const RaftLog& log = context_.get_log();
-  const uint64_t index =
-      get_majority_value(log.get_durable_index(), &FollowerProgress::get_durable_index);
-  // A majority does not commit an entry of an earlier term: see Figure 8 of the Raft paper.
-  if (log.contains_position({.term = context_.get_term(), .index = index})) {
-    context_.raise_commit_index(index);
-  }
+  advance_commit_index();
   if (std::exchange(is_round_requested_, false)) {
     ++round_;
   }
@@ -58,6 +50,30 @@ void Leadership::send_requests() {
     if (const FollowerProgress* successor = find_follower(*successor_id)) {
       transfer_.send_request(*successor);
     }
+  }
+}
+
+// A member that forgets an acknowledgement normally recovers it from the leader's reply. It does
+// not wait for an absent leader, which therefore has the acknowledgements confirmed by another
+// round.
+void Leadership::advance_commit_index() {
+  const RaftLog& log = context_.get_log();
+  uint64_t index = get_quorum_value(log.get_durable_index(), &FollowerProgress::get_durable_index);
+  if (!context_.counts_in_quorum(context_.get_membership(), context_.get_server_id())) {
+    const uint64_t durable_index = std::exchange(
+        index, get_quorum_value(log.get_durable_index(), &FollowerProgress::get_confirmed_index));
+    if (durable_index > std::max(index, context_.get_commit_index()) &&
+        get_confirmed_round() >= confirmation_round_) {
+      PROBE("raft.absent_leader_confirms");
+      confirmation_round_ = request_round();
+      for (auto& [peer_id, follower] : followers_) {
+        follower.begin_confirmation(confirmation_round_);
+      }
+    }
+  }
+  // A majority does not commit an entry of an earlier term: see Figure 8 of the Raft paper.
+  if (log.contains_position({.term = context_.get_term(), .index = index})) {
+    context_.raise_commit_index(index);
   }
 }
 
@@ -95,7 +111,7 @@ uint64_t Leadership::request_round() {
 }
 
 uint64_t Leadership::get_confirmed_round() const {
-  return get_majority_value(round_, &FollowerProgress::get_acknowledged_round);
+  return get_quorum_value(round_, &FollowerProgress::get_acknowledged_round);
 }
 
 bool Leadership::has_committed_in_term() const {
@@ -103,8 +119,8 @@ bool Leadership::has_committed_in_term() const {
       {.term = context_.get_term(), .index = context_.get_commit_index()});
 }
 
-bool Leadership::has_responsive_majority() const {
-  return has_voter_majority(context_.get_membership(), [this](ServerId voter_id) {
+bool Leadership::has_responsive_quorum() const {
+  return context_.has_quorum(context_.get_membership(), [this](ServerId voter_id) {
     const auto follower = followers_.find(voter_id);
     return follower == followers_.end() ? voter_id == context_.get_server_id()
                                         : follower->second.is_responsive();
@@ -130,19 +146,39 @@ FollowerProgress* Leadership::find_follower(ServerId server_id) {
   return follower == followers_.end() ? nullptr : &follower->second;
 }
 
-uint64_t Leadership::get_majority_value(uint64_t own_value,
-                                        uint64_t (FollowerProgress::*get_value)() const) const {
-  const proto::ShardMembership& membership = context_.get_membership();
-  absl::InlinedVector<uint64_t, 8> values;
-  for (const ServerId voter_id : membership.voter_ids()) {
+uint64_t Leadership::get_quorum_value(uint64_t own_value,
+                                      uint64_t (FollowerProgress::*get_value)() const) const {
+  const auto get_voter_value = [&](ServerId voter_id) {
     if (const auto follower = followers_.find(voter_id); follower != followers_.end()) {
-      values.push_back((follower->second.*get_value)());
-    } else {
-      values.push_back(voter_id == context_.get_server_id() ? own_value : 0);
+      return (follower->second.*get_value)();
+    }
+    return voter_id == context_.get_server_id() ? own_value : 0;
+  };
+  const proto::ShardMembership& membership = context_.get_membership();
+  uint64_t quorum_value = 0;
+  for (const ServerId voter_id : membership.voter_ids()) {
+    const uint64_t value = get_voter_value(voter_id);
+    if (value > quorum_value && context_.has_quorum(membership, [&](ServerId id) {
+          return get_voter_value(id) >= value;
+        })) {
+      quorum_value = value;
     }
   }
-  std::ranges::sort(values, std::greater());
-  return values[get_majority_count(membership) - 1];
+  return quorum_value;
+}
+
+std::vector<ServerId> Leadership::list_silent_follower_ids() const {
+  std::vector<ServerId> silent_ids;
+  const std::optional<Duration> delay = context_.get_absence_delay();
+  for (const auto& [peer_id, follower] : followers_) {
+    const Duration silence =
+        static_cast<int64_t>(follower.get_silent_tick_count()) * kRaftTickInterval;
+    if (delay && (context_.get_silence().is_lost(peer_id) ||
+                  (!follower.is_responsive() && silence >= *delay))) {
+      silent_ids.push_back(peer_id);
+    }
+  }
+  return silent_ids;
 }
 
 std::vector<ServerId> Leadership::list_caught_up_member_ids(uint64_t index) const {
@@ -163,8 +199,8 @@ std::optional<ServerId> Leadership::find_successor() const {
     const auto follower = followers_.find(member_id);
     const bool is_suitable = member_id == membership.target_ids(0) || context_.is_stopping() ||
                              (is_surplus && contains_server(membership.target_ids(), member_id));
-    if (is_suitable && follower != followers_.end() && context_.is_voter(member_id) &&
-        !follower->second.is_stopping() &&
+    if (is_suitable && follower != followers_.end() &&
+        context_.counts_in_quorum(membership, member_id) && !follower->second.is_stopping() &&
         follower->second.get_silent_tick_count() < kMaxSuccessorSilentTicks) {
       return member_id;
     }
@@ -175,8 +211,7 @@ std::optional<ServerId> Leadership::find_successor() const {
 // Until an entry of this term is committed, a pending membership of an earlier term could still
 // elect a leader, with a majority that is disjoint from one of the next membership.
 void Leadership::change_membership() {
-  if (is_transferring() || !has_committed_in_term() || context_.has_pending_membership() ||
-      has_reached_placement(context_.get_membership(), context_.get_placement())) {
+  if (is_transferring() || !has_committed_in_term() || context_.has_pending_membership()) {
     return;
   }
   // A learner that has applied the latest membership knows that an older map must not delete it.
@@ -185,16 +220,23 @@ void Leadership::change_membership() {
   const uint64_t index =
       std::max(recent_applied_indexes_.front(),
                memberships.empty() ? log.get_base_position().index : memberships.rbegin()->first);
+  const proto::ShardMembership& membership = context_.get_membership();
+  const std::vector<ServerId> healthy_ids = list_caught_up_member_ids(index);
   std::optional<proto::ShardMembership> next =
-      plan_next_membership(context_.get_membership(), context_.get_placement(),
-                           context_.get_server_id(), list_caught_up_member_ids(index));
+      plan_absent_voters(membership, healthy_ids, list_silent_follower_ids());
+  if (next) {
+    PROBE("raft.absent_voters_changed");
+  } else if (!has_reached_placement(membership, context_.get_placement())) {
+    next = plan_next_membership(membership, context_.get_placement(), context_.get_server_id(),
+                                healthy_ids);
+  }
   if (!next) {
     return;
   }
   PROBE("raft.membership_changed");
-  spdlog::info("shard_id={} server_id={}: proposing voter_ids={} target_ids={}",
+  spdlog::info("shard_id={} server_id={}: proposing voter_ids={} absent_ids={} target_ids={}",
                context_.get_options().shard_id, context_.get_server_id(), next->voter_ids(),
-               next->target_ids());
+               next->absent_ids(), next->target_ids());
   proto::RaftEntry entry;
   entry.set_term(context_.get_term());
   *entry.mutable_membership() = *std::move(next);

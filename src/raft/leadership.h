@@ -13,8 +13,8 @@
 
 namespace epochfs::raft {
 
-// The leader of one term: commits entries, confirms read barriers, moves the membership towards the
-// placement, and transfers the leadership to the preferred leader.
+// The leader of one term: commits entries, confirms read barriers, records absent voters, moves the
+// membership towards the placement, and transfers the leadership to the preferred leader.
 class Leadership {
  public:
   // Appends the term's first entry, which commits those of earlier terms.
@@ -39,7 +39,7 @@ class Leadership {
     return transfer_.get_active_successor_id().has_value();
   }
   [[nodiscard]] bool has_committed_in_term() const;
-  [[nodiscard]] bool has_responsive_majority() const;
+  [[nodiscard]] bool has_responsive_quorum() const;
   [[nodiscard]] std::vector<ServerId> get_healthy_member_ids() const;
   // The highest index that every responsive follower has synced, or receives in a snapshot.
   [[nodiscard]] uint64_t get_replicated_index() const;
@@ -51,9 +51,12 @@ class Leadership {
   [[nodiscard]] FollowerProgress* find_follower(ServerId server_id);
 
  private:
-  // The highest value that a majority of the voters has reached.
-  [[nodiscard]] uint64_t get_majority_value(uint64_t own_value,
-                                            uint64_t (FollowerProgress::*get_value)() const) const;
+  // The highest value that a quorum has reached.
+  [[nodiscard]] uint64_t get_quorum_value(uint64_t own_value,
+                                          uint64_t (FollowerProgress::*get_value)() const) const;
+  void advance_commit_index();
+  // The followers that are lost, or were silent for the absence delay.
+  [[nodiscard]] std::vector<ServerId> list_silent_follower_ids() const;
   // The members that answer, are verified, and have applied the entry at `index`.
   [[nodiscard]] std::vector<ServerId> list_caught_up_member_ids(uint64_t index) const;
   [[nodiscard]] std::optional<ServerId> find_successor() const;
@@ -64,6 +67,7 @@ class Leadership {
   std::map<ServerId, FollowerProgress> followers_;
   std::optional<uint64_t> followers_version_;  // Of the membership that `followers_` reflects.
   uint64_t round_ = 0;
+  uint64_t confirmation_round_ = 0;  // See advance_commit_index.
   bool is_round_requested_ = false;
   std::deque<uint64_t> recent_applied_indexes_;  // One for each of the last ticks.
   LeadershipTransfer transfer_;

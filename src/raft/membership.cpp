@@ -10,6 +10,11 @@ bool is_nonempty_set(const auto& server_ids) {
          std::cmp_equal(std::set(server_ids.begin(), server_ids.end()).size(), server_ids.size());
 }
 
+void erase_servers_if(google::protobuf::RepeatedField<uint32_t>& server_ids, auto predicate) {
+  server_ids.erase(std::remove_if(server_ids.begin(), server_ids.end(), predicate),
+                   server_ids.end());
+}
+
 // An unhealthy voter goes first, because that restores the fault tolerance.
 std::optional<ServerId> find_surplus_voter(const proto::ShardMembership& membership,
                                            ServerId leader_id,
@@ -30,7 +35,8 @@ std::optional<ServerId> find_surplus_voter(const proto::ShardMembership& members
 }  // namespace
 
 bool is_well_formed(const proto::ShardMembership& membership) {
-  return is_nonempty_set(membership.voter_ids()) && is_nonempty_set(membership.target_ids());
+  return is_nonempty_set(membership.voter_ids()) && is_nonempty_set(membership.target_ids()) &&
+         has_present_majority(membership, [](ServerId) { return true; });
 }
 
 std::vector<ServerId> list_member_ids(const proto::ShardMembership& membership) {
@@ -71,13 +77,34 @@ void set_target_servers(proto::ShardPlacement& placement, const std::vector<Serv
 }
 
 bool record_membership(proto::ShardPlacement& placement, const proto::ShardMembership& membership) {
+  // A change of the absent voters alone causes no new map.
   if (membership.version() <= placement.membership().version() || !is_well_formed(membership) ||
+      has_reached_placement(get_known_membership(placement), placement) ||
       !has_reached_placement(membership, placement)) {
     return false;
   }
   *placement.mutable_membership() = membership;
   placement.clear_leaving_server_ids();
   return true;
+}
+
+std::optional<proto::ShardMembership> plan_absent_voters(const proto::ShardMembership& membership,
+                                                         const std::vector<ServerId>& healthy_ids,
+                                                         const std::vector<ServerId>& silent_ids) {
+  const auto is_healthy = [&](ServerId id) { return contains_server(healthy_ids, id); };
+  proto::ShardMembership next = membership;
+  next.set_version(membership.version() + 1);
+  erase_servers_if(*next.mutable_absent_ids(), is_healthy);
+  if (next.absent_ids_size() == membership.absent_ids_size() &&
+      has_present_majority(membership, is_healthy)) {
+    for (const ServerId server_id : silent_ids) {
+      if (is_present(membership, server_id) && !is_healthy(server_id)) {
+        next.add_absent_ids(server_id);
+      }
+    }
+  }
+  return next.absent_ids_size() != membership.absent_ids_size() ? std::optional(next)
+                                                                : std::nullopt;
 }
 
 std::optional<proto::ShardMembership> plan_next_membership(
@@ -95,12 +122,13 @@ std::optional<proto::ShardMembership> plan_next_membership(
     *next.mutable_target_ids() = placement.server_ids();
   } else if (const auto surplus_id = find_surplus_voter(membership, leader_id, healthy_ids)) {
     voter_ids.erase(std::ranges::find(voter_ids, *surplus_id));
+    erase_servers_if(*next.mutable_absent_ids(), [&](ServerId id) { return id == *surplus_id; });
   } else if (learner != membership.target_ids().end()) {
     voter_ids.Add(*learner);
   } else {
     return std::nullopt;
   }
-  return has_voter_majority(next, is_healthy) ? std::optional(next) : std::nullopt;
+  return has_present_majority(next, is_healthy) ? std::optional(next) : std::nullopt;
 }
 
 }  // namespace epochfs::raft

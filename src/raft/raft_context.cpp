@@ -1,5 +1,6 @@
 #include "raft/raft_context.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -18,6 +19,7 @@ RaftContext::RaftContext(ReplicaOptions options, RaftLog& log, uint64_t random_s
       process_id_(random_()) {
   CHECK(is_well_formed(known_membership_), "shard_id={} has the membership {}", options_.shard_id,
         known_membership_.ShortDebugString());
+  adopt_committed_membership(log.get_hard_state().committed_membership());
 }
 
 const proto::ShardMembership& RaftContext::get_membership() const {
@@ -41,9 +43,35 @@ const proto::ShardMembership& RaftContext::get_committed_membership() const {
 }
 
 void RaftContext::adopt_committed_membership(const proto::ShardMembership& membership) {
-  if (membership.version() > known_membership_.version() && is_well_formed(membership)) {
-    known_membership_ = membership;
+  if (membership.version() <= known_membership_.version() || !is_well_formed(membership)) {
+    return;
   }
+  known_membership_ = membership;
+  // After a restart, the log alone does not show whether its last membership is committed.
+  if (log_.get_hard_state().committed_membership().version() < known_membership_.version()) {
+    proto::RaftHardState hard_state = log_.get_hard_state();
+    *hard_state.mutable_committed_membership() = known_membership_;
+    log_.set_hard_state(std::move(hard_state));
+  }
+}
+
+Result<void> RaftContext::declare_servers_lost(const std::vector<ServerId>& server_ids) {
+  const proto::ShardMembership& membership = get_membership();
+  std::vector<ServerId> lost_ids;
+  std::ranges::copy_if(membership.voter_ids(), std::back_inserter(lost_ids),
+                       [&](ServerId voter_id) { return contains_server(server_ids, voter_id); });
+  if (membership.voter_ids_size() - lost_ids.size() < get_majority_count(membership)) {
+    return make_error(std::errc::invalid_argument,
+                      "shard_id={} has no majority of its voter_ids={} without server_ids={}",
+                      options_.shard_id, membership.voter_ids(), lost_ids);
+  }
+  // A recovery may wait for voters of a membership that this member's log does not hold.
+  for (const ServerId server_id : server_ids) {
+    if (server_id != options_.server_id && server_id < kMaxServerCount) {
+      silence_.declare_lost(server_id);
+    }
+  }
+  return {};
 }
 
 std::vector<ServerId> RaftContext::list_peer_ids() const {
@@ -71,8 +99,9 @@ void RaftContext::set_applied_position(std::optional<LogPosition> position) {
 void RaftContext::halt_member(std::string_view reason) {
   PROBE("raft.member_halted");
   spdlog::error(
-      "shard_id={} server_id={}: the replica stops: {}. Its data is unchanged; delete the data to "
-      "rebuild the replica from the other members",
+      "shard_id={} server_id={}: the replica stops: {}. Keep its data directory, which may hold "
+      "the "
+      "only copy of committed changes. See \"Stopped replica\" in operations.md",
       options_.shard_id, options_.server_id, reason);
   is_halted_ = true;
 }

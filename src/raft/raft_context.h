@@ -6,8 +6,10 @@
 #include <string_view>
 #include <vector>
 
+#include "base/result.h"
 #include "proto/raft.pb.h"
 #include "raft/membership.h"
+#include "raft/peer_silence.h"
 #include "raft/raft_log.h"
 #include "raft/replica_options.h"
 
@@ -44,6 +46,35 @@ class RaftContext {
   [[nodiscard]] bool is_voter(ServerId server_id) const {
     return contains_server(get_membership().voter_ids(), server_id);
   }
+  // An absent voter counts again only once its return is committed, which the others must do
+  // without it. A majority therefore knows of the return before any decision depends on that voter.
+  [[nodiscard]] bool counts_in_quorum(const proto::ShardMembership& membership,
+                                      ServerId server_id) const {
+    return is_present(membership, server_id) &&
+           !contains_server(get_committed_membership().absent_ids(), server_id);
+  }
+  // Whether the voters for which `predicate(ServerId)` holds are a majority, even without the
+  // absent ones. An absent voter may take the place of a lost one, which is as if the lost one had
+  // agreed and then lost its disk.
+  [[nodiscard]] bool has_quorum(const proto::ShardMembership& membership, auto predicate) const {
+    size_t agreeing_count = 0;
+    size_t present_count = 0;
+    for (const ServerId voter_id : membership.voter_ids()) {
+      const bool is_agreeing = predicate(voter_id);
+      agreeing_count += is_agreeing ? 1 : 0;
+      if ((is_agreeing || silence_.is_lost(voter_id)) && counts_in_quorum(membership, voter_id)) {
+        ++present_count;
+      }
+    }
+    return std::min(agreeing_count, present_count) >= get_majority_count(membership);
+  }
+  // See Replica.
+  [[nodiscard]] Result<void> declare_servers_lost(const std::vector<ServerId>& server_ids);
+  [[nodiscard]] PeerSilence& get_silence() { return silence_; }
+  [[nodiscard]] const PeerSilence& get_silence() const { return silence_; }
+  // The silence after which a leader records a voter as absent. Without a value it records none.
+  [[nodiscard]] std::optional<Duration> get_absence_delay() const { return absence_delay_; }
+  void set_absence_delay(std::optional<Duration> delay) { absence_delay_ = delay; }
   // The placement counts too, because this member's log may be behind.
   [[nodiscard]] bool may_be_member(ServerId server_id) const {
     return is_voter(server_id) || contains_server(get_membership().target_ids(), server_id) ||
@@ -90,6 +121,8 @@ class RaftContext {
 
   ReplicaOptions options_;
   proto::ShardMembership known_membership_;  // Committed. The log may hold later ones.
+  PeerSilence silence_;
+  std::optional<Duration> absence_delay_;
   RaftLog& log_;
   std::mt19937_64 random_;
   const uint64_t process_id_;

@@ -1,5 +1,8 @@
 #include "raft/raft_core.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -17,6 +20,11 @@ constexpr uint64_t kLeaderStickinessTicks = 8;
 constexpr uint64_t kFirstCampaignDelayTicks = 5;
 // Followers that suspect their leader campaign in the order of the members, this far apart.
 constexpr uint64_t kSuspicionStepTicks = 2;
+constexpr uint64_t kStableLeaderTicks = 30;
+// A member without a leader reports the peers that it waits for after this long, and logs them
+// again at this interval.
+constexpr uint64_t kAwaitedReportTicks = 30;
+constexpr uint64_t kAwaitedLogIntervalTicks = 600;
 
 }  // namespace
 
@@ -29,9 +37,12 @@ void RaftCore::advance_tick() {
     clear_role();
     return;
   }
+  context_.get_silence().advance_tick();
+  update_awaited_ids();
+  measure_leader_stability();
   if (leadership_) {
     leadership_->advance_tick();
-    if (!leadership_->has_responsive_majority() || !context_.is_voter(context_.get_server_id())) {
+    if (!leadership_->has_responsive_quorum() || !context_.is_voter(context_.get_server_id())) {
       PROBE("raft.quorum_lost");
       clear_role();
     }
@@ -53,6 +64,7 @@ std::optional<proto::RaftMessage> RaftCore::receive_message(proto::RaftMessage m
   if (context_.is_halted() || sender_id == context_.get_server_id()) {
     return std::nullopt;
   }
+  context_.get_silence().record_message(sender_id);
   // A recovery may involve members that one of the two ends does not know yet.
   if (context_.may_be_member(sender_id)) {
     recovery_.record_incarnation(sender_id, message.incarnation());
@@ -111,7 +123,11 @@ std::optional<ServerId> RaftCore::get_leader_id() const {
 bool RaftCore::synchronize_term(const proto::RaftMessage& message) {
   if (message.term() > context_.get_term()) {
     context_.get_log().set_term_and_vote(message.term(), std::nullopt);
-    ++leaderless_term_count_;
+    // A leader that hands over or crashes does not show that the timeout is too short.
+    const bool is_timeout = leadership_ ? !leadership_->is_transferring()
+                                        : !following_ || (!suspicion_ticks_ &&
+                                                          elapsed_ticks_ >= kLeaderStickinessTicks);
+    unstable_term_count_ += is_timeout ? 1 : 0;
     clear_role();
   } else if (message.term() < context_.get_term() &&
              (message.has_append_request() || message.has_vote_request())) {
@@ -128,7 +144,7 @@ bool RaftCore::dispatch_message(proto::RaftMessage& message) {
     const bool was_pre_vote = campaign_->is_pre_vote();
     campaign_->receive_reply(message);
     if (was_pre_vote && !campaign_->is_pre_vote()) {
-      ++leaderless_term_count_;
+      ++unstable_term_count_;
       restart_election_timer();
     }
     check_campaign();
@@ -194,7 +210,6 @@ Following* RaftCore::follow_leader(ServerId leader_id) {
   if (!following_) {
     campaign_.reset();
     following_.emplace(context_, leader_id);
-    leaderless_term_count_ = 0;
     restart_election_timer();
   }
   elapsed_ticks_ = 0;
@@ -202,7 +217,42 @@ Following* RaftCore::follow_leader(ServerId leader_id) {
   return &*following_;
 }
 
+void RaftCore::update_awaited_ids() {
+  leaderless_tick_count_ = leadership_ || following_ ? 0 : leaderless_tick_count_ + 1;
+  std::vector<ServerId> awaited_ids;
+  // Only a member that recovers or campaigns sends requests, which every running peer answers.
+  if (leaderless_tick_count_ >= kAwaitedReportTicks && (!recovery_.is_verified() || campaign_)) {
+    std::ranges::copy_if(recovery_.list_required_peer_ids(), std::back_inserter(awaited_ids),
+                         [this](ServerId id) { return context_.get_silence().is_silent(id); });
+  }
+  if (!awaited_ids.empty() &&
+      (awaited_ids != awaited_ids_ || leaderless_tick_count_ % kAwaitedLogIntervalTicks == 0)) {
+    PROBE("raft.members_awaited");
+    spdlog::warn(
+        "shard_id={} server_id={}: the shard waits for server_ids={}, which do not answer and may "
+        "hold committed changes. See \"Shard waits for a server\" in operations.md",
+        context_.get_options().shard_id, context_.get_server_id(), awaited_ids);
+  }
+  awaited_ids_ = std::move(awaited_ids);
+}
+
+void RaftCore::measure_leader_stability() {
+  const bool is_heard = leadership_ || (following_ && elapsed_ticks_ < kLeaderStickinessTicks);
+  stable_tick_count_ = is_heard ? stable_tick_count_ + 1 : 0;
+  if (stable_tick_count_ == kStableLeaderTicks && std::exchange(unstable_term_count_, 0) > 1) {
+    restart_election_timer();
+  }
+}
+
+void RaftCore::skip_terms(uint64_t term) {
+  if (leadership_ && term > context_.get_term()) {
+    context_.get_log().set_term_and_vote(term, context_.get_server_id());
+    clear_role();
+  }
+}
+
 void RaftCore::clear_role() {
+  stable_tick_count_ = 0;
   following_.reset();
   campaign_.reset();
   leadership_.reset();
@@ -210,8 +260,7 @@ void RaftCore::clear_role() {
 }
 
 void RaftCore::restart_election_timer() {
-  const uint64_t factor =
-      std::clamp<uint64_t>(leaderless_term_count_, 1, kMaxElectionTimeoutFactor);
+  const uint64_t factor = std::clamp<uint64_t>(unstable_term_count_, 1, kMaxElectionTimeoutFactor);
   elapsed_ticks_ = 0;
   suspicion_ticks_.reset();
   timeout_ticks_ = (factor * kMinElectionTimeoutTicks) +
@@ -242,7 +291,6 @@ void RaftCore::start_campaign(proto::RaftVotePhase first_phase) {
 void RaftCore::check_campaign() {
   if (campaign_ && campaign_->is_won()) {
     campaign_.reset();
-    leaderless_term_count_ = 0;
     leadership_.emplace(context_);
   }
 }

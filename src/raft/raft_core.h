@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "raft/campaign.h"
 #include "raft/following.h"
@@ -32,6 +33,10 @@ class RaftCore {
     return leadership_ ? &*leadership_ : nullptr;
   }
   [[nodiscard]] std::optional<ServerId> get_leader_id() const;
+  // Once this member has had no leader for some seconds: the silent peers that it needs.
+  [[nodiscard]] const std::vector<ServerId>& get_awaited_ids() const { return awaited_ids_; }
+  // If this member leads an earlier term, it steps down, and the next leader's term exceeds `term`.
+  void skip_terms(uint64_t term);
 
  private:
   // Returns null unless this member leads `peer_id`.
@@ -46,6 +51,8 @@ class RaftCore {
   // Returns null if this member leads the term itself.
   Following* follow_leader(ServerId leader_id);
 
+  void update_awaited_ids();
+  void measure_leader_stability();
   void clear_role();
   void restart_election_timer();
   void schedule_first_campaign();
@@ -62,7 +69,11 @@ class RaftCore {
   uint64_t elapsed_ticks_ = 0;  // Since the last message of a leader, vote or campaign.
   uint64_t timeout_ticks_ = 0;
   std::optional<uint64_t> suspicion_ticks_;  // Remaining until the early campaign.
-  uint64_t leaderless_term_count_ = 0;       // Lengthens the timeout, in case that disks are slow.
+  // The terms since the last stable leader. They lengthen the timeout, in case that disks are slow.
+  uint64_t unstable_term_count_ = 0;
+  uint64_t stable_tick_count_ = 0;      // For which the current leader has been heard regularly.
+  uint64_t leaderless_tick_count_ = 0;  // Since this member last had a leader.
+  std::vector<ServerId> awaited_ids_;
 };
 
 }  // namespace epochfs::raft

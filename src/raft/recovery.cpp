@@ -11,8 +11,6 @@ namespace epochfs::raft {
 namespace {
 
 constexpr int64_t kRoundTicks = 10;
-// Skipped under rule 3, so that no term that only the absent members remember is used again.
-constexpr uint64_t kSkippedTermCount = 100;
 constexpr unsigned kIncarnationCounterBits = 32;
 
 }  // namespace
@@ -27,12 +25,11 @@ Recovery::Recovery(RaftContext& context)
 
 void Recovery::advance_tick() {
   if (!is_verified_ && ++round_tick_count_ == kRoundTicks) {
-    finish_round();
     start_round();
   }
   if (!is_verified_) {
     send_requests();
-    // A newer membership may have ended the wait for a peer.
+    // A newer membership or a lost server may have ended the wait for a peer.
     evaluate_replies();
   }
 }
@@ -109,7 +106,6 @@ void Recovery::receive_reply(ServerId peer_id, uint64_t term, const proto::RaftS
   replies_[peer_id] = {.term = term,
                        .last_position = decode_log_position(reply.last_position()),
                        .pending_membership = reply.pending_membership(),
-                       .is_leader = reply.is_leader(),
                        .has_committed_in_term = reply.has_committed_in_term(),
                        .is_verified = reply.is_verified(),
                        .is_complete = reply.is_complete() && !is_peer_old};
@@ -144,56 +140,19 @@ void Recovery::send_request(ServerId peer_id) {
   context_.add_message(peer_id).mutable_status_request()->set_round_id(round_id_);
 }
 
-void Recovery::finish_round() {
-  if (!context_.get_log().get_hard_state().is_complete() || !has_complete_majority()) {
-    silent_round_counts_.clear();
-    return;
-  }
-  bool has_timed_out = count_missing_replies() > 0;
-  for (const ServerId peer_id : list_peer_ids()) {
-    int64_t& round_count = silent_round_counts_[peer_id];
-    round_count = replies_.contains(peer_id) ? 0 : round_count + 1;
-    const Duration silence = round_count * kRoundTicks * kRaftTickInterval;
-    if (round_count > 0 && silence < context_.get_options().absent_member_timeout) {
-      has_timed_out = false;
-    }
-  }
-  // A member that follows a leader reaches its required position without lowering it.
-  if (has_timed_out && !(may_participate() && has_current_leader_replied())) {
-    proceed_without_absent_members();
-  }
-}
-
 void Recovery::evaluate_replies() {
-  const bool have_all_replied = count_missing_replies() == 0;
+  const bool have_all_replied = std::ranges::all_of(
+      list_required_peer_ids(), [this](ServerId peer_id) { return replies_.contains(peer_id); });
   // A leader that has committed in its term has defeated the memberships that no reply reports.
-  if (!have_all_replied &&
-      !(has_verified_quorum() && has_current_leader_replied(&PeerStatus::has_committed_in_term))) {
+  if (!have_all_replied && !(has_verified_quorum() && has_current_leader_replied())) {
     return;
   }
-  is_vote_indispensable_ = have_all_replied && !has_complete_majority();
+  is_vote_indispensable_ = have_all_replied && !has_complete_quorum();
   LogPosition position;
   for (const auto& [peer_id, status] : replies_) {
     position = std::max(position, status.last_position);
   }
   adopt_evidence(get_highest_term(), position);
-}
-
-void Recovery::proceed_without_absent_members() {
-  LogPosition position = context_.get_log().get_last_position();
-  for (const auto& [peer_id, status] : replies_) {
-    if (status.is_complete) {
-      position = std::max(position, status.last_position);
-    }
-  }
-  if (required_position_ && *required_position_ <= position) {
-    return;
-  }
-  PROBE("raft.absent_members_timed_out");
-  spdlog::warn("shard_id={} server_id={}: proceeding without {} unreachable members",
-               context_.get_options().shard_id, context_.get_server_id(), count_missing_replies());
-  const uint64_t skipped_count = has_current_leader_replied() ? 0 : kSkippedTermCount;
-  adopt_evidence(std::max(get_highest_term(), position.term + skipped_count), position);
 }
 
 void Recovery::adopt_evidence(uint64_t term, LogPosition position) {
@@ -253,9 +212,16 @@ std::set<ServerId> Recovery::list_peer_ids() const {
   return peer_ids;
 }
 
-size_t Recovery::count_missing_replies() const {
-  return static_cast<size_t>(std::ranges::count_if(
-      list_peer_ids(), [this](ServerId peer_id) { return !replies_.contains(peer_id); }));
+std::set<ServerId> Recovery::list_required_peer_ids() const {
+  std::set<ServerId> peer_ids = list_peer_ids();
+  const std::vector<const proto::ShardMembership*> memberships = list_possible_memberships();
+  std::erase_if(peer_ids, [&](ServerId peer_id) {
+    return context_.get_silence().is_lost(peer_id) ||
+           std::ranges::none_of(memberships, [peer_id](const proto::ShardMembership* membership) {
+             return is_present(*membership, peer_id);
+           });
+  });
+  return peer_ids;
 }
 
 bool Recovery::has_replied_with(ServerId peer_id, bool PeerStatus::* flag) const {
@@ -265,19 +231,19 @@ bool Recovery::has_replied_with(ServerId peer_id, bool PeerStatus::* flag) const
 
 bool Recovery::has_verified_quorum() const {
   return std::ranges::none_of(list_possible_memberships(), [this](const auto* membership) {
-    return has_voter_majority(*membership, [this](ServerId voter_id) {
+    return has_present_majority(*membership, [this](ServerId voter_id) {
       return !has_replied_with(voter_id, &PeerStatus::is_verified);
     });
   });
 }
 
-bool Recovery::has_current_leader_replied(bool PeerStatus::* flag) const {
-  return std::ranges::any_of(replies_, [flag, term = get_highest_term()](const auto& reply) {
-    return reply.second.*flag && reply.second.term == term;
+bool Recovery::has_current_leader_replied() const {
+  return std::ranges::any_of(replies_, [term = get_highest_term()](const auto& reply) {
+    return reply.second.has_committed_in_term && reply.second.term == term;
   });
 }
 
-bool Recovery::has_complete_majority() const {
+bool Recovery::has_complete_quorum() const {
   const RaftLog& log = context_.get_log();
   const bool is_complete = log.get_hard_state().is_complete();
   const proto::ShardMembership& committed = context_.get_committed_membership();
@@ -290,7 +256,7 @@ bool Recovery::has_complete_majority() const {
       membership = is_pending ? &status.pending_membership : &committed;
     }
   }
-  return has_voter_majority(*membership, [&](ServerId voter_id) {
+  return context_.has_quorum(*membership, [&](ServerId voter_id) {
     return voter_id == context_.get_server_id()
                ? is_complete
                : has_replied_with(voter_id, &PeerStatus::is_complete);

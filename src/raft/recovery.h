@@ -15,25 +15,21 @@ namespace epochfs::raft {
 // restored from a copy cannot be told from a current one without asking the peers.
 //
 // The member ignores the rest of the protocol until the replies of one round bound its earlier
-// votes and acknowledgements. That is the case when
-//  1. every peer has replied, which is also how empty members found a group; or
-//  2. the verified peers that replied intersect every majority even without this member, and the
-//     leader of the highest reported term has replied after committing an entry in it; or
-//  3. a majority of complete members, this one included, has kept replying while all the others
-//     were silent for absent_member_timeout.
+// votes and acknowledgements, however long that takes. That is the case when
+//  1. every voter has replied, apart from absent and lost ones, which is also how empty members
+//     bootstrap a group; or
+//  2. the verified peers that replied intersect every quorum even without this member, and the
+//     leader of the highest reported term has replied after committing an entry in it.
 // It then adopts the highest reported term, and the highest reported log position as its required
 // position. It votes for no log below that position. Once its own log reaches it, the member is
 // verified and may campaign. A member that is known to have lost data does not vote before then,
-// unless the complete members are no majority and every member has replied.
+// unless the complete members are no quorum and rule 1 holds.
 //
 // The disk's membership may be as old as its log. Replies therefore carry their senders'
-// memberships, and the peers are the voters of the newest committed one and of every later one that
-// a log holds. Rules 1 and 2 must hold for each of these; the majority of rule 3 is that of the
-// best complete log. A new learner starts like any empty member, because it may have been a voter
-// before.
+// memberships, and the rules must hold for the newest committed one and for every later one that a
+// log holds. A new learner starts like any empty member, because it may have been a voter before.
 //
-// No committed entry is lost while the members with an empty or old disk, together with those that
-// rule 3 gave up on, are a minority.
+// No committed entry is lost while the members with an empty, old or lost disk are a minority.
 class Recovery {
  public:
   explicit Recovery(RaftContext& context);
@@ -51,14 +47,15 @@ class Recovery {
   [[nodiscard]] bool may_participate() const { return required_position_.has_value(); }
   [[nodiscard]] bool may_vote_for(LogPosition candidate_position) const;
   [[nodiscard]] bool is_verified() const { return is_verified_; }
+  // The peers whose replies rule 1 needs.
+  [[nodiscard]] std::set<ServerId> list_required_peer_ids() const;
 
  private:
   struct PeerStatus {
     uint64_t term = 0;
     LogPosition last_position;
     proto::ShardMembership pending_membership;  // Of version 0 if there is none.
-    bool is_leader = false;
-    bool has_committed_in_term = false;
+    bool has_committed_in_term = false;  // It leads `term`, and has committed an entry in it.
     bool is_verified = false;
     bool is_complete = false;
   };
@@ -66,9 +63,7 @@ class Recovery {
   void start_round();
   void send_requests();
   void send_request(ServerId peer_id);
-  void finish_round();
   void evaluate_replies();
-  void proceed_without_absent_members();
   void adopt_evidence(uint64_t term, LogPosition position);
   void mark_disk_old(ServerId peer_id);
 
@@ -77,19 +72,15 @@ class Recovery {
   // The memberships under which a quorum may have formed last.
   [[nodiscard]] std::vector<const proto::ShardMembership*> list_possible_memberships() const;
   [[nodiscard]] std::set<ServerId> list_peer_ids() const;
-  [[nodiscard]] size_t count_missing_replies() const;
   [[nodiscard]] bool has_replied_with(ServerId peer_id, bool PeerStatus::* flag) const;
   [[nodiscard]] bool has_verified_quorum() const;
-  [[nodiscard]] bool has_current_leader_replied(
-      bool PeerStatus::* flag = &PeerStatus::is_leader) const;
-  [[nodiscard]] bool has_complete_majority() const;
+  [[nodiscard]] bool has_current_leader_replied() const;
+  [[nodiscard]] bool has_complete_quorum() const;
 
   RaftContext& context_;
   uint64_t round_id_ = 0;
   uint64_t round_tick_count_ = 0;
   std::map<ServerId, PeerStatus> replies_;  // Of the current round.
-  // Consecutive rounds in which a complete majority replied and the peer did not.
-  std::map<ServerId, int64_t> silent_round_counts_;
   uint64_t highest_own_incarnation_ = 0;
   std::optional<LogPosition> required_position_;
   bool is_vote_indispensable_ = false;

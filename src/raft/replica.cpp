@@ -74,6 +74,36 @@ class RaftReplica final : public Replica {
            context_.get_membership().placement_version() <= placement.version();
   }
 
+  void set_absence_delay(std::optional<Duration> delay) override {
+    context_.set_absence_delay(delay);
+  }
+
+  Result<void> declare_servers_lost(const std::vector<ServerId>& server_ids) override {
+    return context_.declare_servers_lost(server_ids);
+  }
+
+  [[nodiscard]] std::vector<ServerId> get_awaited_server_ids() const override {
+    return core_.get_awaited_ids();
+  }
+
+  [[nodiscard]] const proto::ShardMembership& get_committed_membership() const override {
+    return context_.get_committed_membership();
+  }
+
+  void skip_terms(uint64_t term) override {
+    core_.skip_terms(term);
+    report_lost_leadership();
+    schedule_processing();
+  }
+
+  [[nodiscard]] uint64_t get_applied_index() const override {
+    return context_.get_applied_position().index;
+  }
+
+  [[nodiscard]] uint64_t find_last_index(uint64_t term) const override {
+    return log_.find_position_within({.term = term, .index = UINT64_MAX}).index;
+  }
+
   void suspect_peer(ServerId peer_id) override { core_.suspect_peer(peer_id); }
 
   void send_overdue_keepalives() override {

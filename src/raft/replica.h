@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/result.h"
 #include "model/identifiers.h"
 #include "proto/placement.pb.h"
 #include "proto/raft.pb.h"
@@ -19,7 +20,7 @@ namespace epochfs::raft {
 
 // Keeps one KeyValueStore identical on all members of a shard, by applying the write batches of a
 // Raft log. It stores its own state under keys that start with byte 0. Empty storage is valid: the
-// replica founds the group with the other members, or catches up from them.
+// replica bootstraps the group with the other members, or catches up from them.
 //
 // The leader moves the membership towards the placement: a new member catches up as a learner, and
 // the voters then change one at a time.
@@ -49,6 +50,24 @@ class Replica {
   virtual void set_placement(proto::ShardPlacement placement) = 0;
   // Whether the group no longer counts on this replica, so that its storage may be erased.
   [[nodiscard]] virtual bool is_removed() const = 0;
+
+  // A leader records a voter as absent after `delay` of silence, so that no restart waits for it.
+  // Without a value, which is the default, it records none.
+  virtual void set_absence_delay(std::optional<Duration> delay) = 0;
+  // For some seconds, treats those of `server_ids` that are silent as if they had empty disks.
+  // Fails if the other voters are no majority.
+  [[nodiscard]] virtual Result<void> declare_servers_lost(
+      const std::vector<ServerId>& server_ids) = 0;
+  // Once this replica has had no leader for some seconds: the silent servers that it needs.
+  [[nodiscard]] virtual std::vector<ServerId> get_awaited_server_ids() const = 0;
+  [[nodiscard]] virtual const proto::ShardMembership& get_committed_membership() const = 0;
+
+  // Ends a leadership of an earlier term, which may run on_leadership_lost. The next leader's term
+  // exceeds `term`.
+  virtual void skip_terms(uint64_t term) = 0;
+  [[nodiscard]] virtual uint64_t get_applied_index() const = 0;
+  // The index of the log's last entry of `term`, or a higher one if that entry is compacted.
+  [[nodiscard]] virtual uint64_t find_last_index(uint64_t term) const = 0;
 
   // Reports that a connection from `peer_id` has closed. If that is the leader, the election does
   // not wait for the timeout.

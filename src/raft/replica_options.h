@@ -18,10 +18,6 @@ struct ReplicaOptions {
   ServerId server_id = 0;
   proto::ShardPlacement placement;  // Until the first Replica::set_placement.
 
-  // How long a restarted member waits for unreachable members that might prove its disk to be old.
-  // It applies only when the group has no majority without the restarted members. See Recovery.
-  Duration absent_member_timeout = std::chrono::seconds(15);
-
   // Size of a log entry, and approximate size of a message. Larger batches are split.
   uint64_t fragment_bytes = 1 * kMiB;
   // Entries sent to one follower and not yet synced by it.

@@ -54,6 +54,13 @@ void add_shard_metrics(const ShardNode& node, ShardId shard_id, MetricList& list
   const std::optional<proto::ShardStatus> status = node.get_leader_status();
   list.add_metric("shard_leader", "1 if this replica leads the shard, otherwise 0.",
                   status.has_value(), labels);
+  for (const ServerId server_id : node.get_awaited_server_ids()) {
+    MetricLabels server_labels = labels;
+    server_labels["server"] = std::to_string(server_id);
+    list.add_metric("shard_awaited_server",
+                    "1 for each silent server that a replica without a leader waits for.", 1,
+                    server_labels);
+  }
   if (status) {
     list.add_metric("shard_healthy_replicas", "Replicas that answer and have caught up.",
                     status->healthy_server_ids_size(), labels);

@@ -4,7 +4,9 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
+#include "base/result.h"
 #include "base/units.h"
 #include "model/identifiers.h"
 #include "proto/cluster.pb.h"
@@ -46,6 +48,9 @@ class ShardNode {
   virtual void set_cluster_map(const proto::ClusterMap& map) = 0;
   // See Replica.
   [[nodiscard]] virtual bool is_removed() const = 0;
+  [[nodiscard]] virtual Result<void> declare_servers_lost(
+      const std::vector<ServerId>& server_ids) = 0;
+  [[nodiscard]] virtual std::vector<ServerId> get_awaited_server_ids() const = 0;
   virtual void begin_shutdown() = 0;
   [[nodiscard]] virtual bool is_transferring_leadership() const = 0;
   // Includes the waiters and sessions. Absent unless this replica leads.

@@ -113,9 +113,10 @@ def test_alerts_fire_on_the_metrics_of_failures(start_cluster, tmp_path):
     cluster.kill_node("server-1")
     cluster.kill_node("server-2")
     wait_until(lambda: "epochfs_shard_replicas{" not in fetch_page(cluster, "server-0"))
+    wait_until(lambda: "epochfs_shard_awaited_server{" in fetch_page(cluster, "server-0"))
     servers = {name: value for name, value in scrape_cluster(cluster).items() if "server" in name}
     cluster.up()
-    check_lasting_state(tmp_path, servers, ["QuorumLost"])
+    check_lasting_state(tmp_path, servers, ["QuorumLost", "ServerAwaited"])
 
 
 @needs_promtool

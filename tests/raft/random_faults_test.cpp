@@ -23,16 +23,13 @@ uint64_t get_environment_number(const char* name, uint64_t default_value) {
   return value == nullptr ? default_value : std::stoull(value);
 }
 
-// An old disk is safe only if nobody gives up on absent members. Odd seeds therefore restore old
-// disks and never give up, and even seeds only wipe disks and give up quickly.
-bool restores_old_disks(uint64_t seed) { return seed % 2 == 1; }
-
 ReplicaGroupOptions draw_group_options(uint64_t seed) {
   SeededRandom random(~seed);
   constexpr std::array<uint32_t, 9> kMemberCounts = {1, 2, 3, 3, 3, 4, 5, 5, 5};
   ReplicaGroupOptions options{.seed = seed, .replica = make_small_replica_options()};
   options.member_count = random.draw_element(kMemberCounts);
-  options.replica.absent_member_timeout = restores_old_disks(seed) ? 1000h : Duration(2s);
+  // The short delay makes voters absent often, so that old disks predate their return.
+  options.absence_delay = seed % 4 == 0 ? Duration(5min) : 2s;
   options.replica.flush_interval_bytes <<= random.draw_below(4);
   options.log.max_sync_latency = random.draw_chance(50) ? 2ms : 200ms;
   options.max_background_delay = random.draw_chance(50) ? 2ms : 300ms;
@@ -44,7 +41,6 @@ class FaultSchedule {
   explicit FaultSchedule(const ReplicaGroupOptions& options)
       : voter_count_(options.member_count),
         member_count_(options.member_count + options.spare_count),
-        restores_old_disks_(restores_old_disks(options.seed)),
         group_(options),
         random_(group_.get_world().get_random()) {
     group_.set_message_filter(std::bind_front(&FaultSchedule::filter_message, this));
@@ -64,19 +60,29 @@ class FaultSchedule {
     end_faults();
     ASSERT_TRUE(!has_moved_replicas_ || group_.wait_for_placement());
     check_progress();
-    if (!restores_old_disks_) {
-      group_.get_world().run_for(1s);
-      group_.crash_all_members();
-      const uint64_t first_index = random_.draw_below(voter_count_);
-      for (uint32_t offset = 0; offset <= voter_count_ / 2; ++offset) {
-        group_.start_member(group_.get_placement().server_ids(
-            static_cast<int>((first_index + offset) % voter_count_)));
-      }
-      check_progress();
-    }
+    restart_with_bare_majority();
   }
 
  private:
+  // The other voters are gone for good.
+  void restart_with_bare_majority() {
+    group_.get_world().run_for(1s);
+    group_.crash_all_members();
+    const uint64_t first_index = random_.draw_below(voter_count_);
+    std::vector<ServerId> lost_ids;
+    for (uint32_t offset = 0; offset < voter_count_; ++offset) {
+      const ServerId member_id = group_.get_placement().server_ids(
+          static_cast<int>((first_index + offset) % voter_count_));
+      if (offset <= voter_count_ / 2) {
+        group_.start_member(member_id);
+      } else {
+        lost_ids.push_back(member_id);
+      }
+    }
+    ASSERT_TRUE(group_.declare_members_lost(lost_ids));
+    check_progress();
+  }
+
   [[nodiscard]] bool moves_replicas() const { return member_count_ > voter_count_; }
 
   // Exchanges up to three servers with each other or with spare ones, during any earlier move.
@@ -118,7 +124,7 @@ class FaultSchedule {
   void inject_fault() {
     const ServerId member_id =
         random_.draw_chance(30) ? group_.find_leader().value_or(0) : draw_member_id();
-    switch (random_.draw_below(14)) {
+    switch (random_.draw_below(17)) {
       case 0:
         crash_member(member_id);
         break;
@@ -157,6 +163,15 @@ class FaultSchedule {
       case 11:
         resume_members();
         break;
+      case 12:
+        back_up_during_absence(member_id);
+        break;
+      case 13:
+        declare_member_lost(member_id);
+        break;
+      case 14:
+        restore_disks_in_outage();
+        break;
       default:
         end_faults();
     }
@@ -178,20 +193,73 @@ class FaultSchedule {
     }
   }
 
-  void replace_disk(ServerId member_id) {
+  // Crashes the member and counts it as damaged, unless the damaged ones would be no minority.
+  bool damage_member(ServerId member_id) {
     uint32_t damaged_count = 1;
     for (ServerId other_id = 0; other_id < member_count_; ++other_id) {
       damaged_count += other_id != member_id && is_damaged(other_id) ? 1 : 0;
     }
     if (2 * damaged_count >= voter_count_) {
-      return;
+      return false;
     }
     group_.crash_member(member_id);
     repair_times_[member_id] = Duration::max();
+    return true;
+  }
+
+  void replace_disk(ServerId member_id) {
+    if (!damage_member(member_id)) {
+      return;
+    }
     std::vector<ReplicaDisk>& backups = backups_[member_id];
-    const bool is_restored = restores_old_disks_ && !backups.empty() && random_.draw_chance(80);
+    const bool is_restored = !backups.empty() && random_.draw_chance(80);
     group_.replace_disk(member_id, is_restored ? random_.draw_element(backups) : ReplicaDisk());
     group_.start_member(member_id);
+  }
+
+  // The backups of all other members then predate the return of `absent_id`.
+  void back_up_during_absence(ServerId absent_id) {
+    end_faults();
+    crash_member(absent_id);
+    run_workload(5s);
+    for (ServerId member_id = 0; member_id < member_count_; ++member_id) {
+      backups_[member_id] = {group_.copy_disk(member_id)};
+    }
+    group_.start_member(absent_id);
+    run_workload(random_.draw_duration({}, 1s));
+  }
+
+  // A minority falls behind. The others then crash, and a minority of them returns with old disks.
+  void restore_disks_in_outage() {
+    end_faults();
+    std::set<ServerId> lagging_ids;
+    while (2 * (lagging_ids.size() + 1) < voter_count_) {
+      lagging_ids.insert(draw_member_id());
+    }
+    std::ranges::for_each(lagging_ids, [this](ServerId member_id) { crash_member(member_id); });
+    run_workload(random_.draw_duration({}, 3s));
+    for (ServerId member_id = 0; member_id < member_count_; ++member_id) {
+      crash_member(member_id);
+      if (lagging_ids.contains(member_id)) {
+        group_.start_member(member_id);
+      } else if (random_.draw_chance(60)) {
+        replace_disk(member_id);
+      }
+    }
+    run_workload(20s);
+  }
+
+  // The member may start again later, which makes its disk an old one.
+  void declare_member_lost(ServerId lost_id) {
+    if (!damage_member(lost_id)) {
+      return;
+    }
+    for (ServerId member_id = 0; member_id < member_count_; ++member_id) {
+      if (group_.is_running(member_id) && !group_.get_process(member_id).is_paused()) {
+        std::ignore = group_.get_replica(member_id).declare_servers_lost({lost_id});
+      }
+    }
+    run_workload(random_.draw_duration(2s, 10s));
   }
 
   // Cuts a few members off in both directions, or random links in one.
@@ -248,7 +316,6 @@ class FaultSchedule {
 
   const uint32_t voter_count_;
   const uint32_t member_count_;  // With the spare servers.
-  const bool restores_old_disks_;
   ReplicaGroup group_;
   SeededRandom& random_;
   std::set<std::pair<ServerId, ServerId>> cut_links_;

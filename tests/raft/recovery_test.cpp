@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/probe.h"
@@ -8,7 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-const Duration kAbsentMemberTimeout = ReplicaOptions().absent_member_timeout;
+using ::testing::ElementsAre;
+
+constexpr Duration kLongOutage = 1h;
 
 // Commits three batches on members 0 and 1 only, crashes all, and starts 1 on `disk`, and 2.
 void lose_second_copy(ReplicaGroup& group, ReplicaDisk disk) {
@@ -36,12 +39,13 @@ MemoryLogDisk copy_log_suffix(Runtime& runtime, MemoryLogDisk disk, uint64_t ski
 
 void expect_recovery_by_member_zero(ReplicaGroup& group) {
   EXPECT_EQ(group.find_leader(), std::nullopt);
+  EXPECT_THAT(group.get_replica(1).get_awaited_server_ids(), ElementsAre(0));
   group.start_member(0);
   ASSERT_TRUE(group.wait_for_convergence());
   EXPECT_EQ(group.get_batch_number(1), 3);
 }
 
-TEST(RaftRecovery, EmptyMajorityDoesNotFoundGroup) {
+TEST(RaftRecovery, EmptyMajorityDoesNotBootstrapGroup) {
   ReplicaGroup group({});
   group.crash_member(2);
   EXPECT_EQ(group.wait_for_leader(), std::nullopt);
@@ -53,20 +57,20 @@ TEST(RaftRecovery, EmptyMemberNeverElectsLaggingMember) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());
   lose_second_copy(group, {});
-  group.get_world().run_for(10 * kAbsentMemberTimeout);
+  group.get_world().run_for(kLongOutage);
   expect_recovery_by_member_zero(group);
 }
 
-TEST(RaftRecovery, OldMemberWaitsForAbsentMember) {
+TEST(RaftRecovery, OldMemberWaitsForUnreachableMember) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());
   group.get_world().run_for(1s);
   lose_second_copy(group, group.copy_disk(1));
-  group.get_world().run_for(kAbsentMemberTimeout * 3 / 4);
+  group.get_world().run_for(kLongOutage);
   expect_recovery_by_member_zero(group);
 }
 
-TEST(RaftRecovery, MemberThatIsProvablyOldWaitsWithoutTimeout) {
+TEST(RaftRecovery, MemberThatIsProvablyOldWaits) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());
   group.get_world().run_for(1s);
@@ -75,20 +79,31 @@ TEST(RaftRecovery, MemberThatIsProvablyOldWaitsWithoutTimeout) {
   group.start_member(1);
   group.get_world().run_for(1s);
   lose_second_copy(group, copy);
-  group.get_world().run_for(10 * kAbsentMemberTimeout);
+  group.get_world().run_for(kLongOutage);
   expect_recovery_by_member_zero(group);
 }
 
-TEST(RaftRecovery, TimeoutDoesNotRunWhileMemberIsAlone) {
-  ReplicaGroup group({});
+TEST(RaftRecovery, OldMemberAndTwoLaggingMembersOfFiveWait) {
+  ReplicaGroup group({.member_count = 5});
   ASSERT_TRUE(group.wait_for_convergence());
   group.get_world().run_for(1s);
-  lose_second_copy(group, group.copy_disk(1));
-  group.isolate_members({1});
-  group.get_world().run_for(10 * kAbsentMemberTimeout);
+  const ReplicaDisk copy = group.copy_disk(2);
+  group.isolate_members({3, 4});
+  ASSERT_TRUE(group.commit_batches(3));
+  group.isolate_members({0, 1});
+  group.crash_member(2);
+  group.replace_disk(2, copy);
+  group.start_member(2);
+  group.get_world().run_for(kLongOutage);
+  EXPECT_EQ(group.find_leader(), std::nullopt);
+  for (ServerId member_id = 2; member_id < 5; ++member_id) {
+    EXPECT_THAT(group.get_replica(member_id).get_awaited_server_ids(), ElementsAre(0, 1));
+  }
   group.isolate_members({});
-  group.get_world().run_for(kAbsentMemberTimeout / 2);
-  expect_recovery_by_member_zero(group);
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(2), 3);
+  group.get_world().run_for(1s);
+  EXPECT_THAT(group.get_replica(2).get_awaited_server_ids(), ElementsAre());
 }
 
 // The parameter says whether the one member that remembers the new term can report it.
@@ -134,7 +149,7 @@ TEST(RaftRecovery, BatchThatCommitsWithForgottenAcknowledgementSurvives) {
 
   group.isolate_members({0, 2});
   ASSERT_TRUE(group.get_world().run_until([&] { return is_applied; }));
-  group.get_world().run_for(kAbsentMemberTimeout * 3 / 4);
+  group.get_world().run_for(kLongOutage);
   group.isolate_members({});
   ASSERT_TRUE(group.wait_for_convergence());
   EXPECT_EQ(group.get_batch_number(1), 1);
@@ -185,8 +200,8 @@ TEST(RaftRecovery, EmptyMemberOfTwoIsRebuilt) {
   EXPECT_EQ(group.get_batch_number(0), 100);
 }
 
-TEST(RaftRecovery, RestartOfAllSucceedsWithOneMemberGoneAndOneEmpty) {
-  ReplicaGroup group({.member_count = 5});
+TEST(RaftRecovery, RestartOfAllSucceedsWithOneMemberDeclaredLostAndOneEmpty) {
+  ReplicaGroup group({.member_count = 5, .absence_delay = 5min});
   ASSERT_TRUE(group.wait_for_convergence());
   ASSERT_TRUE(group.commit_batches(3));
   group.get_world().run_for(1s);
@@ -195,12 +210,15 @@ TEST(RaftRecovery, RestartOfAllSucceedsWithOneMemberGoneAndOneEmpty) {
   for (ServerId member_id = 1; member_id < 5; ++member_id) {
     group.start_member(member_id);
   }
+  group.get_world().run_for(kLongOutage);
+  EXPECT_EQ(group.find_leader(), std::nullopt);
+  ASSERT_TRUE(group.declare_members_lost({0}));
   ASSERT_TRUE(group.wait_for_convergence());
   EXPECT_EQ(group.get_batch_number(1), 3);
 }
 
-TEST(RaftRecovery, RestartedMemberNeedsNoTimeoutWhileVerifiedMajorityRuns) {
-  ReplicaGroup group({.member_count = 5, .replica = {.absent_member_timeout = 1000h}});
+TEST(RaftRecovery, RestartedMemberDoesNotWaitWhileVerifiedMajorityRuns) {
+  ReplicaGroup group({.member_count = 5});
   ASSERT_TRUE(group.wait_for_convergence());
   group.crash_member(4);
   group.crash_member(3);
@@ -229,9 +247,9 @@ TEST(RaftRecovery, MemberWhoseFirstLogRecordsAreMissingCatchesUp) {
   EXPECT_EQ(get_probe_counter("raft.log_prefix_lost"), loss_count + 20);
 }
 
-// One old disk and one member absent beyond the timeout are a majority of three.
+// One old disk and one member that is wrongly declared lost are a majority of three.
 TEST(RaftRecovery, MemberWhoseCommittedBatchesTheGroupLostStopsAndKeepsThem) {
-  ReplicaGroup group({.replica = make_small_replica_options()});
+  ReplicaGroup group({.replica = make_small_replica_options(), .absence_delay = 5min});
   ASSERT_TRUE(group.wait_for_convergence());
   group.get_world().run_for(1s);
   const ReplicaDisk copy = group.copy_disk(1);
@@ -242,7 +260,7 @@ TEST(RaftRecovery, MemberWhoseCommittedBatchesTheGroupLostStopsAndKeepsThem) {
   group.replace_disk(1, copy);
   group.start_member(1);
   group.start_member(2);
-  ASSERT_TRUE(group.get_world().run_until([&] { return group.find_leader() != 0; }));
+  ASSERT_TRUE(group.declare_members_lost({0}));
 
   const uint64_t halt_count = get_probe_counter("raft.member_halted");
   group.get_process(0).resume_process();

@@ -59,6 +59,7 @@ void ReplicaGroup::start_member(ServerId member_id) {
   member.running->replica =
       make_replica(member.process, member.running->log, member.running->checked_store,
                    std::move(options), make_callbacks(member_id));
+  member.running->replica->set_absence_delay(options_.absence_delay);
 }
 
 void ReplicaGroup::crash_member(ServerId member_id) {
@@ -84,6 +85,29 @@ ReplicaDisk ReplicaGroup::copy_disk(ServerId member_id) {
 
 void ReplicaGroup::replace_disk(ServerId member_id, ReplicaDisk disk) {
   members_[member_id].disk = std::move(disk);
+}
+
+bool ReplicaGroup::declare_members_lost(const std::vector<ServerId>& member_ids) {
+  return world_.run_until([&] {
+    for (const Member& member : members_) {
+      EXPECT_TRUE(!member.running || member.running->replica->declare_servers_lost(member_ids));
+    }
+    const std::optional<ServerId> leader_id = find_leader();
+    return leader_id && std::ranges::none_of(member_ids, [&](ServerId member_id) {
+             return is_present(get_replica(*leader_id).get_committed_membership(), member_id);
+           });
+  });
+}
+
+bool ReplicaGroup::wait_for_absent_members(const std::vector<ServerId>& member_ids) {
+  const bool is_recorded = world_.run_until([&] {
+    const std::optional<ServerId> leader_id = find_leader();
+    return leader_id &&
+           std::ranges::is_permutation(
+               get_replica(*leader_id).get_committed_membership().absent_ids(), member_ids);
+  });
+  world_.run_for(10 * kRaftTickInterval);
+  return is_recorded;
 }
 
 void ReplicaGroup::move_replicas(const std::vector<ServerId>& target_ids) {

@@ -18,7 +18,7 @@ namespace epochfs::raft {
 struct ReplicaDisk {
   MemoryLogDisk log;
   MemoryStoreDisk store;
-  std::optional<proto::ShardPlacement> placement;  // Absent for the founding one.
+  std::optional<proto::ShardPlacement> placement;  // Absent for the initial one.
   bool has_replica = false;
 };
 
@@ -27,6 +27,7 @@ struct ReplicaGroupOptions {
   uint32_t member_count = 3;
   uint32_t spare_count = 0;  // Further servers, which start without a replica.
   ReplicaOptions replica;    // The group fills in the ids.
+  std::optional<Duration> absence_delay;
   MemoryLogOptions log;
   Duration max_background_delay = std::chrono::milliseconds(2);
 };
@@ -59,6 +60,12 @@ class ReplicaGroup {
   [[nodiscard]] ReplicaDisk copy_disk(ServerId member_id);
   // The member has crashed.
   void replace_disk(ServerId member_id, ReplicaDisk disk);
+
+  // Acts as `epochfs admin declare-lost`. Returns whether a leader has recorded them as absent.
+  [[nodiscard]] bool declare_members_lost(const std::vector<ServerId>& member_ids);
+  // Runs the world until a leader has committed exactly these absent voters, and its followers
+  // know.
+  [[nodiscard]] bool wait_for_absent_members(const std::vector<ServerId>& member_ids);
 
   // Acts as the placement controller from now on: the servers learn each placement after a random
   // delay, and create and erase their replicas accordingly.

@@ -162,7 +162,8 @@ TEST(RaftReplication, LogStaysBoundedWhileFollowerIsDown) {
 
 TEST(RaftReplication, FollowerThatCrashesDuringSnapshotCatchesUpWithoutOldLeader) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
-    ReplicaGroup group({.seed = seed, .replica = make_small_replica_options()});
+    ReplicaGroup group(
+        {.seed = seed, .replica = make_small_replica_options(), .absence_delay = 5min});
     ASSERT_TRUE(group.commit_batches(50, 200));
     ASSERT_TRUE(group.wait_for_convergence());
     group.crash_member(2);
@@ -177,6 +178,7 @@ TEST(RaftReplication, FollowerThatCrashesDuringSnapshotCatchesUpWithoutOldLeader
     group.crash_all_members();
     group.start_member(1);
     group.start_member(2);
+    ASSERT_TRUE(group.declare_members_lost({0})) << "seed=" << seed;
     ASSERT_TRUE(group.wait_for_convergence()) << "seed=" << seed;
     EXPECT_EQ(group.get_batch_number(2), 350);
   }

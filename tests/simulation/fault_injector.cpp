@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 #include "simulation/trace.h"
 
 namespace epochfs {
@@ -99,6 +100,28 @@ void FaultInjector::stop_faults() {
   for (const auto& [id, undo] : std::exchange(pending_undos_, {})) {
     undo();
   }
+  declare_lost_servers();
+}
+
+// Acts as `epochfs admin declare-lost`, which runs until the shards have recorded the loss.
+void FaultInjector::declare_lost_servers() {
+  std::vector<ServerId> lost_ids;
+  for (ServerId server_id = 0; server_id < cluster_.get_server_count(); ++server_id) {
+    if (lost_addresses_.contains(cluster_.get_server(server_id).get_address())) {
+      lost_ids.push_back(server_id);
+    }
+  }
+  if (lost_ids.empty()) {
+    return;
+  }
+  for (ServerId server_id = 0; server_id < cluster_.get_server_count(); ++server_id) {
+    for (ShardId shard_id = 0; shard_id < kMaxShardCount; ++shard_id) {
+      if (server::ShardNode* replica = cluster_.get_server(server_id).find_replica(shard_id)) {
+        std::ignore = replica->declare_servers_lost(lost_ids);
+      }
+    }
+  }
+  world_.schedule_task(std::chrono::seconds(1), [this] { declare_lost_servers(); });
 }
 
 void FaultInjector::register_hosts() {

@@ -36,6 +36,7 @@ class FaultInjector {
 
  private:
   void register_hosts();
+  void declare_lost_servers();
   void schedule_fault();
   void inject_fault(const std::string& address);
   void strike_site(const std::string& client_address);

@@ -173,9 +173,6 @@ Scenario draw_scenario(uint64_t seed) {
       scenario.faults.empty() ? 0 : draw_one_of(random, {0, 10, 30});
   scenario.has_short_isolations = scenario.faults.empty() && random.draw_chance(35);
   scenario.may_restore_servers = random.draw_chance(50);
-  if (scenario.may_restore_servers && !is_draw_enabled("old_disk")) {
-    scenario.cluster.replica_options.absent_member_timeout = 2 * scenario.duration + seconds(80);
-  }
   if (random.draw_chance(20)) {
     scenario.credential = make_restricted_credential();
   }

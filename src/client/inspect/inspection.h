@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "client/link/replica_survey.h"
 #include "model/identifiers.h"
 #include "proto/session.pb.h"
 
@@ -24,6 +25,7 @@ struct PathHolders {
 // prefix that is not cached appears as "<inode N>".
 struct Inspection {
   Result<proto::ClusterStatusReply> cluster;
+  std::vector<AwaitedServer> awaited_servers;
   uint64_t unsaved_object_count = 0;
   std::vector<std::string> unsaved_paths;  // Of the first few.
   std::map<WaitReason, uint64_t> wait_counts;

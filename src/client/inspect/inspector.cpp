@@ -116,8 +116,27 @@ void Inspector::send_query(const std::shared_ptr<PendingInspection>& pending) {
           return;
         }
         add_blocked_paths(pending->result);
-        pending->on_done(std::move(pending->result));
+        finish_inspection(pending);
       }));
+}
+
+void Inspector::finish_inspection(const std::shared_ptr<PendingInspection>& pending) {
+  const Result<proto::ClusterStatusReply>& cluster = pending->result.cluster;
+  if (cluster &&
+      std::ranges::all_of(cluster->shards(), &proto::ShardStatus::has_leader_server_id)) {
+    pending->on_done(std::move(pending->result));
+    return;
+  }
+  proto::Message request;
+  request.mutable_leader_request();
+  const auto survey = surveys_.emplace(surveys_.end());
+  survey->emplace(runtime_, sessions_.get_cluster_map(), request,
+                  [this, pending, survey](const std::vector<ReplicaReply>& replies) {
+                    pending->result.awaited_servers =
+                        list_awaited_servers(sessions_.get_cluster_map(), replies);
+                    surveys_.erase(survey);
+                    pending->on_done(std::move(pending->result));
+                  });
 }
 
 bool Inspector::advance_query(PendingInspection& pending) {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,12 +31,15 @@ class Inspector {
   };
 
   void send_query(const std::shared_ptr<PendingInspection>& pending);
+  // Asks the replicas what they wait for, if a shard has no leader.
+  void finish_inspection(const std::shared_ptr<PendingInspection>& pending);
   // Returns whether the path continues on another shard.
   static bool advance_query(PendingInspection& pending);
   void add_blocked_paths(Inspection& inspection) const;
 
   Runtime& runtime_;
   SessionLifeCycle& sessions_;
+  std::list<std::optional<ReplicaSurvey>> surveys_;
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,6 @@
 #include "client/link/shard_link.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -133,6 +134,7 @@ void ShardLink::receive_message(proto::Message message) {
   if (message.has_not_leader()) {
     adopt_cluster_map(message.not_leader().cluster_map());
     const proto::NotLeader& hint = message.not_leader();
+    awaited_ids_.assign(hint.awaited_server_ids().begin(), hint.awaited_server_ids().end());
     handle_failure(
         "the server does not lead the shard",
         hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt);
@@ -166,6 +168,7 @@ void ShardLink::confirm_leader() {
   }
   failure_count_ = 0;
   connection_error_.clear();
+  awaited_ids_.clear();
   for (auto& [request_id, request] : requests_) {
     transmit_request(request);
   }
@@ -236,6 +239,10 @@ ShardLink::ReplyHandler ShardLink::remove_request(uint64_t request_id) {
 
 void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader_id) {
   connection_error_ = fmt::format("server {}: {}", options_.server_addresses[candidate_id_], error);
+  if (!awaited_ids_.empty()) {
+    connection_error_ +=
+        fmt::format("; shard {} waits for servers {}", options_.shard_id, awaited_ids_);
+  }
   if (std::exchange(is_leader_confirmed_, false)) {
     PROBE("client.reconnect");
     spdlog::info("reconnecting to shard_id={}: {}", options_.shard_id, connection_error_);

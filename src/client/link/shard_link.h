@@ -104,6 +104,7 @@ class ShardLink {
   uint32_t failure_count_ = 0;
   bool is_leader_confirmed_ = false;
   std::string connection_error_;
+  std::vector<ServerId> awaited_ids_;  // Of the latest NotLeader since the leader last answered.
   uint64_t closed_sent_bytes_ = 0;
   uint64_t closed_received_bytes_ = 0;
 };

@@ -58,16 +58,13 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
   return true;
 }
 
-void send_not_leader(const ShardNodeOptions& options, std::optional<ServerId> leader_id,
+void send_not_leader(const ShardNodeOptions& options, proto::NotLeader hint,
                      const Requester& requester) {
-  proto::Message reply;
-  proto::NotLeader& hint = *reply.mutable_not_leader();
-  if (leader_id) {
-    hint.set_leader_server_id(*leader_id);
-  }
   if (options.cluster_map.version() != 0) {
     *hint.mutable_cluster_map() = options.cluster_map;
   }
+  proto::Message reply;
+  *reply.mutable_not_leader() = std::move(hint);
   requester.send_reply(std::move(reply));
 }
 

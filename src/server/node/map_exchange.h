@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "server/requester.h"
 #include "server/shard_node.h"
 
@@ -21,7 +19,8 @@ void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
 bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message& message,
                           const proto::Credential& credential, const Requester& requester);
 
-void send_not_leader(const ShardNodeOptions& options, std::optional<ServerId> leader_id,
+// Adds the node's map to `hint`.
+void send_not_leader(const ShardNodeOptions& options, proto::NotLeader hint,
                      const Requester& requester);
 
 }  // namespace epochfs::server

@@ -8,9 +8,11 @@
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "raft/membership.h"
 #include "raft/replica.h"
 #include "runtime/timer.h"
 #include "server/check/checked_store.h"
+#include "server/message_record.h"
 #include "server/node/leader_term.h"
 #include "server/node/map_exchange.h"
 #include "server/node/raft_transport.h"
@@ -36,6 +38,30 @@ raft::ReplicaOptions make_replica_options(const ShardNodeOptions& options) {
   return replica;
 }
 
+// Half of the rebuild delay, so that a server which counts as lost is absent on every shard, even
+// after a change of the leader. The map alone changes the membership of a forming shard.
+std::optional<Duration> get_absence_delay(const ShardNodeOptions& options) {
+  const proto::ClusterMap& map = options.cluster_map;
+  if (!has_format_version(map, 2) || std::cmp_greater_equal(options.shard_id, map.shards_size())) {
+    return std::nullopt;
+  }
+  return std::chrono::milliseconds(map.rebuild_delay_ms()) / 2;
+}
+
+// Needs no leader. `store` may lack the latest revocations.
+Result<void> check_administrator(const storage::KeyValueReader& store,
+                                 const proto::Credential& credential) {
+  const auto revocations = load_message_record<proto::CredentialRevocations>(
+      *storage::make_record_store(store, kMiB), encode_record_key(RecordPrefix::kRevocations));
+  if (!credential.may_act_as_root() ||
+      (revocations &&
+       std::ranges::count(revocations->credential_ids(), credential.credential_id()) != 0)) {
+    return make_error(std::errc::operation_not_permitted,
+                      "credential name={:?} is revoked, or may not act as root", credential.name());
+  }
+  return {};
+}
+
 // Accepts connections and routes their messages to the replica, or to the services of its term.
 class RoutingShardNode final : public ShardNode {
  public:
@@ -55,6 +81,7 @@ class RoutingShardNode final : public ShardNode {
         {.send_message = std::bind_front(&RaftTransport::send_message, &transport_),
          .on_leadership_acquired = [this](uint64_t term) { start_term(term); },
          .on_leadership_lost = [this] { end_term(); }});
+    replica_->set_absence_delay(get_absence_delay(options_));
     if (options_.get_disk_headroom_bytes) {
       poll_disk_headroom();
       disk_timer_.start_periodic(kDiskPollInterval, [this] { poll_disk_headroom(); });
@@ -73,6 +100,7 @@ class RoutingShardNode final : public ShardNode {
     options_.cluster_map = map;
     server_capacity_bytes_.resize(map.server_addresses_size());
     replica_->set_placement(get_placement(map, options_.shard_id));
+    replica_->set_absence_delay(get_absence_delay(options_));
     transport_.announce_cluster_map();
     for (const auto& [connection_id, inbound] : connections_) {
       if (inbound->replica_server_id) {
@@ -85,6 +113,12 @@ class RoutingShardNode final : public ShardNode {
   }
 
   [[nodiscard]] bool is_removed() const override { return replica_->is_removed(); }
+  Result<void> declare_servers_lost(const std::vector<ServerId>& server_ids) override {
+    return replica_->declare_servers_lost(server_ids);
+  }
+  [[nodiscard]] std::vector<ServerId> get_awaited_server_ids() const override {
+    return replica_->get_awaited_server_ids();
+  }
   void begin_shutdown() override { replica_->begin_shutdown(); }
   [[nodiscard]] bool is_transferring_leadership() const override {
     return replica_->is_transferring_leadership();
@@ -164,7 +198,7 @@ class RoutingShardNode final : public ShardNode {
       return;
     }
     if (message.has_leader_request()) {
-      send_not_leader(options_, replica_->get_leader_id(), requester);
+      send_not_leader(options_, make_leader_hint(), requester);
       return;
     }
     if (credential.role() != get_required_role(message)) {
@@ -179,6 +213,12 @@ class RoutingShardNode final : public ShardNode {
       }
     } else if (message.has_replica_hello()) {
       handle_replica_hello(*inbound, message.replica_hello());
+    } else if (message.has_lost_server_declaration()) {
+      if (const Result<void> result =
+              handle_declaration(message.lost_server_declaration(), credential, requester);
+          !result) {
+        requester.send_failure(result.error());
+      }
     } else if ((message.has_start_check() || message.has_replica_check_request()) &&
                !credential.may_act_as_root()) {
       requester.send_failure(
@@ -186,7 +226,7 @@ class RoutingShardNode final : public ShardNode {
     } else if (message.has_replica_check_request()) {
       store_.handle_check_request(message.replica_check_request(), requester);
     } else if (term_ == nullptr || (message.has_open_session() && !term_->is_open())) {
-      send_not_leader(options_, replica_->get_leader_id(), requester);
+      send_not_leader(options_, make_leader_hint(), requester);
     } else {
       inbound->has_used_term = true;
       if (message.has_peer_request()) {
@@ -197,6 +237,33 @@ class RoutingShardNode final : public ShardNode {
         term_->handle_client_message(std::move(message), credential, requester);
       }
     }
+  }
+
+  [[nodiscard]] proto::NotLeader make_leader_hint() const {
+    proto::NotLeader hint;
+    if (const std::optional<ServerId> leader_id = replica_->get_leader_id()) {
+      hint.set_leader_server_id(*leader_id);
+    }
+    for (const ServerId server_id : replica_->get_awaited_server_ids()) {
+      hint.add_awaited_server_ids(server_id);
+    }
+    return hint;
+  }
+
+  Result<void> handle_declaration(const proto::LostServerDeclaration& declaration,
+                                  const proto::Credential& credential, const Requester& requester) {
+    RETURN_IF_ERROR(check_administrator(store_, credential));
+    RETURN_IF_ERROR(
+        declare_servers_lost({declaration.server_ids().begin(), declaration.server_ids().end()}));
+    proto::NotLeader hint = make_leader_hint();
+    const proto::ShardMembership& membership = replica_->get_committed_membership();
+    for (const ServerId voter_id : membership.voter_ids()) {
+      if (raft::is_present(membership, voter_id)) {
+        hint.add_present_server_ids(voter_id);
+      }
+    }
+    send_not_leader(options_, std::move(hint), requester);
+    return {};
   }
 
   void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello) {

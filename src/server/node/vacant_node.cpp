@@ -40,7 +40,7 @@ void VacantNode::handle_message(uint64_t connection_id, const proto::Message& me
   if (message.has_replica_check_request()) {
     requester.send_failure({std::errc::timed_out, "the server has no replica of the shard now"});
   } else {
-    send_not_leader(options_, std::nullopt, requester);
+    send_not_leader(options_, {}, requester);
   }
 }
 

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "model/identifiers.h"
+#include "runtime/runtime.h"
+#include "runtime/timer.h"
+
+namespace epochfs::client {
+
+struct ReplicaReply {
+  ShardId shard_id = 0;
+  ServerId server_id = 0;
+  proto::Message message;
+
+  [[nodiscard]] bool is_from_leader() const {
+    return message.not_leader().has_leader_server_id() &&
+           message.not_leader().leader_server_id() == server_id;
+  }
+};
+
+// A server without which some shards cannot elect a leader.
+struct AwaitedServer {
+  ServerId server_id = 0;
+  std::string address;
+  std::vector<ShardId> shard_ids;
+};
+
+// Sends one request that NotLeader answers to every replica of every shard. It needs no leader.
+class ReplicaSurvey {
+ public:
+  using ReplyHandler = std::function<void(std::vector<ReplicaReply>)>;
+
+  // `on_done` runs once all leaders or all reachable replicas have answered, and at the latest
+  // after two seconds. It may destroy the survey.
+  ReplicaSurvey(Runtime& runtime, const proto::ClusterMap& cluster_map,
+                const proto::Message& request, ReplyHandler on_done);
+
+ private:
+  using ReplicaKey = std::pair<ShardId, ServerId>;
+
+  void finish_request(ReplicaKey key);
+  void finish_survey();
+
+  ReplyHandler on_done_;
+  std::map<ReplicaKey, std::unique_ptr<Connection>> connections_;  // Unanswered.
+  std::vector<ReplicaReply> replies_;
+  Timer timer_;
+};
+
+// The servers that the replicas of shards without a leader wait for, in the order of their ids.
+[[nodiscard]] std::vector<AwaitedServer> list_awaited_servers(
+    const proto::ClusterMap& cluster_map, const std::vector<ReplicaReply>& replies);
+
+// For example: "shards [0, 1] wait for server 3 (host:7400)".
+[[nodiscard]] std::string describe_awaited_server(const AwaitedServer& server);
+// Adds what an administrator can do about it.
+[[nodiscard]] std::string advise_on_awaited_server(const AwaitedServer& server);
+
+}  // namespace epochfs::client
