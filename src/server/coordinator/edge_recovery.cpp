@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -18,6 +19,7 @@ constexpr Duration kUnreachableTimeout = std::chrono::seconds(2);
 EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracker& recalls,
                            Task on_finished)
     : session_(session),
+      outbox_(outbox),
       recalls_(recalls),
       on_finished_(std::move(on_finished)),
       committer_(session, outbox),
@@ -102,10 +104,15 @@ void EdgeRecovery::continue_recovery() {
     request_epochs();
     return;
   }
-  // No revocation may follow a validation. Those already sent precede it on their channel.
   are_edges_unreachable_ = false;
   unreachable_timer_.cancel();
-  commit_next_run();
+  // A revocation precedes a later validation on the channel to its shard. The home shard's part is
+  // validated without a call, so it must wait for the replies.
+  if (std::ranges::none_of(revoke_calls_, [&](const auto& call) {
+        return call.first.first == session_.leader.get_shard_id();
+      })) {
+    commit_next_run();
+  }
 }
 
 void EdgeRecovery::commit_next_run() {
@@ -150,16 +157,20 @@ void EdgeRecovery::reject_remaining_epochs(const Error& error) {
 void EdgeRecovery::finish_recovery() { std::exchange(on_finished_, nullptr)(); }
 
 void EdgeRecovery::revoke_recalled_leases(const RecallTracker::RecallId& recall_id) {
-  if (revoke_calls_.contains(recall_id)) {
+  // The shard repeats the recall, so it is revoked soon after the last part has been applied.
+  if (revoke_calls_.contains(recall_id) || outbox_.has_parts(recall_id.first)) {
     return;
   }
   PROBE("coordinator.recall_revoked");
   proto::PeerRequest request;
   request.mutable_revoke()->set_session_id(session_.get_session_id());
   request.mutable_revoke()->set_generation(recall_id.second);
-  revoke_calls_[recall_id] = session_.leader.call_shard(
-      recall_id.first, std::move(request),
-      [this, recall_id](const proto::PeerReply&) { revoke_calls_.erase(recall_id); });
+  request.mutable_revoke()->set_follows_applied_parts(true);
+  revoke_calls_[recall_id] = session_.leader.call_shard(recall_id.first, std::move(request),
+                                                        [this, recall_id](const proto::PeerReply&) {
+                                                          revoke_calls_.erase(recall_id);
+                                                          continue_recovery();
+                                                        });
 }
 
 }  // namespace epochfs::server

@@ -16,7 +16,8 @@ namespace epochfs::server {
 
 // A session in phase RECOVERING. Fences it at its edges and commits the longest valid run of their
 // epochs. It needs all edges, or a majority whose logs are complete, and waits for them for ever.
-// While it waits, it answers the session's recalls with RevokeRequest.
+// While it waits, it answers the session's recalls with RevokeRequest. No revocation reaches a
+// shard between the validation of a part and its application.
 class EdgeRecovery {
  public:
   // `on_finished` runs once the watermark is final, and may destroy this object.
@@ -45,6 +46,7 @@ class EdgeRecovery {
   void revoke_recalled_leases(const RecallTracker::RecallId& recall_id);
 
   SessionContext& session_;
+  const Outbox& outbox_;
   RecallTracker& recalls_;
   Task on_finished_;
   BatchCommitter committer_;

@@ -112,7 +112,8 @@ class ShardParticipant final : public Participant {
   }
 
   void revoke_leases(const proto::RevokeRequest& request) override {
-    if (!read_session_progress(records_, request.session_id()).is_recovering) {
+    if (request.follows_applied_parts() ||
+        !read_session_progress(records_, request.session_id()).is_recovering) {
       leases_.revoke_leases(request);
     }
   }

@@ -9,7 +9,7 @@ namespace epochfs::server {
 // a duplicate of any request may arrive soon after the end.
 struct SessionProgress {
   Sequence applied_sequence = 0;
-  bool is_recovering = false;  // A recovery has validated a part, so leases are not revoked.
+  bool is_recovering = false;  // A recovery has validated a part; see ValidateRequest.
   bool is_ended = false;
 };
 

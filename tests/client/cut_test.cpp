@@ -1,0 +1,47 @@
+#include "client/client_fixture.h"
+
+namespace epochfs {
+namespace {
+
+// The parameters are the number of edge replies after which the WAN link of site 0 is cut, and the
+// home shard of its client.
+class CutDuringRecovery : public testing::TestWithParam<std::tuple<int, ShardId>> {};
+
+TEST_P(CutDuringRecovery, BlocksNoFileThatTheOfficeOnlyRead) {
+  const auto [reply_limit, home_shard_id] = GetParam();
+  SimulatedCluster cluster({.site_count = 2});
+  TestClient& other =
+      add_writer(cluster, "/source", {.site_index = 1, .client = {.home_shard_id = 0}});
+  ASSERT_OK(other.create_file("/source/header", "old"));
+  ASSERT_OK(other.create_file("/source/generated", "old"));
+  ASSERT_OK(other.flush_mutations());
+  TestClient& builder = add_writer(cluster, "/build", {.client = {.home_shard_id = home_shard_id}});
+  ASSERT_OK(builder.read_file("/source/header"));
+  ASSERT_OK(builder.write_file("/source/generated", 0, "new"));
+  ASSERT_OK(builder.create_file("/build/output", "content"));
+  ASSERT_OK(builder.save_mutations());
+  cluster.run_for(50ms);
+  builder.crash_client();
+
+  int reply_count = 0;
+  cluster.get_network().set_message_filter(
+      [&](const auto&, const auto&, const proto::Message& message) {
+        reply_count += message.has_edge_recover_reply() ? 1 : 0;
+        return true;
+      });
+  ASSERT_TRUE(cluster.get_world().run_until(
+      [&, reply_limit = reply_limit] { return reply_count >= reply_limit; }));
+  cluster.get_network().set_message_filter({});
+  cluster.cut_site(0);
+  EXPECT_THAT(other.write_file("/source/header", 0, "new"), Succeeds());
+
+  cluster.heal_all_cuts();
+  EXPECT_EQ(other.read_file("/source/generated"), "new");
+  EXPECT_EQ(other.read_file("/build/output"), "content");
+}
+
+INSTANTIATE_TEST_SUITE_P(Replies, CutDuringRecovery,
+                         testing::Combine(testing::Range(0, 5), testing::Values(0, 1)));
+
+}  // namespace
+}  // namespace epochfs
