@@ -1,1 +1,1 @@
-epochfs_add_library(lease epochfs_model absl::function_ref absl::inlined_vector absl::node_hash_map)
+epochfs_add_library(lease epochfs_model absl::function_ref absl::inlined_vector )

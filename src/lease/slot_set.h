@@ -2,15 +2,21 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace epochfs::lease {
 
 // A set of small integers. 1,000 members take 128 bytes, so a copy or a comparison is cheap.
 class SlotSet {
  public:
+  SlotSet() = default;
+  // `words` must be a result of get_words.
+  explicit SlotSet(std::span<const uint64_t> words) : words_(words.begin(), words.end()) {}
+
   void set_membership(size_t slot, bool is_member) {
     const size_t index = slot / kWordBits;
     const uint64_t mask = uint64_t{1} << (slot % kWordBits);
@@ -27,6 +33,18 @@ class SlotSet {
     }
   }
 
+  void add_members(const SlotSet& other) {
+    words_.resize(std::max(words_.size(), other.words_.size()));
+    for (size_t index = 0; index < other.words_.size(); ++index) {
+      words_[index] |= other.words_[index];
+    }
+  }
+
+  [[nodiscard]] bool contains(size_t slot) const {
+    return slot / kWordBits < words_.size() &&
+           ((words_[slot / kWordBits] >> (slot % kWordBits)) & 1U) != 0;
+  }
+
   // Calls `predicate(slot)` for the members, ascending, until it returns true.
   template <typename Predicate>
   bool find_member(Predicate predicate) const {
@@ -39,6 +57,9 @@ class SlotSet {
     }
     return false;
   }
+
+  // Bit `slot % 64` of word `slot / 64` is set for each member.
+  [[nodiscard]] std::span<const uint64_t> get_words() const { return words_; }
 
   friend bool operator==(const SlotSet&, const SlotSet&) = default;
 

@@ -68,6 +68,13 @@ class RangeMap {
     update_runs(range, [&](const KeyRange&, Value& current) { current = value; });
   }
 
+  // Sets the value of all keys from `key` on, which must be above every boundary.
+  void append_boundary(Key key, Value value) {
+    if (value != get_value_before(boundaries_.end())) {
+      boundaries_.emplace_hint(boundaries_.end(), key, std::move(value));
+    }
+  }
+
   [[nodiscard]] size_t get_boundary_count() const { return boundaries_.size(); }
   [[nodiscard]] bool is_empty() const { return boundaries_.empty(); }
 

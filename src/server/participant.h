@@ -6,6 +6,7 @@
 
 #include "model/identifiers.h"
 #include "proto/peer.pb.h"
+#include "server/leases/lease_table_options.h"
 #include "server/shard_context.h"
 #include "server/space_ledger.h"
 
@@ -64,6 +65,7 @@ class Participant {
 
 // `context` and `ledger` must outlive the result.
 [[nodiscard]] std::unique_ptr<Participant> make_participant(ShardContext& context,
-                                                            SpaceLedger& ledger);
+                                                            SpaceLedger& ledger,
+                                                            const LeaseTableOptions& lease_options);
 
 }  // namespace epochfs::server

@@ -13,7 +13,7 @@ enum class RecordPrefix : char {
   kStagedChunk = 'z',  // The content of large outbox parts.
   kGarbage = 'd',      // Runs of removed blocks that are not erased yet.
   kOrphan = 'n',       // Objects without a parent.
-  kLease = 'l',        // Leases, by session.
+
   kParticipant = 'p',  // Watermarks of the sessions that use the shard.
   kSession = 's',      // Sessions whose home is the shard.
   kOutcome = 'e',      // Committed sequences of ended sessions.
@@ -33,6 +33,12 @@ enum class RecordPrefix : char {
 
   kHistory = 'H',      // The terms in which the shard has served.
   kPeerHistory = 'P',  // The latest state of each other shard that a session has used.
+
+  kLeaseSegment = 'L',   // Leases, by key.
+  kLeaseExtent = 'I',    // The key ranges in which each session may hold leases.
+  kEndedLeases = 'E',    // Ended sessions whose leases are not erased yet.
+  kLeaseRelease = 'R',   // Releases that are in progress.
+  kLeaseBoundary = 'l',  // Leases by session, in format version 1.
 };
 
 // The compiler rejects a missing case, and two cases with one byte.
@@ -47,7 +53,11 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kStagedChunk:
     case RecordPrefix::kGarbage:
     case RecordPrefix::kOrphan:
-    case RecordPrefix::kLease:
+    case RecordPrefix::kLeaseSegment:
+    case RecordPrefix::kLeaseExtent:
+    case RecordPrefix::kEndedLeases:
+    case RecordPrefix::kLeaseRelease:
+    case RecordPrefix::kLeaseBoundary:
     case RecordPrefix::kParticipant:
     case RecordPrefix::kSession:
     case RecordPrefix::kOutcome:

@@ -13,6 +13,7 @@
 #include "proto/session.pb.h"
 #include "raft/replica_options.h"
 #include "runtime/runtime.h"
+#include "server/leases/lease_table_options.h"
 #include "storage/append_log.h"
 #include "storage/key_value_store.h"
 
@@ -34,6 +35,7 @@ struct ShardNodeOptions {
   uint64_t cache_bytes = 128 * kMiB;
   // The objects and entries of a batch that one task validates, in a few milliseconds.
   int slice_record_count = 8192;
+  LeaseTableOptions leases;
   raft::ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
 };
 

@@ -191,9 +191,7 @@ TEST_F(RestrictedCredential, KeepsNoReferenceToAnUnusedId) {
   EXPECT_EQ(get_error_number(access_range, kReferenced), EINVAL);
   shard.acquire_range(kRestricted, access_range, kShared);
   shard.relinquish_range(kRestricted, access_range, {future_id});
-  const size_t lease_record_count = shard.count_records(RecordPrefix::kLease);
-  shard.end_session(kRestricted);
-  EXPECT_EQ(shard.count_records(RecordPrefix::kLease), lease_record_count);
+  EXPECT_EQ(shard.count_lease_runs(kRestricted), 0);
 }
 
 TEST_F(RestrictedCredential, CannotCreateAnObjectUnderAnIdOfAnotherSession) {

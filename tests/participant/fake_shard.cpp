@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/lifetime.h"
+#include "server/leases/lease_table.h"
 #include "server/participant/record_format.h"
 
 namespace epochfs::server {
@@ -31,7 +32,9 @@ void FakeLedger::update_usage(const Space& added, const Space& removed) {
   used = used + added - removed;
 }
 
-FakeShard::FakeShard() : process_(world_.add_process({.address = "server:1"})) {
+FakeShard::FakeShard(const LeaseTableOptions& lease_options, uint32_t format_version)
+    : process_(world_.add_process({.address = "server:1"})), lease_options_(lease_options) {
+  set_format_version(format_version);
   start_next_term();
 }
 
@@ -61,7 +64,7 @@ void FakeShard::start_next_term() {
   ++term_;
   recalls_.clear();
   records_ = storage::make_record_store(store_, 64 * kMiB);
-  participant_ = make_participant(*this, ledger);
+  participant_ = make_participant(*this, ledger, lease_options_);
 }
 
 PendingReply FakeShard::send_request(SessionId session_id, proto::ShardRequest request,
@@ -170,6 +173,14 @@ std::string FakeShard::commit_part(SessionId session_id, const proto::ChangeSet&
     participant_->apply_part(session_id, part);
   }
   return reply.rejection();
+}
+
+size_t FakeShard::count_lease_runs(SessionId session_id) {
+  size_t run_count = 0;
+  LeaseTable(*records_, lease_options_)
+      .visit_leases(session_id, kAllKeys,
+                    [&](const KeyRange&, LeaseMode mode) { run_count += mode == kNone ? 0 : 1; });
+  return run_count;
 }
 
 size_t FakeShard::count_records(RecordPrefix prefix) const {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "model/cluster_map.h"
 #include "model/key.h"
 #include "model/lease_mode.h"
 #include "server/participant.h"
@@ -48,7 +49,8 @@ using PendingReply = std::shared_ptr<std::optional<proto::PeerReply>>;
 // collected until the test answers them.
 class FakeShard final : public ShardContext {
  public:
-  FakeShard();
+  explicit FakeShard(const LeaseTableOptions& lease_options = {},
+                     uint32_t format_version = kLatestFormatVersion);
 
   Runtime& get_runtime() override { return process_; }
   storage::RecordStore& get_records() override { return *records_; }
@@ -62,6 +64,7 @@ class FakeShard final : public ShardContext {
   [[nodiscard]] Participant& get_participant() { return *participant_; }
   // Replaces the participant by one that knows only the stored records.
   void start_next_term();
+  void set_format_version(uint32_t version) { cluster_map_.set_format_version(version); }
   void run_for(Duration duration = std::chrono::milliseconds(1)) { world_.run_for(duration); }
 
   // Each of these runs the tasks that follow from the request. `request_id` 0 picks a new id.
@@ -94,6 +97,8 @@ class FakeShard final : public ShardContext {
   [[nodiscard]] std::string commit_part(SessionId session_id, const proto::ChangeSet& part);
 
   [[nodiscard]] size_t count_records(RecordPrefix prefix) const;
+  // Counts the stored runs of keys that the session holds in one mode.
+  [[nodiscard]] size_t count_lease_runs(SessionId session_id);
   // Sums the costs of the stored objects, entries and blocks.
   [[nodiscard]] Space measure_stored_space() const;
 
@@ -113,6 +118,7 @@ class FakeShard final : public ShardContext {
   MemoryStoreDisk disk_;
   MemoryKeyValueStore store_{disk_};
   proto::ClusterMap cluster_map_;
+  LeaseTableOptions lease_options_;
   uint64_t term_ = 0;
   uint64_t last_request_id_ = 1000;
   std::map<SessionId, std::vector<proto::Recall>> recalls_;

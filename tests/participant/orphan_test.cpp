@@ -46,10 +46,10 @@ class Orphan : public testing::Test {
 };
 
 TEST_F(Orphan, UnreferencedFileIsDestroyedAtOnceAndLeavesTheLeaseRangeWhole) {
-  const size_t boundary_count = shard.count_records(RecordPrefix::kLease);
+  const size_t run_count = shard.count_lease_runs(kWriter);
   delete_file();
   expect_only_root();
-  EXPECT_EQ(shard.count_records(RecordPrefix::kLease), boundary_count);
+  EXPECT_EQ(shard.count_lease_runs(kWriter), run_count);
   EXPECT_EQ(shard.acquire_range(kReader, make_object_range(file_id), kShared).objects_size(), 0);
 }
 

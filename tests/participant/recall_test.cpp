@@ -174,7 +174,8 @@ TEST_F(Recall, OfAnEndedSessionFreesItsLeasesAndGrant) {
   EXPECT_EQ(shard.ledger.ended_session_ids, std::vector{kHolder});
   EXPECT_FALSE(*shard.send_acquire(kHolder, kRoot, kShared));
   shard.end_session(kFirst);
-  EXPECT_EQ(shard.count_records(RecordPrefix::kLease), 0);
+  EXPECT_EQ(shard.count_lease_runs(kHolder) + shard.count_lease_runs(kFirst), 0);
+  EXPECT_EQ(shard.count_records(RecordPrefix::kLeaseExtent), 0);
 }
 
 TEST_F(Recall, RevocationKeepsPinnedLeasesAndDoesNotBlockOtherReaders) {

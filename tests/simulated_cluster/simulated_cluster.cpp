@@ -178,6 +178,7 @@ void SimulatedCluster::add_server() {
           .get_disk_headroom_bytes = options_.disk_headroom_getters[server_id],
           .cache_bytes = options_.shard_cache_bytes,
           .slice_record_count = options_.slice_record_count,
+          .leases = options_.lease_table_options,
           .replica = options_.replica_options});
   hosts_[address] = &servers_.back();
 }

@@ -36,6 +36,9 @@ struct SimulatedClusterOptions {
   std::map<ServerId, std::function<uint64_t()>> disk_headroom_getters;
   uint64_t shard_cache_bytes = 16 * kMiB;
   int slice_record_count = server::ShardNodeOptions().slice_record_count;
+  // Small, so that every test splits, evicts and merges segments.
+  server::LeaseTableOptions lease_table_options = {
+      .segment_run_count = 16, .cache_bytes = 64 * kKiB, .step_segment_count = 4};
   raft::ReplicaOptions replica_options;  // Without the ids.
   edge::EdgeNodeOptions edge_options;
   MemoryLogOptions log_options;

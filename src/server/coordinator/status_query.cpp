@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "lease/lease_interval_table.h"
+#include "lease/lease_segment.h"
 #include "server/space/space_pool.h"
 
 namespace epochfs::server {

@@ -136,8 +136,7 @@ Result<void> LockService::check_permission(SessionId session_id, InodeId inode_i
   }
   // A lease proves that the credential could search the ancestors.
   const bool is_leased =
-      tables_.leases.get_table().get_leases(session_id).get_value({inode_id, kAccessPosition}) !=
-      proto::LEASE_MODE_NONE;
+      tables_.leases.get_mode(session_id, {inode_id, kAccessPosition}) != proto::LEASE_MODE_NONE;
   const CredentialRights rights(credential);
   const bool is_accessible = rights.may_read(record.access()) || rights.may_write(record.access());
   if (rights.is_restricted() && !(is_leased && is_accessible)) {

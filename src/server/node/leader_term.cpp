@@ -38,7 +38,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
                       ? std::make_unique<SpacePool>(group_commit_, cluster_map_)
                       : nullptr),
       ledger_(std::make_unique<ShardLedger>(*this)),
-      participant_(make_participant(*this, *ledger_)),
+      participant_(make_participant(*this, *ledger_, options.leases)),
       coordinator_(std::make_unique<Coordinator>(
           *this, *participant_,
           FlowControlOptions{.memory_bytes = options.cache_bytes / 2,

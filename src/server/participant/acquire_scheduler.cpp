@@ -113,8 +113,8 @@ std::vector<proto::Blocker> AcquireScheduler::list_blockers() const {
   for (const auto& [key, waiter] : waiters_) {
     const auto wait_duration =
         std::chrono::duration_cast<std::chrono::milliseconds>(now - waiter.start_time);
-    for (const auto& [holder_id, limits] : find_required_conflicts(
-             tables_.leases.get_table(), waiter.get_session_id(), waiter.request)) {
+    for (const auto& [holder_id, limits] :
+         find_required_conflicts(tables_.leases, waiter.get_session_id(), waiter.request)) {
       proto::Blocker& blocker = blockers.emplace_back();
       blocker.set_waiter_session_id(waiter.get_session_id());
       blocker.set_holder_session_id(holder_id);
@@ -167,19 +167,19 @@ bool AcquireScheduler::prepare_grant(Waiter& waiter) {
   return std::ranges::none_of(waiter.request.required(), [&](const proto::Lease& lease) {
     const KeyRange range = get_range(lease);
     return recalls_.overlaps_recall(session_id, range) ||
-           tables_.leases.get_table().has_conflict(session_id, range, lease.mode());
+           tables_.leases.has_conflict(session_id, range, lease.mode());
   });
 }
 
 bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) const {
   bool is_waiting = false;
   for (const SessionId holder_id : recalls_.get_stalled_sessions()) {
-    const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(holder_id);
     for (const proto::Lease& lease : waiter.request.required()) {
-      leases.visit_runs(get_range(lease), [&](const KeyRange&, LeaseMode held_mode) {
-        is_waiting =
-            is_waiting || (survives_expiry(held_mode) && are_conflicting(held_mode, lease.mode()));
-      });
+      tables_.leases.visit_leases(
+          holder_id, get_range(lease), [&](const KeyRange&, LeaseMode held_mode) {
+            is_waiting = is_waiting ||
+                         (survives_expiry(held_mode) && are_conflicting(held_mode, lease.mode()));
+          });
     }
   }
   return is_waiting;
@@ -201,7 +201,7 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   }
   const TimePoint now = context_.get_runtime().get_time();
   LimitsByHolder conflicts =
-      find_required_conflicts(tables_.leases.get_table(), waiter.get_session_id(), waiter.request);
+      find_required_conflicts(tables_.leases, waiter.get_session_id(), waiter.request);
   add_desired_downgrades(waiter.request, conflicts);
   for (auto& [holder_id, limits] : conflicts) {
     hot_directories_.adapt_recall(holder_id, limits);
@@ -221,7 +221,7 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
 
 bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft) {
   const LimitsByHolder conflicts =
-      find_conflicts(tables_.leases.get_table(), waiter.get_session_id(), draft.get_modes());
+      find_conflicts(tables_.leases, waiter.get_session_id(), draft.get_modes());
   if (conflicts.empty()) {
     return false;
   }
@@ -301,17 +301,19 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
         static_cast<uint32_t>(fresh_range.end.inode_id - fresh_range.begin.inode_id));
   }
   const SessionId session_id = waiter.get_session_id();
+  std::vector<LeaseRange> leases;
   draft.get_modes().visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
-    if (mode == proto::LEASE_MODE_NONE) {
-      return;
+    if (mode != proto::LEASE_MODE_NONE) {
+      leases.push_back({range, mode});
     }
-    tables_.leases.raise_lease(session_id, range, mode);
-    tables_.leases.get_table()
-        .get_leases(session_id)
-        .visit_runs(range, [&](const KeyRange& run, LeaseMode held_mode) {
-          *grant.add_leases() = make_lease(run, held_mode);
-        });
   });
+  tables_.leases.raise_leases(session_id, leases);
+  for (const LeaseRange& lease : leases) {
+    tables_.leases.visit_leases(session_id, lease.range,
+                                [&](const KeyRange& run, LeaseMode held_mode) {
+                                  *grant.add_leases() = make_lease(run, held_mode);
+                                });
+  }
   draft.move_objects(grant);
   hot_directories_.add_snapshots(session_id, waiter.request, grant);
   return reply;

@@ -60,8 +60,8 @@ std::vector<InodeId> AncestorWalk::list_visited_ids() const {
 }
 
 AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
-  if (tables_.leases.get_table().has_conflict(
-          session_id_, make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_SHARED)) {
+  if (tables_.leases.has_conflict(session_id_, make_key_range(inode_id, kAccessPosition),
+                                  proto::LEASE_MODE_SHARED)) {
     contested_ids_.push_back(inode_id);
     return {.verdict = Verdict::kUndecided};
   }
@@ -120,30 +120,28 @@ const std::vector<InodeId>& AncestorWalk::get_named_child_ids(InodeId directory_
     loaded_ids.push_back(entry.child_id);
     return true;
   };
-  tables_.leases.get_table()
-      .get_leases(session_id_)
-      .visit_runs(make_object_range(directory_id, kFirstEntryPosition),
-                  [&](const KeyRange& run, LeaseMode mode) {
-                    if (is_readable(mode)) {
-                      tables_.objects.visit_entries(run, add_child);
-                    }
-                  });
+  tables_.leases.visit_leases(session_id_, make_object_range(directory_id, kFirstEntryPosition),
+                              [&](const KeyRange& run, LeaseMode mode) {
+                                if (is_readable(mode)) {
+                                  tables_.objects.visit_entries(run, add_child);
+                                }
+                              });
   std::ranges::sort(loaded_ids);
   return loaded_ids;
 }
 
 LeaseMode AncestorWalk::get_access_mode(InodeId inode_id) const {
-  return tables_.leases.get_table().get_leases(session_id_).get_value({inode_id, kAccessPosition});
+  return tables_.leases.get_mode(session_id_, {inode_id, kAccessPosition});
 }
 
 proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
                                            const proto::AncestorRequest& request) {
-  const RangeMap<LeaseMode>& leases = tables.leases.get_table().get_leases(request.session_id());
   proto::AncestorReply reply;
   absl::btree_set<InodeId> visited_ids;
   proto::Object record;
   for (InodeId inode_id : request.directory_ids()) {
-    while (inode_id != kRootInodeId && is_readable(leases.get_value({inode_id, kAccessPosition})) &&
+    while (inode_id != kRootInodeId &&
+           is_readable(tables.leases.get_mode(request.session_id(), {inode_id, kAccessPosition})) &&
            visited_ids.insert(inode_id).second && tables.objects.read_inode(inode_id, record) &&
            !record.access().parent_ids().empty()) {
       proto::ParentLink& link = *reply.add_links();

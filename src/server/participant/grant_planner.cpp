@@ -138,9 +138,9 @@ void GrantPlanner::add_prefetch(const proto::Prefetch& prefetch) {
     // A draft with another writer's access key only selects recalls, so it needs no verdict.
     if (is_optional_object_reachable(inode_id) ||
         (inputs_.ignores_holders &&
-         inputs_.tables.leases.get_table().has_conflict(inputs_.session_id,
-                                                        make_key_range(inode_id, kAccessPosition),
-                                                        proto::LEASE_MODE_SHARED))) {
+         inputs_.tables.leases.has_conflict(inputs_.session_id,
+                                            make_key_range(inode_id, kAccessPosition),
+                                            proto::LEASE_MODE_SHARED))) {
       visit_object(walk, inode_id);
     }
   }
@@ -245,8 +245,7 @@ bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool igno
                                    inputs_.tables.hot_directories.contains(range.begin.inode_id);
   return !is_in_hot_directory && !inputs_.recalls.overlaps_recall(session_id, range) &&
          !inputs_.claims.has_conflict(session_id, range, mode) &&
-         (ignores_holders ||
-          !inputs_.tables.leases.get_table().has_conflict(session_id, range, mode));
+         (ignores_holders || !inputs_.tables.leases.has_conflict(session_id, range, mode));
 }
 
 LeaseMode GrantPlanner::choose_prefetch_mode(const KeyRange& range, LeaseMode mode) const {

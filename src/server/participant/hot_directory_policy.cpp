@@ -49,7 +49,9 @@ void append_narrowed_lease(const proto::Lease& lease, LeaseMode status_mode,
 HotDirectoryPolicy::HotDirectoryPolicy(ShardContext& context, ShardTables& tables,
                                        RecallDispatcher& recalls, ContentionTracker& contention)
     : context_(context), tables_(tables), recalls_(recalls), contention_(contention) {
-  for (const InodeId directory_id : tables_.hot_directories.get_inode_ids()) {
+  for (auto marker = tables_.hot_directories.find_next_marker(0); marker;
+       marker = tables_.hot_directories.find_next_marker(*marker + 1)) {
+    const InodeId directory_id = *marker;
     contention_.mark_hot(directory_id, context_.get_runtime().get_time());
     advance_snapshot_time(directory_id);
   }
@@ -59,9 +61,9 @@ void HotDirectoryPolicy::record_request(SessionId session_id, CredentialRights r
                                         const proto::AcquireRequest& request) {
   for (const InodeId directory_id : request.entry_change_directory_ids()) {
     size_t holder_count = 0;
-    tables_.leases.get_table().visit_conflicts(session_id, get_status_range(directory_id),
-                                               proto::LEASE_MODE_EXCLUSIVE,
-                                               [&](SessionId, const KeyRange&) { ++holder_count; });
+    tables_.leases.visit_conflicts(session_id, get_status_range(directory_id),
+                                   proto::LEASE_MODE_EXCLUSIVE,
+                                   [&](SessionId, const KeyRange&) { ++holder_count; });
     if ((holder_count != 0 || tables_.hot_directories.contains(directory_id)) &&
         may_change_entries(session_id, rights, directory_id)) {
       contention_.record_writer(directory_id, session_id, holder_count,
@@ -109,9 +111,7 @@ void HotDirectoryPolicy::switch_directories(const RecallOrigin& origin,
     }
     if (!is_status_held(directory_id)) {
       set_hot(directory_id, is_hot);
-    } else if (is_readable(tables_.leases.get_table()
-                               .get_leases(origin.waiter_session_id)
-                               .get_value(status_range.begin))) {
+    } else if (is_readable(tables_.leases.get_mode(origin.waiter_session_id, status_range.begin))) {
       PROBE("participant.requester_status_recalled");
       LeaseLimits limits;
       limits.add_limit(status_range, proto::LEASE_MODE_NONE);
@@ -122,13 +122,13 @@ void HotDirectoryPolicy::switch_directories(const RecallOrigin& origin,
 }
 
 void HotDirectoryPolicy::adapt_recall(SessionId holder_id, LeaseLimits& limits) {
-  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(holder_id);
   std::vector<std::pair<InodeId, LeaseMode>> listings;
   limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     const InodeId directory_id = range.begin.inode_id;
     if (range.begin.position >= kFirstEntryPosition && is_single_key(range) &&
-        tables_.hot_directories.contains(directory_id) && leases.get_value(range.end) > limit &&
-        is_readable(leases.get_value(range.end))) {
+        tables_.hot_directories.contains(directory_id) &&
+        tables_.leases.get_mode(holder_id, range.end) > limit &&
+        is_readable(tables_.leases.get_mode(holder_id, range.end))) {
       listings.emplace_back(directory_id, limit);
     }
   });
@@ -171,9 +171,8 @@ bool HotDirectoryPolicy::may_change_entries(SessionId session_id, CredentialRigh
   if (!rights.is_restricted()) {
     return true;
   }
-  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
   proto::Object record;
-  return is_readable(leases.get_value({directory_id, kAccessPosition})) &&
+  return is_readable(tables_.leases.get_mode(session_id, {directory_id, kAccessPosition})) &&
          tables_.objects.read_inode(directory_id, record) &&
          rights.authorize_entry_change(record.access());
 }
@@ -190,8 +189,8 @@ bool HotDirectoryPolicy::should_be_hot(InodeId directory_id) const {
 }
 
 bool HotDirectoryPolicy::is_status_held(InodeId directory_id) const {
-  return tables_.leases.get_table().has_conflict(
-      lease::kNoSessionId, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE);
+  return tables_.leases.has_conflict(lease::kNoSessionId, get_status_range(directory_id),
+                                     proto::LEASE_MODE_EXCLUSIVE);
 }
 
 void HotDirectoryPolicy::set_hot(InodeId directory_id, bool is_hot) {
@@ -213,7 +212,7 @@ void HotDirectoryPolicy::cool_directory(InodeId directory_id) {
   }
   LeaseLimits limits;
   limits.add_limit(get_status_range(directory_id), proto::LEASE_MODE_NONE);
-  tables_.leases.get_table().visit_conflicts(
+  tables_.leases.visit_conflicts(
       lease::kNoSessionId, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE,
       [&](SessionId holder_id, const KeyRange&) {
         recalls_.share_or_start_recall(holder_id, limits, {.priority = UINT64_MAX});

@@ -3,8 +3,8 @@
 namespace epochfs::server {
 namespace {
 
-void collect_conflicts(const lease::LeaseIntervalTable& leases, SessionId session_id,
-                       const KeyRange& range, LeaseMode mode, LimitsByHolder& conflicts) {
+void collect_conflicts(const LeaseTable& leases, SessionId session_id, const KeyRange& range,
+                       LeaseMode mode, LimitsByHolder& conflicts) {
   const LeaseMode limit = is_exclusive(mode) ? proto::LEASE_MODE_NONE : proto::LEASE_MODE_SHARED;
   leases.visit_conflicts(session_id, range, mode, [&](SessionId holder_id, const KeyRange& run) {
     conflicts[holder_id].add_limit(run, limit);
@@ -13,8 +13,8 @@ void collect_conflicts(const lease::LeaseIntervalTable& leases, SessionId sessio
 
 }  // namespace
 
-LimitsByHolder find_required_conflicts(const lease::LeaseIntervalTable& leases,
-                                       SessionId session_id, const proto::AcquireRequest& request) {
+LimitsByHolder find_required_conflicts(const LeaseTable& leases, SessionId session_id,
+                                       const proto::AcquireRequest& request) {
   LimitsByHolder conflicts;
   for (const proto::Lease& lease : request.required()) {
     collect_conflicts(leases, session_id, get_range(lease), lease.mode(), conflicts);
@@ -22,7 +22,7 @@ LimitsByHolder find_required_conflicts(const lease::LeaseIntervalTable& leases,
   return conflicts;
 }
 
-LimitsByHolder find_conflicts(const lease::LeaseIntervalTable& leases, SessionId session_id,
+LimitsByHolder find_conflicts(const LeaseTable& leases, SessionId session_id,
                               const RangeMap<LeaseMode>& modes) {
   LimitsByHolder conflicts;
   modes.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {

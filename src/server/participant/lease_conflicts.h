@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "lease/lease_interval_table.h"
 #include "proto/shard.pb.h"
+#include "server/leases/lease_table.h"
 #include "server/participant/lease_limits.h"
 
 // Computes what other sessions must give up before a session can get leases.
@@ -11,11 +11,10 @@ namespace epochfs::server {
 
 using LimitsByHolder = std::map<SessionId, LeaseLimits>;
 
-[[nodiscard]] LimitsByHolder find_required_conflicts(const lease::LeaseIntervalTable& leases,
-                                                     SessionId session_id,
+[[nodiscard]] LimitsByHolder find_required_conflicts(const LeaseTable& leases, SessionId session_id,
                                                      const proto::AcquireRequest& request);
-[[nodiscard]] LimitsByHolder find_conflicts(const lease::LeaseIntervalTable& leases,
-                                            SessionId session_id, const RangeMap<LeaseMode>& modes);
+[[nodiscard]] LimitsByHolder find_conflicts(const LeaseTable& leases, SessionId session_id,
+                                            const RangeMap<LeaseMode>& modes);
 
 // A writer that loses an object's status cannot use its other keys either, so downgrading those
 // that the reader desires costs the writer nothing and saves the reader a second recall.

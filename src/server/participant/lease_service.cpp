@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 
 namespace epochfs::server {
 namespace {
@@ -36,6 +37,24 @@ InodeId round_up_to_object(Key key) {
 
 }  // namespace
 
+LeaseService::LeaseService(ShardContext& context, ShardTables& tables, OrphanCollector& orphans,
+                           std::function<void(SessionId)> on_session_ended)
+    : context_(context),
+      tables_(tables),
+      orphans_(orphans),
+      recalls_(context, std::move(on_session_ended)),
+      scheduler_(context, tables, recalls_),
+      releases_(context, tables.leases, std::bind_front(&LeaseService::restore_release, this),
+                std::bind_front(&LeaseService::finish_release, this)),
+      maintenance_(context, [this] { run_maintenance_step(); }) {
+  run_maintenance_step();
+}
+
+void LeaseService::acquire_leases(const proto::RelayedRequest& request, PeerResponder responder) {
+  schedule_maintenance();  // The cluster's format version may have risen.
+  scheduler_.handle_request(request, std::move(responder));
+}
+
 void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequest& request,
                                   CredentialRights rights) {
   const LeaseLimits* limits = recalls_.find_limits(session_id, request.generation());
@@ -56,12 +75,35 @@ void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequ
       retained_modes.assign_value(get_range(declined), proto::LEASE_MODE_EDGE_BACKED);
     }
   }
+  std::vector<LeaseRange> released;
   limits->visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     retained_modes.visit_runs(range, [&](const KeyRange& run, LeaseMode retained_mode) {
-      lower_lease(session_id, run, std::max(limit, retained_mode));
+      if (retained_mode != proto::LEASE_MODE_EDGE_BACKED) {
+        released.push_back({run, std::max(limit, retained_mode)});
+      }
     });
   });
-  recalls_.complete_recall(session_id, request.generation());
+  recalls_.mark_answered(session_id, request.generation());
+  releases_.start_release(session_id, request.generation(), std::move(released));
+}
+
+void LeaseService::restore_release(SessionId session_id, uint64_t generation,
+                                   std::span<const LeaseRange> limits) {
+  LeaseLimits recalled;
+  for (const LeaseRange& limit : limits) {
+    recalled.add_limit(limit.range, limit.mode);
+  }
+  recalls_.restore_answered_recall(session_id, generation, std::move(recalled));
+}
+
+void LeaseService::finish_release(SessionId session_id, uint64_t generation,
+                                  std::span<const LeaseRange> limits) {
+  for (const LeaseRange& limit : limits) {
+    if (limit.mode == proto::LEASE_MODE_NONE) {
+      orphans_.recheck_orphans(limit.range);
+    }
+  }
+  recalls_.complete_recall(session_id, generation);
   scheduler_.schedule_pass();
 }
 
@@ -76,7 +118,7 @@ void LeaseService::relinquish_leases(SessionId session_id,
                      limit.mode());
   }
   if (!limits.is_empty()) {
-    recalls_.start_recall(session_id, std::move(limits), {UINT64_MAX, session_id});
+    recalls_.start_voluntary_recall(session_id, std::move(limits));
   }
 }
 
@@ -86,65 +128,84 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
   if (limits == nullptr) {
     return;
   }
+  // A grant to the expired session could block others until its recovery.
+  scheduler_.remove_waiters(session_id);
+  if (recalls_.is_voluntary(session_id, request.generation())) {
+    // It may cover the whole shard. Each waiter that shared it now recalls only its own keys.
+    PROBE("participant.voluntary_recall_dropped");
+    recalls_.complete_recall(session_id, request.generation());
+    return;
+  }
   PROBE("participant.revoke");
   lower_directories_to_pins(session_id, *limits);
-  LeaseLimits revoked;
+  std::vector<LeaseRange> revoked;
   bool is_stalled = false;
-  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
   limits->visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
-    leases.visit_runs(range, [&](const KeyRange& run, LeaseMode held_mode) {
+    tables_.leases.visit_leases(session_id, range, [&](const KeyRange& run, LeaseMode held_mode) {
       if (survives_expiry(held_mode)) {
         is_stalled = true;
       } else if (contains_access_key(run)) {
         // The edge logs may change any object that the session had open.
-        revoked.add_limit(run, std::max(limit, proto::LEASE_MODE_REFERENCED));
+        revoked.push_back({run, std::max(limit, proto::LEASE_MODE_REFERENCED)});
       } else {
-        revoked.add_limit(run, limit);
+        revoked.push_back({run, limit});
       }
     });
   });
-  revoked.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
-    lower_lease(session_id, range, limit);
-  });
+  tables_.leases.lower_leases(session_id, revoked);
   if (is_stalled) {
     recalls_.mark_stalled(session_id, request.generation());
   } else {
     recalls_.complete_recall(session_id, request.generation());
   }
-  // A grant to the expired session could block others until its recovery.
-  scheduler_.remove_waiters(session_id);
 }
 
 // An exclusive lease on a directory's access key may have replaced a pin, on which the epochs in
 // the edge logs still depend.
 void LeaseService::lower_directories_to_pins(SessionId session_id, const LeaseLimits& limits) {
   std::vector<InodeId> directory_ids;
-  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
   limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
-    leases.visit_runs(range, [&](const KeyRange& run, LeaseMode held_mode) {
+    tables_.leases.visit_leases(session_id, range, [&](const KeyRange& run, LeaseMode held_mode) {
       if (held_mode == proto::LEASE_MODE_EXCLUSIVE) {
         collect_directory_ids(tables_.objects, round_up_to_object(run.begin),
                               round_up_to_object(run.end), directory_ids);
       }
     });
   });
+  std::vector<LeaseRange> pins;
   for (const InodeId inode_id : directory_ids) {
     PROBE("participant.revoke_keeps_pin");
-    lower_lease(session_id, make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED);
+    pins.push_back({make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED});
   }
+  tables_.leases.lower_leases(session_id, pins);
 }
 
 void LeaseService::end_session(SessionId session_id) {
   recalls_.remove_session(session_id);
-  lower_lease(session_id, tables_.inode_ids.get_allocated_range(), proto::LEASE_MODE_NONE);
+  releases_.remove_session(session_id);
+  tables_.leases.end_session(session_id);
+  orphans_.recheck_orphans(kAllKeys);
   scheduler_.remove_waiters(session_id);
+  schedule_maintenance();
 }
 
-void LeaseService::lower_lease(SessionId session_id, const KeyRange& range, LeaseMode limit) {
-  tables_.leases.lower_lease(session_id, range, limit);
-  if (limit == proto::LEASE_MODE_NONE) {
-    orphans_.recheck_orphans(range);
+bool LeaseService::may_migrate_leases() const {
+  return tables_.leases.needs_migration() && has_format_version(context_.get_cluster_map(), 2);
+}
+
+void LeaseService::schedule_maintenance() {
+  if (tables_.leases.has_ended_leases() || may_migrate_leases()) {
+    maintenance_.schedule_step();
   }
+}
+
+void LeaseService::run_maintenance_step() {
+  if (may_migrate_leases()) {
+    tables_.leases.migrate_leases();
+  } else {
+    tables_.leases.erase_ended_leases();
+  }
+  schedule_maintenance();
 }
 
 }  // namespace epochfs::server

@@ -1,13 +1,16 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <utility>
 #include <vector>
 
+#include "server/leases/release_queue.h"
 #include "server/participant/acquire_scheduler.h"
 #include "server/participant/orphan_collector.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
+#include "server/step_scheduler.h"
 
 namespace epochfs::server {
 
@@ -15,15 +18,9 @@ namespace epochfs::server {
 class LeaseService {
  public:
   LeaseService(ShardContext& context, ShardTables& tables, OrphanCollector& orphans,
-               std::function<void(SessionId)> on_session_ended)
-      : tables_(tables),
-        orphans_(orphans),
-        recalls_(context, std::move(on_session_ended)),
-        scheduler_(context, tables, recalls_) {}
+               std::function<void(SessionId)> on_session_ended);
 
-  void acquire_leases(const proto::RelayedRequest& request, PeerResponder responder) {
-    scheduler_.handle_request(request, std::move(responder));
-  }
+  void acquire_leases(const proto::RelayedRequest& request, PeerResponder responder);
   void check_paths(PathQuery query, AcquireScheduler::ReplyBuilder build_reply,
                    PeerResponder responder) {
     scheduler_.check_paths(std::move(query), std::move(build_reply), std::move(responder));
@@ -43,13 +40,23 @@ class LeaseService {
   }
 
  private:
+  void restore_release(SessionId session_id, uint64_t generation,
+                       std::span<const LeaseRange> limits);
+  void finish_release(SessionId session_id, uint64_t generation,
+                      std::span<const LeaseRange> limits);
   void lower_directories_to_pins(SessionId session_id, const LeaseLimits& limits);
-  void lower_lease(SessionId session_id, const KeyRange& range, LeaseMode limit);
+  [[nodiscard]] bool may_migrate_leases() const;
+  // Migrates leases and erases those of ended sessions, in steps.
+  void schedule_maintenance();
+  void run_maintenance_step();
 
+  ShardContext& context_;
   ShardTables& tables_;
   OrphanCollector& orphans_;
   RecallDispatcher recalls_;
   AcquireScheduler scheduler_;
+  ReleaseQueue releases_;
+  StepScheduler maintenance_;
 };
 
 }  // namespace epochfs::server

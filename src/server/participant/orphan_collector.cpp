@@ -1,5 +1,8 @@
 #include "server/participant/orphan_collector.h"
 
+#include <optional>
+#include <utility>
+
 #include "base/probe.h"
 #include "model/limits.h"
 
@@ -12,26 +15,20 @@ constexpr uint64_t kBlocksPerStep = 2048;
 }  // namespace
 
 OrphanCollector::OrphanCollector(ShardContext& context, SpaceLedger& ledger, ShardTables& tables)
-    : context_(context),
-      ledger_(ledger),
+    : ledger_(ledger),
       tables_(tables),
       orphans_(context.get_records(), RecordPrefix::kOrphan),
-      candidate_ids_(orphans_.get_inode_ids()) {
-  schedule_step();
+      steps_(context, [this] { run_step(); }) {
+  recheck_orphans(kAllKeys);
 }
 
 void OrphanCollector::set_orphan_state(InodeId inode_id, bool is_orphan) {
   orphans_.set_marker(inode_id, is_orphan);
-  if (!is_orphan) {
-    candidate_ids_.erase(inode_id);
-  }
 }
 
 void OrphanCollector::recheck_orphans(const KeyRange& range) {
-  const absl::btree_set<InodeId>& orphan_ids = orphans_.get_inode_ids();
-  for (auto orphan = orphan_ids.lower_bound(range.begin.inode_id);
-       orphan != orphan_ids.end() && Key{*orphan, kAccessPosition} < range.end; ++orphan) {
-    candidate_ids_.insert(*orphan);
+  if (const std::optional<InodeId> first_id = orphans_.find_next_marker(range.begin.inode_id)) {
+    unchecked_keys_.assign_value({{*first_id, kAccessPosition}, range.end}, true);
   }
   schedule_step();
 }
@@ -47,31 +44,38 @@ Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& rec
 }
 
 void OrphanCollector::schedule_step() {
-  if (is_step_scheduled_ || (candidate_ids_.empty() && !tables_.blocks.may_have_garbage())) {
-    return;
+  if (!unchecked_keys_.is_empty() || tables_.blocks.may_have_garbage()) {
+    ledger_.set_erasure_pending(true);
+    steps_.schedule_step();
   }
-  is_step_scheduled_ = true;
-  ledger_.set_erasure_pending(true);
-  context_.run_after_commit(lifetime_.guard_callback([this] {
-    Space cost = destroy_unleased_orphans();
-    cost += tables_.blocks.erase_garbage(kBlocksPerStep);
-    ledger_.update_usage({}, cost);
-    is_step_scheduled_ = false;
-    ledger_.set_erasure_pending(false);
-    schedule_step();
-  }));
+}
+
+void OrphanCollector::run_step() {
+  Space cost = destroy_unleased_orphans();
+  cost += tables_.blocks.erase_garbage(kBlocksPerStep);
+  ledger_.update_usage({}, cost);
+  ledger_.set_erasure_pending(false);
+  schedule_step();
 }
 
 Space OrphanCollector::destroy_unleased_orphans() {
   Space cost;
   proto::Object record;
-  for (uint64_t count = 0; count < kOrphansPerStep && !candidate_ids_.empty(); ++count) {
-    const InodeId inode_id = *candidate_ids_.begin();
-    candidate_ids_.erase(candidate_ids_.begin());
-    if (!tables_.leases.get_table().has_other_holder(0, {inode_id, kAccessPosition})) {
+  for (uint64_t count = 0; count < kOrphansPerStep && !unchecked_keys_.is_empty(); ++count) {
+    const auto [run, is_unchecked] = unchecked_keys_.get_run(next_key_);
+    if (!is_unchecked) {
+      next_key_ = run.end > kAllKeys.end ? Key{} : run.end;
+      continue;
+    }
+    const std::optional<InodeId> inode_id = orphans_.find_next_marker(next_key_.inode_id);
+    const bool is_in_run = inode_id && Key{*inode_id, kAccessPosition} < run.end;
+    const Key end_key = is_in_run ? Key{*inode_id + 1, kAccessPosition} : run.end;
+    unchecked_keys_.assign_value({std::exchange(next_key_, end_key), end_key}, false);
+    if (is_in_run &&
+        !tables_.leases.has_other_holder(lease::kNoSessionId, {*inode_id, kAccessPosition})) {
       PROBE("participant.orphan_collected");
-      CHECK(tables_.objects.read_inode(inode_id, record), "orphan inode_id={}", inode_id);
-      cost += destroy_object(inode_id, record);
+      CHECK(tables_.objects.read_inode(*inode_id, record), "orphan inode_id={}", *inode_id);
+      cost += destroy_object(*inode_id, record);
     }
   }
   return cost;

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <cstdint>
 
-#include "base/lifetime.h"
+#include "model/range_map.h"
 #include "server/participant/shard_tables.h"
 #include "server/shard_context.h"
 #include "server/space_ledger.h"
+#include "server/step_scheduler.h"
 
 namespace epochfs::server {
 
@@ -29,16 +28,17 @@ class OrphanCollector {
   void schedule_step();
 
  private:
+  void run_step();
   // Returns the cost of what it erased.
   Space destroy_unleased_orphans();
 
-  ShardContext& context_;
   SpaceLedger& ledger_;
   ShardTables& tables_;
   MarkerSet orphans_;
-  absl::btree_set<InodeId> candidate_ids_;  // Orphans that may have lost their last lease.
-  bool is_step_scheduled_ = false;
-  Lifetime lifetime_;
+  RangeMap<bool> unchecked_keys_;  // An orphan among them may have lost its last lease.
+  // The check continues here and wraps around, so that new ranges cannot starve the higher ones.
+  Key next_key_;
+  StepScheduler steps_;
 };
 
 }  // namespace epochfs::server

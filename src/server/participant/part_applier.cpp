@@ -71,7 +71,7 @@ void PartApplier::apply_part(SessionId session_id, proto::ChangeSet part) {
 
     const KeyRange access_range = make_key_range(inode_id, kAccessPosition);
     if (change.is_unreferenced()) {
-      if (!tables_.leases.get_table().has_other_holder(session_id, access_range.begin)) {
+      if (!tables_.leases.has_other_holder(session_id, access_range.begin)) {
         usage.removed += orphans_.destroy_object(inode_id, record);
         continue;
       }

@@ -122,20 +122,21 @@ Result<void> PartValidator::check_leased_change(const proto::ObjectChange& chang
 }
 
 Result<void> PartValidator::check_leases(const proto::ObjectChange& change) const {
-  const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(writer_.session_id);
   const auto check_position = [&](uint64_t position) -> Result<void> {
-    if (!is_exclusive(leases.get_value({change.inode_id(), position}))) {
+    if (!is_exclusive(tables_.leases.get_mode(writer_.session_id, {change.inode_id(), position}))) {
       return make_error(std::errc::no_lock_available, "no exclusive lease on position={}",
                         position);
     }
     return {};
   };
   if (!is_hot_directory_change(tables_, change) ||
-      !is_readable(leases.get_value({change.inode_id(), kStatusPosition}))) {
+      !is_readable(
+          tables_.leases.get_mode(writer_.session_id, {change.inode_id(), kStatusPosition}))) {
     RETURN_IF_ERROR(check_position(kStatusPosition));
   }
   if (writer_.rights.is_restricted() && !change.has_expected_version() &&
-      leases.get_value({change.inode_id(), kAccessPosition}) != proto::LEASE_MODE_EDGE_BACKED) {
+      tables_.leases.get_mode(writer_.session_id, {change.inode_id(), kAccessPosition}) !=
+          proto::LEASE_MODE_EDGE_BACKED) {
     return make_error(std::errc::no_lock_available, "the id is not a fresh id of the session");
   }
   if (change.has_access()) {

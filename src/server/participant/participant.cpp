@@ -17,11 +17,12 @@ namespace {
 
 class ShardParticipant final : public Participant {
  public:
-  ShardParticipant(ShardContext& context, SpaceLedger& ledger)
+  ShardParticipant(ShardContext& context, SpaceLedger& ledger,
+                   const LeaseTableOptions& lease_options)
       : shard_id_(context.get_shard_id()),
         records_(context.get_records()),
         ledger_(ledger),
-        tables_(records_, shard_id_),
+        tables_(records_, shard_id_, lease_options),
         orphans_(context, ledger, tables_),
         applier_(tables_, ledger, orphans_),
         leases_(context, tables_, orphans_,
@@ -158,12 +159,11 @@ class ShardParticipant final : public Participant {
     const CredentialRights rights(relayed.credential());
     proto::PeerReply reply;
     proto::ReadBlocksReply& blocks = *reply.mutable_shard()->mutable_read_blocks();
-    const RangeMap<LeaseMode>& leases = tables_.leases.get_table().get_leases(session_id);
     proto::Object record;
     uint64_t total_bytes = 0;
     int denied_count = 0;
     for (const proto::BlockRange& range : request.ranges()) {
-      if (!is_readable(leases.get_value({range.inode_id(), kStatusPosition}))) {
+      if (!is_readable(tables_.leases.get_mode(session_id, {range.inode_id(), kStatusPosition}))) {
         blocks.add_unleased_inode_ids(range.inode_id());
       } else if (!tables_.objects.read_inode(range.inode_id(), record)) {
         continue;
@@ -199,8 +199,9 @@ class ShardParticipant final : public Participant {
 
 }  // namespace
 
-std::unique_ptr<Participant> make_participant(ShardContext& context, SpaceLedger& ledger) {
-  return std::make_unique<ShardParticipant>(context, ledger);
+std::unique_ptr<Participant> make_participant(ShardContext& context, SpaceLedger& ledger,
+                                              const LeaseTableOptions& lease_options) {
+  return std::make_unique<ShardParticipant>(context, ledger, lease_options);
 }
 
 }  // namespace epochfs::server

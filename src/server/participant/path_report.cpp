@@ -7,7 +7,7 @@
 namespace epochfs::server {
 namespace {
 
-void add_holders(const lease::LeaseIntervalTable& leases, proto::PathReport& report) {
+void add_holders(const LeaseTable& leases, proto::PathReport& report) {
   const KeyRange range = make_object_range(report.inode_id());
   std::map<SessionId, bool> is_writer_by_session;
   leases.visit_conflicts(lease::kNoSessionId, range, proto::LEASE_MODE_EXCLUSIVE,
@@ -42,7 +42,7 @@ proto::PathReport make_path_report(const ShardTables& tables, const proto::PathQ
       return report;
     }
   }
-  add_holders(tables.leases.get_table(), report);
+  add_holders(tables.leases, report);
   return report;
 }
 

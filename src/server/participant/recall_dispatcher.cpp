@@ -12,14 +12,6 @@ namespace {
 
 constexpr Duration kRepeatInterval = std::chrono::seconds(1);
 
-bool are_overlapping(const LeaseLimits& first, const LeaseLimits& second) {
-  bool is_overlapping = false;
-  first.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
-    second.visit_limits(range, [&](const KeyRange&, LeaseMode) { is_overlapping = true; });
-  });
-  return is_overlapping;
-}
-
 }  // namespace
 
 RecallDispatcher::RecallDispatcher(ShardContext& context,
@@ -28,42 +20,35 @@ RecallDispatcher::RecallDispatcher(ShardContext& context,
       on_session_ended_(std::move(on_session_ended)),
       last_generation_(context.get_term() << kGenerationCounterBits) {}
 
-void RecallDispatcher::start_recall(SessionId holder_id, LeaseLimits limits,
-                                    const RecallOrigin& origin,
-                                    const proto::Speculation* speculation) {
-  COUNT_METRIC("recalls_total", "Lease recalls started.", 1);
-  Holder& holder = holders_[holder_id];
-  holder.add_coverage(limits, 1);
+void RecallDispatcher::start_voluntary_recall(SessionId holder_id, LeaseLimits limits) {
   const uint64_t generation = take_generation();
-  Recall& recall = holder.recalls.try_emplace(generation, context_.get_runtime()).first->second;
-  recall.limits = std::move(limits);
-  recall.origin = origin;
-  if (speculation != nullptr) {
-    recall.speculation = *speculation;
-  }
+  Recall& recall = add_recall(holder_id, generation, std::move(limits));
+  recall.origin = {UINT64_MAX, holder_id};
+  recall.is_voluntary = true;
   send_recall(holder_id, generation, recall);
 }
 
 bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
                                              const RecallOrigin& origin,
                                              const proto::Speculation* speculation) {
-  const auto holder = holders_.find(holder_id);
-  if (holder == holders_.end()) {
-    start_recall(holder_id, limits, origin, speculation);
-    return true;
+  if (limits.is_empty()) {
+    return false;
   }
-  for (auto& [generation, recall] : holder->second.recalls) {
-    if (speculation == nullptr && origin < recall.origin &&
-        are_overlapping(limits, recall.limits)) {
-      PROBE("participant.recall_promoted");
-      recall.origin = origin;
-      send_recall(holder_id, generation, recall);
-    }
-  }
+  Holder& holder = holders_[holder_id];
   LeaseLimits uncovered;
   limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
-    holder->second.coverage.visit_runs(range, [&](const KeyRange& run, const Coverage& coverage) {
-      if (coverage.none_count == 0 && (coverage.shared_count == 0 || !is_readable(limit))) {
+    holder.coverage.visit_runs(range, [&](const KeyRange& run, const Coverage& coverage) {
+      bool is_covered = false;
+      for (const auto& [generation, recalled_limit] : coverage) {
+        is_covered = is_covered || !is_readable(recalled_limit) || is_readable(limit);
+        Recall& recall = holder.recalls.at(generation);
+        if (speculation == nullptr && origin < recall.origin && !recall.is_answered) {
+          PROBE("participant.recall_promoted");
+          recall.origin = origin;
+          send_recall(holder_id, generation, recall);
+        }
+      }
+      if (!is_covered) {
         uncovered.add_limit(run, limit);
       }
     });
@@ -71,7 +56,13 @@ bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLim
   if (uncovered.is_empty()) {
     return false;
   }
-  start_recall(holder_id, std::move(uncovered), origin, speculation);
+  const uint64_t generation = take_generation();
+  Recall& recall = add_recall(holder_id, generation, std::move(uncovered));
+  recall.origin = origin;
+  if (speculation != nullptr) {
+    recall.speculation = *speculation;
+  }
+  send_recall(holder_id, generation, recall);
   return true;
 }
 
@@ -81,12 +72,31 @@ const LeaseLimits* RecallDispatcher::find_limits(SessionId holder_id, uint64_t g
     return nullptr;
   }
   const auto recall = holder->second.recalls.find(generation);
-  return recall == holder->second.recalls.end() ? nullptr : &recall->second.limits;
+  return recall == holder->second.recalls.end() || recall->second.is_answered
+             ? nullptr
+             : &recall->second.limits;
+}
+
+void RecallDispatcher::mark_answered(SessionId holder_id, uint64_t generation) {
+  Recall& recall = holders_.at(holder_id).recalls.at(generation);
+  recall.is_answered = true;
+  recall.repeat_timer.cancel();
+  recall.call.reset();
+}
+
+void RecallDispatcher::restore_answered_recall(SessionId holder_id, uint64_t generation,
+                                               LeaseLimits limits) {
+  add_recall(holder_id, generation, std::move(limits)).is_answered = true;
 }
 
 void RecallDispatcher::complete_recall(SessionId holder_id, uint64_t generation) {
   Holder& holder = holders_.at(holder_id);
-  holder.add_coverage(holder.recalls.at(generation).limits, -1);
+  holder.recalls.at(generation)
+      .limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
+        holder.coverage.update_runs(range, [&](const KeyRange&, Coverage& coverage) {
+          coverage.erase(std::ranges::find(coverage, generation, &Coverage::value_type::first));
+        });
+      });
   holder.recalls.erase(generation);
   if (holder.recalls.empty()) {
     remove_session(holder_id);
@@ -107,7 +117,7 @@ bool RecallDispatcher::overlaps_recall(SessionId holder_id, const KeyRange& rang
   bool is_overlapping = false;
   if (const auto holder = holders_.find(holder_id); holder != holders_.end()) {
     holder->second.coverage.visit_runs(range, [&](const KeyRange&, const Coverage& coverage) {
-      is_overlapping = is_overlapping || coverage != Coverage{};
+      is_overlapping = is_overlapping || !coverage.empty();
     });
   }
   return is_overlapping;
@@ -120,12 +130,18 @@ bool RecallDispatcher::is_release_expected(SessionId holder_id, uint64_t generat
                      [](const auto& element) { return !element.second.is_stalled; });
 }
 
-void RecallDispatcher::Holder::add_coverage(const LeaseLimits& limits, int count) {
+RecallDispatcher::Recall& RecallDispatcher::add_recall(SessionId holder_id, uint64_t generation,
+                                                       LeaseLimits limits) {
+  COUNT_METRIC("recalls_total", "Lease recalls started.", 1);
+  Holder& holder = holders_[holder_id];
   limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
-    coverage.update_runs(range, [&](const KeyRange&, Coverage& value) {
-      (is_readable(limit) ? value.shared_count : value.none_count) += count;
+    holder.coverage.update_runs(range, [&](const KeyRange&, Coverage& coverage) {
+      coverage.emplace_back(generation, limit);
     });
   });
+  Recall& recall = holder.recalls.try_emplace(generation, context_.get_runtime()).first->second;
+  recall.limits = std::move(limits);
+  return recall;
 }
 
 void RecallDispatcher::send_recall(SessionId holder_id, uint64_t generation, Recall& recall) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "model/range_map.h"
 #include "runtime/timer.h"
@@ -34,21 +36,30 @@ class RecallDispatcher {
   uint64_t take_generation() { return ++last_generation_; }
   [[nodiscard]] uint64_t get_last_generation() const { return last_generation_; }
 
-  // With `speculation` the holder may decline the recall.
-  void start_recall(SessionId holder_id, LeaseLimits limits, const RecallOrigin& origin,
-                    const proto::Speculation* speculation = nullptr);
+  // Recalls the leases that the holder has asked to give up.
+  void start_voluntary_recall(SessionId holder_id, LeaseLimits limits);
+
   // Recalls the part of `limits` that no outstanding recall covers, and returns whether there was
-  // one. Repeats at once the overlapping recalls whose origin is younger than `origin`.
+  // one. Repeats at once the overlapping recalls whose origin is younger than `origin`. With
+  // `speculation` the holder may decline the recall.
   bool share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
                              const RecallOrigin& origin,
                              const proto::Speculation* speculation = nullptr);
 
-  // Returns null unless the recall is outstanding.
+  // Returns null unless the recall is outstanding and unanswered.
   [[nodiscard]] const LeaseLimits* find_limits(SessionId holder_id, uint64_t generation) const;
   // The recall must be outstanding.
   [[nodiscard]] bool is_speculative(SessionId holder_id, uint64_t generation) const {
     return holders_.at(holder_id).recalls.at(generation).speculation.has_value();
   }
+  // Whether the holder itself asked for the outstanding recall.
+  [[nodiscard]] bool is_voluntary(SessionId holder_id, uint64_t generation) const {
+    return holders_.at(holder_id).recalls.at(generation).is_voluntary;
+  }
+  // Stops repeating the recall. It stays outstanding, so its keys are not granted to the holder.
+  void mark_answered(SessionId holder_id, uint64_t generation);
+  // Adds an answered recall of an earlier term.
+  void restore_answered_recall(SessionId holder_id, uint64_t generation, LeaseLimits limits);
   // The recall must be outstanding.
   void complete_recall(SessionId holder_id, uint64_t generation);
   // Records that the outstanding recall cannot complete before the holder's edges are recovered.
@@ -69,24 +80,20 @@ class RecallDispatcher {
     LeaseLimits limits;
     RecallOrigin origin;
     std::optional<proto::Speculation> speculation;
+    bool is_voluntary = false;
+    bool is_answered = false;
     bool is_stalled = false;
     Timer repeat_timer;
     std::unique_ptr<PeerCall> call;
   };
-  // The number of outstanding recalls of a key, by limit.
-  struct Coverage {
-    int none_count = 0;
-    int shared_count = 0;
-
-    friend bool operator==(const Coverage&, const Coverage&) = default;
-  };
+  // The generations of the outstanding recalls of a key, each with its limit.
+  using Coverage = absl::InlinedVector<std::pair<uint64_t, LeaseMode>, 1>;
   struct Holder {
-    void add_coverage(const LeaseLimits& limits, int count);
-
     std::map<uint64_t, Recall> recalls;  // By generation.
     RangeMap<Coverage> coverage;
   };
 
+  Recall& add_recall(SessionId holder_id, uint64_t generation, LeaseLimits limits);
   void send_recall(SessionId holder_id, uint64_t generation, Recall& recall);
 
   ShardContext& context_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/participant/durable_lease_table.h"
+#include "server/leases/lease_table.h"
 #include "server/participant/inode_id_allocator.h"
 #include "server/participant/marker_set.h"
 #include "server/participant/shard_block_store.h"
@@ -10,17 +10,18 @@ namespace epochfs::server {
 
 // The replicated state that the components of a participant share.
 struct ShardTables {
-  ShardTables(storage::RecordStore& records, ShardId shard_id)
+  ShardTables(storage::RecordStore& records, ShardId shard_id,
+              const LeaseTableOptions& lease_options)
       : inode_ids(records, shard_id),
         objects(records),
         blocks(records),
-        leases(records),
+        leases(records, lease_options),
         hot_directories(records, RecordPrefix::kHotDirectory) {}
 
   InodeIdAllocator inode_ids;  // First, because it checks the format version.
   ShardObjectStore objects;
   ShardBlockStore blocks;
-  DurableLeaseTable leases;
+  LeaseTable leases;
   MarkerSet hot_directories;
 };
 

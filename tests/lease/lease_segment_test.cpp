@@ -1,4 +1,4 @@
-#include "lease/lease_interval_table.h"
+#include "lease/lease_segment.h"
 
 #include <gtest/gtest.h>
 
@@ -20,8 +20,16 @@ using HeldKeys = std::set<std::pair<SessionId, InodeId>>;
 
 KeyRange make_id_range(InodeId begin_id, InodeId end_id) { return {{begin_id, 0}, {end_id, 0}}; }
 
-HeldKeys list_conflicts(const LeaseIntervalTable& table, SessionId session_id,
-                        const KeyRange& range, LeaseMode mode) {
+void raise_lease(LeaseSegment& table, SessionId session_id, const KeyRange& range, LeaseMode mode) {
+  table.clamp_modes(session_id, range, mode, proto::LEASE_MODE_EDGE_BACKED);
+}
+
+void lower_lease(LeaseSegment& table, SessionId session_id, const KeyRange& range, LeaseMode mode) {
+  table.clamp_modes(session_id, range, kNone, mode);
+}
+
+HeldKeys list_conflicts(const LeaseSegment& table, SessionId session_id, const KeyRange& range,
+                        LeaseMode mode) {
   HeldKeys conflicts;
   table.visit_conflicts(session_id, range, mode, [&](SessionId holder_id, const KeyRange& run) {
     for (InodeId inode_id = run.begin.inode_id; inode_id < run.end.inode_id; ++inode_id) {
@@ -31,25 +39,37 @@ HeldKeys list_conflicts(const LeaseIntervalTable& table, SessionId session_id,
   return conflicts;
 }
 
-TEST(LeaseIntervalTable, AdjacentLeasesOfOneModeCoalesce) {
-  LeaseIntervalTable table;
+TEST(LeaseSegment, AdjacentLeasesOfOneModeCoalesce) {
+  LeaseSegment table(kAllKeys);
   for (InodeId inode_id = 1; inode_id <= 100; ++inode_id) {
-    table.raise_lease(7, make_object_range(inode_id), kShared);
+    raise_lease(table, 7, make_object_range(inode_id), kShared);
   }
-  EXPECT_EQ(table.get_leases(7).get_boundary_count(), 2);
+  EXPECT_EQ(table.get_run_count(), 3);
 }
 
-TEST(LeaseIntervalTable, WriterConflictsWithEachOfAThousandReadersUntilItReleases) {
-  LeaseIntervalTable table;
+TEST(LeaseSegment, WriterConflictsWithEachOfAThousandReadersUntilItReleases) {
+  LeaseSegment table(kAllKeys);
   for (SessionId session_id = 1; session_id <= 1000; ++session_id) {
-    table.raise_lease(session_id, make_id_range(1, 5000 + session_id), kShared);
+    raise_lease(table, session_id, make_id_range(1, 5000 + session_id), kShared);
   }
   for (SessionId session_id = 1; session_id <= 1000; ++session_id) {
     ASSERT_EQ(list_conflicts(table, 2000, make_object_range(42), kExclusive).size(),
               1001 - session_id);
-    table.lower_lease(session_id, kAllKeys, kNone);
+    lower_lease(table, session_id, kAllKeys, kNone);
   }
   EXPECT_FALSE(table.has_conflict(2000, kAllKeys, kExclusive));
+}
+
+TEST(LeaseSegment, RecordWithMissingFieldsIsAnError) {
+  LeaseSegment table(kAllKeys);
+  raise_lease(table, 7, make_object_range(5), kShared);
+  proto::LeaseSegmentRecord record;
+  table.encode_record(record);
+  ASSERT_TRUE(LeaseSegment::decode_record(record, kAllKeys.end));
+  record.clear_words();
+  EXPECT_FALSE(LeaseSegment::decode_record(record, kAllKeys.end));
+  record.clear_positions();
+  EXPECT_FALSE(LeaseSegment::decode_record(record, kAllKeys.end));
 }
 
 // Stores the mode of each session on each whole object.
@@ -77,10 +97,10 @@ class LeaseModel {
   std::map<std::pair<SessionId, InodeId>, LeaseMode> modes_;
 };
 
-TEST(LeaseIntervalTable, RandomUpdatesMatchAPerKeyModel) {
+TEST(LeaseSegment, RandomUpdatesMatchAPerKeyModel) {
   for (const SessionId session_count : {SessionId{3}, LeaseModel::kSessionCount}) {
     SeededRandom random(session_count);
-    LeaseIntervalTable table;
+    LeaseSegment table(kAllKeys);
     LeaseModel model;
     for (int step = 0; step < 4000; ++step) {
       const SessionId session_id = random.draw_between(1, session_count);
@@ -98,12 +118,12 @@ TEST(LeaseIntervalTable, RandomUpdatesMatchAPerKeyModel) {
                      .empty());
 
       const bool is_raised = expected.empty() && random.draw_chance(50);
-      is_raised ? table.raise_lease(session_id, range, mode)
-                : table.lower_lease(session_id, range, mode);
+      is_raised ? raise_lease(table, session_id, range, mode)
+                : lower_lease(table, session_id, range, mode);
       for (InodeId inode_id = begin_id; inode_id < range.end.inode_id; ++inode_id) {
         LeaseMode& held_mode = model.get_mode(session_id, inode_id);
         held_mode = is_raised ? std::max(held_mode, mode) : std::min(held_mode, mode);
-        ASSERT_EQ(table.get_leases(session_id).get_value({inode_id, 5}), held_mode);
+        ASSERT_EQ(table.get_mode(session_id, {inode_id, 5}), held_mode);
       }
     }
   }
