@@ -199,7 +199,10 @@ The counts are wrong reads, so one lost write counts many times. In both lost in
 counter, the `pwrite` began just before the mount was paused, and succeeded although another mount had
 taken the lock meanwhile. Inferred: it was waiting for its lease, and was applied in the next session.
 
-One `old_disk_outage` alone lost saved data (1,557 stale reads), and the intact replicas halted.
+One `old_disk_outage` alone lost saved data (1,557 stale reads), and the intact replicas halted. As a
+control, two runs of 4 minutes shortened its outage to 7 s, below the timeout of 0.1.0. Their seven
+episodes recovered, and `fsck` was clean. They violated the checks above and one more: after a discard, an
+`fsync` gave the `ENOSPC` of an earlier failed write-back instead of `EIO`.
 
 Restricted credentials, hard links, uncontended stores and exclusion without an expiry had no violation.
 As a control, three recorders ran for 40 s in one ext4 directory, without the restricted client: no
