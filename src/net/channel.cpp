@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "base/check.h"
 #include "base/probe.h"
+#include "runtime/connection.h"
 
 namespace epochfs::net {
 namespace {
@@ -25,7 +27,8 @@ Channel::Channel(EventLoop& loop, asio::io_context& bulk_context,
           std::clamp(hello.idle_timeout_ms(), kMinIdleTimeoutMs, kMaxIdleTimeoutMs))),
       executor_(is_bulk_ ? bulk_context.get_executor() : loop.get_context().get_executor()),
       callbacks_(std::move(callbacks)),
-      tick_timer_(executor_) {}
+      tick_timer_(executor_),
+      stall_timer_(executor_) {}
 
 std::shared_ptr<Channel> Channel::create(EventLoop& loop, asio::io_context& bulk_context,
                                          const proto::ConnectionHello& hello, Callbacks callbacks) {
@@ -69,9 +72,54 @@ void Channel::send_message(std::shared_ptr<const proto::Message> message) {
     return;
   }
   if (is_bulk_ || loop_.get_context().get_executor().running_in_this_thread()) {
-    run_io_after_unlock([writer = writer_] { writer->write_queued_messages(); });
+    is_write_deferred_ = true;
+    run_io_after_unlock([self = shared_from_this()] { self->write_deferred_messages(); });
   } else {
     loop_.run_after_unlock([writer = writer_] { writer->write_or_schedule_messages(); });
+  }
+}
+
+void Channel::write_deferred_messages() {
+  if (is_write_deferred_.exchange(false)) {
+    writer_->write_queued_messages();
+  }
+}
+
+void Channel::set_stall_message(std::shared_ptr<const proto::Message> message) {
+  CHECK(is_bulk_, "a stall message requires a connection whose I/O is off the runtime's thread");
+  const std::scoped_lock lock(mutex_);
+  stall_message_ = std::move(message);
+  stall_message_time_ = std::chrono::steady_clock::now();
+  schedule_stall_check();
+}
+
+// Requires `mutex_`.
+void Channel::schedule_stall_check() {
+  if (stall_message_ && !is_closed_ && !std::exchange(is_stall_check_scheduled_, true)) {
+    stall_timer_.expires_after(kStallMessageInterval);
+    stall_timer_.async_wait(
+        [self = shared_from_this()](boost::system::error_code) { self->check_for_stall(); });
+  }
+}
+
+void Channel::check_for_stall() {
+  std::unique_lock lock(mutex_);
+  is_stall_check_scheduled_ = false;
+  const auto stall_duration = std::chrono::steady_clock::now() - stall_message_time_;
+  if (stall_duration > kMaxStallDuration) {
+    stall_message_.reset();
+  }
+  schedule_stall_check();
+  const std::shared_ptr<const proto::Message> message = stall_message_;
+  lock.unlock();
+  if (!message || stall_duration < kStallMessageInterval) {
+    return;
+  }
+  PROBE("net.stall_message_sent");
+  if (writer_->enqueue_message(message)) {
+    writer_->write_queued_messages();
+  } else {
+    write_deferred_messages();  // The long task may have queued messages itself.
   }
 }
 
@@ -91,6 +139,7 @@ void Channel::close_stream() {
   const std::scoped_lock lock(mutex_);
   is_closed_ = true;
   tick_timer_.cancel();
+  stall_timer_.cancel();
   if (stream_) {
     stream_->close();
   }

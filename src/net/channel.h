@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
@@ -35,6 +36,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // These two require the loop's mutex, and take effect once it is released.
   void send_message(std::shared_ptr<const proto::Message> message);
   void request_close();
+  // See Connection::set_stall_message.
+  void set_stall_message(std::shared_ptr<const proto::Message> message);
 
  private:
   Channel(EventLoop& loop, asio::io_context& bulk_context, const proto::ConnectionHello& hello,
@@ -53,6 +56,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void schedule_tick();
   void handle_tick();
 
+  void write_deferred_messages();
+  void schedule_stall_check();
+  void check_for_stall();
+
   EventLoop& loop_;
   const bool is_bulk_;
   const Duration idle_timeout_;
@@ -60,6 +67,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   const Callbacks callbacks_;
   std::shared_ptr<MessageWriter> writer_;
   FrameDecoder decoder_;  // At most one call of receive_batch is running or due.
+  // A call of write_queued_messages is due once the loop's mutex is released.
+  std::atomic<bool> is_write_deferred_ = false;
 
   std::mutex mutex_;
   std::shared_ptr<TlsStream> stream_;  // Constant once set, as is `counters_`.
@@ -70,6 +79,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   asio::steady_timer tick_timer_;
   uint64_t received_bytes_at_tick_ = 0;
   int silent_tick_count_ = 0;
+  std::shared_ptr<const proto::Message> stall_message_;
+  std::chrono::steady_clock::time_point stall_message_time_;
+  asio::steady_timer stall_timer_;
+  bool is_stall_check_scheduled_ = false;
 };
 
 }  // namespace epochfs::net

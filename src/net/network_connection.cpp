@@ -41,6 +41,12 @@ void NetworkConnection::send_shared_message(std::shared_ptr<const proto::Message
   }
 }
 
+void NetworkConnection::set_stall_message(const std::shared_ptr<const proto::Message>& message) {
+  if (const std::shared_ptr<Channel> channel = find_channel()) {
+    channel->set_stall_message(message);
+  }
+}
+
 const proto::Credential& NetworkConnection::get_peer_credential() const { return peer_credential_; }
 
 std::shared_ptr<Channel> NetworkConnection::find_channel() const {

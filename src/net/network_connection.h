@@ -22,6 +22,7 @@ class NetworkConnection final : public Connection {
 
   void set_handlers(Handlers handlers) override;
   void send_shared_message(std::shared_ptr<const proto::Message> message) override;
+  void set_stall_message(const std::shared_ptr<const proto::Message>& message) override;
   [[nodiscard]] const proto::Credential& get_peer_credential() const override;
   [[nodiscard]] uint64_t get_sent_bytes() const override { return counters_->sent_bytes; }
   [[nodiscard]] uint64_t get_received_bytes() const override { return counters_->received_bytes; }

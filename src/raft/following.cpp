@@ -59,7 +59,10 @@ void Following::send_reply(bool is_verified) {
   if (!matched_index_ || !context_.has_usable_store()) {
     return;
   }
-  const uint64_t durable_index = std::min(*matched_index_, context_.get_log().get_durable_index());
+  const uint64_t durable_index =
+      context_.is_store_backlogged()
+          ? reported_durable_index_
+          : std::min(*matched_index_, context_.get_log().get_durable_index());
   if (!is_reply_due_ && durable_index == reported_durable_index_) {
     return;
   }

@@ -77,12 +77,6 @@ void Leadership::advance_commit_index() {
   }
 }
 
-void Leadership::send_keepalives() {
-  for (const auto& [peer_id, follower] : followers_) {
-    context_.add_message(peer_id).mutable_keepalive();
-  }
-}
-
 uint64_t Leadership::append_batch(std::string serialized_batch) {
   RaftLog& log = context_.get_log();
   const auto append_fragment = [&](std::string data, bool is_continued) {

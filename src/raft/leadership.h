@@ -23,7 +23,6 @@ class Leadership {
   void advance_tick();
   // Advances the commit index and queues the messages that are due.
   void send_requests();
-  void send_keepalives();
 
   // Returns the index of the batch's last fragment.
   uint64_t append_batch(std::string serialized_batch);

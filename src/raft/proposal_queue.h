@@ -14,17 +14,19 @@ namespace epochfs::raft {
 // the proposals before it and for one round of heartbeats.
 class ProposalQueue {
  public:
-  void add_proposal(proto::WriteBatch batch, Task on_applied);
+  // Either callback may be null.
+  void add_proposal(proto::WriteBatch batch, Task on_committed, Task on_applied);
   // Hands the new proposals to `leadership`, unless it is being transferred.
   void submit_proposals(Leadership& leadership);
   // Returns the proposed batch that ends at `index`, which saves parsing it from the log.
   [[nodiscard]] std::optional<proto::WriteBatch> take_batch(uint64_t index);
-  // Runs the callbacks of the finished proposals. They may add proposals.
-  void finish_proposals(uint64_t applied_index, uint64_t confirmed_round);
+  // Runs the callbacks that are due. They may add proposals.
+  void finish_proposals(uint64_t committed_index, uint64_t applied_index, uint64_t confirmed_round);
 
  private:
   struct Proposal {
     proto::WriteBatch batch;
+    Task on_committed;
     Task on_applied;
     uint64_t index = 0;  // 0 for an empty batch.
     uint64_t round = 0;  // 0 for any other.
@@ -32,6 +34,7 @@ class ProposalQueue {
 
   std::deque<Proposal> new_proposals_;
   std::deque<Proposal> submitted_proposals_;
+  std::deque<Proposal> committed_proposals_;
 };
 
 }  // namespace epochfs::raft

@@ -87,7 +87,13 @@ class RaftContext {
 
   // A stopping member gives up its leadership and does not campaign.
   void begin_shutdown() { is_stopping_ = true; }
-  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
+  // A member whose store has stalled acts like a stopping one until the store continues.
+  void set_store_stalled(bool is_stalled) { is_store_stalled_ = is_stalled; }
+  [[nodiscard]] bool is_stopping() const { return is_stopping_ || is_store_stalled_; }
+
+  // While the store is backlogged, a follower acknowledges no further entry, which bounds its log.
+  void set_store_backlogged(bool is_backlogged) { is_store_backlogged_ = is_backlogged; }
+  [[nodiscard]] bool is_store_backlogged() const { return is_store_backlogged_; }
 
   [[nodiscard]] RaftLog& get_log() const { return log_; }
   [[nodiscard]] uint64_t get_term() const { return log_.get_hard_state().term(); }
@@ -130,6 +136,8 @@ class RaftContext {
   std::optional<LogPosition> applied_position_;
   bool is_halted_ = false;
   bool is_stopping_ = false;
+  bool is_store_stalled_ = false;
+  bool is_store_backlogged_ = false;
   RaftEffects effects_;
 };
 

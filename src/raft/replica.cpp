@@ -19,9 +19,8 @@
 namespace epochfs::raft {
 namespace {
 
-// One task applies about this many fragments' worth of batches, so that heartbeats can interleave.
+// One task reads about this many fragments' worth of batches, so that heartbeats can interleave.
 constexpr uint64_t kFragmentsPerApplyTask = 2;
-constexpr Duration kOverdueHeartbeatDelay = 2 * kRaftTickInterval;
 
 // Connects the protocol to the runtime. Inputs only change state and schedule process_changes, so
 // all that arrive together share their messages and their sync.
@@ -56,11 +55,10 @@ class RaftReplica final : public Replica {
     schedule_processing();
   }
 
-  void propose_batch(proto::WriteBatch batch, Task on_applied) override {
+  void propose_batch(proto::WriteBatch batch, Task on_committed, Task on_applied) override {
     CHECK(is_serving_, "propose_batch requires the leadership");
-    proposals_.add_proposal(std::move(batch), std::move(on_applied));
+    proposals_.add_proposal(std::move(batch), std::move(on_committed), std::move(on_applied));
     schedule_processing();
-    send_overdue_keepalives();
   }
 
   void set_placement(proto::ShardPlacement placement) override {
@@ -106,16 +104,6 @@ class RaftReplica final : public Replica {
 
   void suspect_peer(ServerId peer_id) override { core_.suspect_peer(peer_id); }
 
-  void send_overdue_keepalives() override {
-    Leadership* leadership = core_.get_leadership();
-    if (leadership != nullptr && runtime_.get_time() - heartbeat_time_ > kOverdueHeartbeatDelay) {
-      PROBE("raft.overdue_keepalive");
-      heartbeat_time_ = runtime_.get_time();
-      leadership->send_keepalives();
-      perform_effects();
-    }
-  }
-
   void begin_shutdown() override {
     context_.begin_shutdown();
     if (Leadership* leadership = core_.get_leadership()) {
@@ -155,10 +143,11 @@ class RaftReplica final : public Replica {
     const auto percent = static_cast<int64_t>(90 + (context_.generate_random_number() % 21));
     tick_timer_.start_once(kRaftTickInterval * percent / 100, [this] {
       schedule_tick();
-      heartbeat_time_ = runtime_.get_time();
+      store_.advance_tick();
       core_.advance_tick();
       snapshot_sender_.advance_tick();
       report_lost_leadership();
+      update_stall_messages();
       process_changes();
     });
   }
@@ -178,6 +167,7 @@ class RaftReplica final : public Replica {
     if (leadership != nullptr) {
       proposals_.submit_proposals(*leadership);
     }
+    context_.set_store_backlogged(store_.is_backlogged());
     core_.send_messages();
     snapshot_sender_.update_transfers(leadership);
     compactor_.compact_log(leadership);
@@ -207,24 +197,47 @@ class RaftReplica final : public Replica {
     }
   }
 
+  void update_stall_messages() {
+    if (!callbacks_.set_stall_messages) {
+      return;
+    }
+    std::map<ServerId, proto::RaftMessage> messages;
+    if (const Leadership* leadership = core_.get_leadership()) {
+      for (const auto& [follower_id, follower] : leadership->get_followers()) {
+        proto::RaftMessage& message = messages[follower_id];
+        message.set_term(context_.get_term());
+        message.mutable_keepalive();
+        context_.set_sender_fields(message);
+      }
+    }
+    callbacks_.set_stall_messages(messages);
+  }
+
   void apply_batches() {
-    const uint64_t start_index = context_.get_applied_position().index;
+    const uint64_t start_index = store_.get_submitted_index();
     const uint64_t limit_bytes = kFragmentsPerApplyTask * context_.get_options().fragment_bytes;
-    report_progress();
     while (const std::optional<uint64_t> index = store_.find_committed_batch_end()) {
-      if (log_.get_range_bytes(start_index, context_.get_applied_position().index) >= limit_bytes) {
+      if (log_.get_range_bytes(start_index, store_.get_submitted_index()) >= limit_bytes) {
         schedule_processing();
-        return;
+        break;
       }
       std::optional<proto::WriteBatch> batch = proposals_.take_batch(*index);
       if (!batch) {
-        batch = store_.read_batch(context_.get_applied_position().index, *index);
+        batch = store_.read_batch(store_.get_submitted_index(), *index);
       }
       if (batch) {
-        store_.apply_batch(std::move(*batch), log_.get_position(*index));
-        report_progress();
+        store_.apply_batch(std::move(*batch), log_.get_position(*index),
+                           [this] { handle_applied_batch(); });
       }
     }
+    report_progress();
+  }
+
+  void handle_applied_batch() {
+    if (callbacks_.on_batch_applied) {
+      callbacks_.on_batch_applied();
+    }
+    schedule_processing();
   }
 
   void report_progress() {
@@ -236,9 +249,11 @@ class RaftReplica final : public Replica {
     if (!std::exchange(is_serving_, true)) {
       spdlog::info("shard_id={} server_id={}: leading term={}", context_.get_options().shard_id,
                    context_.get_server_id(), applied.term);
+      update_stall_messages();
       callbacks_.on_leadership_acquired(applied.term);
     }
-    proposals_.finish_proposals(applied.index, leadership->get_confirmed_round());
+    proposals_.finish_proposals(store_.get_submitted_index(), applied.index,
+                                leadership->get_confirmed_round());
   }
 
   // Runs after every input of the core. No single input both ends and begins a leadership.
@@ -246,6 +261,7 @@ class RaftReplica final : public Replica {
     if (is_serving_ && core_.get_leadership() == nullptr) {
       is_serving_ = false;
       proposals_ = {};
+      update_stall_messages();
       callbacks_.on_leadership_lost();
     }
   }
@@ -263,7 +279,6 @@ class RaftReplica final : public Replica {
   ProposalQueue proposals_;
   bool is_serving_ = false;  // Between on_leadership_acquired and on_leadership_lost.
   bool is_processing_scheduled_ = false;
-  TimePoint heartbeat_time_ = runtime_.get_time();
   Timer tick_timer_;
   Lifetime lifetime_;
 };

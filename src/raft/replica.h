@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -35,16 +36,23 @@ class Replica {
     // Pending proposals have an unknown outcome, and their callbacks are dropped. Runs before the
     // store applies any batch of another leader.
     std::function<void()> on_leadership_lost;
+    // Optional. Replaces the messages, by destination, that the transport sends while the runtime
+    // is busy (Connection::set_stall_message). They keep a long task from costing the leadership.
+    std::function<void(const std::map<ServerId, proto::RaftMessage>&)> set_stall_messages;
+    // Optional. The store, which is written in the background, has applied a batch.
+    std::function<void()> on_batch_applied;
   };
 
   virtual ~Replica() = default;
 
   virtual void receive_message(proto::RaftMessage message) = 0;
 
-  // Only between on_leadership_acquired and on_leadership_lost. `on_applied` runs, in order of
-  // proposal, once the batch is committed and in the store. This also proves that no later leader
-  // had been elected at the time of the proposal, so an empty batch serves as a read barrier.
-  virtual void propose_batch(proto::WriteBatch batch, Task on_applied) = 0;
+  // Only between on_leadership_acquired and on_leadership_lost. `on_committed` runs, in order of
+  // proposal, once the batch is committed and the store lags by less than a window. This also
+  // proves that no later leader had been elected at the time of the proposal, so an empty batch
+  // serves as a read barrier. `on_applied` follows, in the same order, once the batch is in the
+  // store. Either may be null.
+  virtual void propose_batch(proto::WriteBatch batch, Task on_committed, Task on_applied) = 0;
 
   // `placement` is of a later cluster map than the previous one.
   virtual void set_placement(proto::ShardPlacement placement) = 0;
@@ -72,9 +80,6 @@ class Replica {
   // Reports that a connection from `peer_id` has closed. If that is the leader, the election does
   // not wait for the timeout.
   virtual void suspect_peer(ServerId peer_id) = 0;
-  // Keeps the followers from campaigning while a long queue of events delays the leader's timers.
-  // Cheap enough to call for each event.
-  virtual void send_overdue_keepalives() = 0;
   // Hands the leadership to a healthy voter, if there is one, and never campaigns again.
   virtual void begin_shutdown() = 0;
   [[nodiscard]] virtual bool is_transferring_leadership() const = 0;

@@ -8,19 +8,22 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "base/serialization.h"
+#include "raft/batch_encoding.h"
 
 namespace epochfs::raft {
 namespace {
 
 constexpr std::string_view kStoreRecordKey("\0raft", 5);
+// A store that finishes no write for this long is on a full or failing disk.
+constexpr uint64_t kStoreStallTicks = 100;
 
 }  // namespace
 
 ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context,
                                  storage::KeyValueStore& store)
-    : runtime_(runtime), context_(context), store_(store) {
+    : context_(context), store_(store), writer_(runtime, store) {
   RaftLog& log = context.get_log();
-  const std::optional<LogPosition> position = load_store_record();
+  const std::optional<LogPosition> position = load_store_record(store);
   if (!log.is_base_known()) {
     PROBE("raft.log_prefix_lost");
     store_.flush_batches();
@@ -37,19 +40,26 @@ ReplicatedStore::ReplicatedStore(Runtime& runtime, RaftContext& context,
     log.set_base_position(*position);
   }
   context.set_applied_position(position);
+  submitted_index_ = position->index;
 }
 
-ReplicatedStore::~ReplicatedStore() {
-  const std::lock_guard lock(flush_gate_->mutex);
-  flush_gate_->is_closed = true;
+void ReplicatedStore::advance_tick() {
+  writer_.advance_tick();
+  context_.set_store_stalled(writer_.get_busy_tick_count() >= kStoreStallTicks);
+}
+
+bool ReplicatedStore::is_backlogged() const {
+  return context_.has_usable_store() &&
+         context_.get_log().get_range_bytes(context_.get_applied_position().index,
+                                            submitted_index_) >=
+             context_.get_options().window_bytes;
 }
 
 std::optional<uint64_t> ReplicatedStore::find_committed_batch_end() const {
-  if (!context_.has_usable_store() || context_.is_halted()) {
+  if (!context_.has_usable_store() || context_.is_halted() || is_backlogged()) {
     return std::nullopt;
   }
-  for (uint64_t index = context_.get_applied_position().index + 1;
-       index <= context_.get_commit_index(); ++index) {
+  for (uint64_t index = submitted_index_ + 1; index <= context_.get_commit_index(); ++index) {
     if (!context_.get_log().is_continued(index)) {
       return index;
     }
@@ -71,47 +81,53 @@ std::optional<proto::WriteBatch> ReplicatedStore::read_batch(uint64_t after_inde
       bytes += log.read_entry(index).data();
     }
   }
-  proto::WriteBatch batch;
-  if (!batch.ParseFromString(bytes)) {
+  std::optional<proto::WriteBatch> batch = decode_write_batch(bytes);
+  if (!batch) {
     context_.halt_member(fmt::format("the batch that ends at index={} is malformed", end_index));
-    return std::nullopt;
   }
   return batch;
 }
 
-void ReplicatedStore::apply_batch(proto::WriteBatch batch, LogPosition position) {
-  write_batch(std::move(batch), position);
-  context_.set_applied_position(position);
+void ReplicatedStore::apply_batch(proto::WriteBatch batch, LogPosition position, Task on_applied) {
+  submitted_index_ = position.index;
+  Task on_written =
+      submitted_batches_.guard_callback([this, position, on_applied = std::move(on_applied)] {
+        context_.set_applied_position(position);
+        on_applied();
+      });
+  writer_.add_write(
+      {.batch = add_store_record(std::move(batch), position), .on_written = std::move(on_written)});
+}
+
+ReplicatedStore::Snapshot ReplicatedStore::create_snapshot() {
+  std::shared_ptr<const storage::KeyValueReader> reader = store_.create_snapshot();
+  const std::optional<LogPosition> position = load_store_record(*reader);
+  CHECK(position.has_value(), "create_snapshot requires a usable store");
+  return {std::move(reader), *position};
 }
 
 void ReplicatedStore::begin_snapshot() {
+  submitted_batches_.cancel_callbacks();
   context_.set_applied_position(std::nullopt);
-  store_.erase_all();
-  write_batch({}, std::nullopt);
+  writer_.add_write({.erases_all = true, .batch = add_store_record({}, std::nullopt)});
 }
 
 void ReplicatedStore::finish_snapshot(LogPosition position, Task on_installed) {
-  write_batch({}, position);
-  flush_in_background([this, position, on_installed = std::move(on_installed)] {
+  Task on_flushed = [this, position, on_installed = std::move(on_installed)] {
     context_.get_log().set_base_position(position);
     context_.set_applied_position(position);
+    submitted_index_ = position.index;
     on_installed();
-  });
+  };
+  writer_.add_write({.batch = add_store_record({}, position),
+                     .on_written = [this, on_flushed = std::move(on_flushed)] {
+                       flush_in_background(on_flushed);
+                     }});
 }
 
-void ReplicatedStore::flush_in_background(Task on_flushed) {
-  runtime_.run_in_background(
-      [gate = flush_gate_, &store = store_] {
-        const std::lock_guard lock(gate->mutex);
-        if (!gate->is_closed) {
-          store.flush_batches();
-        }
-      },
-      lifetime_.guard_callback(std::move(on_flushed)));
-}
-
-std::optional<LogPosition> ReplicatedStore::load_store_record() {
-  const std::optional<std::string> bytes = store_.get_value(kStoreRecordKey);
+std::optional<LogPosition> ReplicatedStore::load_store_record(
+    const storage::KeyValueReader& reader) {
+  const std::optional<std::string> bytes = reader.get_value(kStoreRecordKey);
   if (!bytes) {
     return LogPosition{};
   }
@@ -127,7 +143,8 @@ std::optional<LogPosition> ReplicatedStore::load_store_record() {
   return decode_log_position(record.applied_position());
 }
 
-void ReplicatedStore::write_batch(proto::WriteBatch batch, std::optional<LogPosition> position) {
+proto::WriteBatch ReplicatedStore::add_store_record(proto::WriteBatch batch,
+                                                    std::optional<LogPosition> position) const {
   proto::RaftStoreRecord record;
   record.set_format_version(kRaftFormatVersion);
   if (position) {
@@ -139,7 +156,7 @@ void ReplicatedStore::write_batch(proto::WriteBatch batch, std::optional<LogPosi
   proto::KeyValueWrite& write = *batch.add_writes();
   write.set_key(std::string(kStoreRecordKey));
   write.set_value(serialize_message(record));
-  store_.apply_batch(batch);
+  return batch;
 }
 
 }  // namespace epochfs::raft

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string_view>
 
 #include "base/lifetime.h"
 #include "raft/raft_context.h"
+#include "raft/store_writer.h"
 #include "runtime/runtime.h"
 #include "storage/key_value_store.h"
 
@@ -17,50 +16,58 @@ namespace epochfs::raft {
 inline constexpr std::string_view kFirstReplicatedKey = "\x01";
 
 // A KeyValueStore together with the log position that it reflects. Each change records the position
-// in the same batch and in the context, so whatever survives a crash describes itself.
+// in the same batch, so whatever survives a crash describes itself. Changes run in the background,
+// and the applied position of the context follows when they have finished.
 class ReplicatedStore {
  public:
+  struct Snapshot {
+    std::shared_ptr<const storage::KeyValueReader> reader;
+    LogPosition position;  // At least the applied position of the context.
+  };
+
   // Reconciles the log with the store, either of which may be ahead after a crash. Terminates the
   // process on an unknown format version.
   ReplicatedStore(Runtime& runtime, RaftContext& context, storage::KeyValueStore& store);
-  // Waits for a running flush.
-  ~ReplicatedStore();
 
-  // The index at which the next batch ends, if the batch is committed and can be applied.
+  // Reports to the context whether the store has stalled.
+  void advance_tick();
+
+  // The end of the last batch that was passed to apply_batch, or of the installed snapshot.
+  [[nodiscard]] uint64_t get_submitted_index() const { return submitted_index_; }
+  // Whether ReplicaOptions::window_bytes of batches are submitted and not yet applied.
+  [[nodiscard]] bool is_backlogged() const;
+  // The index at which the next batch ends, if the batch is committed and can be submitted.
   [[nodiscard]] std::optional<uint64_t> find_committed_batch_end() const;
   // Reassembles the batch in (after_index, end_index]. Halts the member if it is malformed.
   [[nodiscard]] std::optional<proto::WriteBatch> read_batch(uint64_t after_index,
                                                             uint64_t end_index);
-  void apply_batch(proto::WriteBatch batch, LogPosition position);
+  // `on_applied` does not run if begin_snapshot is called first.
+  void apply_batch(proto::WriteBatch batch, LogPosition position, Task on_applied);
 
-  [[nodiscard]] std::shared_ptr<const storage::KeyValueReader> create_snapshot() {
-    return store_.create_snapshot();
-  }
+  // Requires a usable store.
+  [[nodiscard]] Snapshot create_snapshot();
   // The store is unusable from begin_snapshot until `on_installed` runs, also across a crash. The
   // log stays as it is until then, because it determines the member's votes.
   void begin_snapshot();
-  void apply_snapshot_chunk(const proto::WriteBatch& batch) { store_.apply_batch(batch); }
+  void apply_snapshot_chunk(proto::WriteBatch batch, Task on_applied) {
+    writer_.add_write({.batch = std::move(batch), .on_written = std::move(on_applied)});
+  }
   void finish_snapshot(LogPosition position, Task on_installed);
 
   // Makes the applied batches durable without blocking the runtime.
-  void flush_in_background(Task on_flushed);
+  void flush_in_background(Task on_flushed) { writer_.flush_in_background(std::move(on_flushed)); }
 
  private:
-  // Keeps background work away from the store once this object is destroyed.
-  struct FlushGate {
-    std::mutex mutex;
-    bool is_closed = false;
-  };
-
   // Passes the stored membership to the context, and returns the applied position.
-  [[nodiscard]] std::optional<LogPosition> load_store_record();
-  void write_batch(proto::WriteBatch batch, std::optional<LogPosition> position);
+  [[nodiscard]] std::optional<LogPosition> load_store_record(const storage::KeyValueReader& reader);
+  [[nodiscard]] proto::WriteBatch add_store_record(proto::WriteBatch batch,
+                                                   std::optional<LogPosition> position) const;
 
-  Runtime& runtime_;
   RaftContext& context_;
   storage::KeyValueStore& store_;
-  std::shared_ptr<FlushGate> flush_gate_ = std::make_shared<FlushGate>();
-  Lifetime lifetime_;
+  uint64_t submitted_index_ = 0;
+  Lifetime submitted_batches_;
+  StoreWriter writer_;
 };
 
 }  // namespace epochfs::raft

@@ -18,7 +18,7 @@ bool is_valid_chunk(const proto::RaftSnapshotChunk& chunk, uint64_t term) {
 
 void SnapshotReceiver::receive_chunk(ServerId leader_id, const proto::RaftSnapshotChunk& chunk) {
   const TransferKey key(context_.get_term(), chunk.transfer_id());
-  if (state_ == State::kFlushing || key < transfer_key_ ||
+  if (state_ == State::kWriting || key < transfer_key_ ||
       !is_valid_chunk(chunk, context_.get_term())) {
     return;
   }
@@ -34,8 +34,12 @@ void SnapshotReceiver::receive_chunk(ServerId leader_id, const proto::RaftSnapsh
       finish_transfer(leader_id);
       return;
     }
-    store_.apply_snapshot_chunk(chunk.batch());
-    ++next_sequence_;
+    state_ = State::kWriting;
+    store_.apply_snapshot_chunk(chunk.batch(), [this, leader_id] {
+      ++next_sequence_;
+      finish_write(leader_id, State::kReceiving);
+    });
+    return;
   }
   send_reply(leader_id);
 }
@@ -60,15 +64,19 @@ void SnapshotReceiver::begin_transfer(const proto::RaftSnapshotChunk& chunk) {
 }
 
 void SnapshotReceiver::finish_transfer(ServerId leader_id) {
-  state_ = State::kFlushing;
+  state_ = State::kWriting;
   store_.finish_snapshot(position_, [this, leader_id] {
     PROBE("raft.snapshot_installed");
-    state_ = State::kFinished;
-    if (transfer_key_.first == context_.get_term()) {
-      send_reply(leader_id);
-    }
-    on_installed_();
+    finish_write(leader_id, State::kFinished);
   });
+}
+
+void SnapshotReceiver::finish_write(ServerId leader_id, State next_state) {
+  state_ = next_state;
+  if (transfer_key_.first == context_.get_term()) {
+    send_reply(leader_id);
+  }
+  on_progress_();
 }
 
 void SnapshotReceiver::send_reply(ServerId leader_id) {

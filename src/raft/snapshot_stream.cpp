@@ -17,8 +17,8 @@ uint64_t get_write_bytes(const proto::KeyValueWrite& write) {
 }  // namespace
 
 SnapshotStream::SnapshotStream(RaftContext& context, ReplicatedStore& store)
-    : context_(context), store_(store), position_(context.get_applied_position()) {
-  take_snapshot();
+    : context_(context), store_(store) {
+  position_ = take_snapshot();
 }
 
 proto::WriteBatch SnapshotStream::read_chunk(uint64_t limit_bytes) {
@@ -40,9 +40,11 @@ bool SnapshotStream::is_replaying() const {
   return position_.index < snapshot_index_ || !pending_writes_.empty();
 }
 
-void SnapshotStream::take_snapshot() {
-  snapshot_ = store_.create_snapshot();
-  snapshot_index_ = context_.get_applied_position().index;
+LogPosition SnapshotStream::take_snapshot() {
+  ReplicatedStore::Snapshot snapshot = store_.create_snapshot();
+  snapshot_ = std::move(snapshot.reader);
+  snapshot_index_ = snapshot.position.index;
+  return snapshot.position;
 }
 
 void SnapshotStream::collect_logged_writes(uint64_t limit_bytes) {

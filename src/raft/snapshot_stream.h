@@ -28,7 +28,8 @@ class SnapshotStream {
 
  private:
   [[nodiscard]] bool is_replaying() const;
-  void take_snapshot();
+  // Returns the position of the new snapshot.
+  LogPosition take_snapshot();
   void collect_logged_writes(uint64_t limit_bytes);
   [[nodiscard]] proto::WriteBatch replay_writes(uint64_t limit_bytes);
   [[nodiscard]] proto::WriteBatch scan_snapshot(uint64_t limit_bytes);

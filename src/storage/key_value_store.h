@@ -32,6 +32,7 @@ class KeyValueReader {
 // next open to report the damage.
 class KeyValueStore : public KeyValueReader {
  public:
+  // One thread at a time may change the store, while others read it.
   virtual void apply_batch(const proto::WriteBatch& batch) = 0;
   // Blocks until all applied batches are durable. May run in the background.
   virtual void flush_batches() = 0;

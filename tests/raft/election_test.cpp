@@ -186,17 +186,6 @@ TEST(RaftElection, StalledBulkMessagesCauseNoElection) {
   EXPECT_EQ(group.get_leader_term_count(), 1);
 }
 
-TEST(RaftElection, LeaderWhoseTimersAreDelayedSendsKeepalives) {
-  ReplicaGroup group({});
-  ASSERT_TRUE(group.wait_for_convergence());
-  group.get_process(0).pause_process();
-  for (int count = 0; count < 100; ++count) {
-    group.get_world().run_for(50ms);
-    group.get_replica(0).send_overdue_keepalives();
-  }
-  EXPECT_EQ(group.get_leader_term_count(), 1);
-}
-
 TEST(RaftElection, LeaderResumesProposalsAfterFailedTransfer) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());

@@ -182,15 +182,16 @@ void ReplicaGroup::submit_proposal(ServerId leader_id, proto::WriteBatch batch, 
   RunningMember& leader = *members_[leader_id].running;
   const uint64_t minimum_number =
       std::max(leader.proposed_batch_number, history_.get_batch_count());
-  leader.replica->propose_batch(
-      std::move(batch), [&leader, minimum_number, earlier_count = leader.proposal_count++,
-                         on_applied = std::move(on_applied)] {
-        EXPECT_EQ(leader.finished_proposal_count++, earlier_count);
-        EXPECT_GE(BatchHistory::get_batch_number(leader.store), minimum_number);
-        if (on_applied) {
-          on_applied();
-        }
-      });
+  leader.replica->propose_batch(std::move(batch), nullptr,
+                                [&leader, minimum_number, earlier_count = leader.proposal_count++,
+                                 on_applied = std::move(on_applied)] {
+                                  EXPECT_EQ(leader.finished_proposal_count++, earlier_count);
+                                  EXPECT_GE(BatchHistory::get_batch_number(leader.store),
+                                            minimum_number);
+                                  if (on_applied) {
+                                    on_applied();
+                                  }
+                                });
 }
 
 std::optional<ServerId> ReplicaGroup::wait_for_leader() {

@@ -62,9 +62,9 @@ class CheckedStore::Check {
     }
   }
 
-  void set_snapshot(storage::KeyValueStore& store) {
+  void set_snapshot(std::shared_ptr<const storage::KeyValueReader> snapshot) {
     if (!std::exchange(has_snapshot_, true)) {
-      scan_->snapshot = store.create_snapshot();
+      scan_->snapshot = std::move(snapshot);
       serve_requests();
     }
   }
@@ -160,8 +160,18 @@ proto::WriteBatch CheckedStore::make_marker_batch(uint64_t check_id) {
 void CheckedStore::apply_batch(const proto::WriteBatch& batch) {
   store_.apply_batch(batch);
   if (!batch.writes().empty() && batch.writes(0).key() == kMarkerKey) {
-    get_check(require_well_formed(decode_record_field(batch.writes(0).value(), 0)))
-        .set_snapshot(store_);
+    const std::scoped_lock lock(mutex_);
+    new_snapshots_.emplace(require_well_formed(decode_record_field(batch.writes(0).value(), 0)),
+                           store_.create_snapshot());
+  }
+}
+
+void CheckedStore::start_marked_checks() {
+  std::unique_lock lock(mutex_);
+  auto snapshots = std::exchange(new_snapshots_, {});
+  lock.unlock();
+  for (auto& [check_id, snapshot] : snapshots) {
+    get_check(check_id).set_snapshot(std::move(snapshot));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <mutex>
 
 #include "model/identifiers.h"
 #include "runtime/runtime.h"
@@ -21,6 +22,8 @@ class CheckedStore final : public storage::KeyValueStore {
   // The batch that the leader proposes to start a check.
   [[nodiscard]] static proto::WriteBatch make_marker_batch(uint64_t check_id);
   void handle_check_request(const proto::ReplicaCheckRequest& request, const Requester& requester);
+  // Must be called in a task after apply_batch, which may run in the background.
+  void start_marked_checks();
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
     return store_.get_value(key);
@@ -45,6 +48,8 @@ class CheckedStore final : public storage::KeyValueStore {
   storage::KeyValueStore& store_;
   ShardId shard_id_;
   std::map<uint64_t, std::unique_ptr<Check>> checks_;
+  std::mutex mutex_;  // Guards `new_snapshots_`, whose keys are check ids.
+  std::map<uint64_t, std::shared_ptr<const storage::KeyValueReader>> new_snapshots_;
 };
 
 }  // namespace epochfs::server

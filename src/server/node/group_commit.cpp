@@ -80,11 +80,11 @@ void GroupCommit::propose_pending_writes() {
   is_proposal_required_ = false;
   tasks_by_proposal_.push_back(std::exchange(pending_tasks_, {}));
   replica_.propose_batch(take_write_batch(), lifetime_.guard_callback([this] {
-    mark_batch_applied();
     std::vector<Task> tasks = std::move(tasks_by_proposal_.front());
     tasks_by_proposal_.pop_front();
     run_tasks(std::move(tasks));
-  }));
+  }),
+                         lifetime_.guard_callback([this] { mark_batch_applied(); }));
 }
 
 void GroupCommit::run_tasks(std::vector<Task> tasks) {

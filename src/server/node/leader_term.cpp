@@ -76,12 +76,13 @@ void LeaderTerm::start_check(const proto::Credential& credential, const Requeste
   }
   // A repeated request must not repeat the id, or replicas could snapshot at different markers.
   const uint64_t check_id = runtime_.generate_random_number();
-  replica_.propose_batch(CheckedStore::make_marker_batch(check_id), [this, requester, check_id] {
-    proto::Message message;
-    message.mutable_replica_check_reply()->set_check_id(check_id);
-    *message.mutable_replica_check_reply()->mutable_cluster_map() = cluster_map_;
-    send_reply_after_commit(*this, requester, std::move(message));
-  });
+  replica_.propose_batch(
+      CheckedStore::make_marker_batch(check_id), nullptr, [this, requester, check_id] {
+        proto::Message message;
+        message.mutable_replica_check_reply()->set_check_id(check_id);
+        *message.mutable_replica_check_reply()->mutable_cluster_map() = cluster_map_;
+        send_reply_after_commit(*this, requester, std::move(message));
+      });
 }
 
 void LeaderTerm::handle_client_message(proto::Message message, const proto::Credential& credential,

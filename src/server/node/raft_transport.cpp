@@ -17,6 +17,23 @@ void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_m
   connection.send_message(std::move(message));
 }
 
+void RaftTransport::set_stall_messages(
+    const std::map<ServerId, proto::RaftMessage>& raft_messages) {
+  for (const auto& [key, connection] : connections_) {
+    if (const auto [destination, is_bulk] = key;
+        connection != nullptr && is_bulk && !raft_messages.contains(destination)) {
+      connection->set_stall_message(nullptr);
+    }
+  }
+  for (const auto& [destination, raft_message] : raft_messages) {
+    if (std::cmp_less(destination, options_.cluster_map.server_addresses_size())) {
+      const auto message = std::make_shared<proto::Message>();
+      *message->mutable_raft() = raft_message;
+      get_connection({destination, /*is_bulk=*/true}).set_stall_message(message);
+    }
+  }
+}
+
 void RaftTransport::announce_disk_headroom(uint64_t headroom_bytes) {
   disk_headroom_bytes_ = headroom_bytes;
   announce_cluster_map();

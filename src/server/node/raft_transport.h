@@ -21,6 +21,8 @@ class RaftTransport {
       : runtime_(runtime), options_(options) {}
 
   void send_message(ServerId destination, proto::RaftMessage raft_message);
+  // See raft::Replica::Callbacks.
+  void set_stall_messages(const std::map<ServerId, proto::RaftMessage>& raft_messages);
   // Each tells the other replicas, now and on each new connection.
   void announce_disk_headroom(uint64_t headroom_bytes);
   void announce_cluster_map();

@@ -80,7 +80,9 @@ class RoutingShardNode final : public ShardNode {
         runtime, log, store_, make_replica_options(options_),
         {.send_message = std::bind_front(&RaftTransport::send_message, &transport_),
          .on_leadership_acquired = [this](uint64_t term) { start_term(term); },
-         .on_leadership_lost = [this] { end_term(); }});
+         .on_leadership_lost = [this] { end_term(); },
+         .set_stall_messages = std::bind_front(&RaftTransport::set_stall_messages, &transport_),
+         .on_batch_applied = [this] { store_.start_marked_checks(); }});
     replica_->set_absence_delay(get_absence_delay(options_));
     if (options_.get_disk_headroom_bytes) {
       poll_disk_headroom();
@@ -183,14 +185,21 @@ class RoutingShardNode final : public ShardNode {
 
   void close_connection(uint64_t connection_id) {
     const auto element = connections_.extract(connection_id);
-    if (element && element.mapped()->replica_server_id) {
-      replica_->suspect_peer(*element.mapped()->replica_server_id);
-      report_server_limits();
+    const std::optional<ServerId> peer_id =
+        element ? element.mapped()->replica_server_id : std::nullopt;
+    if (!peer_id) {
+      return;
     }
+    // During a long task of the peer, all its connections but the bulk one time out.
+    if (std::ranges::none_of(connections_, [&](const auto& other) {
+          return other.second->replica_server_id == peer_id;
+        })) {
+      replica_->suspect_peer(*peer_id);
+    }
+    report_server_limits();
   }
 
   void handle_message(uint64_t connection_id, proto::Message message) {
-    replica_->send_overdue_keepalives();
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
     const proto::Credential& credential = inbound->connection->get_peer_credential();
     const Requester requester(inbound, message.request_id());
