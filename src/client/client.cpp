@@ -58,8 +58,8 @@ class SessionClient final : public Client {
     }
   }
 
-  [[nodiscard]] bool has_lost_lock(uint64_t file_handle) const override {
-    return sessions_.has_lost_lock(file_handle);
+  [[nodiscard]] const absl::btree_set<uint64_t>& get_lost_lock_handles() const override {
+    return sessions_.get_lost_lock_handles();
   }
 
   [[nodiscard]] bool is_lock_target(const LockTarget& target) const override {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <chrono>
 #include <cstdint>
 #include <functional>
@@ -91,8 +93,11 @@ class Client {
   virtual Result<void> unlock_range(const FileLock& lock) = 0;
   // Removes the locks that were set through the handle, and forgets the handle.
   virtual void unlock_file_handle(InodeId inode_id, uint64_t file_handle) = 0;
-  // Whether a lock that was set through the handle was held when its session ended.
-  [[nodiscard]] virtual bool has_lost_lock(uint64_t file_handle) const = 0;
+  // Returns the handles through which a lock was set that was held when its session ended.
+  [[nodiscard]] virtual const absl::btree_set<uint64_t>& get_lost_lock_handles() const = 0;
+  [[nodiscard]] bool has_lost_lock(uint64_t file_handle) const {
+    return get_lost_lock_handles().contains(file_handle);
+  }
   // Whether this client has recently used locks on `target`.
   [[nodiscard]] virtual bool is_lock_target(const LockTarget& target) const = 0;
 

@@ -35,8 +35,8 @@ class SessionLifeCycle {
 
   [[nodiscard]] uint64_t get_discard_count() const { return discard_count_; }
   std::optional<DiscardedEpochs> acknowledge_discarded_epochs();
-  [[nodiscard]] bool has_lost_lock(uint64_t file_handle) const {
-    return lost_lock_handles_.contains(file_handle);
+  [[nodiscard]] const absl::btree_set<uint64_t>& get_lost_lock_handles() const {
+    return lost_lock_handles_;
   }
   void forget_lost_lock(uint64_t file_handle) { lost_lock_handles_.erase(file_handle); }
 

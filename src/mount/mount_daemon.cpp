@@ -271,6 +271,7 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
                 if (const Result<void> result = state_.write_session_id(session_id); !result) {
                   spdlog::warn("cannot record session {}: {}", session_id, result.error().message);
                 }
+                adapter_->get_process_checks().handle_new_session();
                 report_session({});
               },
           .on_session_refused =

@@ -13,7 +13,10 @@
 namespace epochfs::system {
 namespace {
 
+// The daemon stays in the process group of its parent until it is ready, because autofs lets only
+// the group of the automounter access a mount point whose mount is pending.
 void detach_from_terminal(const std::filesystem::path& log_path) {
+  setsid();
   const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
   const FileDescriptor log(
       open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -39,7 +42,6 @@ Result<void> run_in_background_process(
   }
   char byte = 0;
   if (pid == 0) {
-    setsid();
     return daemon([&](const std::filesystem::path& log_path) {
       detach_from_terminal(log_path);
       std::ignore = write(write_end.get(), &byte, 1);

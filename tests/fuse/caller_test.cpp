@@ -1,6 +1,7 @@
-#include "fuse/handlers/caller.h"
+#include "fuse/process/caller.h"
 
 #include <gtest/gtest.h>
+#include <linux/capability.h>
 #include <unistd.h>
 
 namespace epochfs::fuse {
@@ -22,14 +23,53 @@ std::errc get_error_code(const Result<void>& result) {
   return result ? std::errc{} : result.error().code;
 }
 
-// Thread 0 cannot be inspected, so these have no supplementary groups and no capabilities.
+Caller make_caller(uint32_t user_id, uint32_t group_id, uint64_t capability_mask = 0,
+                   UserNamespace user_namespace = {.is_own = true}) {
+  return {group_id,
+          {.file_system_user_id = user_id, .capability_mask = capability_mask},
+          std::move(user_namespace)};
+}
+
 class CallerTest : public testing::Test {
  protected:
-  Caller owner{kOwnerId, kGroupId, 0};
-  Caller member{1001, kGroupId, 0};
-  Caller stranger{1002, 200, 0};
-  Caller root{0, 0, 0};
+  Caller owner = make_caller(kOwnerId, kGroupId);
+  Caller member = make_caller(1001, kGroupId);
+  Caller stranger = make_caller(1002, 200);
+  Caller root = make_caller(0, 0, UINT64_MAX);
 };
+
+TEST_F(CallerTest, CapabilitiesApplyOnlyToTheIdsOfTheirUserNamespace) {
+  const Caller caller = make_caller(
+      1002, 200, UINT64_MAX, {.user_ranges = {{kOwnerId, 1}}, .group_ranges = {{kGroupId, 1}}});
+  EXPECT_TRUE(caller.check_access(make_access(0600), R_OK | W_OK));
+  EXPECT_TRUE(caller.check_changes(make_access(0600), {.mode = 0666}));
+  EXPECT_FALSE(caller.check_access(make_access(0600, kOwnerId + 1), R_OK));
+  EXPECT_FALSE(caller.check_changes(make_access(0600, 0), {.mode = 0666}));
+  EXPECT_FALSE(caller.check_changes(make_access(0600, 0), {.user_id = kOwnerId}));
+  EXPECT_FALSE(caller.check_sticky_bit(make_access(01777, 0), make_access(0600, 0)));
+  EXPECT_FALSE(caller.has_capability(CAP_SYS_ADMIN));
+
+  proto::Access unmapped_group = make_access(0600);
+  unmapped_group.set_group_id(0);
+  EXPECT_FALSE(caller.check_access(unmapped_group, R_OK));
+}
+
+TEST_F(CallerTest, RootWithoutCapabilitiesIsAnOrdinaryUser) {
+  EXPECT_FALSE(make_caller(0, 0).check_access(make_access(0600), R_OK));
+  EXPECT_FALSE(make_caller(0, 0).check_changes(make_access(0600), {.mode = 0666}));
+}
+
+TEST_F(CallerTest, RootExecutesOnlyAFileWithAnExecuteBit) {
+  EXPECT_TRUE(root.check_access(make_access(0100), X_OK));
+  EXPECT_FALSE(root.check_access(make_access(0666), X_OK));
+}
+
+TEST_F(CallerTest, UnknownGroupsNeitherGrantNorEscapeADenial) {
+  const Caller caller(1002, 200, /*thread_id=*/0);
+  EXPECT_TRUE(caller.check_access(make_access(0644), R_OK));
+  EXPECT_FALSE(caller.check_access(make_access(0640), R_OK));
+  EXPECT_FALSE(caller.check_access(make_access(0604), R_OK));
+}
 
 TEST_F(CallerTest, OnlyTheMostSpecificClassApplies) {
   const proto::Access access = make_access(0426);

@@ -10,7 +10,7 @@ TEST(ThreadState, DescribesTheCallingThread) {
   const std::optional<ThreadStatus> status = read_thread_status(gettid());
   ASSERT_TRUE(status);
   EXPECT_TRUE(status->is_runnable);
-  EXPECT_FALSE(status->has_termination_signal);
+  EXPECT_FALSE(status->has_fatal_signal);
   EXPECT_EQ(status->group_ids.size(), getgroups(0, nullptr));
 }
 

@@ -9,7 +9,8 @@
 namespace epochfs::client {
 namespace {
 
-constexpr std::array kLockFamilies = {proto::LOCK_FAMILY_FCNTL, proto::LOCK_FAMILY_FLOCK};
+constexpr std::array kLockFamilies = {proto::LOCK_FAMILY_FCNTL, proto::LOCK_FAMILY_FLOCK,
+                                      proto::LOCK_FAMILY_EXECUTION};
 static_assert(2 * LocalLocks::kMaxLockCount <= kMaxRetainedLockRangeCount);
 
 std::shared_ptr<LockClaim> find_undecided_claim(const std::vector<std::weak_ptr<LockClaim>>& claims,
@@ -45,7 +46,9 @@ LockTable::LockTable(SessionContext& context, ShardRequester& requester,
 Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, LockAction action,
                                                       std::shared_ptr<LockClaim>& claim) {
   File& file = get_or_add_file(lock.target);
-  std::optional<FileLock> conflict = file.locks.find_conflict(lock);
+  std::optional<FileLock> conflict = lock.target.family == proto::LOCK_FAMILY_EXECUTION
+                                         ? std::nullopt
+                                         : file.locks.find_conflict(lock);
   if (!conflict && file.delegation.covers_range(lock.range)) {
     if (action != LockAction::kTest) {
       RETURN_IF_ERROR(assign_lock(file, lock));
@@ -101,6 +104,9 @@ void LockTable::receive_recall(const proto::LockRecall& recall) {
 std::vector<uint64_t> LockTable::list_file_handles() const {
   std::vector<uint64_t> file_handles;
   for (const auto& [target, file] : files_) {
+    if (target.family == proto::LOCK_FAMILY_EXECUTION) {
+      continue;
+    }
     for (const FileLock& lock : file.locks.get_locks()) {
       file_handles.push_back(lock.file_handle);
     }

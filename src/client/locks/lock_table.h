@@ -41,7 +41,7 @@ class LockTable {
   void receive_recall(const proto::LockRecall& recall);
 
   [[nodiscard]] bool has_target(const LockTarget& target) const { return files_.contains(target); }
-  // Returns the handle of each lock.
+  // Returns the handle of each flock and fcntl lock.
   [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
 
  private:

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "client/attribute_conversion.h"
+#include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
 #include "model/limits.h"
 #include "model/posix_acl.h"
@@ -169,7 +170,8 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   }
   const Caller& caller = request.caller;
   // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.
-  const bool needs_check = !file_handle && !caller.is_root();
+  const bool needs_check =
+      !file_handle && (!caller.is_root() || adapter.has_uncertain_access(inode_id));
   const bool has_clear_flag = (field_mask & FUSE_SET_ATTR_KILL_SUID) != 0;
   std::string acl_value;
   if (needs_check || has_clear_flag || field_mask == 0 || changes.mode) {
@@ -192,8 +194,17 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
       changes.extended_attribute = {kAccessAclName, acl_value};
     }
   }
+  RETURN_IF_ERROR(
+      adapter.get_process_checks().check_changes(request, operation, inode_id, changes));
   ASSIGN_OR_RETURN(const client::InodeView inode, operation.set_attributes(inode_id, changes));
   adapter.record_change(inode_id);
+  if (!changes.size_bytes) {
+    RETURN_IF_ERROR(save_descriptor_change(
+        request, inode, [&adapter, inode_id](FuseRequest& saved, client::Operation& next) {
+          return next.get_attributes(inode_id).map(
+              [&](const client::InodeView& view) { adapter.reply_with_attributes(saved, view); });
+        }));
+  }
   adapter.reply_with_attributes(request, inode);
   return {};
 }

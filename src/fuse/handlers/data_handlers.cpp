@@ -90,6 +90,8 @@ struct DataWriter {
     };
     const bool must_save = file->is_direct && (flags & O_DSYNC) != 0;
     if (!is_written) {
+      RETURN_IF_ERROR(adapter.get_process_checks().check_mutation(
+          request, is_write_back ? std::optional(file_handle) : std::nullopt));
       ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
       RETURN_IF_ERROR(write_data(adapter, request, operation, *file, *access));
       is_written = true;
@@ -133,6 +135,7 @@ struct DataWriter {
   uint64_t file_handle = 0;
   uint64_t offset = 0;
   int flags = 0;
+  bool is_write_back = false;
   bool clears_set_id_bits = false;
   bool is_written = false;
 };
@@ -151,6 +154,7 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, size
                          .file_handle = info->fh,
                          .offset = static_cast<uint64_t>(offset),
                          .flags = is_write_back ? 0 : info->flags,
+                         .is_write_back = is_write_back,
                          .clears_set_id_bits = FuseChannel::must_clear_set_id_bits()});
   request->locked_file_id = inode_id;
   request->data = {data, size_bytes};
@@ -166,6 +170,7 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t of
       [=, &adapter, file_handle = info->fh](FuseRequest& request,
                                             client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(adapter.find_open_file(file_handle));
+        RETURN_IF_ERROR(adapter.get_process_checks().check_mutation(request));
         // The kernel has no flag for this in FALLOCATE.
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
         const uint32_t set_id_bits = request.caller.get_set_id_bits_to_clear(*access);

@@ -1,11 +1,13 @@
 // GETXATTR, LISTXATTR, SETXATTR and REMOVEXATTR, also for POSIX ACLs.
 
+#include <linux/capability.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <string>
 
+#include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
 #include "model/attribute_namespace.h"
 #include "model/credential_rights.h"
@@ -65,7 +67,8 @@ void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_by
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
         std::string names;
         for (const proto::ExtendedAttribute& attribute : access->extended_attributes()) {
-          if (request.caller.is_root() || !attribute.name().starts_with(kTrustedPrefix)) {
+          if (!attribute.name().starts_with(kTrustedPrefix) ||
+              request.caller.has_capability(CAP_SYS_ADMIN)) {
             names.append(attribute.name()).push_back('\0');
           }
         }
@@ -73,8 +76,21 @@ void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_by
       });
 }
 
+Result<void> apply_changes(FuseRequest& request, client::Operation& operation, InodeId inode_id,
+                           const client::AttributeChanges& changes) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  RETURN_IF_ERROR(
+      adapter.get_process_checks().check_changes(request, operation, inode_id, changes));
+  ASSIGN_OR_RETURN(const client::InodeView inode, operation.set_attributes(inode_id, changes));
+  adapter.record_change(inode_id);
+  RETURN_IF_ERROR(save_descriptor_change(
+      request, inode,
+      [](FuseRequest& saved, client::Operation&) { return reply_with_success(saved); }));
+  return reply_with_success(request);
+}
+
 // An access ACL also sets the mode, and is stored only if it says more than that.
-Result<void> change_acl(const FuseRequest& request, client::Operation& operation, InodeId inode_id,
+Result<void> change_acl(FuseRequest& request, client::Operation& operation, InodeId inode_id,
                         const std::string& name, const std::optional<std::string>& value) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   if (needs_permission_check(request, operation, inode_id)) {
@@ -97,8 +113,7 @@ Result<void> change_acl(const FuseRequest& request, client::Operation& operation
     }
   }
   if (changes.mode || changes.extended_attribute) {
-    RETURN_IF_ERROR(operation.set_attributes(inode_id, changes));
-    get_adapter(request.handle).record_change(inode_id);
+    return apply_changes(request, operation, inode_id, changes);
   }
   return reply_with_success(request);
 }
@@ -127,10 +142,8 @@ void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
           return make_error(exists ? std::errc::file_exists : std::errc::no_message_available,
                             "extended attribute {:?} conflicts with flags={}", name, flags);
         }
-        RETURN_IF_ERROR(operation.set_attributes(
-            inode_id, {.extended_attribute = client::ExtendedAttributeChange{name, value}}));
-        get_adapter(request.handle).record_change(inode_id);
-        return reply_with_success(request);
+        return apply_changes(request, operation, inode_id,
+                             {.extended_attribute = client::ExtendedAttributeChange{name, value}});
       });
 }
 

@@ -48,6 +48,7 @@ FuseAdapter::FuseAdapter(net::ThreadedRuntime& runtime, const FuseChannel& chann
 void FuseAdapter::attach_client(client::Client& client) {
   client_ = &client;
   client.add_reference(kRootInodeId);
+  process_checks_ = std::make_unique<ProcessChecks>(runtime_, client);
   runner_ = std::make_unique<RequestRunner>(runtime_, client, invalidator_);
 }
 
@@ -74,7 +75,11 @@ FuseRequestPointer FuseAdapter::make_request(fuse_req_t handle, FuseRequest::Bod
 
 FuseRequestPointer FuseAdapter::make_mutation_request(fuse_req_t handle, FuseRequest::Body body) {
   fences_.end_system_call(fuse_req_ctx(handle)->pid);
-  FuseRequestPointer request = make_request(handle, std::move(body));
+  FuseRequestPointer request = make_request(
+      handle, [this, body = std::move(body)](FuseRequest& current, client::Operation& operation) {
+        return process_checks_->check_mutation(current).and_then(
+            [&] { return body(current, operation); });
+      });
   request->is_mutation = true;
   return request;
 }
@@ -196,7 +201,7 @@ void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
   }
 }
 
-void FuseAdapter::open_file(InodeId inode_id, fuse_file_info& info) {
+void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info) {
   const int access_mode = info.flags & O_ACCMODE;
   KernelInode* inode = cache_.find_inode(inode_id);
   if (inode != nullptr && std::exchange(inode->has_long_timeout, false)) {
@@ -221,10 +226,12 @@ void FuseAdapter::open_file(InodeId inode_id, fuse_file_info& info) {
                            client_->is_lock_target({inode_id, proto::LOCK_FAMILY_FCNTL});
   info.noflush = needs_flush ? 0 : 1;
   open_files_.emplace(info.fh, file);
+  process_checks_->add_handle(handle, inode_id, info);
 }
 
 void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
   client_->unlock_file_handle(inode_id, file_handle);
+  process_checks_->remove_handle(file_handle);
   if (const auto node = open_files_.extract(file_handle)) {
     if (KernelInode* inode = cache_.find_inode(inode_id); inode && node.mapped().is_writable) {
       --inode->writer_count;

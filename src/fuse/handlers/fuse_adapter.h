@@ -14,6 +14,7 @@
 #include "fuse/coherence/kernel_cache.h"
 #include "fuse/coherence/outdated_sizes.h"
 #include "fuse/coherence/recent_replies.h"
+#include "fuse/handlers/process_checks.h"
 #include "fuse/handlers/recent_usage.h"
 #include "fuse/handlers/request_runner.h"
 #include "fuse/handlers/save_replier.h"
@@ -63,6 +64,7 @@ class FuseAdapter {
   [[nodiscard]] AttributeRefresher& get_attribute_refresher() { return attribute_refresher_; }
   [[nodiscard]] OutdatedSizes& get_outdated_sizes() { return outdated_sizes_; }
   [[nodiscard]] RecentUsage& get_recent_usage() { return recent_usage_; }
+  [[nodiscard]] ProcessChecks& get_process_checks() { return *process_checks_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
   [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body);
@@ -98,7 +100,7 @@ class FuseAdapter {
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
 
   // Fills `info` for the reply to an OPEN or CREATE.
-  void open_file(InodeId inode_id, fuse_file_info& info);
+  void open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info);
   void close_file(InodeId inode_id, uint64_t file_handle);
   [[nodiscard]] bool has_open_files() const { return !open_files_.empty(); }
   // Fails with EIO if epochs were discarded since the file was opened, or if its lock was lost.
@@ -129,6 +131,7 @@ class FuseAdapter {
   OutdatedSizes outdated_sizes_;
   RecentUsage recent_usage_{runtime_};
   client::Client* client_ = nullptr;
+  std::unique_ptr<ProcessChecks> process_checks_;
   std::unique_ptr<RequestRunner> runner_;
   absl::flat_hash_map<uint64_t, OpenFile> open_files_;
   uint64_t last_file_handle_ = 0;

@@ -13,8 +13,8 @@ FuseAdapter& get_adapter(fuse_req_t handle) {
 
 bool needs_permission_check(const FuseRequest& request, const client::Operation& operation,
                             InodeId inode_id) {
-  return !request.caller.is_root() && (operation.has_waited() || request.is_held ||
-                                       get_adapter(request.handle).has_uncertain_access(inode_id));
+  return operation.has_waited() || request.is_held ||
+         get_adapter(request.handle).has_uncertain_access(inode_id);
 }
 
 Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,

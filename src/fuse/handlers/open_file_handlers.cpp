@@ -16,8 +16,7 @@ namespace epochfs::fuse {
 namespace {
 
 uint32_t get_access_mask(int open_flags) {
-  constexpr int kExecuteFlag = 040;  // The kernel's FMODE_EXEC, in the open of an execve.
-  if ((open_flags & kExecuteFlag) != 0) {
+  if (get_file_use(open_flags) == FileUse::kExecute) {
     return X_OK;
   }
   const int access_mode = open_flags & O_ACCMODE;
@@ -43,9 +42,9 @@ Result<client::InodeView> truncate_file(const FuseRequest& request, client::Oper
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_info) {
   FuseAdapter& adapter = get_adapter(handle);
   adapter.get_fences().end_system_call(fuse_req_ctx(handle)->pid);
-  if ((raw_info->flags & O_TRUNC) == 0 &&
-      (fuse_req_ctx(handle)->uid == 0 || !adapter.has_uncertain_access(inode_id))) {
-    adapter.open_file(inode_id, *raw_info);
+  if (!ProcessChecks::needs_open_check(raw_info->flags) &&
+      !adapter.has_uncertain_access(inode_id)) {
+    adapter.open_file(handle, inode_id, *raw_info);
     fuse_reply_open(handle, raw_info);
     return;
   }
@@ -54,11 +53,13 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_inf
       [&adapter, inode_id, info = *raw_info, clears_bits = FuseChannel::must_clear_set_id_bits()](
           FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
         RETURN_IF_ERROR(recheck_access(request, operation, inode_id, get_access_mask(info.flags)));
+        RETURN_IF_ERROR(
+            adapter.get_process_checks().check_open(request, operation, inode_id, info.flags));
         const bool truncates = (info.flags & O_TRUNC) != 0;
         if (truncates) {
           RETURN_IF_ERROR(truncate_file(request, operation, inode_id, clears_bits));
         }
-        adapter.open_file(inode_id, info);
+        adapter.open_file(request.handle, inode_id, info);
         if (truncates) {
           adapter.record_change(inode_id);
         }
@@ -77,8 +78,7 @@ struct CreateArguments {
 
 // Another client created the name after the kernel found it absent. The kernel believes that it is
 // opening a new file, and checks no permission.
-Result<client::InodeView> open_existing_file(const FuseRequest& request,
-                                             client::Operation& operation,
+Result<client::InodeView> open_existing_file(FuseRequest& request, client::Operation& operation,
                                              const CreateArguments& arguments) {
   PROBE("fuse.create_found_existing");
   ASSIGN_OR_RETURN(const client::InodeView file,
@@ -88,14 +88,22 @@ Result<client::InodeView> open_existing_file(const FuseRequest& request,
                                                                         : std::errc{ESTALE},
                       "name={:?} is not a regular file", arguments.name);
   }
-  RETURN_IF_ERROR(request.caller.check_access(*file.access, get_access_mask(arguments.info.flags)));
+  const int flags = arguments.info.flags;
+  if (auto result = request.caller.check_access(*file.access, get_access_mask(flags)); !result) {
+    // After ESTALE the kernel repeats the call, and then checks with all groups of the caller.
+    result.error().code = request.caller.is_inspectable() ? result.error().code : std::errc{ESTALE};
+    return tl::unexpected(std::move(result.error()));
+  }
+  RETURN_IF_ERROR(get_adapter(request.handle)
+                      .get_process_checks()
+                      .check_open(request, operation, file.inode_id, flags));
   if ((arguments.info.flags & O_TRUNC) == 0) {
     return file;
   }
   return truncate_file(request, operation, file.inode_id, arguments.clears_set_id_bits);
 }
 
-Result<void> create_file(const FuseRequest& request, client::Operation& operation,
+Result<void> create_file(FuseRequest& request, client::Operation& operation,
                          const CreateArguments& arguments) {
   Result<client::InodeView> file =
       create_object(request, operation, arguments.parent_id, arguments.name,
@@ -108,10 +116,12 @@ Result<void> create_file(const FuseRequest& request, client::Operation& operatio
     return tl::unexpected(std::move(file.error()));
   }
   FuseAdapter& adapter = get_adapter(request.handle);
+  RETURN_IF_ERROR(adapter.get_process_checks().check_open(request, operation, file->inode_id,
+                                                          arguments.info.flags));
   const fuse_entry_param entry =
       adapter.make_entry(request, arguments.parent_id, arguments.name, &*file);
   fuse_file_info info = arguments.info;
-  adapter.open_file(entry.ino, info);
+  adapter.open_file(request.handle, entry.ino, info);
   adapter.record_change(entry.ino);
   fuse_reply_create(request.handle, &entry, &info);
   return {};

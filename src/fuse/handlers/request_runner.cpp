@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -95,13 +96,17 @@ void RequestRunner::end_operation(FuseRequest& request) {
 void RequestRunner::finish_request(const FuseRequestPointer& request) {
   end_operation(*request);
   request->handle = nullptr;
+  if (request->on_finished) {
+    std::exchange(request->on_finished, nullptr)();
+  }
   if (request->is_held) {
     held_requests_.erase(request);
   }
 }
 
-// Programs do not expect EINTR from a file system, so signals such as SIGCHLD cancel only a
-// wait for a lock.
+// As on a local file system, only a wait for a lock reports EINTR to a process that survives. A
+// program would repeat any other call, although some or all of its requests may have been applied.
+// The kernel does not say which signal arrived, so a thread that cannot be inspected keeps waiting.
 void RequestRunner::cancel_terminated_requests() {
   const std::vector<FuseRequestPointer> requests(held_requests_.begin(), held_requests_.end());
   for (const FuseRequestPointer& request : requests) {
@@ -109,10 +114,10 @@ void RequestRunner::cancel_terminated_requests() {
       continue;
     }
     const std::optional<ThreadStatus> status = read_thread_status(request->caller.get_thread_id());
-    if (request->is_cancelled_by_any_signal || !status || status->has_termination_signal) {
+    if (request->is_cancelled_by_any_signal || (status && status->has_fatal_signal)) {
       PROBE("fuse.request_interrupted");
       fail_request(request, std::errc::interrupted);
-    } else {
+    } else if (status) {
       interrupt_timer_.start_once(kSignalPollInterval, [this] { cancel_terminated_requests(); });
     }
   }

@@ -9,7 +9,7 @@
 
 #include "client/client.h"
 #include "fuse/coherence/cache_invalidator.h"
-#include "fuse/handlers/caller.h"
+#include "fuse/process/caller.h"
 #include "fuse/transport/libfuse.h"
 #include "runtime/timer.h"
 
@@ -34,6 +34,7 @@ struct FuseRequest : std::enable_shared_from_this<FuseRequest> {
   InodeId locked_file_id = 0;  // The file whose pages the kernel may hold locked meanwhile.
   InodeId read_inode_id = 0;   // The inode of a READ or GETATTR.
   bool is_cancelled_by_any_signal = false;
+  Task on_finished;  // Optional. Runs after the reply, possibly within an attempt.
   // Bulk input. Points into the receive buffer, and is copied only if the request waits.
   std::string_view data;
 

@@ -1,16 +1,15 @@
 #include "fuse/handlers/sync_relay.h"
 
 #include <fcntl.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <map>
 
 #include "fuse/handlers/handlers.h"
+#include "system/detached_mount.h"
 #include "system/external_program.h"
 #include "system/loop_device.h"
 
@@ -18,23 +17,6 @@ namespace epochfs::fuse {
 namespace {
 
 constexpr uint64_t kImageBytes = kMiB;
-
-// Returns a descriptor of a new mount that is attached nowhere.
-Result<FileDescriptor> make_detached_mount(const char* type,
-                                           const std::map<std::string, std::string>& parameters) {
-  const FileDescriptor context(fsopen(type, FSOPEN_CLOEXEC));
-  const auto set_parameter = [&](const auto& parameter) {
-    return fsconfig(context.get(), FSCONFIG_SET_STRING, parameter.first.c_str(),
-                    parameter.second.c_str(), 0) == 0;
-  };
-  if (context.is_valid() && std::ranges::all_of(parameters, set_parameter) &&
-      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0) {
-    if (FileDescriptor mount(fsmount(context.get(), FSMOUNT_CLOEXEC, 0)); mount.is_valid()) {
-      return mount;
-    }
-  }
-  return make_system_error(fmt::format("cannot create a mount of type {}", type));
-}
 
 SyncRelay& get_relay(fuse_req_t handle) {
   return *static_cast<SyncRelay*>(FuseChannel::get_handler_context(handle));
@@ -56,7 +38,7 @@ Result<std::unique_ptr<SyncRelay>> SyncRelay::start(net::ThreadedRuntime& runtim
       system::run_external_program({"/sbin/mkfs.ext4", "-q", "-F", "-O", "^has_journal", "-E",
                                     "nodiscard,lazy_itable_init=0", device.path}));
   ASSIGN_OR_RETURN(const FileDescriptor mount,
-                   make_detached_mount("ext4", {{"source", device.path}}));
+                   system::make_detached_mount("ext4", {{"source", device.path}}));
   RETURN_IF_ERROR(relay->start_holder(mount));
   runtime.run_serialized([&] { relay->is_relaying_ = true; });
   return relay;
@@ -114,10 +96,10 @@ Result<FileDescriptor> SyncRelay::open_image(net::ThreadedRuntime& runtime) {
     return make_system_error("cannot open /dev/fuse");
   }
   ASSIGN_OR_RETURN(const FileDescriptor mount,
-                   make_detached_mount("fuse", {{"fd", std::to_string(device.get())},
-                                                {"rootmode", fmt::format("{:o}", S_IFREG)},
-                                                {"user_id", std::to_string(getuid())},
-                                                {"group_id", std::to_string(getgid())}}));
+                   system::make_detached_mount("fuse", {{"fd", std::to_string(device.get())},
+                                                        {"rootmode", fmt::format("{:o}", S_IFREG)},
+                                                        {"user_id", std::to_string(getuid())},
+                                                        {"group_id", std::to_string(getgid())}}));
   // libfuse takes over the descriptor that such a path names.
   RETURN_IF_ERROR(
       channel_->mount_at(fmt::format("/dev/fd/{}", fcntl(device.get(), F_DUPFD_CLOEXEC, 0)), this));

@@ -10,21 +10,18 @@
 #include <array>
 #include <charconv>
 #include <chrono>
-#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
 #include <thread>
 
+#include "system/thread_files.h"
+
 namespace epochfs::fuse {
 namespace {
 
-constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
-
-constexpr uint64_t kTerminationSignalMask = get_signal_bit(SIGHUP) | get_signal_bit(SIGINT) |
-                                            get_signal_bit(SIGQUIT) | get_signal_bit(SIGABRT) |
-                                            get_signal_bit(SIGKILL) | get_signal_bit(SIGTERM);
+using system::open_thread_file;
 
 // The function of fs/namei.c that checks each directory on a path, and callers that do nothing
 // else.
@@ -37,16 +34,6 @@ constexpr auto kChownNumbers = std::to_array<int>({
     SYS_chown, SYS_lchown,
 #endif
     SYS_fchown, SYS_fchownat});
-
-std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
-  return std::ifstream(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name));
-}
-
-uint64_t read_mask(std::istream& stream) {
-  uint64_t mask = 0;
-  stream >> std::hex >> mask;
-  return mask;
-}
 
 SystemCallKind classify_open(uint64_t flags) {
   return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kPathWalk;
@@ -119,37 +106,6 @@ std::optional<SystemCallKind> classify_kernel_stack(pid_t thread_id) {
 
 }  // namespace
 
-// Reads "status" and not "stat", which takes a lock that a thread holds while execve waits for the
-// replies to its FLUSH requests.
-std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
-  std::ifstream file = open_thread_file(thread_id, "status");
-  if (!file) {
-    return std::nullopt;
-  }
-  ThreadStatus status;
-  uint64_t pending_mask = 0;
-  uint64_t blocked_mask = 0;
-  for (std::string line; std::getline(file, line);) {
-    std::istringstream values(line);
-    std::string field;
-    values >> field;
-    if (field == "State:") {
-      status.is_runnable = (values >> std::ws).peek() == 'R';
-    } else if (field == "Groups:") {
-      status.group_ids.assign(std::istream_iterator<uint32_t>(values), {});
-    } else if (field == "SigPnd:" || field == "ShdPnd:") {
-      pending_mask |= read_mask(values);
-    } else if (field == "SigBlk:") {
-      blocked_mask = read_mask(values);
-    } else if (field == "CapEff:") {
-      status.capability_mask = read_mask(values);
-      break;
-    }
-  }
-  status.has_termination_signal = (pending_mask & ~blocked_mask & kTerminationSignalMask) != 0;
-  return status;
-}
-
 bool stat_descriptor(pid_t thread_id, InodeId inode_id) {
   const auto stat_link = [](const std::filesystem::path& link, int flags) {
     struct statx attributes{};
@@ -159,8 +115,7 @@ bool stat_descriptor(pid_t thread_id, InodeId inode_id) {
   };
   bool is_found = false;
   std::error_code error;
-  for (std::filesystem::directory_iterator link(fmt::format("/proc/{0}/task/{0}/fd", thread_id),
-                                                error);
+  for (std::filesystem::directory_iterator link(system::get_thread_path(thread_id, "fd"), error);
        link != end(link); link.increment(error)) {
     // The same number on another file system costs only a needless call.
     if (stat_link(link->path(), AT_STATX_DONT_SYNC) == inode_id) {

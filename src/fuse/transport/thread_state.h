@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "fuse/process/thread_status.h"
 #include "model/identifiers.h"
 
 namespace epochfs::fuse {
@@ -15,15 +16,6 @@ namespace epochfs::fuse {
 // What /proc reveals about the thread that sent a FUSE request. Each function returns nothing if
 // the thread has exited, is in another PID namespace (`thread_id` is 0), or may not be inspected.
 
-struct ThreadStatus {
-  bool is_runnable = false;
-  std::vector<uint32_t> group_ids;  // Supplementary groups.
-  uint64_t capability_mask = 0;     // Bit N is effective capability N.
-  // A signal is pending that asks the process to terminate, whether it has a handler or not.
-  bool has_termination_signal = false;
-};
-
-[[nodiscard]] std::optional<ThreadStatus> read_thread_status(pid_t thread_id);
 [[nodiscard]] std::optional<Duration> read_thread_cpu_time(pid_t thread_id);
 // Returns the CPU on which the thread last ran. Blocks while the thread is in execve.
 [[nodiscard]] std::optional<int> read_thread_cpu_index(pid_t thread_id);

@@ -174,7 +174,8 @@ bool LockArbiter::decide_claim(Claim& claim, std::map<SessionId, proto::PeerRepl
 }
 
 // A grant extends to the whole file if it can, so that later locks are local. A shared claim that
-// needed a recall gets no exclusive delegation, or readers would keep recalling each other.
+// needed a recall gets no exclusive delegation, or readers would keep recalling each other. Nor
+// does the execution of a file, which would make the next mount that executes it wait for this one.
 void LockArbiter::grant_claim(const Claim& claim) {
   Session& session = sessions_.at(claim.session_id);
   session.delegation.add_range(claim.range);
@@ -183,7 +184,8 @@ void LockArbiter::grant_claim(const Claim& claim) {
   if (has_other_claimant(claim.session_id)) {
     return;
   }
-  if ((claim.range.mode == proto::LOCK_MODE_EXCLUSIVE || !claim.has_waited) &&
+  const bool expects_one_user = !claim.has_waited && target_.family != proto::LOCK_FAMILY_EXECUTION;
+  if ((claim.range.mode == proto::LOCK_MODE_EXCLUSIVE || expects_one_user) &&
       !has_other_holder(claim.session_id, kWholeFileExclusive)) {
     session.delegation.add_range(kWholeFileExclusive);
   } else if (claim.range.mode == proto::LOCK_MODE_SHARED &&

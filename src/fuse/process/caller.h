@@ -4,10 +4,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/result.h"
 #include "client/operation.h"
-#include "fuse/transport/thread_state.h"
+#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 
@@ -15,10 +16,22 @@ namespace epochfs::fuse {
 //
 // The kernel checks permissions before it sends a request. Another client may change them while the
 // request waits for a lease, so the adapter repeats the check after a wait.
+//
+// A request names only one user and one group. The other groups and the capabilities come from
+// /proc. For a thread that cannot be inspected, user 0 has all capabilities, other users have none,
+// and check_access grants only what no further group could deny.
 class Caller {
  public:
   Caller(uint32_t user_id, uint32_t group_id, pid_t thread_id)
       : user_id_(user_id), group_id_(group_id), thread_id_(thread_id) {}
+  // For a thread that has been inspected already.
+  Caller(uint32_t group_id, ThreadStatus status, UserNamespace user_namespace)
+      : user_id_(status.file_system_user_id),
+        group_id_(group_id),
+        thread_id_(status.process_id),
+        is_status_read_(true),
+        thread_status_(std::move(status)),
+        user_namespace_(std::move(user_namespace)) {}
 
   [[nodiscard]] uint32_t get_user_id() const { return user_id_; }
   [[nodiscard]] uint32_t get_group_id() const { return group_id_; }
@@ -34,20 +47,32 @@ class Caller {
   [[nodiscard]] Result<void> check_changes(const proto::Access& access,
                                            const client::AttributeChanges& changes) const;
   [[nodiscard]] bool is_owner(const proto::Access& access) const;
+  // Whether the thread has the capability in the user namespace of this process.
   [[nodiscard]] bool has_capability(int capability) const;
+  // False if the thread is in another PID namespace, or if the kernel acts for it with other
+  // credentials, as overlayfs does.
+  [[nodiscard]] bool is_inspectable() const { return get_thread_status().has_value(); }
 
   // Returns the set-id bits of `access` that a write, truncation or chown by this caller removes.
   [[nodiscard]] uint32_t get_set_id_bits_to_clear(const proto::Access& access) const;
   [[nodiscard]] bool may_keep_set_group_id(const proto::Access& access) const;
 
  private:
-  [[nodiscard]] const ThreadStatus& get_thread_status() const;
+  [[nodiscard]] const std::optional<ThreadStatus>& get_thread_status() const;
+  // Returns null if the thread lacks the capability, and otherwise the namespace where it applies.
+  [[nodiscard]] const UserNamespace* find_capability_scope(int capability) const;
+  // Like capable_wrt_inode_uidgid in Linux.
+  [[nodiscard]] bool has_capability_for(const proto::Access& access, int capability) const;
+  [[nodiscard]] bool is_granted_by_ids(const proto::Access& access, uint32_t mask) const;
   [[nodiscard]] bool is_group_member(uint32_t group_id) const;
 
   uint32_t user_id_;
   uint32_t group_id_;
   pid_t thread_id_;
-  mutable std::optional<ThreadStatus> thread_status_;  // Read only if the ids do not decide.
+  // Each is read only if the ids do not decide.
+  mutable bool is_status_read_ = false;
+  mutable std::optional<ThreadStatus> thread_status_;
+  mutable std::optional<UserNamespace> user_namespace_;
 };
 
 }  // namespace epochfs::fuse

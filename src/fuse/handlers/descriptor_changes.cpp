@@ -1,0 +1,61 @@
+#include "fuse/handlers/descriptor_changes.h"
+
+#include <chrono>
+
+#include "base/probe.h"
+#include "fuse/handlers/handlers.h"
+#include "fuse/process/attribute_calls.h"
+#include "model/range_map.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// The caller falls asleep as soon as it runs, because it waits for the reply.
+constexpr Duration kSleepPollInterval = std::chrono::microseconds(20);
+
+// Runs as a task, because the body that it replaces must have returned.
+void continue_request(FuseAdapter& adapter, const FuseRequestPointer& request,
+                      FuseRequest::Body reply) {
+  if (request->handle == nullptr) {
+    return;
+  }
+  switch (read_call_target(request->caller.get_thread_id())) {
+    case CallTarget::kPending:
+      adapter.get_runtime().start_timer(kSleepPollInterval, [&adapter, request, reply] {
+        continue_request(adapter, request, reply);
+      });
+      break;
+    case CallTarget::kPath:
+      request->body = std::move(reply);
+      adapter.get_runner().run_request(request);
+      break;
+    case CallTarget::kDescriptor:
+      PROBE("fuse.descriptor_change_saved");
+      request->body = [reply = std::move(reply)](FuseRequest& current,
+                                                 client::Operation& operation) -> Result<void> {
+        RETURN_IF_ERROR(operation.save_mutations());
+        return reply(current, operation);
+      };
+      adapter.run_after_write_back(kAllKeys, 0, request);
+      break;
+  }
+}
+
+}  // namespace
+
+// The request names neither the descriptor nor the system call.
+Result<void> save_descriptor_change(FuseRequest& request, const client::InodeView& inode,
+                                    const FuseRequest::Body& reply) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (!adapter.get_options().is_close_durable ||
+      !adapter.get_process_checks().may_close_without_flush(inode) ||
+      read_call_target(request.caller.get_thread_id()) == CallTarget::kPath) {
+    return {};
+  }
+  adapter.get_runtime().post_task([&adapter, held = request.shared_from_this(), reply] {
+    continue_request(adapter, held, reply);
+  });
+  return tl::unexpected(Error{kPostponed});
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,84 @@
+#include "fuse/handlers/process_checks.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "fuse/process/lost_locks.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr uint32_t kExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
+
+}  // namespace
+
+void ProcessChecks::add_handle(fuse_req_t request, InodeId inode_id, const fuse_file_info& info) {
+  handles_.add_handle(info.fh, {.inode_id = inode_id,
+                                .use = get_file_use(info.flags),
+                                .has_flush = info.noflush == 0,
+                                .opener_thread_id = fuse_req_ctx(request)->pid});
+}
+
+void ProcessChecks::remove_handle(uint64_t file_handle) {
+  if (const auto handle = handles_.remove_handle(file_handle);
+      handle && handle->use != FileUse::kRead) {
+    execution_locks_.unlock_if_unused(handle->inode_id, handle->use);
+  }
+}
+
+bool ProcessChecks::needs_open_check(int open_flags) {
+  return get_file_use(open_flags) != FileUse::kRead || (open_flags & O_TRUNC) != 0;
+}
+
+// A lock on every written file would add a round trip to the open of each file of another mount.
+Result<void> ProcessChecks::check_open(FuseRequest& request, client::Operation& operation,
+                                       InodeId inode_id, int open_flags) {
+  if (!needs_open_check(open_flags)) {
+    return {};
+  }
+  if ((open_flags & O_TRUNC) != 0) {
+    RETURN_IF_ERROR(check_mutation(request));
+  }
+  if (get_file_use(open_flags) == FileUse::kExecute) {
+    return execution_locks_.lock_file(operation, inode_id, FileUse::kExecute, request.on_finished);
+  }
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  if ((access->mode() & kExecuteBits) == 0) {
+    return {};
+  }
+  return execution_locks_.lock_file(operation, inode_id, FileUse::kWrite, request.on_finished);
+}
+
+Result<void> ProcessChecks::check_changes(FuseRequest& request, client::Operation& operation,
+                                          InodeId inode_id,
+                                          const client::AttributeChanges& changes) {
+  if (changes.size_bytes) {
+    return check_open(request, operation, inode_id, O_WRONLY);
+  }
+  if ((changes.mode.value_or(0) & kExecuteBits) == 0 ||
+      !handles_.has_handle(inode_id, FileUse::kWrite)) {
+    return {};
+  }
+  // The handles that were opened before the file became executable hold no lock yet. A chmod never
+  // fails with ETXTBSY.
+  Result<void> result =
+      execution_locks_.lock_file(operation, inode_id, FileUse::kWrite, request.on_finished);
+  return !result && result.error().code == std::errc::text_file_busy ? Result<void>() : result;
+}
+
+Result<void> ProcessChecks::check_mutation(const FuseRequest& request,
+                                           std::optional<uint64_t> write_back_handle) const {
+  const FileHandle* handle = write_back_handle ? handles_.find_handle(*write_back_handle) : nullptr;
+  return check_no_lost_lock(
+      client_, handles_,
+      handle != nullptr ? handle->opener_thread_id : request.caller.get_thread_id());
+}
+
+// The kernel sends FLUSH only for regular files. A symlink has no descriptor that can change it.
+bool ProcessChecks::may_close_without_flush(const client::InodeView& inode) const {
+  const proto::FileType type = inode.access->type();
+  return type == proto::FILE_TYPE_REGULAR ? handles_.has_handle_without_flush(inode.inode_id)
+                                          : type != proto::FILE_TYPE_SYMLINK;
+}
+
+}  // namespace epochfs::fuse

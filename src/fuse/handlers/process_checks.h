@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "client/client.h"
+#include "fuse/handlers/request_runner.h"
+#include "fuse/process/execution_locks.h"
+#include "fuse/process/handle_table.h"
+#include "fuse/transport/libfuse.h"
+
+namespace epochfs::fuse {
+
+// The rules that depend on what the processes of this mount have open: ETXTBSY across mounts, the
+// errors after a lost file lock, and which changes no close can save. Follows the threading rule of
+// its Runtime.
+class ProcessChecks {
+ public:
+  // The references must outlive this object.
+  ProcessChecks(Runtime& runtime, client::Client& client)
+      : client_(client), execution_locks_(runtime, client, handles_) {}
+
+  // `info` is the reply to the OPEN or CREATE `request`.
+  void add_handle(fuse_req_t request, InodeId inode_id, const fuse_file_info& info);
+  void remove_handle(uint64_t file_handle);
+  void handle_new_session() { execution_locks_.restore_locks(); }
+
+  // If this is false, check_open has nothing to check.
+  [[nodiscard]] static bool needs_open_check(int open_flags);
+  // Each must precede the change, and fails with ETXTBSY if it conflicts with another mount. For a
+  // file that the same attempt has created, check_open neither waits nor fails.
+  [[nodiscard]] Result<void> check_open(FuseRequest& request, client::Operation& operation,
+                                        InodeId inode_id, int open_flags);
+  [[nodiscard]] Result<void> check_changes(FuseRequest& request, client::Operation& operation,
+                                           InodeId inode_id,
+                                           const client::AttributeChanges& changes);
+
+  // Fails with EIO if the caller has lost a file lock; see check_no_lost_lock. The write-back of a
+  // mapping has no caller, so the process that opened `write_back_handle` counts instead.
+  [[nodiscard]] Result<void> check_mutation(
+      const FuseRequest& request, std::optional<uint64_t> write_back_handle = std::nullopt) const;
+
+  // Whether the object may have a descriptor whose close sends no request.
+  [[nodiscard]] bool may_close_without_flush(const client::InodeView& inode) const;
+
+ private:
+  client::Client& client_;
+  HandleTable handles_;
+  ExecutionLocks execution_locks_;
+};
+
+}  // namespace epochfs::fuse

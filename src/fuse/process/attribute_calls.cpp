@@ -1,0 +1,69 @@
+#include "fuse/process/attribute_calls.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <sstream>
+#include <string>
+
+#include "system/thread_files.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr int64_t kFchmodat2Number = 452;  // On every architecture, since Linux 6.6.
+// Descriptors are lower than the default of fs.nr_open, and the addresses of programs are higher.
+constexpr uint64_t kMinAddress = uint64_t{1} << 20U;
+
+bool has_path_argument(int64_t number, const std::array<uint64_t, 5>& arguments) {
+  switch (number) {
+#ifdef SYS_chmod  // Newer architectures have only the calls that take a directory descriptor.
+    case SYS_chmod:
+    case SYS_chown:
+    case SYS_lchown:
+    case SYS_utime:
+    case SYS_utimes:
+#endif
+    case SYS_lremovexattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_setxattr:
+    case SYS_truncate:
+      return arguments[0] >= kMinAddress;  // The fchmod of i386 has the number of lchown.
+    case SYS_fchmodat:
+      return true;
+    case kFchmodat2Number:
+    case SYS_utimensat:
+      return arguments[1] != 0 && (arguments[3] & AT_EMPTY_PATH) == 0;
+    case SYS_fchownat:
+      return (arguments[4] & AT_EMPTY_PATH) == 0;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+CallTarget parse_call_target(std::string_view text) {
+  if (text.starts_with("running")) {
+    return CallTarget::kPending;
+  }
+  std::istringstream values{std::string(text)};
+  int64_t number = 0;
+  std::array<uint64_t, 5> arguments{};
+  values >> number >> std::hex;
+  for (uint64_t& argument : arguments) {
+    values >> argument;
+  }
+  return values && has_path_argument(number, arguments) ? CallTarget::kPath
+                                                        : CallTarget::kDescriptor;
+}
+
+CallTarget read_call_target(pid_t thread_id) {
+  std::string text;
+  std::getline(system::open_thread_file(thread_id, "syscall"), text);
+  return parse_call_target(text);
+}
+
+}  // namespace epochfs::fuse

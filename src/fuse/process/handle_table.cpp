@@ -1,0 +1,54 @@
+#include "fuse/process/handle_table.h"
+
+#include <fcntl.h>
+
+namespace epochfs::fuse {
+
+FileUse get_file_use(int open_flags) {
+  constexpr int kExecuteFlag = 040;  // The kernel's FMODE_EXEC, in the open of an execve.
+  if ((open_flags & kExecuteFlag) != 0) {
+    return FileUse::kExecute;
+  }
+  return (open_flags & O_ACCMODE) == O_RDONLY ? FileUse::kRead : FileUse::kWrite;
+}
+
+void HandleTable::add_handle(uint64_t file_handle, const FileHandle& handle) {
+  handles_.emplace(file_handle, handle);
+  adjust_counts(handle, 1);
+}
+
+std::optional<FileHandle> HandleTable::remove_handle(uint64_t file_handle) {
+  const auto node = handles_.extract(file_handle);
+  if (!node) {
+    return std::nullopt;
+  }
+  adjust_counts(node.mapped(), -1);
+  return node.mapped();
+}
+
+const FileHandle* HandleTable::find_handle(uint64_t file_handle) const {
+  const auto element = handles_.find(file_handle);
+  return element == handles_.end() ? nullptr : &element->second;
+}
+
+bool HandleTable::has_handle(InodeId inode_id, FileUse use) const {
+  const auto element = counts_.find(inode_id);
+  return element != counts_.end() && element->second.by_use[static_cast<size_t>(use)] != 0;
+}
+
+bool HandleTable::has_handle_without_flush(InodeId inode_id) const {
+  const auto element = counts_.find(inode_id);
+  return element != counts_.end() && element->second.without_flush != 0;
+}
+
+void HandleTable::adjust_counts(const FileHandle& handle, int difference) {
+  const auto element = counts_.try_emplace(handle.inode_id).first;
+  Counts& counts = element->second;
+  counts.by_use[static_cast<size_t>(handle.use)] += difference;
+  counts.without_flush += handle.has_flush ? 0 : difference;
+  if (counts == Counts{}) {
+    counts_.erase(element);
+  }
+}
+
+}  // namespace epochfs::fuse

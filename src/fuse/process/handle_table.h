@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "model/identifiers.h"
+
+namespace epochfs::fuse {
+
+enum class FileUse : uint8_t { kRead, kWrite, kExecute };
+
+// `open_flags` are those of an OPEN or CREATE.
+[[nodiscard]] FileUse get_file_use(int open_flags);
+
+struct FileHandle {
+  InodeId inode_id = 0;
+  FileUse use = FileUse::kRead;
+  bool has_flush = false;  // Each close of one of its descriptors sends a FLUSH.
+  pid_t opener_thread_id = 0;
+};
+
+// The file handles that the kernel holds, and their numbers for each file.
+class HandleTable {
+ public:
+  void add_handle(uint64_t file_handle, const FileHandle& handle);
+  // Returns the removed handle, if there was one.
+  std::optional<FileHandle> remove_handle(uint64_t file_handle);
+
+  // The result is null or valid until the next change.
+  [[nodiscard]] const FileHandle* find_handle(uint64_t file_handle) const;
+  [[nodiscard]] bool has_handle(InodeId inode_id, FileUse use) const;
+  [[nodiscard]] bool has_handle_without_flush(InodeId inode_id) const;
+
+ private:
+  struct Counts {
+    std::array<uint32_t, 3> by_use{};
+    uint32_t without_flush = 0;
+
+    friend bool operator==(const Counts&, const Counts&) = default;
+  };
+
+  void adjust_counts(const FileHandle& handle, int difference);
+
+  absl::flat_hash_map<uint64_t, FileHandle> handles_;
+  absl::flat_hash_map<InodeId, Counts> counts_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,117 @@
+#include "fuse/process/thread_status.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <iterator>
+#include <sstream>
+#include <string>
+
+#include "system/thread_files.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+
+// The default action of every other signal ends the process.
+constexpr uint64_t kNonFatalSignalMask = get_signal_bit(SIGCHLD) | get_signal_bit(SIGCONT) |
+                                         get_signal_bit(SIGSTOP) | get_signal_bit(SIGTSTP) |
+                                         get_signal_bit(SIGTTIN) | get_signal_bit(SIGTTOU) |
+                                         get_signal_bit(SIGURG) | get_signal_bit(SIGWINCH);
+
+uint64_t read_mask(std::istream& stream) {
+  uint64_t mask = 0;
+  stream >> std::hex >> mask;
+  return mask;
+}
+
+std::string read_id_map(pid_t thread_id, std::string_view name) {
+  std::string text;
+  std::getline(system::open_thread_file(thread_id, name), text, '\0');
+  return text;
+}
+
+// For a thread of another user namespace, the second column has the ids of the reader's namespace.
+std::vector<UserNamespace::IdRange> parse_id_map(const std::string& text) {
+  std::vector<UserNamespace::IdRange> ranges;
+  std::istringstream values(text);
+  uint64_t inner_id = 0;
+  for (UserNamespace::IdRange range; values >> inner_id >> range.first_id >> range.id_count;) {
+    ranges.push_back(range);
+  }
+  return ranges;
+}
+
+bool contains_id(const std::vector<UserNamespace::IdRange>& ranges, uint32_t id) {
+  return std::ranges::any_of(ranges, [id](const UserNamespace::IdRange& range) {
+    return range.first_id <= id && id < range.first_id + range.id_count;
+  });
+}
+
+}  // namespace
+
+ThreadStatus parse_thread_status(std::istream& stream) {
+  ThreadStatus status;
+  uint64_t pending_mask = 0;
+  uint64_t non_fatal_mask = kNonFatalSignalMask;
+  for (std::string line; std::getline(stream, line);) {
+    std::istringstream values(line);
+    std::string field;
+    values >> field;
+    if (field == "State:") {
+      status.is_runnable = (values >> std::ws).peek() == 'R';
+    } else if (field == "Tgid:") {
+      values >> status.process_id;
+    } else if (field == "PPid:") {
+      values >> status.parent_process_id;
+    } else if (field == "TracerPid:" && read_mask(values) != 0) {
+      non_fatal_mask = UINT64_MAX;  // A debugger may discard the signal.
+    } else if (field == "Uid:") {
+      while (values >> status.file_system_user_id) {  // It is the last of four ids.
+      }
+    } else if (field == "Groups:") {
+      status.group_ids.assign(std::istream_iterator<uint32_t>(values), {});
+    } else if (field == "SigPnd:" || field == "ShdPnd:") {
+      pending_mask |= read_mask(values);
+    } else if (field == "SigBlk:" || field == "SigIgn:" || field == "SigCgt:") {
+      non_fatal_mask |= read_mask(values);
+    } else if (field == "CapEff:") {
+      status.capability_mask = read_mask(values);
+      break;
+    }
+  }
+  status.has_fatal_signal = (pending_mask & (~non_fatal_mask | get_signal_bit(SIGKILL))) != 0;
+  return status;
+}
+
+// Reads "status" and not "stat", which takes a lock that a thread holds while execve waits for the
+// replies to its FLUSH requests.
+std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
+  std::ifstream file = system::open_thread_file(thread_id, "status");
+  return file ? std::optional(parse_thread_status(file)) : std::nullopt;
+}
+
+bool UserNamespace::has_user_id(uint32_t user_id) const {
+  return is_own || contains_id(user_ranges, user_id);
+}
+
+bool UserNamespace::has_group_id(uint32_t group_id) const {
+  return is_own || contains_id(group_ranges, group_id);
+}
+
+// Compares the maps and not the links in ns/, which only a process that may trace the thread can
+// follow. Both maps are absent on a kernel without user namespaces.
+UserNamespace read_user_namespace(pid_t thread_id) {
+  static const std::string kOwnUserMap = read_id_map(getpid(), "uid_map");
+  static const std::string kOwnGroupMap = read_id_map(getpid(), "gid_map");
+  const std::string user_map = read_id_map(thread_id, "uid_map");
+  const std::string group_map = read_id_map(thread_id, "gid_map");
+  if (user_map == kOwnUserMap && group_map == kOwnGroupMap) {
+    return {.is_own = true};
+  }
+  return {.user_ranges = parse_id_map(user_map), .group_ranges = parse_id_map(group_map)};
+}
+
+}  // namespace epochfs::fuse

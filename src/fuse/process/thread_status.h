@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <istream>
+#include <optional>
+#include <vector>
+
+namespace epochfs::fuse {
+
+struct ThreadStatus {
+  pid_t process_id = 0;
+  pid_t parent_process_id = 0;  // 0 if the parent is outside this PID namespace.
+  bool is_runnable = false;
+  uint32_t file_system_user_id = 0;
+  std::vector<uint32_t> group_ids;  // Supplementary groups.
+  // Bit N is effective capability N, within the user namespace of the thread.
+  uint64_t capability_mask = 0;
+  // A signal is pending that ends the process before the current system call returns to it.
+  bool has_fatal_signal = false;
+};
+
+// Parses the format of /proc/PID/status.
+[[nodiscard]] ThreadStatus parse_thread_status(std::istream& stream);
+// Returns nothing if the thread has exited, or is in another PID namespace (`thread_id` is 0).
+[[nodiscard]] std::optional<ThreadStatus> read_thread_status(pid_t thread_id);
+
+// The ids on whose objects the capabilities of a thread have an effect.
+struct UserNamespace {
+  struct IdRange {
+    uint64_t first_id = 0;  // In the user namespace of this process.
+    uint64_t id_count = 0;
+  };
+
+  [[nodiscard]] bool has_user_id(uint32_t user_id) const;
+  [[nodiscard]] bool has_group_id(uint32_t group_id) const;
+
+  bool is_own = false;  // It is the namespace of this process. The ranges are then empty.
+  std::vector<IdRange> user_ranges;
+  std::vector<IdRange> group_ranges;
+};
+
+// The result has no ids if the thread cannot be inspected.
+[[nodiscard]] UserNamespace read_user_namespace(pid_t thread_id);
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,60 @@
+#include "fuse/process/thread_status.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "fuse/process/attribute_calls.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// `field` is the name of one mask that also has the signal.
+bool is_fatal(int signal_number, std::string_view field = "None", int tracer_id = 0) {
+  std::istringstream text(fmt::format("TracerPid:\t{0}\nShdPnd:\t{1:016x}\n{2}:\t{1:016x}\n",
+                                      tracer_id, uint64_t{1} << (signal_number - 1), field));
+  return parse_thread_status(text).has_fatal_signal;
+}
+
+TEST(ThreadStatus, OnlyASignalThatEndsTheProcessIsFatal) {
+  for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGALRM, SIGTERM}) {
+    EXPECT_TRUE(is_fatal(signal_number));
+    for (const char* field : {"SigCgt", "SigBlk", "SigIgn"}) {
+      EXPECT_FALSE(is_fatal(signal_number, field)) << field;
+    }
+  }
+  EXPECT_FALSE(is_fatal(SIGCHLD));
+  EXPECT_FALSE(is_fatal(SIGTSTP));
+  EXPECT_FALSE(is_fatal(SIGINT, "None", /*tracer_id=*/7));
+  EXPECT_TRUE(is_fatal(SIGKILL, "None", /*tracer_id=*/7));
+}
+
+TEST(ThreadStatus, DescribesTheCallingThread) {
+  const std::optional<ThreadStatus> status = read_thread_status(gettid());
+  ASSERT_TRUE(status);
+  EXPECT_EQ(status->process_id, getpid());
+  EXPECT_EQ(status->parent_process_id, getppid());
+  EXPECT_EQ(status->file_system_user_id, geteuid());
+  EXPECT_TRUE(read_user_namespace(gettid()).is_own);
+}
+
+CallTarget parse_call(int number, std::string_view arguments) {
+  return parse_call_target(fmt::format("{} {} 0x0 0x7ffc0000 0x7f000000", number, arguments));
+}
+
+TEST(AttributeCalls, OnlyAKnownCallWithAPathCountsAsOne) {
+  EXPECT_EQ(parse_call(SYS_fchmodat, "0x3 0x55550000 0x180 0x0 0x0"), CallTarget::kPath);
+  EXPECT_EQ(parse_call(SYS_utimensat, "0x3 0x55550000 0x0 0x100 0x0"), CallTarget::kPath);
+  EXPECT_EQ(parse_call(SYS_utimensat, "0x3 0x0 0x0 0x0 0x0"), CallTarget::kDescriptor);
+  EXPECT_EQ(parse_call(SYS_fchownat, "0x3 0x55550000 0x0 0x0 0x1000"), CallTarget::kDescriptor);
+  EXPECT_EQ(parse_call(SYS_fchmod, "0x3 0x180 0x0 0x0 0x0"), CallTarget::kDescriptor);
+  EXPECT_EQ(parse_call_target(""), CallTarget::kDescriptor);
+  EXPECT_EQ(parse_call_target("running"), CallTarget::kPending);
+}
+
+}  // namespace
+}  // namespace epochfs::fuse
