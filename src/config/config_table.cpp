@@ -11,7 +11,20 @@
 namespace epochfs::config {
 namespace {
 
+// Each dot of a key nests a table, and the TOML library recurses once per level without a limit.
+// Dots are counted anywhere, because only a parser could tell those of keys from others.
+constexpr int64_t kMaxDotCount = 10'000;
+
+bool contains_table(const toml::node& node) {
+  return node.is_table() ||
+         (node.is_array() && std::ranges::any_of(*node.as_array(), contains_table));
+}
+
+// The content of tables is omitted, because its text grows with the square of the nesting depth.
 std::string format_node(const toml::node& node) {
+  if (contains_table(node)) {
+    return node.is_table() ? "{...}" : "[...]";
+  }
   std::ostringstream stream;
   stream << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings);
   std::string text = stream.str();
@@ -43,6 +56,12 @@ Result<ConfigTable> ConfigTable::load(const std::filesystem::path& path) {
 }
 
 Result<ConfigTable> ConfigTable::parse(std::string_view text, const std::filesystem::path& path) {
+  if (const int64_t dot_count = std::ranges::count(text, '.'); dot_count > kMaxDotCount) {
+    return make_error(
+        std::errc::invalid_argument,
+        "{}: keys may be nested too deeply: the file has {} dots, and the limit is {}",
+        path.string(), dot_count, kMaxDotCount);
+  }
   try {
     const auto root = std::make_shared<const toml::table>(toml::parse(text));
     return ConfigTable(std::make_shared<const State>(State{path.string(), root, root.get(), ""}));

@@ -43,6 +43,33 @@ TEST(ClusterConfig, LoadsTheDocumentedExample) {
   EXPECT_EQ(map.sites(1).name(), "remote");
 }
 
+std::string make_dotted_key(int dot_count) {
+  std::string key = "a";
+  for (int index = 0; index < dot_count; ++index) {
+    key += ".a";
+  }
+  return key;
+}
+
+TEST(ClusterConfig, RefusesDeeplyNestedKeysWithAShortMessage) {
+  for (const int dot_count : {10'000, 10'001, 200'000}) {
+    const std::string key = make_dotted_key(dot_count);
+    for (const std::string& text : {key + " = 1", "[" + key + "]", "[[" + key + "]]",
+                                    "name = {" + key + " = 1}", "name = [{" + key + " = 1}]"}) {
+      const std::string message = load_text(text).error().message;
+      EXPECT_THAT(message, HasSubstr("cluster.toml"));
+      EXPECT_EQ(message.find("nested too deeply") != std::string::npos, dot_count > 10'000)
+          << message;
+      EXPECT_LT(message.size(), 400U);
+    }
+  }
+}
+
+TEST(ClusterConfig, RefusesDeeplyNestedArrays) {
+  EXPECT_THAT(load_text("name = " + std::string(200'000, '[')).error().message,
+              HasSubstr("nested"));
+}
+
 TEST(ClusterConfig, ReadsOptionalKeys) {
   const proto::ClusterMap map =
       load_text(make_config_text(3) +
