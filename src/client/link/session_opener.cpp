@@ -114,18 +114,25 @@ void SessionOpener::open_session(ShardId shard_id) {
   request.mutable_open_session()->set_client_name(options_.client_name);
   request.mutable_open_session()->set_site_name(options_.site_name);
   session_.link->send_request(std::move(request), Channel::kControl,
-                              [this](const proto::Message& reply) {
-                                if (reply.session_state().phase() != proto::SESSION_PHASE_ACTIVE) {
-                                  handle_refusal(get_reply_error(reply));
-                                  return;
-                                }
-                                session_.session_id = reply.session_state().session_id();
-                                session_.credential = reply.session_state().credential();
-                                if (reply.session_state().has_server_time_ns()) {
-                                  session_.server_time_ns = reply.session_state().server_time_ns();
-                                }
-                                std::exchange(on_opened_, nullptr)(std::move(session_));
-                              });
+                              std::bind_front(&SessionOpener::handle_open_reply, this));
+}
+
+void SessionOpener::handle_open_reply(const proto::Message& reply) {
+  const proto::SessionState& state = reply.session_state();
+  if (state.phase() != proto::SESSION_PHASE_ACTIVE) {
+    handle_refusal(get_reply_error(reply));
+    return;
+  }
+  if (state.lease_duration_ms() == 0) {
+    handle_refusal({std::errc::protocol_not_supported,
+                    "the servers run version 0.1.0; upgrade them before this mount"});
+    return;
+  }
+  session_.session_id = state.session_id();
+  session_.credential = state.credential();
+  session_.lease_duration = std::chrono::milliseconds(state.lease_duration_ms());
+  session_.server_time_ns = state.server_time_ns();
+  std::exchange(on_opened_, nullptr)(std::move(session_));
 }
 
 void SessionOpener::handle_refusal(const Error& error) {

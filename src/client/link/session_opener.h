@@ -15,6 +15,7 @@ namespace epochfs::client {
 struct OpenedSession {
   SessionId session_id = 0;
   TimePoint request_time;  // The first lease period starts no earlier.
+  Duration lease_duration{};
   std::optional<int64_t> server_time_ns;
   proto::Credential credential;
   proto::ClusterMap cluster_map;
@@ -37,6 +38,7 @@ class SessionOpener {
   Result<void> adopt_cluster_map(const proto::ClusterMap& cluster_map);
   void request_home_shard();
   void open_session(ShardId shard_id);
+  void handle_open_reply(const proto::Message& reply);
   void handle_refusal(const Error& error);
 
   Runtime& runtime_;

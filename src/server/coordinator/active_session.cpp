@@ -101,8 +101,7 @@ void ActiveSession::answer_all_requests() {
 // uses up one step instead of the whole lease.
 void ActiveSession::restart_lease_timer(int elapsed_step_count) {
   constexpr int kStepCount = 4;
-  const Duration lease_duration =
-      std::chrono::milliseconds(session_.leader.get_cluster_map().lease_duration_ms());
+  const Duration lease_duration = session_.get_lease_duration();
   lease_timer_.start_once(
       lease_duration / kStepCount,
       elapsed_step_count + 1 == kStepCount ? on_expired_ : [this, elapsed_step_count] {

@@ -21,7 +21,7 @@ CoordinatedSession::CoordinatedSession(SessionContext session, Task on_freed)
                   cleanup_->end_session_on_drained_shards();
                 }
               }),
-      recalls_(std::chrono::milliseconds(session_.leader.get_cluster_map().lease_duration_ms())) {
+      recalls_(session_.get_lease_duration()) {
   start_phase();
 }
 

@@ -71,6 +71,11 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
                                                return true;
                                              });
   for (proto::SessionRecord& record : records) {
+    if (record.state().lease_duration_ms() == 0) {
+      // Format version 1 stored no duration. The session was opened with that of the cluster file.
+      record.mutable_state()->set_lease_duration_ms(context.get_cluster_map().lease_duration_ms());
+      SessionContext{context, participant, flow_control_, record}.store_record();
+    }
     add_session(std::move(record));
   }
 }
@@ -186,6 +191,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   proto::SessionState& state = *session.record.mutable_state();
   state.set_session_id(make_id(context_.get_shard_id(), record_.last_session_number()));
   state.set_phase(proto::SESSION_PHASE_ACTIVE);
+  state.set_lease_duration_ms(context_.get_cluster_map().lease_duration_ms());
   *session.record.mutable_credential() = credential;
   session.record.set_client_name(request.client_name());
   session.record.set_site_name(request.site_name());

@@ -22,6 +22,9 @@ struct SessionContext {
   [[nodiscard]] Sequence get_committed_sequence() const {
     return record.state().committed_sequence();
   }
+  [[nodiscard]] Duration get_lease_duration() const {
+    return std::chrono::milliseconds(record.state().lease_duration_ms());
+  }
   [[nodiscard]] bool is_recovering() const {
     return record.state().phase() == proto::SESSION_PHASE_RECOVERING;
   }
