@@ -98,7 +98,6 @@ Result<void> read_file_system_settings(const ConfigTable& table, proto::ClusterM
     return table.make_value_error("lease", "expected a duration from 1s to 1h");
   }
   map.set_lease_duration_ms(std::chrono::round<std::chrono::milliseconds>(lease).count());
-  map.set_format_version(kLatestFormatVersion);
 
   ASSIGN_OR_RETURN(const Duration rebuild_delay,
                    table.get_quantity("rebuild_delay", parse_duration, "10min"));

@@ -14,8 +14,12 @@ namespace epochfs::config {
 namespace {
 
 constexpr std::string_view kFileName = "cluster-map";
-constexpr std::string_view kFormatLine = "epochfs cluster map version 1\n";
 constexpr size_t kChecksumLineBytes = 17;
+
+// The line names the version of all the server's data, so that an older release refuses to start.
+std::string make_format_line(uint32_t format_version) {
+  return fmt::format("epochfs cluster map version {}\n", format_version);
+}
 
 // Every format version starts with this line.
 std::string prepend_checksum(std::string_view body) {
@@ -26,8 +30,9 @@ std::string prepend_checksum(std::string_view body) {
 
 Result<void> store_cluster_map(const std::filesystem::path& data_directory,
                                const proto::ClusterMap& map) {
-  return replace_file(data_directory / kFileName,
-                      prepend_checksum(std::string(kFormatLine) + serialize_message(map)));
+  return replace_file(
+      data_directory / kFileName,
+      prepend_checksum(make_format_line(get_format_version(map)) + serialize_message(map)));
 }
 
 Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
@@ -46,10 +51,13 @@ Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
     return std::nullopt;
   }
   proto::ClusterMap map;
-  if (!body.starts_with(kFormatLine) || !map.ParseFromString(body.substr(kFormatLine.size())) ||
-      !is_valid_cluster_map(map)) {
-    return make_error(std::errc::not_supported, "path={:?} has format={:?}, expected format={:?}",
-                      path.string(), body.substr(0, body.find('\n') + 1), kFormatLine);
+  const std::string format_line = body.substr(0, body.find('\n') + 1);
+  if (!map.ParseFromString(body.substr(format_line.size())) || !is_valid_cluster_map(map) ||
+      format_line != make_format_line(get_format_version(map)) ||
+      has_format_version(map, kLatestFormatVersion + 1)) {
+    return make_error(std::errc::not_supported,
+                      "path={:?} has format={:?}, expected a version from 1 to {}", path.string(),
+                      format_line, kLatestFormatVersion);
   }
   return map;
 }

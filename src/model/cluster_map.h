@@ -20,10 +20,13 @@ inline constexpr size_t kMaxClusterNameLength = 63;
 // The newest version of the stored formats that this program reads and writes.
 inline constexpr uint32_t kLatestFormatVersion = 2;
 
+[[nodiscard]] inline uint32_t get_format_version(const proto::ClusterMap& map) {
+  return std::max(map.format_version(), 1U);
+}
 // Whether every server of the cluster reads the records and log entries of `format_version`.
 [[nodiscard]] inline bool has_format_version(const proto::ClusterMap& map,
                                              uint32_t format_version) {
-  return std::max(map.format_version(), 1U) >= format_version;
+  return get_format_version(map) >= format_version;
 }
 
 // The names of clusters and sites consist of ASCII letters, digits, '-', '_' and '.'.

@@ -4,6 +4,8 @@
 #include <xxhash.h>
 
 #include "base/whole_file.h"
+#include "config/cluster_config.h"
+#include "model/cluster_map.h"
 #include "support/temporary_directory.h"
 
 namespace epochfs::config {
@@ -20,6 +22,20 @@ TEST(StoredClusterMap, UnknownVersionIsRefused) {
 
   ASSERT_FALSE(map);
   EXPECT_THAT(map.error().message, testing::HasSubstr("cluster map version 77"));
+}
+
+TEST(StoredClusterMap, FormatLineNamesTheFormatVersionOfTheMap) {
+  const TemporaryDirectory directory;
+  proto::ClusterMap map = load_cluster_config(EXAMPLE_CONFIG_PATH).value().cluster_map;
+  for (uint32_t format_version = 1; format_version <= kLatestFormatVersion + 1; ++format_version) {
+    map.set_format_version(format_version);
+    ASSERT_TRUE(store_cluster_map(directory.get_path(), map));
+
+    EXPECT_THAT(read_whole_file(directory.get_path() / "cluster-map").value(),
+                testing::HasSubstr(fmt::format("cluster map version {}\n", format_version)));
+    EXPECT_EQ(load_stored_cluster_map(directory.get_path()).has_value(),
+              format_version <= kLatestFormatVersion);
+  }
 }
 
 }  // namespace

@@ -29,10 +29,11 @@ class PlacementPlanner {
   }
 
   std::optional<proto::ClusterMap> plan_next_map() && {
+    raise_format_version();
     record_progress();
     count_replicas();
     evacuate_servers();
-    if (status_.cluster_map().version() != 0 && !available_ids_.empty()) {
+    if (has_membership_changed() && !available_ids_.empty()) {
       balance_replicas();
       if (map_.forming_shards().empty() && std::ranges::none_of(map_.shards(), is_moving)) {
         add_shards();
@@ -52,6 +53,27 @@ class PlacementPlanner {
 
   [[nodiscard]] bool is_reachable(ServerId server_id) const {
     return status_.servers(static_cast<int>(server_id)).is_reachable();
+  }
+
+  // The placement of the cluster file stays as it is until the set of servers changes.
+  [[nodiscard]] bool has_membership_changed() const {
+    return std::cmp_not_equal(map_.server_addresses_size(), map_.founding_server_count()) ||
+           std::ranges::any_of(map_.shards(), &proto::ShardPlacement::version);
+  }
+
+  // A server that is down may return with an older release, so it must report or be removed first.
+  void raise_format_version() {
+    uint32_t format_version = kLatestFormatVersion;
+    for (int server_id = 0; server_id < map_.server_addresses_size(); ++server_id) {
+      if (!contains_server(map_.removed_server_ids(), server_id)) {
+        format_version = std::min(format_version, status_.servers(server_id).max_format_version());
+      }
+    }
+    if (!has_format_version(map_, format_version)) {
+      PROBE("placement.format_version_raised");
+      map_.set_format_version(format_version);
+      is_changed_ = true;
+    }
   }
 
   void record_progress() {

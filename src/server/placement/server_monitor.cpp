@@ -44,7 +44,11 @@ proto::ServerStatus ServerMonitor::get_status(ServerId server_id) const {
   }
   const MonitoredServer& server = servers_[server_id];
   const Duration rebuild_delay = std::chrono::milliseconds(map_.rebuild_delay_ms());
-  status.set_is_reachable(server.report && server.silence < kUnreachableTimeout);
+  status.set_max_format_version(server.report ? std::max(server.report->max_format_version(), 1U)
+                                              : 0);
+  // A server of an older release than the stored formats must not receive a replica.
+  status.set_is_reachable(status.max_format_version() >= get_format_version(map_) &&
+                          server.silence < kUnreachableTimeout);
   status.set_is_lost(server.silence >= std::max(rebuild_delay, kUnreachableTimeout));
   status.set_capacity_bytes(server.report ? server.report->capacity_bytes() : 0);
   return status;
