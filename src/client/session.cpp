@@ -25,7 +25,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       activity(context, cache),
       recalls({context, requester, pipeline, cache, acquirer, relinquisher, activity,
                environment.upper_cache, environment.should_defer_recall}),
-      grants(requester, pipeline),
+      grants(requester, pipeline, allocator),
       fetcher(context, requester, cache, blocks),
       read_ahead(context, pipeline, cache, fetcher),
       memory(context, pipeline, cache, blocks, acquirer),

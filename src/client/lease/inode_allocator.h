@@ -1,39 +1,56 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/types/span.h>
+
 #include <deque>
 #include <optional>
+#include <ranges>
 
 #include "client/lease/lease_acquirer.h"
 
 namespace epochfs::client {
 
-// Hands out the ids of new objects from ranges on the home shard, which it requests ahead of use.
+// Hands out the ids of new objects from ranges that it requests ahead of use. The ids are on the
+// home shard, unless the servers report that it is short of space.
 class InodeAllocator {
  public:
   InodeAllocator(SessionContext& context, LeaseAcquirer& acquirer, const ObjectCache& cache)
-      : context_(context), acquirer_(acquirer), cache_(cache) {}
+      : context_(context),
+        acquirer_(acquirer),
+        cache_(cache),
+        shard_id_(get_shard_id(context.session_id)) {}
+
+  // The shard of the next id.
+  [[nodiscard]] ShardId get_creation_shard_id() const { return shard_id_; }
+  // Takes further ids from one of `shard_ids`. An empty list changes nothing.
+  void select_creation_shard(absl::Span<const ShardId> shard_ids);
 
   // Returns the next id, which the session holds edge-backed, without consuming it.
   [[nodiscard]] std::optional<InodeId> peek_id();
+  // Requires that peek_id has just returned an id.
   void consume_id();
   // Returns the request to wait for.
   SharedOutcome request_ids();
 
-  // The keys of the ids that are not consumed yet.
+  // The keys of the ids that are not consumed yet, in ascending order.
   [[nodiscard]] const std::deque<KeyRange>& get_fresh_ranges() const { return ranges_; }
 
-  // The keys of all ids that the session has obtained, consumed or not.
+  // The keys of all ids that the session has obtained, consumed or not, in ascending order.
   [[nodiscard]] const std::deque<KeyRange>& get_own_ranges() const { return own_ranges_; }
 
   [[nodiscard]] bool is_own_id(InodeId inode_id) const;
 
  private:
+  [[nodiscard]] std::ranges::subrange<std::deque<KeyRange>::iterator> find_creation_ranges();
+
   SessionContext& context_;
   LeaseAcquirer& acquirer_;
   const ObjectCache& cache_;
+  ShardId shard_id_;
   std::deque<KeyRange> ranges_;
   std::deque<KeyRange> own_ranges_;
-  SharedOutcome request_;
+  absl::btree_map<ShardId, SharedOutcome> requests_;
 };
 
 }  // namespace epochfs::client

@@ -68,6 +68,10 @@ SharedOutcome SpaceGrants::request_space(ShardId shard_id, const Space& cost,
           outcome->error = reply.error();
           return;
         }
+        // Any other shard may not have asked the pool for a long time.
+        if (shard_id == allocator_.get_creation_shard_id()) {
+          allocator_.select_creation_shard(reply->space().creation_shard_ids());
+        }
         const Space total =
             get_maximum(updated.granted_total, decode_space(reply->space().granted_total()));
         updated.may_top_up = total != updated.granted_total || total.covers(desired_total);

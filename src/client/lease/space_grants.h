@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "client/lease/inode_allocator.h"
 #include "client/link/shard_requester.h"
 #include "model/space.h"
 
@@ -12,11 +13,12 @@ struct ShardCost {
   Space space;
 };
 
-// The session's space grants. It tops them up before they run out.
+// The session's space grants. It tops them up before they run out, and tells the allocator
+// which shards have space for new objects.
 class SpaceGrants {
  public:
-  SpaceGrants(ShardRequester& requester, EpochPipeline& pipeline)
-      : requester_(requester), pipeline_(pipeline) {}
+  SpaceGrants(ShardRequester& requester, EpochPipeline& pipeline, InodeAllocator& allocator)
+      : requester_(requester), pipeline_(pipeline), allocator_(allocator) {}
 
   [[nodiscard]] Space get_unused_grant(ShardId shard_id) const;
   [[nodiscard]] Space get_total_unused_grant() const;
@@ -44,6 +46,7 @@ class SpaceGrants {
 
   ShardRequester& requester_;
   EpochPipeline& pipeline_;
+  InodeAllocator& allocator_;
   absl::btree_map<ShardId, Grant> grants_;
 };
 

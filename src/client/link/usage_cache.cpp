@@ -16,11 +16,12 @@ bool is_complete(const proto::ClusterStatusReply& cluster) {
   return std::ranges::all_of(cluster.shards(), &proto::ShardStatus::has_leader_server_id);
 }
 
-SpaceUsage sum_usage(const proto::ClusterStatusReply& cluster, ShardId home_shard_id) {
-  SpaceUsage usage{.capacity = decode_space(cluster.capacity())};
+SpaceUsage sum_usage(const proto::ClusterStatusReply& cluster) {
+  SpaceUsage usage{
+      .capacity = decode_space(cluster.capacity()),
+      .is_disk_full = std::ranges::all_of(cluster.shards(), &proto::ShardStatus::is_disk_full)};
   for (const proto::ShardStatus& shard : cluster.shards()) {
     usage.used += decode_space(shard.used());
-    usage.is_disk_full |= shard.shard_id() == home_shard_id && shard.is_disk_full();
   }
   return usage;
 }
@@ -51,8 +52,7 @@ void UsageCache::send_request(Sequence committed_sequence) {
                                if (!reply.has_cluster_status_reply()) {
                                  request_->error = get_reply_error(reply);
                                } else if (is_complete(reply.cluster_status_reply())) {
-                                 usage_ = sum_usage(reply.cluster_status_reply(),
-                                                    get_shard_id(context_.session_id));
+                                 usage_ = sum_usage(reply.cluster_status_reply());
                                  report_time_ = context_.runtime.get_time();
                                  report_sequence_ = committed_sequence;
                                } else {

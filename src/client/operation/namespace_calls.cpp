@@ -145,9 +145,9 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
                                                   const CreateOptions& options) {
   ASSIGN_OR_RETURN(proto::Access access, build_access(options));
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
-  const ShardId home_shard_id = get_shard_id(session_->context.session_id);
-  absl::InlinedVector<ShardCost, 2> costs = {{home_shard_id, get_object_cost(access)}};
-  if (get_shard_id(parent_id) == home_shard_id) {
+  const ShardId creation_shard_id = session_->allocator.get_creation_shard_id();
+  absl::InlinedVector<ShardCost, 2> costs = {{creation_shard_id, get_object_cost(access)}};
+  if (get_shard_id(parent_id) == creation_shard_id) {
     costs.front().space += get_entry_cost(name);
   } else {
     costs.push_back({get_shard_id(parent_id), get_entry_cost(name)});

@@ -74,10 +74,8 @@ void PlacementController::assign_home_shard(const proto::HomeShardRequest& reque
                                             const Requester& requester) {
   const uint32_t limit = request.shard_count() == 0 ? kMaxShardCount : request.shard_count();
   proto::Message reply;
-  reply.mutable_home_shard_reply()->set_shard_id(
-      shards_.assign_home_shard(std::min(limit, count_open_shards(map_)), [this](ShardId shard_id) {
-        return dependencies_.pool.get_available_space(static_cast<int>(shard_id)).bytes;
-      }));
+  reply.mutable_home_shard_reply()->set_shard_id(shards_.assign_home_shard(
+      std::min(limit, count_open_shards(map_)), dependencies_.pool.list_creation_shards()));
   requester.send_reply(std::move(reply));
 }
 

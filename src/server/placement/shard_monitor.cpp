@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 #include <utility>
-#include <vector>
 
 #include "model/cluster_map.h"
 
@@ -44,16 +43,12 @@ proto::ShardReport ShardMonitor::get_report(ShardId shard_id) const {
 }
 
 ShardId ShardMonitor::assign_home_shard(uint32_t shard_count,
-                                        const std::function<uint64_t(ShardId)>& get_free_bytes) {
+                                        std::span<const ShardId> creation_shard_ids) {
   shards_.resize(count_placements(context_.get_cluster_map()));
-  std::vector<uint64_t> free_bytes(shard_count);
-  for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
-    free_bytes[shard_id] = get_free_bytes(shard_id);
-  }
-  const uint64_t min_free_bytes = std::ranges::max(free_bytes) / 2;
   const auto get_cost = [&](ShardId shard_id) {
     const MonitoredShard& shard = shards_[shard_id];
-    return std::tuple(shard.silence >= kReportTimeout, free_bytes[shard_id] < min_free_bytes,
+    return std::tuple(shard.silence >= kReportTimeout,
+                      !std::ranges::binary_search(creation_shard_ids, shard_id),
                       shard.report.session_count() + shard.assigned_count +
                           (shard.log_bytes_per_second / kLogBytesPerSecondPerSession));
   };

@@ -2,8 +2,8 @@
 
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <memory>
+#include <span>
 
 #include "proto/placement.pb.h"
 #include "server/shard_context.h"
@@ -22,9 +22,9 @@ class ShardMonitor {
   [[nodiscard]] proto::ShardReport get_report(ShardId shard_id) const;
 
   // Returns the least loaded of the shards below `shard_count`. It avoids those that do not answer,
-  // and those that could take less than half as much further data as another one.
+  // and those that are not among `creation_shard_ids`.
   [[nodiscard]] ShardId assign_home_shard(uint32_t shard_count,
-                                          const std::function<uint64_t(ShardId)>& get_free_bytes);
+                                          std::span<const ShardId> creation_shard_ids);
 
  private:
   struct MonitoredShard {

@@ -1,5 +1,6 @@
 #include "server/space/pool_client.h"
 
+#include <bit>
 #include <utility>
 
 namespace epochfs::server {
@@ -15,6 +16,7 @@ void PoolClient::start_exchange(const Demand& demand) {
   *request.mutable_desired_total() = encode_space(accounts_.get_borrowed_total() + demand.desired);
   request.mutable_server_capacity_bytes()->Assign(server_capacity_bytes_.begin(),
                                                   server_capacity_bytes_.end());
+  request.set_disk_headroom_bytes(disk_headroom_bytes_);
   call_ = context_.call_shard(
       kRootShardId, std::move(peer_request), [this](const proto::PeerReply& reply) {
         call_.reset();
@@ -34,6 +36,14 @@ Space PoolClient::get_allowance(ShardId shard_id) const {
 void PoolClient::set_server_capacities(const std::vector<uint64_t>& capacity_bytes) {
   if (server_capacity_bytes_ != capacity_bytes) {
     server_capacity_bytes_ = capacity_bytes;
+    request_exchange();
+  }
+}
+
+// The pool only compares orders of magnitude, so a small change does not cause an exchange.
+void PoolClient::set_disk_headroom(uint64_t headroom_bytes) {
+  if (std::bit_width(std::exchange(disk_headroom_bytes_, headroom_bytes)) !=
+      std::bit_width(headroom_bytes)) {
     request_exchange();
   }
 }

@@ -33,12 +33,18 @@ class PoolClient {
   [[nodiscard]] bool is_exchange_due() const {
     return call_ == nullptr && requested_number_ > started_number_;
   }
+  // Whether no exchange is due or running.
+  [[nodiscard]] bool is_idle() const { return is_completed(requested_number_); }
   // Requires is_exchange_due().
   void start_exchange(const Demand& demand);
 
   void set_server_capacities(const std::vector<uint64_t>& capacity_bytes);
+  void set_disk_headroom(uint64_t headroom_bytes);
   // What the pool could lend at the last exchange.
   [[nodiscard]] Space get_available_space() const { return decode_space(last_reply_.available()); }
+  [[nodiscard]] const auto& get_creation_shard_ids() const {
+    return last_reply_.creation_shard_ids();
+  }
   // What the pool had lent to `shard_id` at the last exchange.
   [[nodiscard]] Space get_allowance(ShardId shard_id) const;
 
@@ -47,6 +53,7 @@ class PoolClient {
   SpaceAccounts& accounts_;
   Task on_exchange_completed_;
   std::vector<uint64_t> server_capacity_bytes_;
+  uint64_t disk_headroom_bytes_ = UINT64_MAX;
   proto::AllowanceReply last_reply_;
   uint64_t requested_number_ = 0;
   uint64_t started_number_ = 0;

@@ -45,6 +45,7 @@ void ShardLedger::handle_reclaim_request(const proto::ReclaimRequest& request,
 void ShardLedger::report_server_limits(const std::vector<uint64_t>& capacity_bytes,
                                        uint64_t disk_headroom_bytes) {
   pool_.set_server_capacities(capacity_bytes);
+  pool_.set_disk_headroom(disk_headroom_bytes);
   disk_limit_.set_headroom(disk_headroom_bytes);
   if (disk_limit_.is_exceeded(accounts_.get_granted_space())) {
     recall_all_grants();
@@ -129,6 +130,14 @@ Space ShardLedger::get_obtainable_space() const {
   return accounts_.get_free_space() + pool_.get_available_space();
 }
 
+// The pool regards an allowance as used. After deletions, it would direct new objects away from a
+// shard that has much free space. A speculative loan alone is too small to satisfy this condition.
+bool ShardLedger::has_excess_allowance() const {
+  const Space available = pool_.get_available_space();
+  return waiters_.empty() && pool_.is_idle() &&
+         !Space{available.bytes / 2, available.inodes / 2}.covers(accounts_.get_free_space());
+}
+
 // The pool lends the required amount entirely or not at all, so it is that of a single waiter.
 PoolClient::Demand ShardLedger::get_demand() const {
   if (waiters_.empty()) {
@@ -176,7 +185,7 @@ void ShardLedger::enforce_disk_limit() {
 // The participant updates the accounts in several calls, so waiters are served in a later task.
 void ShardLedger::schedule_update() {
   const bool has_work = !waiters_.empty() || round_ != nullptr || reclaimer_.has_requests() ||
-                        pool_.is_exchange_due();
+                        pool_.is_exchange_due() || has_excess_allowance();
   if (has_work && !std::exchange(is_update_scheduled_, true)) {
     context_.get_runtime().post_task(lifetime_.guard_callback([this] {
       is_update_scheduled_ = false;
@@ -190,6 +199,11 @@ void ShardLedger::update_waiters() {
   enforce_disk_limit();
   reclaimer_.serve_requests();
   escalate_waiters();
+  if (has_excess_allowance()) {
+    PROBE("space.excess_allowance_returned");
+    accounts_.return_free_space();
+    pool_.request_exchange();
+  }
   if (pool_.is_exchange_due()) {
     pool_.start_exchange(get_demand());
   }
@@ -289,8 +303,10 @@ void ShardLedger::handle_round_progress() {
 
 void ShardLedger::answer_waiter(const Waiter& waiter) {
   proto::PeerReply reply;
-  *reply.mutable_shard()->mutable_space()->mutable_granted_total() =
+  proto::SpaceReply& space = *reply.mutable_shard()->mutable_space();
+  *space.mutable_granted_total() =
       encode_space(accounts_.get_grant(waiter.session_id).granted_total);
+  *space.mutable_creation_shard_ids() = pool_.get_creation_shard_ids();
   waiter.responder(std::move(reply));
 }
 

@@ -57,6 +57,7 @@ class ShardLedger final : public SpaceLedger {
   [[nodiscard]] Space get_speculative_space(const Waiter& waiter) const;
   [[nodiscard]] Space get_grantable_disk_space() const;
   [[nodiscard]] Space get_obtainable_space() const;
+  [[nodiscard]] bool has_excess_allowance() const;
   [[nodiscard]] PoolClient::Demand get_demand() const;
 
   void recall_all_grants();

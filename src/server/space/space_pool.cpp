@@ -8,13 +8,9 @@
 #include "base/serialization.h"
 #include "model/cluster_map.h"
 #include "server/message_record.h"
+#include "server/space/capacity_plan.h"
 
 namespace epochfs::server {
-namespace {
-
-constexpr uint64_t kUnlimitedCapacityBytes = uint64_t{1} << 56U;
-
-}  // namespace
 
 SpacePool::SpacePool(storage::RecordStore& records, const proto::ClusterMap& cluster_map)
     : records_(records),
@@ -30,11 +26,14 @@ void SpacePool::handle_map_change() {
     record_.add_loans();
   }
   record_.mutable_server_capacity_bytes()->Resize(cluster_map_.server_addresses_size(), 0);
+  disk_headroom_bytes_.resize(cluster_map_.shards_size(), UINT64_MAX);
+  share_bytes_ = compute_shard_shares(cluster_map_, record_.server_capacity_bytes());
 }
 
 void SpacePool::set_server_capacity(int server_id, uint64_t capacity_bytes) {
   if (capacity_bytes != 0 && capacity_bytes != record_.server_capacity_bytes(server_id)) {
     record_.set_server_capacity_bytes(server_id, capacity_bytes);
+    share_bytes_ = compute_shard_shares(cluster_map_, record_.server_capacity_bytes());
     records_.put_record(encode_record_key(RecordPrefix::kSpacePool), serialize_message(record_));
   }
 }
@@ -42,7 +41,7 @@ void SpacePool::set_server_capacity(int server_id, uint64_t capacity_bytes) {
 bool SpacePool::has_capacity(ServerId server_id, ShardId shard_id) const {
   // A shard that joins the map in the same step has no allowance yet.
   return std::cmp_greater_equal(shard_id, record_.loans_size()) ||
-         get_unlent_space(server_id).covers(get_allowance(static_cast<int>(shard_id)));
+         list_unlent_spaces()[server_id].covers(get_allowance(static_cast<int>(shard_id)));
 }
 
 proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& request) {
@@ -59,11 +58,14 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
     set_server_capacity(server_id, request.server_capacity_bytes(server_id));
   }
   const int shard_id = static_cast<int>(request.shard_id());
+  if (request.has_disk_headroom_bytes()) {
+    disk_headroom_bytes_[shard_id] = request.disk_headroom_bytes();
+  }
   proto::Loan& loan = *record_.mutable_loans(shard_id);
   *loan.mutable_returned_total() = encode_space(
       get_maximum(decode_space(loan.returned_total()), decode_space(request.returned_total())));
 
-  const Space available = get_available_space(shard_id);
+  const Space available = list_available_spaces()[shard_id];
   Space lent_total = decode_space(loan.lent_total());
   if (const Space required = decode_space(request.required_total()) - lent_total;
       available.covers(required)) {
@@ -74,28 +76,36 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
   }
   records_.put_record(encode_record_key(RecordPrefix::kSpacePool), serialize_message(record_));
   *reply.mutable_allowance()->mutable_lent_total() = encode_space(lent_total);
-  *reply.mutable_allowance()->mutable_available() = encode_space(get_available_space(shard_id));
+  *reply.mutable_allowance()->mutable_available() = encode_space(list_available_spaces()[shard_id]);
   for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
     *reply.mutable_allowance()->add_allowances() = encode_space(get_allowance(other_id));
+  }
+  for (const ShardId creation_shard_id : list_creation_shards()) {
+    reply.mutable_allowance()->add_creation_shard_ids(creation_shard_id);
   }
   return reply;
 }
 
+std::vector<ShardId> SpacePool::list_creation_shards() const {
+  const std::vector<Space> available = list_available_spaces();
+  std::vector<ShardFill> shards;
+  for (ShardId shard_id = 0; shard_id < count_open_shards(cluster_map_); ++shard_id) {
+    // The scarcer resource decides. make_capacity relates the two.
+    const Space allowance = get_allowance(static_cast<int>(shard_id));
+    shards.push_back(
+        {.share_bytes = share_bytes_[shard_id],
+         .allowance_bytes = std::max(allowance.bytes, allowance.inodes * kBytesPerInode),
+         .available_bytes =
+             std::min({available[shard_id].bytes, available[shard_id].inodes * kBytesPerInode,
+                       disk_headroom_bytes_[shard_id]})});
+  }
+  return select_creation_shards(shards);
+}
+
 Space SpacePool::get_capacity() const {
-  uint64_t capacity_bytes = get_configured_capacity_bytes();
-  for (int server_id = 0; server_id < record_.server_capacity_bytes_size(); ++server_id) {
-    uint64_t hosted_shard_count = 0;
-    for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
-      hosted_shard_count +=
-          contains_server(cluster_map_.shards(shard_id).server_ids(), server_id) ? 1 : 0;
-    }
-    const uint64_t server_bytes =
-        std::min(record_.server_capacity_bytes(server_id), kUnlimitedCapacityBytes);
-    if (server_bytes != 0 && hosted_shard_count != 0) {
-      const uint64_t shard_count = cluster_map_.shards_size();
-      capacity_bytes = std::min(capacity_bytes, (server_bytes / hosted_shard_count * shard_count) +
-                                                    (server_bytes % hosted_shard_count));
-    }
+  uint64_t capacity_bytes = 0;
+  for (const uint64_t share_bytes : share_bytes_) {
+    capacity_bytes = std::min(capacity_bytes + share_bytes, get_configured_capacity_bytes());
   }
   return make_capacity(capacity_bytes);
 }
@@ -110,26 +120,32 @@ Space SpacePool::get_allowance(int shard_id) const {
   return decode_space(loan.lent_total()) - decode_space(loan.returned_total());
 }
 
-Space SpacePool::get_available_space(int shard_id) const {
-  Space available = make_capacity(get_configured_capacity_bytes());
-  for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
-    available = available - get_allowance(other_id);
+std::vector<Space> SpacePool::list_unlent_spaces() const {
+  std::vector<Space> unlent;
+  for (const uint64_t capacity_bytes : record_.server_capacity_bytes()) {
+    unlent.push_back(make_capacity(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes));
   }
-  for (const ServerId server_id : list_host_ids(cluster_map_.shards(shard_id))) {
-    available = get_minimum(available, get_unlent_space(server_id));
-  }
-  return available;
-}
-
-Space SpacePool::get_unlent_space(ServerId server_id) const {
-  const uint64_t capacity_bytes = record_.server_capacity_bytes(static_cast<int>(server_id));
-  Space unlent = make_capacity(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes);
   for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
-    if (is_hosted_on(cluster_map_.shards(shard_id), server_id)) {
-      unlent = unlent - get_allowance(shard_id);
+    for (const ServerId server_id : list_host_ids(cluster_map_.shards(shard_id))) {
+      unlent[server_id] = unlent[server_id] - get_allowance(shard_id);
     }
   }
   return unlent;
+}
+
+std::vector<Space> SpacePool::list_available_spaces() const {
+  Space cluster_unlent = make_capacity(get_configured_capacity_bytes());
+  for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
+    cluster_unlent = cluster_unlent - get_allowance(shard_id);
+  }
+  const std::vector<Space> unlent = list_unlent_spaces();
+  std::vector<Space> available(cluster_map_.shards_size(), cluster_unlent);
+  for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
+    for (const ServerId server_id : list_host_ids(cluster_map_.shards(shard_id))) {
+      available[shard_id] = get_minimum(available[shard_id], unlent[server_id]);
+    }
+  }
+  return available;
 }
 
 }  // namespace epochfs::server

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/units.h"
 #include "model/identifiers.h"
@@ -12,9 +13,11 @@
 
 namespace epochfs::server {
 
+inline constexpr uint64_t kBytesPerInode = kKiB;
+
 // The bytes and inodes that `capacity_bytes` of storage provide.
 constexpr Space make_capacity(uint64_t capacity_bytes) {
-  return {capacity_bytes, capacity_bytes / kKiB};
+  return {capacity_bytes, capacity_bytes / kBytesPerInode};
 }
 
 // The most that one request may take of `available` beyond what it requires. Grants and allowances
@@ -37,19 +40,25 @@ class SpacePool {
   void set_server_capacity(int server_id, uint64_t capacity_bytes);
   // Whether the server could hold the shard's allowance beside those of the shards that it hosts.
   [[nodiscard]] bool has_capacity(ServerId server_id, ShardId shard_id) const;
-  // What the pool could still lend to the shard.
-  [[nodiscard]] Space get_available_space(int shard_id) const;
-  // The usable size if all shards fill evenly.
+  // The open shards on which new objects should be created, in ascending order.
+  [[nodiscard]] std::vector<ShardId> list_creation_shards() const;
+  // The size that the shards reach if new objects are created on list_creation_shards().
   [[nodiscard]] Space get_capacity() const;
 
  private:
   [[nodiscard]] uint64_t get_configured_capacity_bytes() const;
   [[nodiscard]] Space get_allowance(int shard_id) const;
-  [[nodiscard]] Space get_unlent_space(ServerId server_id) const;
+  // Indexed by server_id.
+  [[nodiscard]] std::vector<Space> list_unlent_spaces() const;
+  // What the pool could still lend to each shard, if it lent nothing to the others.
+  [[nodiscard]] std::vector<Space> list_available_spaces() const;
 
   storage::RecordStore& records_;
   const proto::ClusterMap& cluster_map_;
   proto::SpacePoolRecord record_;
+  // Both are indexed by shard_id.
+  std::vector<uint64_t> share_bytes_;
+  std::vector<uint64_t> disk_headroom_bytes_;
 };
 
 }  // namespace epochfs::server
