@@ -18,7 +18,8 @@
 
 namespace epochfs::client {
 
-// The error of a call that must wait. Such a call has changed nothing.
+// The error of a call that must wait. Such a call has changed nothing, unless it is pending; see
+// Operation::get_pending_mutation.
 inline constexpr std::errc kWouldBlock = std::errc::operation_would_block;
 
 // Limit on the data of one read or write.
@@ -29,12 +30,20 @@ struct InodeView {
   InodeId inode_id = 0;
   const proto::Access* access = nullptr;
   const proto::Status* status = nullptr;
-  // Set for a hot directory, whose times and counts lag. No recall ends their validity.
-  std::optional<TimePoint> expiry_time;
+  // False for a hot directory. No recall ends the validity of its status, so it must not be cached.
+  bool is_status_leased = true;
 
   [[nodiscard]] uint64_t get_link_count() const;
   // For a symlink, the length of its target.
   [[nodiscard]] uint64_t get_size_bytes() const;
+};
+
+// A mutation that is applied, and what its call returns after the commit.
+struct PendingMutation {
+  SessionId session_id = 0;
+  Sequence sequence = 0;
+  std::optional<InodeView> inode;
+  uint64_t write_offset = 0;
 };
 
 struct EntryView {
@@ -118,7 +127,20 @@ class Operation {
   // Whether an earlier attempt of this operation had to wait.
   [[nodiscard]] virtual bool has_waited() const = 0;
 
+  // Not null from the call of a pending mutation on, and throughout the following attempt.
+  //
+  // A mutation is pending if the edges cannot save it or it changes the entries of a hot directory.
+  // Its call fails with kWouldBlock. The next attempt runs after the commit and must repeat the
+  // same calls, which get the same answers, while the mutation returns its result. If the session
+  // ends without the commit, the operation starts again instead. Cancelling does not undo the
+  // mutation.
+  [[nodiscard]] virtual const PendingMutation* get_pending_mutation() const = 0;
+
+  // Sees every change that returned before the operation started. For a hot directory that takes a
+  // round trip.
   virtual Result<InodeView> get_attributes(InodeId inode_id) = 0;
+  // For a permission check. A status that is not leased may be outdated, as in look_up_entry.
+  virtual Result<InodeView> get_access_attributes(InodeId inode_id) = 0;
   // Unlike get_attributes, it does not conflict with another client's changes within a directory.
   virtual Result<const proto::Access*> get_access(InodeId inode_id) = 0;
   virtual Result<InodeView> look_up_entry(InodeId parent_id, std::string_view name) = 0;
@@ -137,7 +159,7 @@ class Operation {
   virtual Result<CacheCapacity> prefetch_data(std::span<const DataRange> ranges) = 0;
   virtual Result<SpaceUsage> get_space_usage() = 0;
 
-  // Each mutation is atomic. An attempt must not make another call that can wait after one. A
+  // Each mutation is atomic. An attempt makes at most one, and no call that can wait after it. A
   // change of a file's data or size removes its file capabilities.
   virtual Result<InodeView> create_object(InodeId parent_id, std::string_view name,
                                           const CreateOptions& options) = 0;

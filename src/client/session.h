@@ -10,6 +10,7 @@
 #include "client/cache/object_cache.h"
 #include "client/cache/read_ahead.h"
 #include "client/epoch/epoch_pipeline.h"
+#include "client/epoch/pending_mutations.h"
 #include "client/lease/inode_allocator.h"
 #include "client/lease/lease_acquirer.h"
 #include "client/lease/lease_relinquisher.h"
@@ -60,6 +61,7 @@ struct Session {
   ObjectCache cache;
   EpochPipeline pipeline;
   ShardRequester requester;
+  PendingMutations pending_mutations;
   LeaseAcquirer acquirer;
   InodeAllocator allocator;
   LeaseRelinquisher relinquisher;

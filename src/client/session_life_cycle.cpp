@@ -110,6 +110,7 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   }
   cluster_map_ = opened.cluster_map;
   end_reason_.reset();
+  is_epoch_rejected_ = false;
   if (opened.server_time_ns) {
     clock_.record_sample(opened.request_time, *opened.server_time_ns);
   }
@@ -140,7 +141,10 @@ SessionEnvironment SessionLifeCycle::make_environment() {
           },
       .on_inactive = [this](const proto::SessionState& state) { handle_inactive_session(state); },
       .on_epoch_rejected =
-          [this](const std::string& reason) { close_session("an epoch was rejected: " + reason); },
+          [this](const std::string& reason) {
+            is_epoch_rejected_ = true;
+            close_session("an epoch was rejected: " + reason);
+          },
       .on_newer_map =
           [this](const proto::ClusterMap& map) {
             cluster_map_ = map;
@@ -182,16 +186,25 @@ void SessionLifeCycle::handle_inactive_session(const proto::SessionState& state)
   if (state.is_evicted()) {
     end_reason_ = "the session was evicted; `epochfs admin export` retrieves what it had saved";
   }
-  if (state.phase() != proto::SESSION_PHASE_RECOVERING) {
-    runtime_.post_task(session_lifetime_.guard_callback(
-        [this, sequence = state.committed_sequence()] { end_session(sequence); }));
+  // A pending mutation returns only once the shards have applied it. The renewals poll for that.
+  const bool awaits_parts = state.has_unapplied_parts() && !session_->pending_mutations.is_empty();
+  if (state.phase() != proto::SESSION_PHASE_RECOVERING && !awaits_parts) {
+    runtime_.post_task(session_lifetime_.guard_callback([this, state] { end_session(state); }));
   }
 }
 
-void SessionLifeCycle::end_session(Sequence committed_sequence) {
-  session_->pipeline.seal_epoch();
-  committed_sequence = std::max(committed_sequence, session_->pipeline.get_committed_sequence());
-  if (session_->pipeline.get_last_user_sequence() > committed_sequence) {
+void SessionLifeCycle::end_session(const proto::SessionState& state) {
+  EpochPipeline& pipeline = session_->pipeline;
+  pipeline.seal_epoch();
+  const Sequence committed_sequence =
+      std::max(state.committed_sequence(), pipeline.get_committed_sequence());
+  // Recovery has committed only the empty epochs that stand for pending mutations on the edges.
+  session_->pending_mutations.record_final_sequence(
+      state.has_expiry_sequence() ? state.expiry_sequence() : committed_sequence);
+  // Repeating a pending mutation is wrong if its outcome is forgotten, and futile if it is invalid.
+  const bool may_repeat = state.phase() == proto::SESSION_PHASE_ENDED && !is_epoch_rejected_;
+  if ((may_repeat ? pipeline.get_last_returned_sequence() : pipeline.get_last_user_sequence()) >
+      committed_sequence) {
     record_discarded_epochs(committed_sequence);
   } else if (!gate_.is_shutting_down) {
     PROBE("client.session_ended_without_loss");

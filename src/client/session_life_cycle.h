@@ -50,7 +50,7 @@ class SessionLifeCycle {
   [[nodiscard]] HomeShardMover::Handlers make_mover_handlers();
   void close_session(std::string reason);
   void handle_inactive_session(const proto::SessionState& state);
-  void end_session(Sequence committed_sequence);
+  void end_session(const proto::SessionState& state);
   void record_discarded_epochs(Sequence committed_sequence);
   void record_lost_locks();
   void invalidate_upper_cache(Task on_done);
@@ -71,6 +71,7 @@ class SessionLifeCycle {
   std::unique_ptr<SessionWatcher> previous_session_;
   proto::ClusterMap cluster_map_;
   std::optional<std::string> end_reason_;  // Set once this client closes the session.
+  bool is_epoch_rejected_ = false;
   std::optional<DiscardedEpochs> discarded_;
   uint64_t discard_count_ = 0;
   absl::btree_set<uint64_t> lost_lock_handles_;

@@ -5,7 +5,8 @@
 #include "proto/model.pb.h"
 
 // A hot directory is one whose entries several sessions change at once. Each leases single names,
-// and the shard merges their changes into the status, on which nobody has an exact lease.
+// and the shard merges their changes into the status, on which nobody has an exact lease. A change
+// returns once the shard has applied it, and each read of the status is a request to the shard.
 namespace epochfs {
 
 // What some entry changes do to the status of their directory.

@@ -31,11 +31,11 @@ class HotDirectory : public testing::Test {
   std::string make_path() { return fmt::format("/hot/{}", ++name_count_); }
   Duration get_time() { return cluster_.get_world().get_elapsed_time(); }
 
-  bool is_lagging(TestClient& client) {
+  bool is_hot(TestClient& client) {
     return client
         .run_attempt([&](Operation& operation) {
           return operation.get_attributes(directory_id_).map([](const InodeView& view) {
-            return view.expiry_time.has_value();
+            return !view.is_status_leased;
           });
         })
         .value();
@@ -51,11 +51,11 @@ class HotDirectory : public testing::Test {
   uint64_t name_count_ = 0;
 };
 
-TEST_F(HotDirectory, TwoWritersKeepTheStatusExact) {
+TEST_F(HotDirectory, TwoWritersLeaseTheStatus) {
   const std::vector<TestClient*> writers = add_writers(2);
   for (size_t round = 0; round < 20; ++round) {
     ASSERT_OK(writers[round % 2]->create_directory(make_path()));
-    EXPECT_FALSE(is_lagging(owner_));
+    EXPECT_FALSE(is_hot(owner_));
     EXPECT_EQ(read_status(owner_).subdirectory_count(), name_count_);
   }
 }
@@ -75,7 +75,8 @@ TEST_F(HotDirectory, ManyWritersProceedInParallel) {
             return operation.create_object(directory_id_, name, {}).map([](const InodeView&) {});
           }));
     }
-    cluster_.run_for(round == 0 ? 5 * kRoundTrip : 3 * kRoundTrip / 2);
+    // One round trip leases the name, and one commits it.
+    cluster_.run_for(round == 0 ? 6 * kRoundTrip : 5 * kRoundTrip / 2);
     for (const auto& outcome : outcomes) {
       ASSERT_TRUE(outcome->has_value()) << "round=" << round;
       ASSERT_OK(**outcome);
@@ -137,50 +138,121 @@ TEST_F(HotDirectory, CreatesDoNotStallPathWalks) {
   ASSERT_THAT(owner_.list_directory("/hot").value(), SizeIs(4));
   ASSERT_OK(writers[0]->create_directory(make_path()));  // Recalls the listing.
   ASSERT_OK(owner_.get_attributes("/hot/1"));
-  ASSERT_TRUE(is_lagging(owner_));
+  ASSERT_TRUE(is_hot(owner_));
   for (size_t round = 0; round < 100; ++round) {
     ASSERT_OK(writers[round % 4]->create_directory(make_path()));
     cluster_.run_for(200ms);
     const Duration start_time = get_time();
-    ASSERT_OK(owner_.get_attributes("/hot"));
+    ASSERT_OK(owner_.run_attempt([&](client::Operation& operation) {
+      return operation.get_access_attributes(directory_id_);
+    }));
     ASSERT_OK(owner_.get_attributes("/hot/1"));
     ASSERT_LT(get_time() - start_time, kRoundTrip / 2) << "round=" << round;
   }
 }
 
-TEST_F(HotDirectory, TheStatusLagsByAtMostOneSecond) {
+TEST_F(HotDirectory, AStatSeesEveryChangeThatHasReturned) {
   const std::vector<TestClient*> writers = add_writers(4);
+  ASSERT_TRUE(is_hot(owner_));
   for (size_t round = 0; round < 12; ++round) {
     const int64_t previous_time_ns = read_status(owner_).modification_time_ns();
     ASSERT_OK(writers[round % 4]->create_directory(make_path()));
-    ASSERT_OK(writers[round % 4]->flush_mutations());
-    cluster_.run_for(1s);
-    ASSERT_TRUE(is_lagging(owner_));
-    EXPECT_EQ(read_status(owner_).subdirectory_count(), name_count_);
-    EXPECT_GT(read_status(owner_).modification_time_ns(), previous_time_ns);
+    const Duration start_time = get_time();
+    const proto::Status status = read_status(owner_);
+    EXPECT_LT(get_time() - start_time, 3 * kRoundTrip / 2);
+    EXPECT_EQ(status.subdirectory_count(), name_count_);
+    EXPECT_GT(status.modification_time_ns(), previous_time_ns);
   }
 }
 
-TEST_F(HotDirectory, ACutClientDoesNotUseAnOldSnapshot) {
+TEST_F(HotDirectory, AStatDoesNotShareARequestThatWasSentBeforeIt) {
+  TestClient& writer = *add_writers(4, /*site_index=*/1).back();
+  const auto count_subdirectories = [this](client::Operation& operation) {
+    return operation.get_attributes(directory_id_).map([](const client::InodeView& view) {
+      return view.status->subdirectory_count();
+    });
+  };
+  ASSERT_TRUE(is_hot(owner_));
+  const auto first_count = owner_.start_attempt(count_subdirectories);
+  owner_.get_process().pause_process();
+  ASSERT_OK(writer.create_directory(make_path()));
+  const uint64_t request_count = owner_.get_status().lease_request_count;
+  const auto second_count = owner_.start_attempt(count_subdirectories);
+  const auto third_count = owner_.start_attempt(count_subdirectories);
+  owner_.get_process().resume_process();
+  cluster_.run_for(3 * kRoundTrip);
+  EXPECT_EQ(*first_count, name_count_ - 1);
+  EXPECT_EQ(*second_count, name_count_);
+  EXPECT_EQ(*third_count, name_count_);
+  EXPECT_EQ(owner_.get_status().lease_request_count, request_count + 1);
+}
+
+TEST_F(HotDirectory, AChangeReturnsOnlyOnceTheShardOfTheDirectoryHasAppliedIt) {
+  add_writers(4);
+  const ShardId other_shard_id =
+      (get_shard_id(directory_id_) + 1) % cluster_.get_options().shard_count;
+  TestClient& writer = cluster_.add_client({.client = {.home_shard_id = other_shard_id}});
+  ASSERT_OK(writer.create_directory(make_path()));
+  cluster_.get_network().set_message_filter(
+      [](const auto&, const auto&, const proto::Message& message) {
+        return !message.peer_request().has_apply();
+      });
+  const Sequence committed_sequence = writer.get_status().committed_sequence;
+  writer.set_timeout(500ms);
+  EXPECT_THAT(writer.create_directory(make_path()), FailsWith(std::errc::timed_out));
+  EXPECT_GT(writer.get_status().committed_sequence, committed_sequence);
+}
+
+TEST_F(HotDirectory, ItsTimesChangeOnlyWithItsEntries) {
+  const std::vector<TestClient*> writers = add_writers(4);
+  const std::string expected_status = read_status(owner_).ShortDebugString();
+  ASSERT_OK(owner_.list_directory("/hot"));
+  // It recalls the listing, but changes nothing.
+  EXPECT_THAT(writers[0]->create_directory("/hot/1"), FailsWith(std::errc::file_exists));
+  EXPECT_EQ(read_status(owner_).ShortDebugString(), expected_status);
+  cluster_.crash_all_servers();
+  cluster_.restart_all_servers();
+  EXPECT_EQ(read_status(owner_).ShortDebugString(), expected_status);
+  cluster_.run_for(30s);
+  EXPECT_EQ(read_status(owner_).ShortDebugString(), expected_status);
+}
+
+TEST_F(HotDirectory, PathWalksAloneObtainTheLeaseOnceItHasCooled) {
+  add_writers(4);
+  ASSERT_TRUE(is_hot(owner_));
+  bool is_leased = false;
+  for (int step_index = 0; step_index < 30; ++step_index) {
+    cluster_.run_for(500ms);
+    is_leased = owner_
+                    .run_attempt([&](client::Operation& operation) {
+                      return operation.get_access_attributes(directory_id_)
+                          .map([](const client::InodeView& view) { return view.is_status_leased; });
+                    })
+                    .value();
+  }
+  EXPECT_TRUE(is_leased);
+}
+
+TEST_F(HotDirectory, ACutClientDoesNotUseAnOldStatus) {
   add_writers(4, /*site_index=*/1);
-  ASSERT_TRUE(is_lagging(owner_));
+  ASSERT_TRUE(is_hot(owner_));
   cluster_.cut_site(0);
-  cluster_.run_for(1s);
   owner_.set_timeout(1s);
   EXPECT_THAT(owner_.get_attributes("/hot"), FailsWith(std::errc::timed_out));
 }
 
-TEST_F(HotDirectory, AWriterSeesItsOwnChangesAtOnce) {
+TEST_F(HotDirectory, AWriterSeesItsOwnChangesAlsoWhileItCools) {
   TestClient& writer = *add_writers(4).back();
-  cluster_.run_for(1s);
-  for (int round = 0; round < 50; ++round) {
+  ASSERT_TRUE(is_hot(writer));
+  for (int round = 0; round < 100; ++round) {
     const int64_t previous_time_ns = read_status(writer).modification_time_ns();
     ASSERT_OK(writer.create_directory(make_path()));
-    ASSERT_TRUE(is_lagging(writer));
-    EXPECT_GT(read_status(writer).modification_time_ns(), previous_time_ns);
+    const proto::Status status = read_status(writer);
+    EXPECT_GT(status.modification_time_ns(), previous_time_ns);
+    EXPECT_EQ(status.subdirectory_count(), name_count_);
     cluster_.run_for(round * 1ms);
-    EXPECT_EQ(read_status(writer).subdirectory_count(), name_count_);
   }
+  EXPECT_FALSE(is_hot(writer));
 }
 
 TEST_F(HotDirectory, TheModificationTimeChangesAtOnceAfterAListing) {
@@ -199,7 +271,7 @@ TEST_F(HotDirectory, RemovalAndChmodSeeEveryAcceptedChange) {
   for (size_t index = 0; index < writers.size(); ++index) {
     ASSERT_OK(writers[index]->remove_directory(fmt::format("/hot/{}", index + 1)));
   }
-  ASSERT_TRUE(is_lagging(owner_));
+  ASSERT_TRUE(is_hot(owner_));
   ASSERT_OK(writers[0]->create_file("/hot/last"));
   EXPECT_THAT(owner_.remove_directory("/hot"), FailsWith(std::errc::directory_not_empty));
   ASSERT_OK(writers[1]->unlink_file("/hot/last"));
@@ -217,12 +289,12 @@ TEST_F(HotDirectory, ItStaysHotThroughARestartAndCoolsWhenIdle) {
   cluster_.crash_all_servers();
   cluster_.restart_all_servers();
   ASSERT_OK(writers[3]->flush_mutations());
-  EXPECT_TRUE(is_lagging(owner_));
+  EXPECT_TRUE(is_hot(owner_));
   for (int second = 0; second < 15; ++second) {
     cluster_.run_for(1s);
     EXPECT_EQ(read_status(owner_).subdirectory_count(), name_count_);
   }
-  EXPECT_FALSE(is_lagging(owner_));
+  EXPECT_FALSE(is_hot(owner_));
 }
 
 TEST_F(HotDirectory, ACutOfficeBlocksNoOtherWriter) {

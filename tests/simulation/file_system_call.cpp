@@ -1,6 +1,7 @@
 #include "simulation/file_system_call.h"
 
 #include <cstring>
+#include <tuple>
 #include <utility>
 
 namespace epochfs {
@@ -10,7 +11,7 @@ Result<void> store_attributes(const Result<client::InodeView>& result, CallOutco
   ASSIGN_OR_RETURN(const client::InodeView view, result);
   outcome.inode_id = view.inode_id;
   outcome.attributes = {view.inode_id, *view.access, *view.status};
-  outcome.is_status_lagging = view.expiry_time.has_value();
+  outcome.is_status_leased = view.is_status_leased;
   return {};
 }
 
@@ -134,6 +135,14 @@ CallOutcome execute_call(client::Operation& operation, const FileSystemCall& cal
   CallOutcome outcome;
   if (auto result = dispatch_call(operation, call, outcome); !result) {
     return {.error = result.error().code, .error_message = std::move(result.error().message)};
+  }
+  return outcome;
+}
+
+CallOutcome make_pending_outcome(const client::PendingMutation& mutation) {
+  CallOutcome outcome{.write_offset = mutation.write_offset};
+  if (mutation.inode) {
+    std::ignore = store_attributes(*mutation.inode, outcome);
   }
   return outcome;
 }

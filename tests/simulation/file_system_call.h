@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <system_error>
@@ -60,7 +61,11 @@ struct CallOutcome {
   std::string error_message;
   InodeId inode_id = 0;  // The object that was found, created or changed.
   std::optional<ObjectAttributes> attributes;
-  bool is_status_lagging = false;  // The attributes are those of a hot directory.
+  bool is_status_leased = true;  // False for the attributes of a hot directory.
+  // Indexes into the history: where the operation started, and where the call of a mutation
+  // returned. The latter is set later for a pending mutation, and is SIZE_MAX until then.
+  size_t start_index = 0;
+  std::shared_ptr<size_t> return_index;
   std::vector<ListedEntry> entries;
   std::string data;
   uint64_t write_offset = 0;
@@ -72,6 +77,9 @@ struct CallOutcome {
 [[nodiscard]] std::string generate_data(uint64_t data_seed, uint64_t size_bytes);
 
 [[nodiscard]] CallOutcome execute_call(client::Operation& operation, const FileSystemCall& call);
+
+// Returns the outcome that the call will have if the mutation is committed.
+[[nodiscard]] CallOutcome make_pending_outcome(const client::PendingMutation& mutation);
 
 [[nodiscard]] std::string describe_error(std::errc error);
 [[nodiscard]] std::string describe_call(const FileSystemCall& call, const CallOutcome& outcome);

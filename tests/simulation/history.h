@@ -11,11 +11,13 @@
 
 namespace epochfs {
 
-// A call that did not block. It took effect at the instant of its event.
+// A call that did not block, or a pending mutation. It took effect at the instant of its event.
 struct CallEvent {
   FileSystemCall call;
   CallOutcome outcome;
   Sequence sequence = 0;  // 0 unless the call took a sequence number.
+  // It takes effect only if its session commits it, and may return only then.
+  bool is_pending = false;
   bool is_from_upper_cache = false;
   bool uses_expired_reference = false;  // It names an object referenced in an earlier session.
 };

@@ -43,6 +43,13 @@ class HistoryChecker {
 
  private:
   Result<void> check_body(const HistoryEvent& event, const CallEvent& call) {
+    if (call.is_pending && call.sequence > get_reintegrated_sequence(event.session_id)) {
+      PROBE("simulation.pending_mutation_dropped");
+      if (*call.outcome.return_index != kNever) {
+        return make_violation("P1: the call returned, but its mutation was not committed");
+      }
+      return {};
+    }
     const Loss* loss = find_unacknowledged_loss(event);
     const PermittedErrors permitted_errors = {
         .is_stale_permitted = call.uses_expired_reference,
@@ -140,6 +147,13 @@ class HistoryChecker {
 
   [[nodiscard]] Sequence get_committed_sequence(SessionId session_id) const {
     return session_id == 0 ? 0 : facts_.committed_sequences.at(session_id);
+  }
+
+  // The last mutation that the client itself committed.
+  [[nodiscard]] Sequence get_reintegrated_sequence(SessionId session_id) const {
+    const auto sequence = facts_.expiry_sequences.find(session_id);
+    return sequence != facts_.expiry_sequences.end() ? sequence->second
+                                                     : get_committed_sequence(session_id);
   }
 
   const HistoryFacts& facts_;

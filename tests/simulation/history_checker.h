@@ -14,6 +14,8 @@ struct HistoryFacts {
   uint64_t capacity_bytes = 0;  // 0 if space cannot run out.
   bool is_credential_restricted = false;
   bool is_loss_permitted = true;  // False if no client was unreachable for as long as its lease.
+  // Of the sessions that were recovered from their edges, which hold no pending mutation.
+  std::map<SessionId, Sequence> expiry_sequences;
 };
 
 // Checks the promises:

@@ -1,7 +1,9 @@
 #include "simulation/recording_client.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "simulation/trace.h"
 
@@ -22,24 +24,54 @@ RecordingClient::RecordingClient(SimulatedCluster& cluster, Recording& recording
 
 CallOutcome RecordingClient::perform_call(client::Operation& operation, const FileSystemCall& call,
                                           SessionId reference_session_id) {
+  if (operation.get_pending_mutation() != nullptr) {
+    return replay_call(operation, call);
+  }
   const Sequence earlier_sequence = call.is_mutation() ? client_.get_status().accepted_sequence : 0;
   CallOutcome outcome = execute_call(operation, call);
-  if (outcome.error == client::kWouldBlock) {
+  const client::PendingMutation* pending = operation.get_pending_mutation();
+  if (outcome.error == client::kWouldBlock && pending == nullptr) {
     TRACE_SIMULATION(spdlog::level::trace, world_, "{} {}", client_.get_address(),
                      describe_call(call, outcome));
     return outcome;
   }
   const client::ClientStatus status = client_.get_status();
   CallEvent event{.call = call,
-                  .outcome = outcome,
+                  .outcome = pending != nullptr ? make_pending_outcome(*pending) : outcome,
+                  .is_pending = pending != nullptr,
                   .uses_expired_reference =
                       reference_session_id != 0 && reference_session_id != status.session_id};
-  if (call.is_mutation() && outcome.is_success() && status.accepted_sequence != earlier_sequence) {
+  event.outcome.start_index = std::min(operation_start_index_, get_history_size());
+  if (call.is_mutation() && event.outcome.is_success() &&
+      status.accepted_sequence != earlier_sequence) {
     event.sequence = status.accepted_sequence;
+    event.outcome.return_index =
+        std::make_shared<size_t>(event.is_pending ? SIZE_MAX : get_history_size());
   }
-  upper_cache_.observe_call(status.session_id, event,
-                            client_.get_client().get_remaining_lease_duration());
+  if (event.is_pending) {
+    return_indexes_[{status.session_id, event.sequence}] = event.outcome.return_index;
+    upper_cache_.drop_mutated_answers(call);
+  } else {
+    upper_cache_.observe_call(status.session_id, event,
+                              client_.get_client().get_remaining_lease_duration());
+  }
   record_event(status.session_id, status.saved_sequence, std::move(event));
+  return outcome;
+}
+
+// The history has these calls already. The upper cache learns the result of the mutation only now.
+CallOutcome RecordingClient::replay_call(client::Operation& operation, const FileSystemCall& call) {
+  CallOutcome outcome = execute_call(operation, call);
+  if (call.is_mutation()) {
+    const client::PendingMutation& mutation = *operation.get_pending_mutation();
+    CHECK(outcome.is_success(), "{}", describe_call(call, outcome));
+    *return_indexes_.extract({mutation.session_id, mutation.sequence}).mapped() =
+        get_history_size();
+    TRACE_SIMULATION(spdlog::level::debug, world_, "{} returns from sequence={}",
+                     client_.get_address(), mutation.sequence);
+    upper_cache_.observe_call(mutation.session_id, {.call = call, .outcome = outcome},
+                              client_.get_client().get_remaining_lease_duration());
+  }
   return outcome;
 }
 

@@ -33,8 +33,12 @@ class RecordingClient {
   RecordingClient(SimulatedCluster& cluster, Recording& recording, TestClientOptions options,
                   Duration max_invalidation_delay);
 
-  // Calls that block are not recorded. `reference_session_id` is the earliest session in which a
-  // reference to one of the call's objects was added, or 0 if this attempt looked up all of them.
+  // Names the size that the history had when the operation of the following calls started.
+  void set_operation_start(size_t start_index) { operation_start_index_ = start_index; }
+  [[nodiscard]] size_t get_history_size() const { return recording_.history.size(); }
+  // Calls that block are not recorded, unless they are pending. `reference_session_id` is the
+  // earliest session in which a reference to one of the call's objects was added, or 0 if this
+  // attempt looked up all of them.
   CallOutcome perform_call(client::Operation& operation, const FileSystemCall& call,
                            SessionId reference_session_id = 0);
   // `start_index` is the caller's state across the attempts of one operation.
@@ -50,12 +54,16 @@ class RecordingClient {
 
  private:
   TestClientOptions add_callbacks(TestClientOptions options);
+  CallOutcome replay_call(client::Operation& operation, const FileSystemCall& call);
   void record_event(SessionId session_id, Sequence saved_sequence,
                     decltype(HistoryEvent::body) body);
 
   SimulatedWorld& world_;
   Recording& recording_;
   WriteBackHandler on_write_back_ = [](const std::vector<KeyRange>&) {};
+  size_t operation_start_index_ = SIZE_MAX;
+  // The `return_index` of each pending mutation.
+  std::map<std::pair<SessionId, Sequence>, std::shared_ptr<size_t>> return_indexes_;
   UpperCacheStub upper_cache_;
   TestClient& client_;
 };

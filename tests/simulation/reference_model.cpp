@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/probe.h"
 #include "model/key.h"
 #include "model/space.h"
 #include "simulation/violation.h"
@@ -24,6 +25,21 @@ Result<void> check_time(std::string_view name, std::optional<int64_t>& expected,
   expected = expected.value_or(actual);
   return check_value(name, *expected, actual);
 }
+
+struct CountBounds {
+  void permit_missing(int change) { (change > 0 ? min_count : max_count) -= change; }
+
+  [[nodiscard]] Result<void> check_count(std::string_view name, uint64_t actual) const {
+    if (std::cmp_less(actual, min_count) || std::cmp_greater(actual, max_count)) {
+      return make_violation("expected {} from {} to {}, got {}", name, min_count, max_count,
+                            actual);
+    }
+    return {};
+  }
+
+  int64_t min_count = 0;
+  int64_t max_count = min_count;
+};
 
 }  // namespace
 
@@ -83,12 +99,31 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
     return make_violation("expected access={{{}}}, got {{{}}}", object.access.ShortDebugString(),
                           access.ShortDebugString());
   }
-  if (outcome.is_status_lagging && object.is_directory()) {
-    return {};  // tests/client/hot_directory_test.cpp checks when it may lag, and how long.
-  }
   const auto subdirectory_count = std::ranges::count_if(
       object.entries, [&](const auto& entry) { return objects_.at(entry.second).is_directory(); });
   RETURN_IF_ERROR(check_value("size_bytes", object.content.size(), status.size_bytes()));
+  if (!outcome.is_status_leased && object.is_directory()) {
+    // The kernel shows the status of a lookup to nobody if it may not cache it.
+    if (call.kind == CallKind::kLookUp) {
+      return {};
+    }
+    // A stat may miss only the changes that had not returned when it started.
+    CountBounds entries{std::ssize(object.entries)};
+    CountBounds subdirectories{subdirectory_count};
+    bool has_concurrent_change = false;
+    for (const DirectoryChange& change : object.directory_changes) {
+      if (change.return_index >= outcome.start_index) {
+        has_concurrent_change = true;
+        entries.permit_missing(change.entry_count);
+        subdirectories.permit_missing(change.subdirectory_count);
+      }
+    }
+    if (has_concurrent_change) {
+      RETURN_IF_ERROR(entries.check_count("entry_count", status.entry_count()));
+      return subdirectories.check_count("subdirectory_count", status.subdirectory_count());
+    }
+    PROBE("simulation.hot_status_checked_exactly");
+  }
   RETURN_IF_ERROR(check_value("entry_count", object.entries.size(), status.entry_count()));
   RETURN_IF_ERROR(
       check_value("subdirectory_count", subdirectory_count, status.subdirectory_count()));

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "simulation/file_system_call.h"
@@ -47,6 +48,13 @@ class ReferenceModel {
  private:
   using ErrorSet = std::set<std::errc>;
 
+  // What one mutation did to the status of a directory.
+  struct DirectoryChange {
+    size_t return_index = 0;
+    int entry_count = 0;
+    int subdirectory_count = 0;
+  };
+
   // Orphans are kept for ever.
   struct Object {
     proto::Access access;
@@ -55,6 +63,7 @@ class ReferenceModel {
     std::optional<int64_t> modification_time_ns;
     std::optional<int64_t> change_time_ns;
     std::map<std::string, InodeId> entries;
+    std::vector<DirectoryChange> directory_changes;
     std::string content;
     uint64_t written_bytes = 0;  // The part of `content` that is not a hole.
 
@@ -78,6 +87,7 @@ class ReferenceModel {
   void set_attributes(const FileSystemCall& call);
   void allocate_range(const FileSystemCall& call);
   Result<void> write_data(const FileSystemCall& call, uint64_t reported_offset);
+  void record_directory_change(Object& directory, int entry_count, const Object& child) const;
   void add_entry(InodeId parent_id, const std::string& name, InodeId child_id);
   void remove_entry(InodeId parent_id, const std::string& name);
 
@@ -91,6 +101,7 @@ class ReferenceModel {
   [[nodiscard]] InodeId find_child(InodeId parent_id, const std::string& name) const;
 
   std::map<InodeId, Object> objects_;
+  size_t return_index_ = 0;  // Of the mutation that is being applied.
 };
 
 }  // namespace epochfs

@@ -41,6 +41,7 @@ uint64_t count_written_bytes(std::string_view content) {
 
 Result<void> ReferenceModel::apply_mutation(const FileSystemCall& call,
                                             const CallOutcome& outcome) {
+  return_index_ = outcome.return_index ? *outcome.return_index : 0;
   switch (call.kind) {
     case CallKind::kCreate:
       return create_object(call, outcome.inode_id);
@@ -116,6 +117,7 @@ void ReferenceModel::set_attributes(const FileSystemCall& call) {
   change_time(changes.access_time_ns, object.access_time_ns);
   change_time(changes.modification_time_ns, object.modification_time_ns);
   object.change_time_ns.reset();
+  record_directory_change(object, 0, object);
 }
 
 void ReferenceModel::allocate_range(const FileSystemCall& call) {
@@ -148,6 +150,14 @@ Result<void> ReferenceModel::write_data(const FileSystemCall& call, uint64_t rep
   return {};
 }
 
+void ReferenceModel::record_directory_change(Object& directory, int entry_count,
+                                             const Object& child) const {
+  if (directory.is_directory()) {
+    directory.directory_changes.push_back(
+        {return_index_, entry_count, child.is_directory() ? entry_count : 0});
+  }
+}
+
 void ReferenceModel::add_entry(InodeId parent_id, const std::string& name, InodeId child_id) {
   Object& parent = objects_.at(parent_id);
   parent.entries[name] = child_id;
@@ -156,6 +166,8 @@ void ReferenceModel::add_entry(InodeId parent_id, const std::string& name, Inode
   child.access.add_parent_ids(parent_id);
   std::sort(child.access.mutable_parent_ids()->begin(), child.access.mutable_parent_ids()->end());
   child.change_time_ns.reset();
+  record_directory_change(parent, 1, child);
+  record_directory_change(child, 0, child);
 }
 
 void ReferenceModel::remove_entry(InodeId parent_id, const std::string& name) {
@@ -165,6 +177,8 @@ void ReferenceModel::remove_entry(InodeId parent_id, const std::string& name) {
   auto& parent_ids = *child.access.mutable_parent_ids();
   parent_ids.erase(std::find(parent_ids.begin(), parent_ids.end(), parent_id));
   child.change_time_ns.reset();
+  record_directory_change(parent, -1, child);
+  record_directory_change(child, 0, child);
 }
 
 }  // namespace epochfs

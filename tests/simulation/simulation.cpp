@@ -208,6 +208,9 @@ class Simulation {
           return make_violation("a session does not end: {}", state.ShortDebugString());
         }
         facts.committed_sequences[session_id] = state.committed_sequence();
+        if (state.has_expiry_sequence()) {
+          facts.expiry_sequences[session_id] = state.expiry_sequence();
+        }
         return {};
       }));
     }

@@ -26,12 +26,10 @@ void UpperCacheStub::observe_call(SessionId session_id, const CallEvent& event, 
   if (call.is_mutation()) {
     drop_mutated_answers(call);
   }
-  if (outcome.attributes) {
+  if (outcome.attributes && outcome.is_status_leased) {
     store_answer({session_id,
                   {{.inode_id = outcome.inode_id},
-                   {.inode_id = outcome.inode_id,
-                    .attributes = outcome.attributes,
-                    .is_status_lagging = outcome.is_status_lagging}},
+                   {.inode_id = outcome.inode_id, .attributes = outcome.attributes}},
                   {{outcome.inode_id, kAccessPosition}, {outcome.inode_id, kStatusPosition + 1}},
                   expiry_time});
   }

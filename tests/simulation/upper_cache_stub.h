@@ -32,6 +32,7 @@ class UpperCacheStub final : public client::UpperCache {
 
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
   bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override;
+  void drop_mutated_answers(const FileSystemCall& call);
 
  private:
   struct Answer {
@@ -42,7 +43,6 @@ class UpperCacheStub final : public client::UpperCache {
   };
 
   void store_answer(Answer answer);
-  void drop_mutated_answers(const FileSystemCall& call);
   void serve_and_drop_answers(const std::function<bool(const Answer&)>& is_selected);
   [[nodiscard]] Duration draw_delay();
 

@@ -216,7 +216,7 @@ TEST(HotDirectoryTrust, PermittedWritersMakeADirectoryHot) {
   }
   const auto is_snapshot = [&](client::Operation& operation) {
     return operation.get_attributes(directory_id).map([](const client::InodeView& view) {
-      return view.expiry_time.has_value();
+      return !view.is_status_leased;
     });
   };
   EXPECT_EQ(trust.administrators[0]->run_attempt(is_snapshot), true);

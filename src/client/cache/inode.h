@@ -45,7 +45,8 @@ struct Inode {
   TimePoint creation_time;
 
   SubtreeActivity change_activity;
-  SubtreeActivity use_activity;  // Reads and changes.
+  SubtreeActivity use_activity;                           // Reads and changes.
+  TimePoint subdirectory_change_time = TimePoint::min();  // Of a change in or beneath one.
   // Of the latest part of a listing that reached the client.
   TimePoint listing_time = TimePoint::min();
   uint64_t listing_position = 0;

@@ -19,6 +19,8 @@ struct SealedEpoch {
   TimePoint seal_time;
   // Every mutation was made under leases that survive expiry, so the edges can save it.
   bool is_edge_backed = true;
+  // No later epoch depends on it before its commit, so the edges get an empty epoch in its place.
+  bool is_pending = false;
   // The earliest creation of a short-lived object that this epoch destroys. A batch that ends
   // between there and here would send that object.
   Sequence first_cancelled_sequence = UINT64_MAX;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/change_set_writer.h"
+
 namespace epochfs::client {
 namespace {
 
@@ -84,7 +86,10 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
     proto::EdgeEpoch& copy = *request.add_epochs();
     copy.set_first_sequence(epoch->first_sequence);
     copy.set_last_sequence(epoch->last_sequence);
-    copy.set_change_set(*epoch->change_set);
+    copy.set_change_set(
+        epoch->is_pending
+            ? ChangeSetWriter(epoch->first_sequence, epoch->last_sequence, 0).take_result({})
+            : *epoch->change_set);
   }
   return message;
 }

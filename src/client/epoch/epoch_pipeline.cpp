@@ -34,12 +34,26 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
 
 OpenEpoch& EpochPipeline::begin_mutation(bool is_edge_backed) {
   begin_sequence(is_edge_backed);
+  last_returned_sequence_ = last_user_sequence_ = get_accepted_sequence();
+  return open_epoch_;
+}
+
+OpenEpoch& EpochPipeline::begin_pending_mutation() {
+  begin_pending_sequence();
   last_user_sequence_ = get_accepted_sequence();
   return open_epoch_;
 }
 
 OpenEpoch& EpochPipeline::begin_bookkeeping(bool is_edge_backed) {
-  return begin_sequence(is_edge_backed);
+  return is_edge_backed || !has_edges() ? begin_sequence(is_edge_backed) : begin_pending_sequence();
+}
+
+OpenEpoch& EpochPipeline::begin_pending_sequence() {
+  seal_epoch();
+  is_open_epoch_pending_ = true;
+  // The empty epoch that the edges get needs no lease, so it delays no save.
+  open_epoch_.begin_mutation(/*is_edge_backed=*/true);
+  return open_epoch_;
 }
 
 OpenEpoch& EpochPipeline::begin_sequence(bool is_edge_backed) {
@@ -66,7 +80,8 @@ void EpochPipeline::end_mutation() {
   if (const InodeId inode_id = open_epoch_.take_cancelled_id(); inode_id != 0) {
     cache_.erase_if_destroyed(inode_id, get_accepted_sequence());
   }
-  if (open_epoch_.get_size_bytes() >=
+  if (is_open_epoch_pending_ ||
+      open_epoch_.get_size_bytes() >=
           std::min(context_.options.epoch_bytes, context_.get_data_limit_bytes() / 4) ||
       get_accepted_sequence() - backlog_.get_sealed_sequence() >=
           context_.options.epoch_mutation_count) {
@@ -82,10 +97,14 @@ void EpochPipeline::seal_epoch() {
 }
 
 void EpochPipeline::append_open_epoch() {
-  backlog_.append_epoch(open_epoch_.seal_epoch(blocks_, context_.runtime.get_time()));
+  SealedEpoch sealed = open_epoch_.seal_epoch(blocks_, context_.runtime.get_time());
+  sealed.is_pending = std::exchange(is_open_epoch_pending_, false);
+  backlog_.append_epoch(std::move(sealed));
   const SealedEpoch& epoch = backlog_.get_epochs().back();
   if (!epoch.is_edge_backed) {
     unbacked_sequences_.push_back(epoch.first_sequence);
+  }
+  if (!epoch.is_edge_backed || epoch.is_pending) {
     reintegrator_.request_flush(epoch.last_sequence);
   }
   reintegrator_.send_due_batches();

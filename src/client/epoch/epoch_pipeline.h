@@ -24,6 +24,9 @@ class EpochPipeline {
 
   // Brackets the recording of one mutation. Bookkeeping is a mutation whose loss no user notices.
   OpenEpoch& begin_mutation(bool is_edge_backed);
+  // A mutation whose call waits for the commit; see PendingMutations. It gets its own epoch, which
+  // the edges store empty. Bookkeeping that is not edge-backed is treated alike.
+  OpenEpoch& begin_pending_mutation();
   OpenEpoch& begin_bookkeeping(bool is_edge_backed);
   void end_mutation();
 
@@ -40,6 +43,8 @@ class EpochPipeline {
   }
   // The last mutation that is not bookkeeping.
   [[nodiscard]] Sequence get_last_user_sequence() const { return last_user_sequence_; }
+  // The last mutation that is neither bookkeeping nor pending: its call returned before its commit.
+  [[nodiscard]] Sequence get_last_returned_sequence() const { return last_returned_sequence_; }
   [[nodiscard]] Sequence get_saved_sequence() const { return saved_sequence_; }
   [[nodiscard]] Sequence get_committed_sequence() const {
     return backlog_.get_committed_sequence();
@@ -51,6 +56,7 @@ class EpochPipeline {
 
  private:
   OpenEpoch& begin_sequence(bool is_edge_backed);
+  OpenEpoch& begin_pending_sequence();
   // Moves the open epoch, which is not empty, to the backlog without telling the edges.
   void append_open_epoch();
   void handle_edge_change();
@@ -68,6 +74,8 @@ class EpochPipeline {
   EdgeQuorum edges_;
   std::deque<Sequence> unbacked_sequences_;  // The first of each such epoch in the backlog.
   Sequence last_user_sequence_ = 0;
+  Sequence last_returned_sequence_ = 0;
+  bool is_open_epoch_pending_ = false;
   Sequence saved_sequence_ = 0;
   // The last mutation that counted as edge-backed only because the site had no edges. Edges that
   // are added later save nothing until it is committed.

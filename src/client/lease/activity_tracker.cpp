@@ -96,11 +96,36 @@ void ActivityTracker::record_change(Inode& inode, TimePoint now) {
 }
 
 void ActivityTracker::record_activity(Inode& inode, ActivityField field, TimePoint now) {
-  for (Inode* current = &inode;
-       current != nullptr && !is_recent(current->*field, now, kActivityResolution);
-       current = cache_.find_inode(current->get_parent_id())) {
+  for (Inode* current = &inode; current != nullptr;) {
+    const bool was_recent = is_recent(current->*field, now, kActivityResolution);
+    // A new directory has been active since before it had a parent.
+    const bool is_subdirectory_change = field == &Inode::change_activity && current->is_directory();
+    if (was_recent && !is_subdirectory_change) {
+      return;
+    }
+    Inode* const parent = cache_.find_inode(current->get_parent_id());
+    if (parent != nullptr && is_subdirectory_change) {
+      parent->subdirectory_change_time = now;
+    }
+    if (was_recent) {
+      return;
+    }
     current->*field = {.time = now};
+    current = parent;
   }
+}
+
+std::vector<InodeId> ActivityTracker::list_shared_directories(const proto::Recall& recall) const {
+  const TimePoint min_time = context_.runtime.get_time() - kActivityTimeout;
+  std::vector<InodeId> directory_ids;
+  for (const proto::Lease& limit : recall.limits()) {
+    cache_.visit_inodes(get_range(limit), [&](const Inode& inode) {
+      if (inode.subdirectory_change_time > min_time) {
+        directory_ids.push_back(inode.inode_id);
+      }
+    });
+  }
+  return directory_ids;
 }
 
 void ActivityTracker::record_required_recall(InodeId inode_id) {

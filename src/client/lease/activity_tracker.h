@@ -23,6 +23,9 @@ class ActivityTracker {
 
   // Removes the keys of active subtrees from the limits of a speculative recall, and returns them.
   [[nodiscard]] std::vector<KeyRange> decline_active_ranges(proto::Recall& recall) const;
+  // Returns the recalled directories in whose subdirectories the session has recently made changes.
+  // A cut office that held one of them edge-backed would block the paths to this work.
+  [[nodiscard]] std::vector<InodeId> list_shared_directories(const proto::Recall& recall) const;
 
  private:
   using ActivityField = SubtreeActivity Inode::*;

@@ -235,10 +235,11 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
   });
 }
 
-SharedOutcome LeaseAcquirer::request_snapshot(InodeId directory_id) {
+SharedOutcome LeaseAcquirer::request_status(InodeId directory_id) {
   proto::AcquireRequest request;
   *request.add_required() =
-      make_lease(make_key_range(directory_id, kAccessPosition), proto::LEASE_MODE_SHARED);
+      make_lease({{directory_id, kAccessPosition}, {directory_id, kStatusPosition + 1}},
+                 proto::LEASE_MODE_SHARED);
   request.set_priority(UINT64_MAX);
   return send_request(get_shard_id(directory_id), std::move(request));
 }
@@ -247,12 +248,7 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
   for (const proto::StatusSnapshot& snapshot : reply.snapshots()) {
     const InodeId directory_id = snapshot.inode_id();
     context_.clock.record_change_time(snapshot.status().change_time_ns());
-    if (std::ranges::none_of(request.barriers, [&](const LeaseBarrier& barrier) {
-          return barrier.generation > reply.generation() && !is_readable(barrier.limit) &&
-                 barrier.range.overlaps(make_object_range(directory_id));
-        })) {
-      hot_directories_.install_snapshot(snapshot, reply.generation(), request.send_time);
-    }
+    hot_directories_.install_status(snapshot, reply.generation(), request.send_time);
     const KeyRange entries = make_object_range(directory_id, kFirstEntryPosition);
     if (find_first_gap(request.required, entries, proto::LEASE_MODE_SHARED) != entries &&
         hot_directories_.count_leased_name(directory_id)) {
@@ -265,9 +261,6 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
 }
 
 void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
-  if (!is_readable(barrier.limit)) {
-    hot_directories_.drop_snapshots(barrier.range);
-  }
   for (Request& request : requests_) {
     // An eviction outdates no grant that is read after the evicted state was committed.
     if (request.shard_id != get_shard_id(barrier.range.begin.inode_id) ||

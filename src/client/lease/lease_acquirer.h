@@ -37,7 +37,7 @@ class LeaseAcquirer {
         prefetcher_(context, cache, std::bind_front(&LeaseAcquirer::send_prefetch, this)),
         planner_(context, cache, prefetcher_),
         hot_directories_(context.runtime,
-                         [this](InodeId inode_id) { return request_snapshot(inode_id); }) {}
+                         [this](InodeId inode_id) { return request_status(inode_id); }) {}
 
   // Requests what is missing, unless it is already requested. Returns the requests to wait for.
   std::vector<SharedOutcome> acquire_leases(const LeaseNeeds& needs, uint64_t priority);
@@ -75,7 +75,7 @@ class LeaseAcquirer {
   void send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
                      PrefetchStream::Completion on_done);
   void install_grant(const Request& request, proto::AcquireReply& reply);
-  SharedOutcome request_snapshot(InodeId directory_id);
+  SharedOutcome request_status(InodeId directory_id);
   void install_snapshots(const Request& request, const proto::AcquireReply& reply);
 
   SessionContext& context_;

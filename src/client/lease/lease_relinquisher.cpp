@@ -58,12 +58,14 @@ std::vector<VacantRange> find_vacant_ranges(const ObjectCache& cache,
 }  // namespace
 
 LeaseRelinquisher::LeaseRelinquisher(SessionContext& context, ShardRequester& requester,
-                                     EpochPipeline& pipeline, ObjectCache& cache,
+                                     EpochPipeline& pipeline,
+                                     const PendingMutations& pending_mutations, ObjectCache& cache,
                                      const InodeAllocator& allocator,
                                      const ReferenceTable& references)
     : context_(context),
       requester_(requester),
       pipeline_(pipeline),
+      pending_mutations_(pending_mutations),
       cache_(cache),
       allocator_(allocator),
       references_(references),
@@ -95,7 +97,9 @@ void LeaseRelinquisher::release_object(InodeId inode_id) {
   const bool is_orphan = inode != nullptr && inode->is_orphan();
   const LeaseMode status_mode = cache_.get_mode({inode_id, kStatusPosition});
   if (is_orphan && is_exclusive(status_mode)) {
-    pipeline_.begin_bookkeeping(survives_expiry(status_mode))
+    pipeline_
+        .begin_bookkeeping(survives_expiry(status_mode) &&
+                           !pending_mutations_.is_blocked(make_object_range(inode_id)))
         .record_destruction(*inode, context_.runtime.get_time());
     pipeline_.end_mutation();
   } else if (is_orphan || (was_retained && (inode == nullptr || !inode->has_access))) {

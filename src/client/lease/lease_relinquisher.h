@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/cache/object_cache.h"
+#include "client/epoch/pending_mutations.h"
 #include "client/lease/inode_allocator.h"
 #include "client/lease/reference_table.h"
 #include "client/link/shard_requester.h"
@@ -18,8 +19,8 @@ namespace epochfs::client {
 class LeaseRelinquisher {
  public:
   LeaseRelinquisher(SessionContext& context, ShardRequester& requester, EpochPipeline& pipeline,
-                    ObjectCache& cache, const InodeAllocator& allocator,
-                    const ReferenceTable& references);
+                    const PendingMutations& pending_mutations, ObjectCache& cache,
+                    const InodeAllocator& allocator, const ReferenceTable& references);
 
   // Returns the referenced objects whose access keys are in `range`, which is being released.
   std::vector<InodeId> retain_references(const KeyRange& range);
@@ -35,6 +36,7 @@ class LeaseRelinquisher {
   SessionContext& context_;
   ShardRequester& requester_;
   EpochPipeline& pipeline_;
+  const PendingMutations& pending_mutations_;
   ObjectCache& cache_;
   const InodeAllocator& allocator_;
   const ReferenceTable& references_;

@@ -40,6 +40,7 @@ void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall
       added.declined_ranges = session_.activity.decline_active_ranges(added.recall);
     } else if (recall.waiter_session_id() != 0 &&
                recall.waiter_session_id() != session_.context.session_id) {
+      added.shared_directory_ids = session_.activity.list_shared_directories(recall);
       record_required_recall(recall);
     }
   } else {
@@ -122,11 +123,13 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
     send_release(pending);
     return;
   }
-  session_.upper_cache->invalidate_ranges(std::move(dropped_ranges),
-                                          lifetime_.guard_callback([this, pending] {
-                                            send_release(pending);
-                                            start_ready_recalls();
-                                          }));
+  session_.pending_mutations.run_after_replies(dropped_ranges, [this, pending, dropped_ranges] {
+    session_.upper_cache->invalidate_ranges(dropped_ranges,
+                                            lifetime_.guard_callback([this, pending] {
+                                              send_release(pending);
+                                              start_ready_recalls();
+                                            }));
+  });
 }
 
 Sequence RecallHandler::get_flush_sequence(const KeyRange& range) const {
@@ -147,6 +150,8 @@ void RecallHandler::send_release(RecallIterator pending) {
   proto::ShardRequest request;
   proto::ReleaseRequest& release = *request.mutable_release();
   release.set_generation(pending->recall.generation());
+  release.mutable_shared_directory_ids()->Assign(pending->shared_directory_ids.begin(),
+                                                 pending->shared_directory_ids.end());
   for (const KeyRange& range : pending->declined_ranges) {
     *release.add_declined() = make_lease(range, proto::LEASE_MODE_NONE);
   }

@@ -24,6 +24,7 @@ class RecallHandler {
     SessionContext& context;
     ShardRequester& requester;
     EpochPipeline& pipeline;
+    PendingMutations& pending_mutations;
     ObjectCache& cache;
     LeaseAcquirer& acquirer;
     LeaseRelinquisher& relinquisher;
@@ -44,6 +45,7 @@ class RecallHandler {
     ShardId shard_id = 0;
     proto::Recall recall;  // Without the declined ranges.
     std::vector<KeyRange> declined_ranges;
+    std::vector<InodeId> shared_directory_ids;
     TimePoint deferral_deadline;
     bool is_started = false;
     bool is_invalidated = false;

@@ -123,11 +123,11 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   const std::array<ShardCost, 1> costs = {{{get_shard_id(inode_id), cost - reservation}}};
   RETURN_IF_ERROR(wait_for_space(costs));
 
-  Mutation mutation(*session_, check, costs);
+  Mutation mutation = begin_mutation(check, costs);
   mutation.drop_privileges(*inode, options.mode_bits_to_clear);
   mutation.write_data(*inode, offset, data);
   inode->status.set_reserved_bytes((reservation - cost).bytes);
-  return offset;
+  return finish_mutation(mutation, offset);
 }
 
 Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
@@ -180,7 +180,7 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   const std::array<ShardCost, 1> costs = {{{get_shard_id(inode_id), cost}}};
   RETURN_IF_ERROR(wait_for_space(costs));
 
-  Mutation mutation(*session_, check, costs);
+  Mutation mutation = begin_mutation(check, costs);
   mutation.drop_privileges(*inode, options.mode_bits_to_clear);
   mutation.change_content(*inode);
   for (const ByteRange& part : zeroed_ranges) {
@@ -193,7 +193,7 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
     mutation.resize_file(*inode, range.end);
   }
   inode->status.set_reserved_bytes(status.reserved_bytes());
-  return {};
+  return finish_mutation(mutation);
 }
 
 }  // namespace epochfs::client

@@ -52,7 +52,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
     RETURN_IF_ERROR(wait_for_space(costs));
   }
 
-  Mutation mutation(*session_, check, costs);
+  Mutation mutation = begin_mutation(check, costs);
   mutation.change_status(*inode);
   if (is_access_changed) {
     inode->access = std::move(access);
@@ -70,7 +70,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   if (changes.modification_time_ns) {
     inode->status.set_modification_time_ns(resolve_time(*changes.modification_time_ns));
   }
-  return make_view(*inode);
+  return finish_mutation(mutation, *inode);
 }
 
 }  // namespace epochfs::client

@@ -1,5 +1,7 @@
 #include "client/operation/lease_check.h"
 
+#include "base/probe.h"
+
 namespace epochfs::client {
 namespace {
 
@@ -14,19 +16,31 @@ void LeaseCheck::require_access(InodeId inode_id, InodeId directory_id) {
   require_shared(make_key_range(inode_id, kAccessPosition), {inode_id, directory_id});
 }
 
-const HotDirectoryCache::Snapshot* LeaseCheck::require_attributes(InodeId inode_id,
-                                                                  InodeId directory_id) {
+const proto::Status* LeaseCheck::require_attributes(InodeId inode_id, InodeId directory_id,
+                                                    bool needs_current_status) {
   const KeyRange range{{inode_id, kAccessPosition}, {inode_id, kStatusPosition + 1}};
   const bool is_held = is_readable(session_.cache.get_weakest_mode(range)) && !is_hot(inode_id);
-  const HotDirectoryCache::Snapshot* snapshot =
-      is_held ? nullptr
-              : session_.acquirer.get_hot_directories().find_snapshot(inode_id, needs_.start_time);
-  if (snapshot != nullptr) {
+  const proto::Status* status = nullptr;
+  if (!is_held) {
+    HotDirectoryCache& directories = session_.acquirer.get_hot_directories();
+    status = needs_current_status ? directories.find_current_status(
+                                        inode_id, needs_.start_time.value_or(start_time_))
+                                  : directories.find_any_status(inode_id);
+  }
+  if (status != nullptr) {
     require_access(inode_id, directory_id);
   } else {
     require_mode({range, proto::LEASE_MODE_SHARED, is_held}, {inode_id, directory_id});
   }
-  return snapshot;
+  return status;
+}
+
+void LeaseCheck::require_committed(const KeyRange& range) {
+  if (session_.pending_mutations.is_blocked(range)) {
+    PROBE("client.call_waits_for_pending_mutation");
+    is_blocked_ = true;
+    is_satisfied_ = false;
+  }
 }
 
 void LeaseCheck::require_entries(InodeId directory_id, const KeyRange& range) {
@@ -58,11 +72,13 @@ void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& nam
                                       const EntryChangeOptions& options) {
   const LeaseMiss miss{
       .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = options.is_adding};
-  // In the session's own directories, every change must survive an office cut.
+  // The session's own directories, and a series of changes, should not cost a round trip each.
   const bool has_merged_status = is_hot(directory_id);
   const bool prefers_edge_backing =
       !has_merged_status &&
-      (options.prefers_edge_backing || session_.allocator.is_own_id(directory_id));
+      (options.prefers_edge_backing || session_.allocator.is_own_id(directory_id) ||
+       is_last_writer(directory_id));
+  changes_hot_directory_ = changes_hot_directory_ || has_merged_status;
   require_exclusive({directory_id, name.position}, prefers_edge_backing, miss);
   LeaseNeed status = make_exclusive_need({directory_id, kStatusPosition}, prefers_edge_backing);
   status.is_held = status.is_held || has_merged_status;
@@ -76,6 +92,7 @@ void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
     needs_.needs.push_back(need);
   }
   if (need.is_held) {
+    require_committed(need.range);
     return;
   }
   is_satisfied_ = false;
@@ -116,28 +133,26 @@ LeaseNeed LeaseCheck::make_exclusive_need(Key key, bool prefers_edge_backing) {
 
 void LeaseCheck::require_pins(InodeId directory_id) {
   ObjectCache& cache = session_.cache;
-  bool is_chain_backed = true;
   for (InodeId inode_id = directory_id; inode_id != 0;) {
     const Inode* inode = cache.find_inode(inode_id);
     if (inode != nullptr && inode->pin_generation == cache.get_pin_generation()) {
       break;
     }
-    const LeaseMode mode = cache.get_mode({inode_id, kAccessPosition});
-    if (mode == proto::LEASE_MODE_EXCLUSIVE) {
-      require_exclusive({inode_id, kAccessPosition}, true, {});
-    } else {
-      require_mode({make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED,
-                    survives_expiry(mode)},
-                   {});
-    }
-    is_chain_backed = is_chain_backed && survives_expiry(mode);
+    // After an expiry, the shard lowers an exclusive lease on this key to a pin.
+    require_mode({make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED,
+                  cache.get_mode({inode_id, kAccessPosition}) >= proto::LEASE_MODE_PINNED},
+                 {});
     inode_id = inode == nullptr ? 0 : inode->get_parent_id();
   }
-  if (!is_chain_backed) {
-    is_edge_backed_ = false;
-  } else if (Inode* directory = cache.find_inode(directory_id)) {
+  if (Inode* directory = is_satisfied_ ? cache.find_inode(directory_id) : nullptr) {
     directory->pin_generation = cache.get_pin_generation();
   }
+}
+
+bool LeaseCheck::is_last_writer(InodeId inode_id) const {
+  const Inode* inode = session_.cache.find_inode(inode_id);
+  return inode != nullptr && inode->has_status &&
+         inode->status.version().session_id() == session_.context.session_id;
 }
 
 bool LeaseCheck::is_hot(InodeId inode_id) const {

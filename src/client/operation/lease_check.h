@@ -15,8 +15,12 @@ class LeaseCheck {
 
   // `directory_id` is the directory through which the object was reached, if that is known.
   void require_access(InodeId inode_id, InodeId directory_id = 0);
-  // Returns the snapshot that replaces the cached status of a hot directory, or null.
-  const HotDirectoryCache::Snapshot* require_attributes(InodeId inode_id, InodeId directory_id = 0);
+  // Returns the status that replaces the cached one for a hot directory, or null. Without
+  // `needs_current_status` that status may be outdated.
+  const proto::Status* require_attributes(InodeId inode_id, InodeId directory_id = 0,
+                                          bool needs_current_status = true);
+  // Waits for the pending mutations that have changed a key in `range`. The other methods imply it.
+  void require_committed(const KeyRange& range);
   // The keys of `directory_id` in `range`, which are entries.
   void require_entries(InodeId directory_id, const KeyRange& range);
 
@@ -25,7 +29,7 @@ class LeaseCheck {
 
   struct EntryChangeOptions {
     bool is_adding = false;
-    // A change that no save is likely to follow need not block other offices after an expiry.
+    // One change in another session's directory need not block other offices after an expiry.
     bool prefers_edge_backing = true;
   };
   // For a change to one name. It pins the directory and its ancestors.
@@ -34,6 +38,12 @@ class LeaseCheck {
 
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] bool is_satisfied() const { return is_satisfied_; }
+  // Whether the cached state of a required key may still be lost.
+  [[nodiscard]] bool is_blocked() const { return is_blocked_; }
+  // Whether the mutation is pending (PendingMutations), so that its call waits for the commit.
+  [[nodiscard]] bool must_wait_for_commit() const {
+    return changes_hot_directory_ || (!is_edge_backed_ && session_.pipeline.has_edges());
+  }
   // Whether all exclusive leases and pins that were required survive expiry.
   [[nodiscard]] bool is_edge_backed() const { return is_edge_backed_; }
 
@@ -44,13 +54,16 @@ class LeaseCheck {
   LeaseNeed make_exclusive_need(Key key, bool prefers_edge_backing);
   void require_pins(InodeId directory_id);
   [[nodiscard]] bool is_hot(InodeId inode_id) const;
+  [[nodiscard]] bool is_last_writer(InodeId inode_id) const;
   [[nodiscard]] bool should_request_backing(InodeId inode_id) const;
 
   Session& session_;
   LeaseNeeds& needs_;
   TimePoint start_time_;
   bool is_satisfied_ = true;
+  bool is_blocked_ = false;
   bool is_edge_backed_ = true;
+  bool changes_hot_directory_ = false;
 };
 
 }  // namespace epochfs::client

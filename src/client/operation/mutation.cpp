@@ -4,15 +4,21 @@
 
 #include "base/check.h"
 #include "client/operation/privileges.h"
+#include "model/hot_directory.h"
 #include "model/limits.h"
 
 namespace epochfs::client {
 
 Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const ShardCost> costs)
     : session_(session),
-      epoch_(session.pipeline.begin_mutation(check.is_edge_backed())),
+      epoch_(check.must_wait_for_commit()
+                 ? session.pipeline.begin_pending_mutation()
+                 : session.pipeline.begin_mutation(check.is_edge_backed())),
       start_time_(check.get_start_time()),
       time_ns_(session.context.clock.take_timestamp(start_time_)) {
+  if (check.must_wait_for_commit()) {
+    pending_changes_.emplace();
+  }
   for (const auto& [shard_id, cost] : costs) {
     session_.grants.charge_grant(shard_id, cost, epoch_);
   }
@@ -20,7 +26,23 @@ Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const Sh
 
 Mutation::~Mutation() { session_.pipeline.end_mutation(); }
 
+std::shared_ptr<CommitWait> Mutation::start_commit() {
+  // A mutation beneath a changed directory must check its ancestors again, and wait.
+  session_.cache.advance_pin_generation();
+  return session_.pending_mutations.add_mutation(epoch_.get_accepted_sequence(),
+                                                 std::move(pending_changes_.value()));
+}
+
+void Mutation::record_changed_keys(const KeyRange& range) {
+  if (pending_changes_ && std::ranges::none_of(pending_changes_->keys, [&](const KeyRange& keys) {
+        return keys.contains(range);
+      })) {
+    pending_changes_->keys.push_back(range);
+  }
+}
+
 Inode& Mutation::create_inode(InodeId inode_id, proto::Access access) {
+  record_changed_keys(make_object_range(inode_id));
   Inode& inode = session_.cache.create_inode(inode_id);
   inode.access = std::move(access);
   inode.status.set_access_time_ns(time_ns_);
@@ -57,12 +79,12 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
       is_added ? EntryTarget{child.inode_id, child.access.type()} : EntryTarget{};
   epoch_.record_entry_change(parent, name.name, is_added ? 0 : child.inode_id, target);
   session_.cache.set_entry(parent, name, target);
-  DirectoryDelta delta{.time_ns = time_ns_};
-  delta.count_entry(child.access.type(), is_added ? 1 : -1);
+  record_changed_keys(make_key_range(parent.inode_id, name.position));
   if (parent.is_hot) {
-    session_.acquirer.get_hot_directories().record_change(parent.inode_id,
-                                                          epoch_.get_accepted_sequence(), delta);
+    pending_changes_.value().hot_shard_ids.insert(get_shard_id(parent.inode_id));
   } else {
+    DirectoryDelta delta;
+    delta.count_entry(child.access.type(), is_added ? 1 : -1);
     delta.add_counts_to(parent.status);
   }
   change_content(parent);
@@ -76,6 +98,10 @@ void Mutation::destroy_if_unused(Inode& inode) {
 }
 
 void Mutation::report_change(Inode& inode) {
+  // The cached status of a hot directory only carries the time of the change to its shard.
+  if (!inode.is_hot) {
+    record_changed_keys(make_key_range(inode.inode_id, kStatusPosition));
+  }
   session_.activity.record_change(inode, start_time_);
   if (inode.last_change_sequence == 0) {
     session_.acquirer.get_prefetcher().record_first_change();
@@ -89,6 +115,7 @@ void Mutation::change_status(Inode& inode) {
 }
 
 void Mutation::change_access(Inode& inode) {
+  record_changed_keys(make_key_range(inode.inode_id, kAccessPosition));
   session_.cache.update_access_bytes(inode);
   report_change(inode);
   epoch_.record_access_change(inode);

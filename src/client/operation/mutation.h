@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -22,6 +24,9 @@ class Mutation {
   ~Mutation();
 
   [[nodiscard]] int64_t get_time_ns() const { return time_ns_; }
+
+  // Starts the commit of a mutation whose check required that. Call it after the last change.
+  [[nodiscard]] std::shared_ptr<CommitWait> start_commit();
 
   // Returns a new object that has no entry yet.
   Inode& create_inode(InodeId inode_id, proto::Access access);
@@ -46,12 +51,14 @@ class Mutation {
  private:
   // Tells the components that adapt to the workload. Call it before the epoch records the change.
   void report_change(Inode& inode);
+  void record_changed_keys(const KeyRange& range);
   void change_entry(Inode& parent, const EntryName& name, Inode& child, bool is_added);
 
   Session& session_;
   OpenEpoch& epoch_;
   TimePoint start_time_;
   int64_t time_ns_;
+  std::optional<PendingMutations::Changes> pending_changes_;
 };
 
 }  // namespace epochfs::client

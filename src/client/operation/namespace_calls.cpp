@@ -133,7 +133,7 @@ Result<EntryTarget> OperationAttempt::prepare_entry_change(
 Result<EntryTarget> OperationAttempt::read_entry(const LeaseCheck& check, InodeId parent_id,
                                                  const EntryName& name) {
   if (!check.is_satisfied() &&
-      (!is_readable(session_->cache.get_mode({parent_id, name.position})) ||
+      (check.is_blocked() || !is_readable(session_->cache.get_mode({parent_id, name.position})) ||
        !is_readable(session_->cache.get_mode({parent_id, kAccessPosition})))) {
     return wait_for_retry();
   }
@@ -177,10 +177,10 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
   inherit_group(parent->access, access);
   RETURN_IF_ERROR(authorize_creation(session_->rights, parent->access, access));
   session_->allocator.consume_id();
-  Mutation mutation(*session_, check, costs);
+  Mutation mutation = begin_mutation(check, costs);
   Inode& inode = mutation.create_inode(*inode_id, std::move(access));
   mutation.add_link(*parent, entry_name, inode);
-  return make_view(inode);
+  return finish_mutation(mutation, inode, /*is_creation=*/true);
 }
 
 Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent_id,
@@ -211,8 +211,9 @@ Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   RETURN_IF_ERROR(session_->rights.authorize_link(inode->access));
   RETURN_IF_ERROR(session_->rights.authorize_entry_change(parent->access));
-  Mutation(*session_, check, costs).add_link(*parent, entry_name, *inode);
-  return make_view(*inode);
+  Mutation mutation = begin_mutation(check, costs);
+  mutation.add_link(*parent, entry_name, *inode);
+  return finish_mutation(mutation, *inode);
 }
 
 Result<void> OperationAttempt::unlink_file(InodeId parent_id, std::string_view name) {
@@ -241,10 +242,10 @@ Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view 
   RETURN_IF_ERROR(authorize_removal(session_->rights, *parent, *child));
   RETURN_IF_ERROR(check_empty(*child));
 
-  Mutation mutation(*session_, check);
+  Mutation mutation = begin_mutation(check);
   mutation.remove_link(*parent, entry_name, *child);
   mutation.destroy_if_unused(*child);
-  return {};
+  return finish_mutation(mutation);
 }
 
 Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::string_view source_name,
@@ -305,7 +306,7 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
     }
   }
 
-  Mutation mutation(*session_, check, costs);
+  Mutation mutation = begin_mutation(check, costs);
   mutation.remove_link(*source_parent, source_entry, *moved);
   if (displaced != nullptr) {
     mutation.remove_link(*target_parent, target_entry, *displaced);
@@ -315,7 +316,7 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
     mutation.destroy_if_unused(*displaced);
   }
   mutation.add_link(*target_parent, target_entry, *moved);
-  return {};
+  return finish_mutation(mutation);
 }
 
 }  // namespace epochfs::client

@@ -218,13 +218,50 @@ Result<void> OperationAttempt::wait_for_sequence(
 
 Result<void> OperationAttempt::save_mutations() {
   if (session_ != nullptr && !state_.save_sequence) {
-    state_.save_sequence = session_->pipeline.get_last_user_sequence();
+    state_.save_sequence = session_->pipeline.get_last_returned_sequence();
   }
   return wait_for_sequence(&EpochPipeline::request_save);
 }
 
 Result<void> OperationAttempt::flush_mutations() {
   return wait_for_sequence(&EpochPipeline::request_flush);
+}
+
+Mutation OperationAttempt::begin_mutation(const LeaseCheck& check,
+                                          std::span<const ShardCost> costs) {
+  if (check.must_wait_for_commit()) {
+    state_.replay =
+        std::make_unique<MutationReplay>(session_->cache, state_.lease_needs.needs, has_waited_);
+  }
+  return {*session_, check, costs};
+}
+
+Result<void> OperationAttempt::finish_mutation(Mutation& mutation) {
+  if (!state_.replay) {
+    return {};
+  }
+  state_.replay->set_commit_wait(session_->context.session_id, mutation.start_commit());
+  // The operation needs no lease any more, so it defers no recall.
+  state_.lease_needs.needs.clear();
+  is_waiting_ = true;
+  return tl::unexpected(Error{kWouldBlock, {}});
+}
+
+Result<InodeView> OperationAttempt::finish_mutation(Mutation& mutation, const Inode& inode,
+                                                    bool is_creation) {
+  if (state_.replay) {
+    state_.replay->record_result(make_view(inode), is_creation);
+  }
+  RETURN_IF_ERROR(finish_mutation(mutation));
+  return make_view(inode);
+}
+
+Result<uint64_t> OperationAttempt::finish_mutation(Mutation& mutation, uint64_t write_offset) {
+  if (state_.replay) {
+    state_.replay->record_result(write_offset);
+  }
+  RETURN_IF_ERROR(finish_mutation(mutation));
+  return write_offset;
 }
 
 Result<Inode*> OperationAttempt::get_inode(InodeId inode_id) {

@@ -10,6 +10,7 @@
 #include "client/operation.h"
 #include "client/operation/discarded_changes.h"
 #include "client/operation/lease_check.h"
+#include "client/operation/mutation.h"
 #include "client/operation/operation_state.h"
 #include "client/session.h"
 
@@ -40,7 +41,11 @@ class OperationAttempt final : public Operation {
   void request_leases(uint64_t priority);
 
   [[nodiscard]] bool has_waited() const override { return has_waited_; }
+  [[nodiscard]] const PendingMutation* get_pending_mutation() const override {
+    return state_.replay ? state_.replay->get_pending_mutation() : nullptr;
+  }
   Result<InodeView> get_attributes(InodeId inode_id) override;
+  Result<InodeView> get_access_attributes(InodeId inode_id) override;
   Result<const proto::Access*> get_access(InodeId inode_id) override;
   Result<InodeView> look_up_entry(InodeId parent_id, std::string_view name) override;
   Result<void> list_entries(InodeId directory_id, uint64_t first_position,
@@ -91,11 +96,20 @@ class OperationAttempt final : public Operation {
   void request_ranges(std::span<const DataRange> ranges);
   Result<void> wait_for_sequence(bool (EpochPipeline::*request_sequence)(Sequence));
 
+  // These bracket the changes of a call. Each finish_mutation returns its argument, or waits for
+  // the commit of a pending mutation.
+  Mutation begin_mutation(const LeaseCheck& check, std::span<const ShardCost> costs = {});
+  Result<void> finish_mutation(Mutation& mutation);
+  Result<InodeView> finish_mutation(Mutation& mutation, const Inode& inode,
+                                    bool is_creation = false);
+  Result<uint64_t> finish_mutation(Mutation& mutation, uint64_t write_offset);
+
   // The caller has checked the leases on the records that it will use.
   Result<Inode*> get_inode(InodeId inode_id);
   Result<Inode*> get_directory(InodeId inode_id);
   Result<Inode*> get_regular_file(InodeId inode_id);
-  Result<InodeView> read_attributes(LeaseCheck& check, InodeId inode_id, InodeId directory_id);
+  Result<InodeView> read_attributes(LeaseCheck& check, InodeId inode_id, InodeId directory_id,
+                                    bool needs_current_status);
   // Requires the leases for changing the name. Returns its target as soon as that is known, so
   // that the call can fail without them or name further leases.
   Result<EntryTarget> prepare_entry_change(LeaseCheck& check, InodeId parent_id,

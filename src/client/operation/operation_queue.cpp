@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/probe.h"
 
 namespace epochfs::client {
 
@@ -63,12 +64,29 @@ void OperationQueue::update_miss_duration() {
 
 void OperationQueue::reset_states() {
   for (auto& [operation_id, operation] : operations_) {
+    const std::unique_ptr<MutationReplay>& replay = operation.state.replay;
+    if (replay && replay->get_commit_wait().is_committed) {
+      PROBE("client.pending_mutation_outlives_session");
+      continue;
+    }
+    if (replay) {
+      PROBE("client.pending_mutation_repeated");
+    }
     operation.state = {};
   }
 }
 
 bool OperationQueue::run_attempt(WaitingOperation& operation, bool has_waited) {
+  MutationReplay* const replay = operation.state.replay.get();
+  if (replay != nullptr && !replay->get_commit_wait().is_committed) {
+    return false;
+  }
   CHECK(!std::exchange(is_in_attempt_, true), "an attempt called the client");
+  if (replay != nullptr) {
+    operation.attempt(*replay);
+    is_in_attempt_ = false;
+    return true;
+  }
   OperationAttempt attempt(gate_, operation.state, has_waited);
   operation.attempt(attempt);
   is_in_attempt_ = false;

@@ -18,7 +18,8 @@ class OperationQueue {
   bool cancel_operation(Client::OperationId operation_id);
   // Runs an attempt of each waiting operation, oldest first.
   void retry_operations();
-  // Forgets what the operations requested in a session that has ended.
+  // Forgets what the operations requested in a session that has ended, and the pending
+  // mutations that it did not commit.
   void reset_states();
 
   // Whether an operation that is older than the recall's waiter holds leases of the recall while it

@@ -8,6 +8,7 @@
 #include "client/lease/lease_needs.h"
 #include "client/link/shard_requester.h"
 #include "client/locks/lock_table.h"
+#include "client/operation/mutation_replay.h"
 
 namespace epochfs::client {
 
@@ -24,6 +25,7 @@ struct OperationState {
   SharedOutcome usage_request;
   std::optional<Sequence> save_sequence;
   std::shared_ptr<LockClaim> lock_claim;
+  std::unique_ptr<MutationReplay> replay;  // Set once a pending mutation is applied.
 
   [[nodiscard]] bool has_missed() const { return !requests.empty() || !block_requests.empty(); }
 };

@@ -49,19 +49,26 @@ uint64_t InodeView::get_size_bytes() const {
 }
 
 Result<InodeView> OperationAttempt::read_attributes(LeaseCheck& check, InodeId inode_id,
-                                                    InodeId directory_id) {
-  const HotDirectoryCache::Snapshot* snapshot = check.require_attributes(inode_id, directory_id);
+                                                    InodeId directory_id,
+                                                    bool needs_current_status) {
+  const proto::Status* hot_status =
+      check.require_attributes(inode_id, directory_id, needs_current_status);
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_inode(inode_id));
   session_->activity.record_read(*inode);
-  return snapshot == nullptr
+  return hot_status == nullptr
              ? make_view(*inode)
-             : InodeView{inode_id, &inode->access, &snapshot->status, snapshot->expiry_time};
+             : InodeView{inode_id, &inode->access, hot_status, /*is_status_leased=*/false};
 }
 
 Result<InodeView> OperationAttempt::get_attributes(InodeId inode_id) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
-  return read_attributes(check, inode_id, 0);
+  return read_attributes(check, inode_id, 0, /*needs_current_status=*/true);
+}
+
+Result<InodeView> OperationAttempt::get_access_attributes(InodeId inode_id) {
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  return read_attributes(check, inode_id, 0, /*needs_current_status=*/false);
 }
 
 Result<const proto::Access*> OperationAttempt::get_access(InodeId inode_id) {
@@ -77,7 +84,8 @@ std::optional<InodeView> OperationAttempt::peek_attributes(InodeId inode_id) {
   const bool is_serving =
       session_ != nullptr && session_->lease.is_valid() && !gate_.discarded_changes;
   Inode* inode = is_serving ? session_->cache.find_inode(inode_id) : nullptr;
-  if (inode == nullptr || !inode->has_access || !inode->has_status || inode->is_hot) {
+  if (inode == nullptr || !inode->has_access || !inode->has_status || inode->is_hot ||
+      session_->pending_mutations.is_blocked({{inode_id, 0}, {inode_id, kFirstEntryPosition}})) {
     return std::nullopt;
   }
   session_->cache.record_use(*inode);
@@ -102,7 +110,7 @@ Result<InodeView> OperationAttempt::look_up_entry(InodeId parent_id, std::string
     return tl::unexpected(Error{std::errc::no_such_file_or_directory, "no such entry"});
   }
   session_->acquirer.get_prefetcher().record_lookup(parent_id, entry_name, child_id);
-  return read_attributes(check, child_id, parent_id);
+  return read_attributes(check, child_id, parent_id, /*needs_current_status=*/false);
 }
 
 Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first_position,
@@ -130,6 +138,7 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
   if (!has_listable_entry) {
     check.require_entries(directory_id, remainder);
   }
+  check.require_committed(remainder);
   check.require_access(directory_id);
   RETURN_IF_ERROR(wait_for_leases(check));
 

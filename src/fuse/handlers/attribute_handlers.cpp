@@ -8,6 +8,7 @@
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/transport/permission_check_proof.h"
 #include "model/limits.h"
 #include "model/posix_acl.h"
 
@@ -70,7 +71,10 @@ struct AttributeReader {
                             });
       return tl::unexpected(Error{kPostponed});
     }
-    ASSIGN_OR_RETURN(const client::InodeView inode, operation.get_attributes(inode_id));
+    ASSIGN_OR_RETURN(client::InodeView inode, operation.get_access_attributes(inode_id));
+    if (!inode.is_status_leased && !is_path_walk(thread_id)) {
+      ASSIGN_OR_RETURN(inode, operation.get_attributes(inode_id));
+    }
     if (!is_refreshed && needs_refresh(adapter, request, inode)) {
       is_refreshed = true;
       adapter.get_attribute_refresher().refresh_attributes(
@@ -85,6 +89,11 @@ struct AttributeReader {
     }
     adapter.reply_with_attributes(request, inode);
     return {};
+  }
+
+  bool is_path_walk(pid_t thread_id) {
+    needs_current_status = needs_current_status || !is_checking_permission(thread_id);
+    return !needs_current_status;
   }
 
   // A caller that passes no fence, such as sendfile, can keep the fence of a contended file up for
@@ -120,6 +129,7 @@ struct AttributeReader {
   bool has_dropped_pages = false;
   bool may_pass_fence = false;
   bool is_refreshed = false;
+  bool needs_current_status = false;
 };
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {

@@ -150,9 +150,7 @@ void FuseAdapter::reply_with_attributes(const FuseRequest& request,
 }
 
 Duration FuseAdapter::limit_timeout(const client::InodeView& inode, Duration timeout) const {
-  return inode.expiry_time ? std::clamp(*inode.expiry_time - kTimeoutMargin - runtime_.get_time(),
-                                        Duration::zero(), timeout)
-                           : timeout;
+  return inode.is_status_leased ? timeout : Duration::zero();
 }
 
 bool FuseAdapter::may_be_overtaken(const FuseRequest& request, InodeId inode_id) {

@@ -45,6 +45,9 @@ class AcquireScheduler {
   void record_part(SessionId session_id, const proto::ChangeSet& part) {
     changes_.record_part(session_id, part);
   }
+  void record_subtree_writer(InodeId directory_id, SessionId writer_id) {
+    contention_.record_subtree_writer(directory_id, writer_id, context_.get_runtime().get_time());
+  }
   // Re-evaluates the waiters in a later task. Call it after leases or recalls were removed.
   void schedule_pass();
   // Drops the session's acquire requests without a reply, and fails its path checks.

@@ -10,9 +10,6 @@ namespace {
 constexpr Duration kHistoryTimeout = std::chrono::seconds(30);
 // Reading a tree that one session wrote, and then writing it again, takes two conflicts.
 constexpr int kContendedConflictCount = 3;
-// Three writers within this time make a directory hot, for this time. It is short because a
-// remaining single writer pays a round trip per name.
-constexpr Duration kHotTimeout = std::chrono::seconds(10);
 constexpr size_t kManyHolderCount = 8;
 
 }  // namespace
@@ -30,30 +27,45 @@ void ContentionTracker::record_conflict(InodeId inode_id, SessionId waiter_id, T
   history.last_waiter_id = waiter_id;
 }
 
-bool ContentionTracker::is_contended(InodeId inode_id, TimePoint now) const {
+void ContentionTracker::record_subtree_writer(InodeId directory_id, SessionId writer_id,
+                                              TimePoint now) {
+  record_event(directory_id, now).subtree_writers.add_writer(writer_id, now);
+}
+
+bool ContentionTracker::is_shared(InodeId inode_id, SessionId session_id, TimePoint now) const {
   const auto history = histories_.find(inode_id);
-  return history != histories_.end() && history->second.conflict_count == kContendedConflictCount &&
-         now - history->second.last_conflict_time <= kHistoryTimeout;
+  return history != histories_.end() &&
+         (is_contended(history->second, now) ||
+          history->second.subtree_writers.count_others(session_id, now - kHistoryTimeout) != 0);
+}
+
+bool ContentionTracker::is_contended(const History& history, TimePoint now) {
+  return history.conflict_count == kContendedConflictCount &&
+         now - history.last_conflict_time <= kHistoryTimeout;
 }
 
 void ContentionTracker::record_writer(InodeId directory_id, SessionId writer_id,
                                       size_t holder_count, TimePoint now) {
-  auto& writers = record_event(directory_id, now).last_writers;
-  const bool is_third_writer = std::ranges::all_of(writers, [&](const Writer& writer) {
-    return writer.session_id != 0 && writer.session_id != writer_id &&
-           now - writer.time <= kHotTimeout;
-  });
-  if (writers[0].session_id != writer_id) {
-    writers[1] = writers[0];
+  History& history = record_event(directory_id, now);
+  if (history.entry_writers.count_others(writer_id, now - kHotTimeout) == 2 ||
+      (holder_count >= kManyHolderCount && is_contended(history, now))) {
+    history.last_hot_time = now;
   }
-  writers[0] = {writer_id, now};
-  if (is_third_writer || (holder_count >= kManyHolderCount && is_contended(directory_id, now))) {
-    mark_hot(directory_id, now);
-  }
+  history.entry_writers.add_writer(writer_id, now);
 }
 
-void ContentionTracker::mark_hot(InodeId directory_id, TimePoint now) {
-  record_event(directory_id, now).last_hot_time = now;
+void ContentionTracker::RecentWriters::add_writer(SessionId session_id, TimePoint now) {
+  if (writers[0].session_id != session_id) {
+    writers[1] = writers[0];
+  }
+  writers[0] = {session_id, now};
+}
+
+size_t ContentionTracker::RecentWriters::count_others(SessionId session_id,
+                                                      TimePoint min_time) const {
+  return static_cast<size_t>(std::ranges::count_if(writers, [&](const Writer& writer) {
+    return writer.session_id != 0 && writer.session_id != session_id && writer.time >= min_time;
+  }));
 }
 
 bool ContentionTracker::is_hot(InodeId directory_id, TimePoint now) const {

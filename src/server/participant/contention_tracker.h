@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstddef>
 #include <map>
 #include <optional>
@@ -10,18 +11,25 @@
 
 namespace epochfs::server {
 
+// Three writers within this time make a directory hot, for this time. It is short because a
+// remaining single writer pays two round trips per name.
+inline constexpr Duration kHotTimeout = std::chrono::seconds(10);
+
 // Detects objects that sessions keep recalling from one another. Volatile.
 class ContentionTracker {
  public:
   // Reports that `waiter_id` caused a recall. Consecutive reports for one waiter count once,
   // because one operation may need several requests.
   void record_conflict(InodeId inode_id, SessionId waiter_id, TimePoint now);
-  [[nodiscard]] bool is_contended(InodeId inode_id, TimePoint now) const;
+  // Reports that `writer_id` has recently made changes in a subdirectory of `directory_id`.
+  void record_subtree_writer(InodeId directory_id, SessionId writer_id, TimePoint now);
+  // Whether other sessions are likely to need the object soon, because it is contended or they
+  // write beneath it. A lease of `session_id` on it must then not outlast an office cut.
+  [[nodiscard]] bool is_shared(InodeId inode_id, SessionId session_id, TimePoint now) const;
 
   // Reports that `writer_id` has asked to change entries of a directory that is hot, or whose
   // status `holder_count` other sessions hold.
   void record_writer(InodeId directory_id, SessionId writer_id, size_t holder_count, TimePoint now);
-  void mark_hot(InodeId directory_id, TimePoint now);
   // Whether the directory recently had several writers, or one that kept recalling many readers.
   [[nodiscard]] bool is_hot(InodeId directory_id, TimePoint now) const;
 
@@ -30,15 +38,24 @@ class ContentionTracker {
     SessionId session_id = 0;
     TimePoint time;
   };
+  // The last two distinct sessions that did something, the latest first.
+  struct RecentWriters {
+    void add_writer(SessionId session_id, TimePoint now);
+    [[nodiscard]] size_t count_others(SessionId session_id, TimePoint min_time) const;
+
+    std::array<Writer, 2> writers;
+  };
   struct History {
     TimePoint last_event_time;
     TimePoint last_conflict_time;
     SessionId last_waiter_id = 0;
     int conflict_count = 0;
-    std::array<Writer, 2> last_writers;  // Distinct, and the latest first.
+    RecentWriters entry_writers;
+    RecentWriters subtree_writers;
     std::optional<TimePoint> last_hot_time;
   };
 
+  [[nodiscard]] static bool is_contended(const History& history, TimePoint now);
   History& record_event(InodeId inode_id, TimePoint now);
 
   std::map<InodeId, History> histories_;

@@ -279,7 +279,7 @@ LeaseMode GrantPlanner::limit_edge_backing(InodeId inode_id, const proto::Object
                                            LeaseMode mode) const {
   const bool is_lowered = mode == proto::LEASE_MODE_EDGE_BACKED &&
                           ((object == nullptr && inputs_.rights.is_restricted()) ||
-                           inputs_.contention.is_contended(inode_id, inputs_.now));
+                           inputs_.contention.is_shared(inode_id, inputs_.session_id, inputs_.now));
   return is_lowered ? proto::LEASE_MODE_EXCLUSIVE : mode;
 }
 

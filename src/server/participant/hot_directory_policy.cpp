@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "model/hot_directory.h"
 #include "server/participant/session_progress.h"
 
 namespace epochfs::server {
@@ -48,14 +47,11 @@ void append_narrowed_lease(const proto::Lease& lease, LeaseMode status_mode,
 
 HotDirectoryPolicy::HotDirectoryPolicy(ShardContext& context, ShardTables& tables,
                                        RecallDispatcher& recalls, ContentionTracker& contention)
-    : context_(context), tables_(tables), recalls_(recalls), contention_(contention) {
-  for (auto marker = tables_.hot_directories.find_next_marker(0); marker;
-       marker = tables_.hot_directories.find_next_marker(*marker + 1)) {
-    const InodeId directory_id = *marker;
-    contention_.mark_hot(directory_id, context_.get_runtime().get_time());
-    advance_snapshot_time(directory_id);
-  }
-}
+    : context_(context),
+      tables_(tables),
+      recalls_(recalls),
+      contention_(contention),
+      term_start_time_(context.get_runtime().get_time()) {}
 
 void HotDirectoryPolicy::record_request(SessionId session_id, CredentialRights rights,
                                         const proto::AcquireRequest& request) {
@@ -135,9 +131,6 @@ void HotDirectoryPolicy::adapt_recall(SessionId holder_id, LeaseLimits& limits) 
   for (const auto& [directory_id, limit] : listings) {
     PROBE("participant.hot_listing_recalled");
     limits.add_limit(make_object_range(directory_id, kFirstEntryPosition), limit);
-    if (!is_readable(limit)) {
-      advance_snapshot_time(directory_id);
-    }
   }
 }
 
@@ -158,13 +151,15 @@ void HotDirectoryPolicy::add_snapshots(SessionId session_id, const proto::Acquir
   for (const InodeId directory_id : directory_ids) {
     proto::StatusSnapshot& snapshot = *grant.add_snapshots();
     snapshot.set_inode_id(directory_id);
-    *snapshot.mutable_status() = read_snapshot(directory_id);
+    proto::Object record;
+    CHECK(tables_.objects.read_inode(directory_id, record), "hot inode_id={}", directory_id);
+    snapshot.set_allocated_status(record.release_status());
     snapshot.set_applied_sequence(
         read_session_progress(context_.get_records(), session_id).applied_sequence);
   }
 }
 
-// A hot directory shows other times to its readers, so a request that will be refused must not
+// A hot directory slows its readers down, so a request that will be refused must not
 // count. Its path is not checked yet, but a lease on the access key proves an earlier check.
 bool HotDirectoryPolicy::may_change_entries(SessionId session_id, CredentialRights rights,
                                             InodeId directory_id) const {
@@ -178,8 +173,10 @@ bool HotDirectoryPolicy::may_change_entries(SessionId session_id, CredentialRigh
 }
 
 bool HotDirectoryPolicy::should_be_hot(InodeId directory_id) const {
-  if (!contention_.is_hot(directory_id, context_.get_runtime().get_time())) {
-    return false;
+  const TimePoint now = context_.get_runtime().get_time();
+  if (!contention_.is_hot(directory_id, now)) {
+    // A new leader has not seen the requests that made the directory hot.
+    return now - term_start_time_ <= kHotTimeout && tables_.hot_directories.contains(directory_id);
   }
   proto::Object record;
   return tables_.hot_directories.contains(directory_id) ||
@@ -197,10 +194,8 @@ void HotDirectoryPolicy::set_hot(InodeId directory_id, bool is_hot) {
   tables_.hot_directories.set_marker(directory_id, is_hot);
   if (is_hot) {
     PROBE("participant.directory_became_hot");
-    advance_snapshot_time(directory_id);
   } else {
     PROBE("participant.directory_cooled");
-    snapshot_times_ns_.erase(directory_id);
   }
 }
 
@@ -217,23 +212,6 @@ void HotDirectoryPolicy::cool_directory(InodeId directory_id) {
       [&](SessionId holder_id, const KeyRange&) {
         recalls_.share_or_start_recall(holder_id, limits, {.priority = UINT64_MAX});
       });
-}
-
-proto::Status HotDirectoryPolicy::read_snapshot(InodeId directory_id) const {
-  proto::Object record;
-  CHECK(tables_.objects.read_inode(directory_id, record), "hot inode_id={}", directory_id);
-  const auto time_ns = snapshot_times_ns_.find(directory_id);
-  if (time_ns != snapshot_times_ns_.end() && time_ns->second > record.status().change_time_ns()) {
-    record.mutable_status()->set_modification_time_ns(time_ns->second);
-    record.mutable_status()->set_change_time_ns(time_ns->second);
-  }
-  return std::move(*record.mutable_status());
-}
-
-void HotDirectoryPolicy::advance_snapshot_time(InodeId directory_id) {
-  proto::Status status = read_snapshot(directory_id);
-  merge_directory_delta({.time_ns = context_.get_runtime().get_wall_time_ns()}, status);
-  snapshot_times_ns_[directory_id] = status.change_time_ns();
 }
 
 }  // namespace epochfs::server

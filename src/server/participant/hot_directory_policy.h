@@ -1,9 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <cstdint>
-
 #include "model/credential_rights.h"
 #include "server/participant/contention_tracker.h"
 #include "server/participant/recall_dispatcher.h"
@@ -16,7 +12,7 @@ namespace epochfs::server {
 //
 // A directory becomes hot, or stops being hot, only while no session holds its status. So each
 // holder knows what its lease means. While the directory is hot, the status is never leased
-// exclusively, only writers lease it at all, and readers get snapshots.
+// exclusively, only writers lease it at all, and each read of it is a request.
 class HotDirectoryPolicy {
  public:
   HotDirectoryPolicy(ShardContext& context, ShardTables& tables, RecallDispatcher& recalls,
@@ -44,16 +40,12 @@ class HotDirectoryPolicy {
   [[nodiscard]] bool is_status_held(InodeId directory_id) const;
   void set_hot(InodeId directory_id, bool is_hot);
   void cool_directory(InodeId directory_id);
-  [[nodiscard]] proto::Status read_snapshot(InodeId directory_id) const;
-  void advance_snapshot_time(InodeId directory_id);
 
   ShardContext& context_;
   ShardTables& tables_;
   RecallDispatcher& recalls_;
   ContentionTracker& contention_;
-  // The earliest time that a snapshot shows, by hot directory. It advances when a listing is
-  // recalled, so its holder sees a new time although the writer's change is not committed yet.
-  absl::btree_map<InodeId, int64_t> snapshot_times_ns_;
+  TimePoint term_start_time_;
 };
 
 }  // namespace epochfs::server

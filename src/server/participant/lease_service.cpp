@@ -62,6 +62,11 @@ void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequ
     PROBE("participant.stale_release");
     return;
   }
+  for (const InodeId directory_id : request.shared_directory_ids()) {
+    limits->visit_limits(make_object_range(directory_id), [&](const KeyRange&, LeaseMode) {
+      scheduler_.record_subtree_writer(directory_id, session_id);
+    });
+  }
   RangeMap<LeaseMode> retained_modes;
   for (const InodeId inode_id : request.referenced_inode_ids()) {
     // A reference to an unused id would entitle the session to the object that later gets it.

@@ -1,0 +1,114 @@
+#include "client/epoch/pending_mutations.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs::client {
+
+std::shared_ptr<CommitWait> PendingMutations::add_mutation(Sequence sequence, Changes changes) {
+  PROBE("client.mutation_waits_for_commit");
+  auto on_destroyed =
+      lifetime_.guard_callback([this](const CommitWait& wait) { release_wait(wait); });
+  std::shared_ptr<CommitWait> wait(new CommitWait{sequence},
+                                   [on_destroyed](CommitWait* pointer) mutable {
+                                     const std::unique_ptr<CommitWait> owner(pointer);
+                                     on_destroyed(*owner);
+                                   });
+  absl::btree_set<ShardId> shard_ids = std::move(changes.hot_shard_ids);
+  if (shard_ids.empty()) {
+    shard_ids.insert(get_shard_id(context_.session_id));
+  }
+  mutations_[sequence] = {std::move(changes.keys), wait, shard_ids.size()};
+  for (const ShardId shard_id : shard_ids) {
+    // This request changes nothing. The shard answers it after it has applied the mutation.
+    proto::ShardRequest request;
+    request.mutable_relinquish();
+    requester_.send_request(std::move(request), {.shard_id = shard_id, .after_sequence = sequence},
+                            [this, sequence](const Result<proto::ShardReply>& reply) {
+                              // A failure means that the session is ending, which decides the call.
+                              if (reply) {
+                                receive_confirmation(sequence);
+                              }
+                            });
+  }
+  return wait;
+}
+
+void PendingMutations::record_final_sequence(Sequence sequence) {
+  for (const auto& [mutation_sequence, entry] : mutations_) {
+    if (const std::shared_ptr<CommitWait> wait = entry.wait.lock()) {
+      wait->is_committed = wait->is_committed || mutation_sequence <= sequence;
+    }
+  }
+}
+
+void PendingMutations::run_after_replies(std::span<const KeyRange> ranges, Task task) {
+  Sequence sequence = 0;
+  for (const KeyRange& range : ranges) {
+    const InodeId end_id = range.end.inode_id + (range.end.position == 0 ? 0 : 1);
+    sequence = std::max(sequence, find_last_mutation({{range.begin.inode_id, 0}, {end_id, 0}}));
+  }
+  if (sequence == 0) {
+    task();
+  } else {
+    PROBE("client.invalidation_waits_for_reply");
+    delayed_tasks_.push_back({sequence, std::move(task)});
+  }
+}
+
+Sequence PendingMutations::find_last_mutation(const KeyRange& range) const {
+  for (const auto& [sequence, entry] : std::views::reverse(mutations_)) {
+    if (std::ranges::any_of(entry.keys, [&](const KeyRange& key) { return key.overlaps(range); })) {
+      return sequence;
+    }
+  }
+  return 0;
+}
+
+void PendingMutations::receive_confirmation(Sequence sequence) {
+  Entry& entry = mutations_.at(sequence);
+  if (--entry.request_count != 0) {
+    return;
+  }
+  if (const std::shared_ptr<CommitWait> wait = entry.wait.lock()) {
+    wait->is_committed = true;
+  } else {
+    remove_finished_mutations();
+  }
+}
+
+// The keys are freed in a later task, so that the oldest blocked operation gets them first.
+void PendingMutations::release_wait(const CommitWait& wait) {
+  std::vector<KeyRange> stale_keys;
+  if (!wait.has_returned && upper_cache_ != nullptr) {
+    PROBE("client.pending_mutation_cancelled");
+    stale_keys = mutations_.at(wait.sequence).keys;
+  }
+  context_.runtime.post_task(lifetime_.guard_callback([this, stale_keys]() mutable {
+    if (!stale_keys.empty()) {
+      std::ranges::sort(stale_keys, {}, &KeyRange::begin);
+      upper_cache_->invalidate_ranges(std::move(stale_keys), [] {});
+    }
+    remove_finished_mutations();
+    context_.retry_operations();
+  }));
+}
+
+void PendingMutations::remove_finished_mutations() {
+  absl::erase_if(mutations_, [](const auto& element) {
+    return element.second.request_count == 0 && element.second.wait.expired();
+  });
+  const Sequence first_sequence = is_empty() ? UINT64_MAX : mutations_.begin()->first;
+  for (DelayedTask& delayed : std::exchange(delayed_tasks_, {})) {
+    if (delayed.sequence < first_sequence) {
+      delayed.task();
+    } else {
+      delayed_tasks_.push_back(std::move(delayed));
+    }
+  }
+}
+
+}  // namespace epochfs::client

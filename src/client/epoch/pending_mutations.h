@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <list>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "client/link/shard_requester.h"
+#include "client/session_context.h"
+#include "model/key.h"
+
+namespace epochfs::client {
+
+// The state of one pending mutation, as its operation sees it. It may outlive the session.
+struct CommitWait {
+  Sequence sequence = 0;
+  bool is_committed = false;
+  bool has_returned = false;  // The operation has passed the result to its caller.
+};
+
+// The mutations of a session that are applied to its cache, but whose calls return only after the
+// commit. These are the mutations that recovery could not apply, because other sessions may take
+// their leases after an expiry, and the entry changes in hot directories.
+//
+// No call uses a key that a pending mutation has changed. Nothing therefore depends on it, and the
+// edges get an empty epoch in its place: if the session ends before the commit, recovery keeps all
+// later work, and the call is repeated in the next session.
+class PendingMutations {
+ public:
+  // What one mutation has changed.
+  struct Changes {
+    std::vector<KeyRange> keys;
+    // Those of its hot directories. A status read there does not wait for a lease, so the call
+    // returns only after they have applied the mutation.
+    absl::btree_set<ShardId> hot_shard_ids;
+  };
+
+  // `upper_cache` may be null.
+  PendingMutations(SessionContext& context, ShardRequester& requester, UpperCache* upper_cache)
+      : context_(context), requester_(requester), upper_cache_(upper_cache) {}
+
+  // Starts the commit. The keys are blocked until it is complete and the result has been destroyed.
+  // If the call has not returned by then, the keys are invalidated in the upper cache.
+  [[nodiscard]] std::shared_ptr<CommitWait> add_mutation(Sequence sequence, Changes changes);
+  // Marks the mutations up to `sequence` as committed. Call it when the session has ended.
+  void record_final_sequence(Sequence sequence);
+
+  [[nodiscard]] bool is_empty() const { return mutations_.empty(); }
+  [[nodiscard]] bool is_blocked(const KeyRange& range) const {
+    return !is_empty() && find_last_mutation(range) != 0;
+  }
+  // Runs `task` once the calls that are now pending on the objects of `ranges` have returned or are
+  // cancelled, and at once if there is none. An invalidation must follow their replies.
+  void run_after_replies(std::span<const KeyRange> ranges, Task task);
+
+ private:
+  struct Entry {
+    std::vector<KeyRange> keys;
+    std::weak_ptr<CommitWait> wait;
+    size_t request_count = 0;  // The shards that have not confirmed the mutation.
+  };
+  struct DelayedTask {
+    Sequence sequence = 0;
+    Task task;
+  };
+
+  // Returns the sequence of the last mutation with a key in `range`, or 0.
+  [[nodiscard]] Sequence find_last_mutation(const KeyRange& range) const;
+  void receive_confirmation(Sequence sequence);
+  void release_wait(const CommitWait& wait);
+  void remove_finished_mutations();
+
+  SessionContext& context_;
+  ShardRequester& requester_;
+  UpperCache* upper_cache_;
+  absl::btree_map<Sequence, Entry> mutations_;
+  std::list<DelayedTask> delayed_tasks_;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs::client

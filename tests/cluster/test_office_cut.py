@@ -1,0 +1,84 @@
+"""An office is cut off while it changes a directory that another office needs."""
+
+import itertools
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import TIMEOUT_SECONDS, wait_until
+
+LEASE_SECONDS = 3
+
+
+def test_builds_in_a_cut_office_pause_and_lose_nothing(start_cluster):
+    cluster = start_cluster(sites=2, rtt="20ms", lease=f"{LEASE_SECONDS}s")
+    builds, other_builds = (mount / "builds" for mount in cluster.mounts)
+    (other_builds / "other").mkdir(parents=True)
+    (builds / "own").mkdir()
+    for directory in [other_builds, builds] * 3:
+        with open(directory / "log", "a") as log:
+            log.write("start\n")
+    stop_event = threading.Event()
+
+    def run_until_stopped(run_step):
+        for index in itertools.count():
+            if stop_event.wait(0.002):
+                return index
+            run_step(index)
+
+    def create_tree(index):
+        (builds / f"tree-{index}").mkdir()
+        (builds / f"tree-{index}" / "output").write_text(str(index))
+
+    def append_record(index):
+        with open(builds / "log", "a") as log:
+            log.write(f"{index}\n")
+
+    def write_own_file(index):
+        (builds / "own" / str(index)).write_text(str(index))
+
+    with ThreadPoolExecutor() as pool:
+        try:
+            futures = [
+                pool.submit(run_until_stopped, run_step)
+                for run_step in (create_tree, append_record, write_own_file)
+            ]
+            wait_until((builds / "tree-5").exists)
+            session_id = cluster.get_status(0)["session"]["session_id"]
+            cluster.partition("site-0")
+            # These take the leases of the cut office, and so must not wait for the heal.
+            pool.submit((other_builds / "later").mkdir).result(TIMEOUT_SECONDS)
+            pool.submit((other_builds / "log").touch).result(TIMEOUT_SECONDS)
+            cluster.heal()
+            wait_until(lambda: cluster.get_status(0)["session"]["session_id"] not in (None, 0, session_id))
+            time.sleep(0.5)
+        finally:
+            cluster.heal()
+            stop_event.set()
+        tree_count, record_count, file_count = (item.result(TIMEOUT_SECONDS) for item in futures)
+
+    cluster.flush(0)
+    for index in range(tree_count):
+        assert (other_builds / f"tree-{index}" / "output").read_text() == str(index)
+    expected_records = ["start"] * 6 + [str(index) for index in range(record_count)]
+    assert (other_builds / "log").read_text().split() == expected_records
+    assert len(os.listdir(other_builds / "own")) == file_count
+    cluster.check_file_system(1)
+
+
+def test_a_file_in_a_shared_parent_blocks_no_sibling_tree(start_cluster):
+    cluster = start_cluster(sites=2, rtt="20ms", lease=f"{LEASE_SECONDS}s")
+    builds, other_builds = (mount / "builds" for mount in cluster.mounts)
+    (other_builds / "job-1").mkdir(parents=True)
+    (other_builds / "job-1" / "main.c").write_text("source")
+    for name in ("job-0.log", "job-0.err"):
+        (builds / name).write_text("started")
+
+    with ThreadPoolExecutor() as pool:
+        cluster.partition("site-0")
+        try:
+            content = pool.submit((other_builds / "job-1" / "main.c").read_text)
+            assert content.result(TIMEOUT_SECONDS) == "source"
+        finally:
+            cluster.heal()
