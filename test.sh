@@ -5,6 +5,7 @@ cd "$(dirname "$0")"
 
 failed_steps=()
 reports=()
+threaded_tests=(fuse monitor mount net storage)
 
 announce_step() {
   echo "--- [${SECONDS}s] $1"
@@ -17,10 +18,14 @@ run_check() {
   "${@:2}" || failed_steps+=("$1")
 }
 
+# Usage: configure_build DIRECTORY CMAKE_OPTION...
+configure_build() {
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING -DEPOCHFS_BUILD_TESTS=ON "${@:2}"
+}
+
 # Usage: configure_and_build DIRECTORY CMAKE_OPTION...
 configure_and_build() {
-  cmake -S . -B "$1" -G Ninja --log-level=WARNING -DEPOCHFS_BUILD_TESTS=ON "${@:2}" &&
-    cmake --build "$1" --parallel "$job_count"
+  configure_build "$@" && cmake --build "$1" --parallel "$job_count"
 }
 
 build_sanitized() {
@@ -29,10 +34,19 @@ build_sanitized() {
     -DEPOCHFS_SANITIZERS=address,undefined
 }
 
+# Without optimization no function is inlined, so a name that is defined twice shows its effect.
+# Only the programs that start threads are built; the simulator has one thread.
+build_debug() {
+  configure_build build-debug -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
+    -DCMAKE_BUILD_TYPE=Debug -DEPOCHFS_SANITIZERS=thread &&
+    cmake --build build-debug --parallel "$job_count" --target epochfs "${threaded_tests[@]/%/_test}"
+}
+
 # Runs in the background, on the CPU time that the tests leave idle.
 build_and_analyze_sanitized() {
   chrt --idle --pid 0 "$BASHPID"
-  build_sanitized && /usr/bin/python3 scripts/run_clang_tidy.py build-sanitized "$job_count"
+  build_sanitized && build_debug &&
+    /usr/bin/python3 scripts/run_clang_tidy.py build-sanitized "$job_count"
 }
 
 finish_background_job() {
@@ -42,10 +56,11 @@ finish_background_job() {
   return "$exit_status"
 }
 
+# Usage: run_ctest DIRECTORY CTEST_OPTION...
 run_ctest() {
   reports+=("$1/ctest.xml")
   ctest --test-dir "$1" --parallel "$job_count" --timeout 900 --no-tests=error \
-    --output-on-failure --output-junit ctest.xml
+    --output-on-failure --output-junit ctest.xml "${@:2}"
 }
 
 # Usage: run_pytest REPORT_NAME PYTEST_OPTION...
@@ -74,9 +89,12 @@ trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
 run_check "Unit and simulation tests" run_ctest build
 run_check "Cluster tests" run_pytest pytest -m "not calls_sync" -n "$cluster_count" --dist loadfile
 run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
-run_check "Sanitized build and clang-tidy" finish_background_job
+run_check "Sanitized builds and clang-tidy" finish_background_job
 trap - EXIT
 run_check "Unit and simulation tests under ASan and UBSan" run_ctest build-sanitized
+run_check "Unit tests of the Debug build under TSan" run_ctest build-debug --exclude-regex _NOT_BUILT
+EPOCHFS_BINARY=build-debug/epochfs run_check "Cluster tests of the Debug build under TSan" \
+  run_pytest pytest-debug -m "thread_sanitizer and not calls_sync" -n "$cluster_count"
 
 for step in "${failed_steps[@]}"; do
   echo "FAILED: $step"

@@ -163,6 +163,7 @@ def test_former_owner_cannot_change_the_mode_through_a_descriptor(directories):
         os.close(descriptor)
 
 
+@pytest.mark.thread_sanitizer
 def test_store_to_a_mapping_is_written_back_on_recall(directories):
     (directories[0] / "file").write_bytes(bytes(8192))
     with open(directories[0] / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
@@ -208,6 +209,7 @@ def test_exactly_one_caller_creates_a_name_that_all_cached_as_absent(directories
         assert results.count(True) == 1
 
 
+@pytest.mark.thread_sanitizer
 def test_contended_names_cause_no_deadlock_and_no_unexpected_error(directories):
     def mutate_directory(directory, thread_name):
         for index in range(15):
@@ -228,6 +230,7 @@ def test_contended_names_cause_no_deadlock_and_no_unexpected_error(directories):
     assert [sorted(os.listdir(path)) for path in directories] == [expected, expected]
 
 
+@pytest.mark.thread_sanitizer
 def test_busy_reader_never_sees_a_state_older_than_a_completed_write(directories):
     """The other threads keep requests in flight, and directory and page locks held."""
     writer, reader = directories

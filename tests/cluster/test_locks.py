@@ -145,6 +145,7 @@ def test_a_directory_lock_excludes_processes_on_the_same_mount(directories):
     assert subprocess.run(command, timeout=TIMEOUT_SECONDS).returncode == 42
 
 
+@pytest.mark.thread_sanitizer
 def test_increments_under_flock_are_not_lost(paths):
     def increment_counter(path):
         for _ in range(15):

@@ -37,6 +37,7 @@ class Workload:
                 self.completed_count += 1
 
 
+@pytest.mark.thread_sanitizer
 def test_rolling_restart_under_load_causes_no_error(start_cluster):
     cluster = start_cluster(servers=3, rtt="4ms")
     first, second = cluster.mounts

@@ -8,6 +8,8 @@ from threading import Event
 import pytest
 from harness import wait_until
 
+pytestmark = pytest.mark.thread_sanitizer
+
 SHARD_ID_SHIFT = 48
 
 
