@@ -74,10 +74,56 @@ of the used space. Without the second condition, a cut office that holds a few m
 every `ENOSPC` of a really full file system into a wait without end. An active session that charges
 nothing for two lease periods is no longer expected, so a faulty client cannot block writers.
 
-## Open
+## Unequal and disjoint servers
 
-- A shard returns its allowance only when another one asks. Until then, speculative grants elsewhere
-  are smaller than they could be.
+### Problem
+
+A session created objects only on its home shard. With 6 servers and 3 replicas, one writer got
+`ENOSPC` at 51% of `df`, when three servers were full and three were empty. Every earlier test had
+all shards on all servers, which hid this. With unequal disks `df` assumed that all shards fill
+evenly, and new sessions avoided every shard with less than half the best one's space, so all went to
+one shard.
+
+### Options
+
+| Option | Why not |
+|---|---|
+| Move to another shard after a refusal | A file cannot leave its shard, so the file that is being written fails. |
+| Always create on the shard with the most space | It sends all sessions to one shard of an empty cluster with unequal disks. It can also strand space: a shard on three servers blocks every shard that shares one of them. |
+| Report the optimum of the linear program as the size | Its solutions give some shards nothing, and those shards still hold directories. |
+| Max-min fair shares (chosen) | The sum can be below that optimum, but it is reachable, stable and cheap to compute. |
+
+The pool lists the shards that have at least half as much of their share left as the best one. It
+first drops those on which a file could grow less than 1 GiB and less than half as far as elsewhere.
+The list travels in the replies to space requests, which become more frequent as grants shrink. A
+session stays on its home shard while that is listed, because other shards make its batches
+cross-shard.
+
+The pool knows allowances, not usage. That counts uncommitted writes, which a report of used space
+would miss by several seconds. In return, a shard must give back a large free allowance without
+being asked, or it would look full for ever after a deletion.
+
+### What failed
+
+Clients first followed the list in any shard's reply. The root shard answered from its own allowance
+with a list from before the cluster had grown, and sessions left their new home shards. Only the
+shard on which a session creates is now followed.
+
+### Results
+
+`FillCluster`, with files of 256 KiB. The figures are percent of `df` at the first `ENOSPC`, in the
+first fill and after deleting everything.
+
+| Server capacities (MiB), replicas | `df` (MiB) | 1 writer | 7 writers |
+|---|---|---|---|
+| 6 x 24, 3 | 48 | 98, 98 | 98, 98 |
+| 6, 6, 6, 42, 42, 42, 3 | 48 | 98, 98 | 98, 97 |
+| 12 and 48 alternating, 3 | 24 | 95, 95 | 96, 97 |
+| 3 and 6 x 30, 3 | 43 | 98, 98 | 95, 98 |
+| 2, 8, 16, 22, 1 | 48 | 97, 97 | 95, 96 |
+
+A real mount that wrote 4 MiB files to 6 servers reached 99%, against 51% before. One file that
+outgrows its servers still fails early, until file data can live on other shards.
 
 ## Real disks
 
