@@ -24,7 +24,7 @@ inline constexpr uint64_t kMaxExtendedAttributeBytes = 128 * kKiB;
 inline constexpr uint32_t kModeMask = 07777;
 
 inline constexpr uint64_t kMaxChangeSetBytes = 48 * kMiB;
-// Limit on count_change_set_records, which bounds the memory of a parsed change set.
+// Limit on ChangeSetSummary::record_count, which bounds the memory of a parsed change set.
 inline constexpr uint64_t kMaxChangeSetRecordCount = 1U << 20U;
 // A session may always have uncommitted batches of this total size in flight without a credit.
 inline constexpr uint64_t kMinStandingCreditBytes = 64 * kKiB;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "server/participant_queue.h"
 #include "server/shard_context.h"
 
 namespace epochfs::server {
@@ -12,6 +13,7 @@ class LeaderContext : public ShardContext {
   // Declares that the writes so far may commit without the `upcoming_bytes` that follow, which
   // keeps proposals small. Runs no callback.
   virtual void allow_proposal_split(uint64_t upcoming_bytes) = 0;
+  [[nodiscard]] virtual ParticipantQueue& get_participant_queue() = 0;
 };
 
 }  // namespace epochfs::server

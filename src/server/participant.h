@@ -8,6 +8,7 @@
 #include "proto/peer.pb.h"
 #include "server/leases/lease_table_options.h"
 #include "server/shard_context.h"
+#include "server/slice_limits.h"
 #include "server/space_ledger.h"
 
 namespace epochfs::server {
@@ -18,7 +19,7 @@ class PartValidation {
  public:
   virtual ~PartValidation() = default;
 
-  // Checks about `record_limit` further objects and entries. Returns the result after the last.
+  // Checks `record_limit` further objects, entries and writes. Returns the result after the last.
   [[nodiscard]] virtual std::optional<proto::ValidateReply> validate_slice(
       uint64_t record_limit) = 0;
 };
@@ -52,8 +53,12 @@ class Participant {
     return *start_validation(session_id, change_set, credential, is_recovery)
                 ->validate_slice(UINT64_MAX);
   }
-  // Applies a validated part, unless the session's watermark on this shard already covers it.
-  virtual void apply_part(SessionId session_id, proto::ChangeSet change_set) = 0;
+  // Applies the next slice of a validated part, and returns whether the part is finished, now or
+  // earlier. It may move the applied content out of `part`. The progress is stored, so a later term
+  // continues with either form of the part. Until then the caller must hold back the session's
+  // other requests, as ParticipantQueue does.
+  [[nodiscard]] virtual bool apply_slice(SessionId session_id, proto::ChangeSet& part,
+                                         const SliceLimits& limits) = 0;
 
   virtual void revoke_leases(const proto::RevokeRequest& request) = 0;
   // Frees the session's leases, waiters and grant.

@@ -33,8 +33,10 @@ struct ShardNodeOptions {
   // grants stay within the lowest result of its connected replicas. Null sets no limit.
   std::function<uint64_t()> get_disk_headroom_bytes;
   uint64_t cache_bytes = 128 * kMiB;
-  // The objects and entries of a batch that one task validates, in a few milliseconds.
-  int slice_record_count = 8192;
+  // The objects, entries and writes of a batch that one task validates or applies, in some
+  // milliseconds. The task also ends once it has written 512 bytes for each of these, and a batch
+  // above that size is staged.
+  int slice_record_count = 16384;
   LeaseTableOptions leases;
   raft::ReplicaOptions replica;  // The node sets its `shard_id`, `server_id` and `placement`.
 };

@@ -39,9 +39,13 @@ TEST(BlockStore, GarbageReadsAsHolesAndIsAccountedOnce) {
     const BlockRun run{index, random.draw_chance(30) ? UINT64_MAX : index + random.draw_below(60)};
     if (random.draw_chance(97)) {
       const std::string data = std::to_string(step);
-      used = used + get_block_cost(data.size()) - get_block_cost(expected[index].size());
-      used = used - store->write_block(inode_id, index, data);
-      expected[index] = data;
+      const uint64_t offset = random.draw_chance(50) ? 0 : random.draw_below(4 * kKiB);
+      const UsageChange usage =
+          store->write_range(inode_id, (index * kBlockBytes) + offset, data, /*may_patch=*/true);
+      used = used + usage.added - usage.removed;
+      std::string& block = expected[index];
+      block.resize(std::max(block.size(), offset + data.size()));
+      block.replace(offset, data.size(), data);
     } else if (random.draw_chance(60)) {
       used = used - store->discard_blocks(inode_id, run);
       expected.erase(expected.lower_bound(run.begin), expected.lower_bound(run.end));
@@ -65,6 +69,31 @@ TEST(BlockStore, GarbageReadsAsHolesAndIsAccountedOnce) {
     }
   }
   EXPECT_EQ(used, expected_used);
+}
+
+TEST(BlockStore, RepeatedSmallWritesCostAFractionOfTheBlock) {
+  constexpr uint64_t kWriteCount = 2'000;
+  MemoryStoreDisk disk;
+  MemoryKeyValueStore key_values(disk);
+  const std::unique_ptr<storage::RecordStore> records =
+      storage::make_record_store(key_values, kMiB);
+  ShardBlockStore store(*records);
+  SeededRandom random(1);
+  std::string expected(kBlockBytes, 'a');
+  std::ignore = store.write_range(1, 0, expected, /*may_patch=*/true);
+  uint64_t written_bytes = 0;
+  for (uint64_t count = 0; count < kWriteCount; ++count) {
+    const uint64_t offset = random.draw_below(kBlockBytes);
+    expected[offset] = static_cast<char>(count);
+    const UsageChange usage = store.write_range(1, offset, {expected[offset]}, /*may_patch=*/true);
+    ASSERT_EQ(usage.added, usage.removed);
+    written_bytes += records->get_pending_bytes();
+    key_values.apply_batch(records->take_write_batch());
+    records->mark_batch_applied();
+    ASSERT_TRUE(store.read_block(1, 0) == expected) << "count=" << count;
+  }
+  // Most of this is the page that each separately committed write rewrites.
+  EXPECT_LT(written_bytes / kWriteCount, 2 * kKiB);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "server/leases/lease_table.h"
+#include "server/participant/block_records.h"
 #include "server/participant/record_format.h"
 
 namespace epochfs::server {
@@ -163,6 +164,11 @@ proto::PeerReply FakeShard::read_blocks(SessionId session_id, InodeId inode_id,
   return send_request(session_id, std::move(request))->value();
 }
 
+void FakeShard::apply_part(SessionId session_id, proto::ChangeSet part) {
+  while (!participant_->apply_slice(session_id, part, {.record_count = 3})) {
+  }
+}
+
 proto::ValidateReply FakeShard::validate_part(SessionId session_id, const proto::ChangeSet& part) {
   return participant_->validate_part(session_id, part, get_credential(session_id), false);
 }
@@ -170,7 +176,7 @@ proto::ValidateReply FakeShard::validate_part(SessionId session_id, const proto:
 std::string FakeShard::commit_part(SessionId session_id, const proto::ChangeSet& part) {
   const proto::ValidateReply reply = validate_part(session_id, part);
   if (!reply.has_rejection()) {
-    participant_->apply_part(session_id, part);
+    apply_part(session_id, part);
   }
   return reply.rejection();
 }
@@ -200,8 +206,8 @@ Space FakeShard::measure_stored_space() const {
     require_well_formed(decode_inode_record(value, record));
     total += get_record_cost(record);
   });
-  scan_prefix(*records_, RecordPrefix::kBlock, [&](std::string_view, std::string_view value) {
-    total += get_block_cost(value.size());
+  scan_prefix(*records_, RecordPrefix::kBlockLength, [&](std::string_view, std::string_view value) {
+    total += get_block_cost(require_well_formed(decode_block_header(value)).length_bytes);
   });
   return total;
 }

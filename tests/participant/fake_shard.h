@@ -91,6 +91,7 @@ class FakeShard final : public ShardContext {
   proto::PeerReply read_blocks(SessionId session_id, InodeId inode_id, uint64_t first_block_index,
                                uint32_t block_count);
 
+  void apply_part(SessionId session_id, proto::ChangeSet part);
   [[nodiscard]] proto::ValidateReply validate_part(SessionId session_id,
                                                    const proto::ChangeSet& part);
   // Returns the rejection, or an empty string after applying the part.

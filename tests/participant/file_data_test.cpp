@@ -28,6 +28,12 @@ class FileData : public testing::Test {
     return content;
   }
 
+  size_t count_data_records() const {
+    return shard.count_records(RecordPrefix::kBlock) +
+           shard.count_records(RecordPrefix::kBlockLength) +
+           shard.count_records(RecordPrefix::kBlockPatch);
+  }
+
   FakeShard shard;
   ChangeRecorder writer{shard, kWriter};
   InodeId file_id = writer.create_object(kRootInodeId, "file");
@@ -60,9 +66,13 @@ TEST_F(FileData, RandomWritesAndTruncationsMatchAStringAndAreAccountedExactly) {
     }
     ASSERT_TRUE(read_content() == expected) << "step=" << step;
     ASSERT_EQ(shard.ledger.used, shard.measure_stored_space()) << "step=" << step;
-    ASSERT_EQ(shard.count_records(RecordPrefix::kBlock),
+    ASSERT_LE(shard.count_records(RecordPrefix::kBlock),
               shard.count_records(RecordPrefix::kBlockLength));
   }
+  writer.truncate_file(file_id, 0);
+  writer.commit_changes();
+  shard.run_for();
+  EXPECT_EQ(count_data_records(), 0);
 }
 
 TEST_F(FileData, SparseFileOfTheMaximumSizeStoresOneBlock) {
@@ -72,10 +82,10 @@ TEST_F(FileData, SparseFileOfTheMaximumSizeStoresOneBlock) {
       shard.read_blocks(kWriter, file_id, kMaxFileBytes / kBlockBytes, 9);
   EXPECT_EQ(reply.shard().read_blocks().blocks().at(0).data(),
             std::string(kBlockBytes - 2, '\0') + "x");
-  EXPECT_EQ(shard.count_records(RecordPrefix::kBlock), 1);
+  EXPECT_EQ(shard.count_records(RecordPrefix::kBlockLength), 1);
   writer.truncate_file(file_id, 0);
   writer.commit_changes();
-  EXPECT_EQ(shard.count_records(RecordPrefix::kBlock), 0);
+  EXPECT_EQ(count_data_records(), 0);
 }
 
 TEST_F(FileData, TruncationOfALargeFileErasesItsBlocksInLaterSteps) {
@@ -93,6 +103,58 @@ TEST_F(FileData, TruncationOfALargeFileErasesItsBlocksInLaterSteps) {
   EXPECT_EQ(shard.count_records(RecordPrefix::kBlock), 2);
   EXPECT_EQ(shard.count_records(RecordPrefix::kGarbage), 0);
   EXPECT_EQ(shard.ledger.used, shard.measure_stored_space());
+}
+
+TEST_F(FileData, SmallWritesAreNotPatchesBeforeAllServersAreUpgraded) {
+  shard.set_format_version(1);
+  writer.write_data(file_id, kBlockBytes - 1, "a");
+  writer.commit_changes();
+  EXPECT_EQ(shard.count_records(RecordPrefix::kBlockPatch), 0);
+
+  shard.set_format_version(kSlicedFormatVersion);
+  writer.write_data(file_id, 0, "b");
+  writer.commit_changes();
+  EXPECT_EQ(shard.count_records(RecordPrefix::kBlockPatch), 1);
+  EXPECT_TRUE(read_content() == "b" + std::string(kBlockBytes - 2, '\0') + "a");
+}
+
+TEST_F(FileData, PartThatOldServersCouldNotReplicateIsRejectedBeforeTheUpgrade) {
+  for (uint64_t block_index = 1; block_index <= 20'000; ++block_index) {
+    writer.write_data(file_id, (block_index * kBlockBytes) - 1, "x");
+  }
+  proto::ChangeSet part = writer.take_part();
+  part.mutable_charges(0)->mutable_space()->set_bytes(2 * kGiB);
+  EXPECT_EQ(shard.validate_part(kWriter, part).rejection(), "");
+  shard.set_format_version(1);
+  EXPECT_NE(shard.validate_part(kWriter, part).rejection().find("until all servers are upgraded"),
+            std::string::npos);
+}
+
+TEST_F(FileData, LaterTermsContinueAPartWhoseGrantCoversItUntilTheLastSlice) {
+  constexpr int kWriteCount = 20;
+  writer.write_data(file_id, 0, std::string(4 * kBlockBytes, 'a'));
+  writer.commit_changes();
+  const Space initial_used = shard.ledger.used;
+  shard.ledger.consumed = {};
+  writer.truncate_file(file_id, 0);
+  std::string expected;
+  for (int index = 0; index < kWriteCount; ++index) {
+    expected += std::string(9'999, '\0') + "b";
+    writer.write_data(file_id, expected.size() - 1, "b");
+  }
+  const proto::ChangeSet part = writer.take_part();
+  int slice_count = 1;
+  for (proto::ChangeSet copy = part;
+       !shard.get_participant().apply_slice(kWriter, copy, {.record_count = 1});
+       copy = part, ++slice_count) {
+    ASSERT_EQ(shard.ledger.used, initial_used + shard.ledger.consumed);
+    shard.start_next_term();
+  }
+  EXPECT_EQ(slice_count, 1 + kWriteCount);
+  EXPECT_TRUE(read_content() == expected);
+  EXPECT_EQ(shard.ledger.used, shard.measure_stored_space());
+  EXPECT_EQ(shard.ledger.consumed, decode_space(part.charges(0).space()));
+  EXPECT_EQ(shard.count_records(RecordPrefix::kPartCursor), 0);
 }
 
 TEST_F(FileData, ReadingRequiresALeaseOnTheStatusKey) {

@@ -104,7 +104,7 @@ TEST_F(Orphan, DestructionBetweenValidationAndApplicationDropsTheChange) {
   const proto::ChangeSet part = writer.take_part();
   ASSERT_EQ(shard.validate_part(kWriter, part).rejection(), "");
   shard.end_session(kReader);
-  shard.get_participant().apply_part(kWriter, part);
+  shard.apply_part(kWriter, part);
   expect_only_root();
 }
 

@@ -189,9 +189,9 @@ TEST_F(Validation, DuplicatePartIsIgnoredInLaterTermsAndAfterTheSessionEnds) {
   writer.write_data(old_id, 0, "second");
   writer.commit_changes();
   shard.start_next_term();
-  shard.get_participant().apply_part(kWriter, part);
+  shard.apply_part(kWriter, part);
   shard.end_session(kWriter);
-  shard.get_participant().apply_part(kWriter, part);
+  shard.apply_part(kWriter, part);
   EXPECT_EQ(shard.acquire_range(2, make_object_range(old_id), kShared).objects(0).inline_data(),
             "second");
   EXPECT_EQ(shard.ledger.used, shard.measure_stored_space());

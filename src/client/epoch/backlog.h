@@ -27,6 +27,7 @@ struct SealedEpoch {
   uint32_t cancelled_object_count = 0;  // Those short-lived objects.
   uint32_t object_count = 0;            // In `change_set`, like the next count.
   uint32_t created_object_count = 0;
+  uint32_t record_count = 0;  // See model/change_set_summary.h.
   // The memory of all the session's epochs before this one, and up to this one.
   uint64_t begin_offset_bytes = 0;
   uint64_t end_offset_bytes = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "model/limits.h"
+
 namespace epochfs::client {
 namespace {
 
@@ -12,6 +14,19 @@ constexpr uint64_t kPreferredBatchBytes = 2 * kMiB;
 // creates, and leaves a bounded number of changes.
 constexpr int64_t kMinCancelledDivisor = 4;
 constexpr int64_t kMaxFoldedObjectCount = 32768;
+// Bounds the memory of folding and parsing, and stays far below what a server refuses.
+constexpr uint64_t kMaxBatchRecordCount = kMaxChangeSetRecordCount / 4;
+
+// Returns the length of the longest batch from `first` up to `end` within that limit, at least 1.
+std::ptrdiff_t count_epochs_within_record_limit(const Backlog::Epochs::const_iterator& first,
+                                                const Backlog::Epochs::const_iterator& end) {
+  uint64_t record_count = 0;
+  const auto limit = std::find_if(first, end, [&](const SealedEpoch& epoch) {
+    record_count += epoch.record_count;
+    return record_count > kMaxBatchRecordCount;
+  });
+  return std::max<std::ptrdiff_t>(limit - first, 1);
+}
 
 // Returns the length of the longest such batch from `first` up to `end`, or 0.
 std::ptrdiff_t find_well_folding_length(const Backlog::Epochs::const_iterator& first,
@@ -50,7 +65,8 @@ size_t select_batch_length(const Backlog::Epochs& epochs,
   const auto mutation_end = std::ranges::lower_bound(
       first + 1, epochs.end(), first->first_sequence + preferred_mutation_count, {},
       &SealedEpoch::last_sequence);
-  const std::ptrdiff_t max_length = count_epochs_within(max_batch_bytes);
+  const std::ptrdiff_t max_length =
+      count_epochs_within_record_limit(first, first + count_epochs_within(max_batch_bytes));
   const std::ptrdiff_t due_length = std::min(last_due - first + 1, max_length);
   const std::ptrdiff_t preferred_length =
       std::max(std::min({due_length,

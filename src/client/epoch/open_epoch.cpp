@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/change_set_summary.h"
 #include "model/change_set_writer.h"
 #include "model/limits.h"
 
@@ -46,8 +47,9 @@ void encode_contents(const PendingChange& change, const BlockCache& blocks,
 }
 
 // `message` is empty before and after. It borrows the attributes, which spares their copies.
-void write_change(const PendingChange& change, const BlockCache& blocks,
-                  proto::ObjectChange& message, ChangeSetWriter& writer) {
+// Returns the number of records.
+uint64_t write_change(const PendingChange& change, const BlockCache& blocks,
+                      proto::ObjectChange& message, ChangeSetWriter& writer) {
   encode_contents(change, blocks, message);
   proto::Version expected_version;
   expected_version.set_session_id(change.expected_session_id);
@@ -58,10 +60,12 @@ void write_change(const PendingChange& change, const BlockCache& blocks,
                                                                      : nullptr);
   message.unsafe_arena_set_allocated_status(&change.inode->status);
   writer.append_object(message);
+  const uint64_t record_count = count_records(message);
   message.unsafe_arena_release_expected_version();
   message.unsafe_arena_release_access();
   message.unsafe_arena_release_status();
   message.Clear();
+  return record_count;
 }
 
 }  // namespace
@@ -184,7 +188,7 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, TimePoint now) {
                          kChangeSetBytes + size_bytes_);
   proto::ObjectChange message;
   for (const auto& [inode_id, change] : visible_changes) {
-    write_change(*change, blocks, message, writer);
+    epoch_.record_count += write_change(*change, blocks, message, writer);
     epoch_.created_object_count += change->is_creation ? 1 : 0;
     if (change->inode->is_destroyed) {
       blocks.reset_file(*change->inode);

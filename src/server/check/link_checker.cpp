@@ -31,15 +31,15 @@ void LinkChecker::adjust_balance(const Link& link, int64_t count, const proto::V
   }
 }
 
-void LinkChecker::finish_check(proto::ReplicaCheckReply& report) {
+void LinkChecker::finish_check(proto::ReplicaCheckReply& report, bool has_partial_parts) {
   for (const auto& [directory_id, ancestor_id] : ancestor_ids_) {
-    if (find_top_directory(ancestor_ids_, directory_id) == 0) {
+    if (!has_partial_parts && find_top_directory(ancestor_ids_, directory_id) == 0) {
       add_defect(report, "directory inode_id={} is on or beneath a cycle", directory_id);
     }
   }
   for (const auto& [link, balance] : balances_) {
     const auto [parent_id, child_id, child_type] = link;
-    if (get_shard_id(parent_id) == get_shard_id(child_id)) {
+    if (!has_partial_parts && get_shard_id(parent_id) == get_shard_id(child_id)) {
       add_defect(report, "{}", describe_link_imbalance(parent_id, child_id, balance.count));
       continue;
     }

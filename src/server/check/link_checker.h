@@ -18,8 +18,9 @@ class LinkChecker {
   void add_object(InodeId inode_id, const proto::Object& record);
   void add_entry(InodeId parent_id, const proto::Object& parent, InodeId child_id,
                  proto::FileType child_type);
-  // Adds the defects, and the links that involve another shard.
-  void finish_check(proto::ReplicaCheckReply& report);
+  // Adds the defects, and the links that involve another shard. While parts are partially applied,
+  // it adds every unbalanced link, because only the outboxes of all shards explain those.
+  void finish_check(proto::ReplicaCheckReply& report, bool has_partial_parts);
 
  private:
   using Link = std::tuple<InodeId, InodeId, proto::FileType>;  // Parent, child and child type.

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "model/limits.h"
@@ -10,7 +11,10 @@
 #include "proto/peer.pb.h"
 #include "server/check/defect_list.h"
 #include "server/check/link_checker.h"
+#include "server/coordinator/outbox_records.h"
+#include "server/participant/block_records.h"
 #include "server/participant/garbage_runs.h"
+#include "server/participant/part_cursor.h"
 #include "server/participant/record_format.h"
 #include "server/space/space_accounts.h"
 #include "storage/record_store.h"
@@ -31,19 +35,18 @@ class RecordChecker {
         links_(shard_id) {}
 
   proto::ReplicaCheckReply check_records() && {
+    scan_prefix(RecordPrefix::kPartCursor, &RecordChecker::add_part_cursor);
     scan_prefix(RecordPrefix::kObject, &RecordChecker::check_object_record);
     finish_object();
-    scan_prefix(RecordPrefix::kBlock, &RecordChecker::check_block);
-    scan_prefix(RecordPrefix::kBlockLength, &RecordChecker::count_block_length);
+    scan_prefix(RecordPrefix::kBlockLength, &RecordChecker::check_block);
+    scan_prefix(RecordPrefix::kBlock, &RecordChecker::check_block_content);
+    scan_prefix(RecordPrefix::kBlockPatch, &RecordChecker::check_block_patch);
     scan_prefix(RecordPrefix::kOrphan, &RecordChecker::check_orphan_marker);
     scan_prefix(RecordPrefix::kOutbox, &RecordChecker::list_pending_objects);
-    if (unmatched_length_count_ != 0) {
-      add_defect(report_, "{} block lengths have no block", unmatched_length_count_);
-    }
     if (shard_id_ == kRootShardId && !records_->get_value(encode_inode_key(kRootInodeId))) {
       add_defect(report_, "the root directory is missing");
     }
-    links_.finish_check(report_);
+    links_.finish_check(report_, /*has_partial_parts=*/!partial_inode_ids_.empty());
     check_space();
     return std::move(report_);
   }
@@ -67,6 +70,13 @@ class RecordChecker {
   static tl::unexpected<Error> make_defect(fmt::format_string<Arguments...> format,
                                            Arguments&&... arguments) {
     return make_error(std::errc::bad_message, format, std::forward<Arguments>(arguments)...);
+  }
+
+  Result<void> add_part_cursor(std::string_view /*key*/, std::string_view value) {
+    ASSIGN_OR_RETURN(const PartCursor cursor, decode_part_cursor(value));
+    partial_inode_ids_.insert(cursor.inode_id);
+    used_ += cursor.freed_space;
+    return {};
   }
 
   Result<void> check_object_record(std::string_view key, std::string_view value) {
@@ -104,7 +114,7 @@ class RecordChecker {
     ASSIGN_OR_RETURN(const EntryRecord entry, decode_entry_record(key, value));
     used_ += get_entry_cost(entry.name);
     if (entry.key.inode_id != object_id_ || object_.access().type() != proto::FILE_TYPE_DIRECTORY ||
-        object_.access().parent_ids().empty()) {
+        (object_.access().parent_ids().empty() && !partial_inode_ids_.contains(object_id_))) {
       return make_defect("entry name={:?} is not in a linked directory", entry.name);
     }
     ++entry_count_;
@@ -118,8 +128,9 @@ class RecordChecker {
 
   void finish_object() {
     const proto::Status& status = object_.status();
-    if (object_id_ != 0 && (status.entry_count() != entry_count_ ||
-                            status.subdirectory_count() != subdirectory_count_)) {
+    if (object_id_ != 0 && !partial_inode_ids_.contains(object_id_) &&
+        (status.entry_count() != entry_count_ ||
+         status.subdirectory_count() != subdirectory_count_)) {
       add_defect(report_,
                  "inode_id={}: entry_count={} and subdirectory_count={}, but found {} and {}",
                  object_id_, status.entry_count(), status.subdirectory_count(), entry_count_,
@@ -130,33 +141,49 @@ class RecordChecker {
     subdirectory_count_ = 0;
   }
 
-  Result<void> check_block(std::string_view key, std::string_view data) {
+  Result<void> check_block(std::string_view key, std::string_view value) {
     ASSIGN_OR_RETURN(const InodeId inode_id, decode_record_key_field(key, 0));
     ASSIGN_OR_RETURN(const uint64_t block_index, decode_record_key_field(key, 1));
-    used_ += get_block_cost(data.size());
-    const std::optional<std::string> length =
-        records_->get_value(encode_record_key(RecordPrefix::kBlockLength, {inode_id, block_index}));
-    unmatched_length_count_ -= length ? 1 : 0;
-    if (length != encode_record_fields({data.size()}) || data.size() > kBlockBytes) {
-      return make_defect("block_index={} has {} bytes, which is not its recorded length",
-                         block_index, data.size());
-    }
+    ASSIGN_OR_RETURN(const BlockHeader header, decode_block_header(value));
+    used_ += get_block_cost(header.length_bytes);
+    RETURN_IF_ERROR(merge_block_records(*records_, inode_id, block_index, header));
     if (garbage_.contains_block(inode_id, block_index)) {
       return {};
     }
     ASSIGN_OR_RETURN(const proto::Object owner, read_object(inode_id));
     const uint64_t size_bytes = owner.status().size_bytes();
     if (size_bytes <= kMaxInlineDataBytes ||
-        (block_index * kBlockBytes) + data.size() > size_bytes) {
+        (block_index * kBlockBytes) + header.length_bytes > size_bytes) {
       return make_defect("block_index={} is not part of a file of size_bytes={}", block_index,
                          size_bytes);
     }
     return {};
   }
 
-  Result<void> count_block_length(std::string_view /*key*/, std::string_view /*value*/) {
-    ++unmatched_length_count_;
+  Result<void> check_block_content(std::string_view key, std::string_view /*value*/) {
+    RETURN_IF_ERROR(read_block_header(key));
     return {};
+  }
+
+  Result<void> check_block_patch(std::string_view key, std::string_view /*value*/) {
+    ASSIGN_OR_RETURN(const BlockHeader header, read_block_header(key));
+    ASSIGN_OR_RETURN(const uint64_t patch_index, decode_record_key_field(key, 2));
+    if (patch_index >= header.patch_count) {
+      return make_defect("patch_index={} is not below patch_count={}", patch_index,
+                         header.patch_count);
+    }
+    return {};
+  }
+
+  // `key` is that of the block's content or of a patch.
+  [[nodiscard]] Result<BlockHeader> read_block_header(std::string_view key) const {
+    ASSIGN_OR_RETURN(const InodeId inode_id, decode_record_key_field(key, 0));
+    ASSIGN_OR_RETURN(const uint64_t block_index, decode_record_key_field(key, 1));
+    const auto value = records_->get_value(encode_block_header_key(inode_id, block_index));
+    if (!value) {
+      return make_defect("block_index={} has data but no recorded length", block_index);
+    }
+    return decode_block_header(*value);
   }
 
   Result<void> check_orphan_marker(std::string_view key, std::string_view /*value*/) {
@@ -168,11 +195,9 @@ class RecordChecker {
     return {};
   }
 
-  Result<void> list_pending_objects(std::string_view /*key*/, std::string_view value) {
-    proto::BatchPart part;
-    if (!part.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
-      return make_defect("an outbox record is malformed");
-    }
+  Result<void> list_pending_objects(std::string_view key, std::string_view value) {
+    ASSIGN_OR_RETURN(const PartId id, decode_part_id(key));
+    ASSIGN_OR_RETURN(const proto::BatchPart part, read_outbox_part(*records_, id, value));
     for (const proto::ObjectChange& change : part.change_set().objects()) {
       report_.add_pending_inode_ids(change.inode_id());
     }
@@ -191,7 +216,7 @@ class RecordChecker {
     const Space allowance = get_maximum(
         accounts.get_borrowed_total() - accounts.get_returned_total(), get_object_cost({}));
     if (const Space promised = recorded + accounts.get_granted_space();
-        !allowance.covers(promised)) {
+        partial_inode_ids_.empty() && !allowance.covers(promised)) {
       add_defect(report_,
                  "{} bytes and {} inodes are used or granted, but the allowance is {} and {}",
                  promised.bytes, promised.inodes, allowance.bytes, allowance.inodes);
@@ -219,7 +244,7 @@ class RecordChecker {
   LinkChecker links_;
   proto::ReplicaCheckReply report_;
   Space used_;
-  int64_t unmatched_length_count_ = 0;
+  std::set<InodeId> partial_inode_ids_;  // The objects at which partially applied parts continue.
   // The object whose entries are being scanned.
   InodeId object_id_ = 0;
   proto::Object object_;

@@ -1,12 +1,40 @@
 #include "server/coordinator/batch_committer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "base/serialization.h"
+#include "model/change_set_summary.h"
+#include "model/wire_fields.h"
 #include "server/coordinator/flow_control.h"
 
 namespace epochfs::server {
+namespace {
+
+uint64_t count_part_records(const proto::ChangeSet& part) {
+  uint64_t record_count = 0;
+  for (const proto::ObjectChange& change : part.objects()) {
+    record_count += count_records(change);
+  }
+  return record_count;
+}
+
+// Returns each part as a serialized BatchPart, without copying it into one.
+std::map<ShardId, std::string> serialize_parts(SessionId session_id, const BatchParts& parts) {
+  proto::BatchPart header;
+  header.set_session_id(session_id);
+  std::map<ShardId, std::string> serialized_parts;
+  for (const auto& [shard_id, part] : parts) {
+    std::string& output = serialized_parts[shard_id] = serialize_message(header);
+    append_wire_field_header(proto::BatchPart::kChangeSetFieldNumber, part.ByteSizeLong(), output);
+    append_serialized_message(part, output);
+  }
+  return serialized_parts;
+}
+
+}  // namespace
 
 BatchCommitter::~BatchCommitter() {
   session_.flow_control.scheduler.cancel_turn(session_.get_session_id());
@@ -22,32 +50,37 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
   last_sequence_ = batch.last_sequence();
   size_bytes_ = size_bytes;
   object_count_ = batch.objects_size();
-  ASSIGN_OR_RETURN(parts_,
-                   split_batch(std::move(batch), session_.leader.get_cluster_map().shards_size()));
+  const proto::ClusterMap& cluster_map = session_.leader.get_cluster_map();
+  ASSIGN_OR_RETURN(BatchParts parts, split_batch(std::move(batch), cluster_map.shards_size()));
+  parts_ = std::make_shared<BatchParts>(std::move(parts));
+  const ParticipantQueue& queue = session_.leader.get_participant_queue();
+  needs_staging_ = size_bytes > std::max(queue.get_limits().written_bytes, kMaxImmediateBytes) &&
+                   !parts_->empty() && has_sliced_format(cluster_map);
   if (Result<void> result = start_cycle_check(); !result) {
     reset_batch();
     return result;
   }
-  for (const auto& [shard_id, part] : parts_) {
+  for (const auto& [shard_id, part] : *parts_) {
     if (shard_id != session_.leader.get_shard_id()) {
       request_validation(shard_id, part);
-    } else if (part.objects_size() > session_.flow_control.slice_record_count) {
-      start_home_validation();
+    } else if (needs_staging_ || !queue.is_idle(session_.get_session_id()) ||
+               count_part_records(part) > queue.get_limits().record_count) {
+      start_home_validation(part);
     }
   }
   if (has_pending_checks()) {
     on_done_ = std::move(on_done);
     return std::nullopt;
   }
-  Result<void> result = validate_and_apply_home_part();
+  Result<void> result = validate_and_commit();
   reset_batch();
   return result;
 }
 
 bool BatchCommitter::depends_on_leases(ShardId shard_id) const {
-  return depends_on_ancestors_ ||
-         (shard_id == session_.leader.get_shard_id() ? is_home_part_sliced_
-                                                     : parts_.contains(shard_id));
+  return depends_on_ancestors_ || (shard_id == session_.leader.get_shard_id()
+                                       ? is_home_part_sliced_
+                                       : parts_ != nullptr && parts_->contains(shard_id));
 }
 
 Result<void> BatchCommitter::start_cycle_check() {
@@ -59,7 +92,7 @@ Result<void> BatchCommitter::start_cycle_check() {
                                              cycle_check_.reset();
                                              handle_check_result(result);
                                            });
-  std::optional<Result<void>> result = check.check_batch(parts_);
+  std::optional<Result<void>> result = check.check_batch(*parts_);
   depends_on_ancestors_ = !result;
   if (result) {
     cycle_check_.reset();
@@ -88,27 +121,21 @@ void BatchCommitter::handle_validation(ShardId shard_id, const proto::PeerReply&
                                        reply.failure().message()));
 }
 
-void BatchCommitter::start_home_validation() {
+void BatchCommitter::start_home_validation(const proto::ChangeSet& part) {
   PROBE("coordinator.home_part_sliced");
   is_home_part_sliced_ = true;
-  home_validation_ = session_.home_participant.start_validation(
-      session_.get_session_id(), parts_.at(session_.leader.get_shard_id()),
-      session_.record.credential(), session_.is_recovering());
-  session_.flow_control.request_turn(session_, 0, [this] { validate_next_slice(); });
-}
-
-void BatchCommitter::validate_next_slice() {
-  if (const auto reply =
-          home_validation_->validate_slice(session_.flow_control.slice_record_count)) {
-    home_validation_.reset();
-    handle_check_result(add_validation(session_.leader.get_shard_id(), *reply));
-  } else {
-    session_.flow_control.request_turn(session_, 0, [this] { validate_next_slice(); });
-  }
+  is_home_validation_pending_ = true;
+  session_.leader.get_participant_queue().validate_part(
+      session_.get_session_id(), {parts_, &part}, session_.record.credential(),
+      session_.is_recovering(), ParticipantQueue::Start::kInLaterTask,
+      batch_lifetime_.guard_callback([this](const proto::ValidateReply& reply) {
+        is_home_validation_pending_ = false;
+        handle_check_result(add_validation(session_.leader.get_shard_id(), reply));
+      }));
 }
 
 bool BatchCommitter::has_pending_checks() const {
-  return !validation_calls_.empty() || cycle_check_ || home_validation_ != nullptr;
+  return !validation_calls_.empty() || cycle_check_ || is_home_validation_pending_;
 }
 
 void BatchCommitter::handle_check_result(const Result<void>& result) {
@@ -116,11 +143,13 @@ void BatchCommitter::handle_check_result(const Result<void>& result) {
     finish_batch(result);
   } else if (has_pending_checks()) {
     return;
+  } else if (needs_staging_) {
+    start_staging();
   } else if (size_bytes_ <= kMaxImmediateBytes) {
-    finish_batch(validate_and_apply_home_part());
+    finish_batch(validate_and_commit());
   } else {
     session_.flow_control.request_turn(session_, 0,
-                                       [this] { finish_batch(validate_and_apply_home_part()); });
+                                       [this] { finish_batch(validate_and_commit()); });
   }
 }
 
@@ -140,23 +169,64 @@ Result<void> BatchCommitter::add_validation(ShardId shard_id, const proto::Valid
 }
 
 // Unless it is sliced, the home part is validated last, so that nothing can happen between its
-// validation and its application.
-Result<void> BatchCommitter::validate_and_apply_home_part() {
-  session_.leader.allow_proposal_split(size_bytes_);
-  const SessionId session_id = session_.get_session_id();
-  auto home_part = parts_.extract(session_.leader.get_shard_id());
-  if (home_part && !is_home_part_sliced_) {
-    RETURN_IF_ERROR(add_validation(
-        home_part.key(), session_.home_participant.validate_part(session_id, home_part.mapped(),
-                                                                 session_.record.credential(),
-                                                                 session_.is_recovering())));
+// validation and the commit.
+Result<void> BatchCommitter::finish_validation() {
+  const auto home_part = parts_->find(session_.leader.get_shard_id());
+  if (home_part != parts_->end() && !is_home_part_sliced_) {
+    RETURN_IF_ERROR(add_validation(home_part->first,
+                                   session_.home_participant.validate_part(
+                                       session_.get_session_id(), home_part->second,
+                                       session_.record.credential(), session_.is_recovering())));
   }
   RETURN_IF_ERROR(links_.check_all_links());
-  RETURN_IF_ERROR(entitlements_.check_balance());
-  if (home_part) {
-    session_.home_participant.apply_part(session_id, std::move(home_part.mapped()));
+  return entitlements_.check_balance();
+}
+
+void BatchCommitter::start_staging() {
+  if (const Result<void> result = finish_validation(); !result) {
+    finish_batch(result);
+    return;
   }
-  for (auto& [shard_id, part] : parts_) {
+  const auto result = std::make_shared<std::map<ShardId, std::string>>();
+  session_.leader.get_runtime().run_in_background(
+      [result, session_id = session_.get_session_id(), parts = parts_] {
+        *result = serialize_parts(session_id, *parts);
+      },
+      batch_lifetime_.guard_callback([this, result] {
+        unstaged_parts_ = std::move(*result);
+        session_.flow_control.request_turn(session_, 0, [this] { stage_next_chunk(0); });
+      }));
+}
+
+// `offset` is within the first unstaged part.
+void BatchCommitter::stage_next_chunk(uint64_t offset) {
+  if (unstaged_parts_.empty()) {
+    commit_parts();
+    finish_batch({});
+    return;
+  }
+  const auto& [shard_id, part] = *unstaged_parts_.begin();
+  const uint64_t chunk_bytes = std::min(
+      part.size() - offset, session_.leader.get_participant_queue().get_limits().written_bytes);
+  session_.leader.allow_proposal_split(chunk_bytes);
+  outbox_.stage_chunk(shard_id, last_sequence_, part.substr(offset, chunk_bytes));
+  offset += chunk_bytes;
+  if (offset == part.size()) {
+    unstaged_parts_.erase(unstaged_parts_.begin());
+    offset = 0;
+  }
+  session_.flow_control.request_turn(session_, 0, [this, offset] { stage_next_chunk(offset); });
+}
+
+Result<void> BatchCommitter::validate_and_commit() {
+  session_.leader.allow_proposal_split(size_bytes_);
+  RETURN_IF_ERROR(finish_validation());
+  commit_parts();
+  return {};
+}
+
+void BatchCommitter::commit_parts() {
+  for (auto& [shard_id, part] : *parts_) {
     outbox_.add_part(shard_id, std::move(part));
   }
   COUNT_METRIC("committed_batches_total", "Batches that this server committed as a coordinator.",
@@ -167,13 +237,13 @@ Result<void> BatchCommitter::validate_and_apply_home_part() {
                object_count_);
   session_.record.mutable_state()->set_committed_sequence(last_sequence_);
   session_.store_record();
-  return {};
 }
 
 void BatchCommitter::reset_batch() {
-  home_validation_.reset();
+  batch_lifetime_.cancel_callbacks();
   is_home_part_sliced_ = false;
-  parts_.clear();
+  is_home_validation_pending_ = false;
+  parts_.reset();
   links_ = {};
   entitlements_ = {};
   validation_calls_.clear();

@@ -5,7 +5,9 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 
+#include "base/lifetime.h"
 #include "base/result.h"
 #include "server/coordinator/batch_parts.h"
 #include "server/coordinator/cycle_check.h"
@@ -16,10 +18,10 @@
 
 namespace epochfs::server {
 
-// Validates one batch at a time on every shard that it touches, then applies the home part, stores
-// the others in the outbox and advances the watermark, all in one task. A rejected batch changes
-// nothing. A home part with many objects is validated in slices, which are turns of the
-// CommitScheduler. Destroying the committer abandons the batch.
+// Validates one batch at a time on every shard that it touches, then passes the parts to the outbox
+// and advances the watermark in one task. A rejected batch changes nothing. A part with many
+// records is validated in slices. A large batch is staged in the outbox first, one chunk in each
+// turn of the CommitScheduler. Destroying the committer abandons the batch.
 class BatchCommitter {
  public:
   using Callback = std::function<void(const Result<void>&)>;
@@ -35,7 +37,7 @@ class BatchCommitter {
   [[nodiscard]] std::optional<Result<void>> commit_batch(proto::ChangeSet batch,
                                                          uint64_t size_bytes, Callback on_done);
 
-  [[nodiscard]] bool is_validating() const { return !parts_.empty(); }
+  [[nodiscard]] bool is_validating() const { return parts_ != nullptr; }
   // Whether a release on `shard_id` could invalidate the batch after its validation.
   [[nodiscard]] bool depends_on_leases(ShardId shard_id) const;
 
@@ -44,20 +46,24 @@ class BatchCommitter {
   Result<void> start_cycle_check();
   void request_validation(ShardId shard_id, const proto::ChangeSet& part);
   void handle_validation(ShardId shard_id, const proto::PeerReply& reply);
-  void start_home_validation();
-  void validate_next_slice();
+  void start_home_validation(const proto::ChangeSet& part);
   [[nodiscard]] bool has_pending_checks() const;
   // Finishes the batch, unless `result` is a success and further checks are pending.
   void handle_check_result(const Result<void>& result);
   void finish_batch(const Result<void>& result);
   Result<void> add_validation(ShardId shard_id, const proto::ValidateReply& reply);
-  Result<void> validate_and_apply_home_part();
+  Result<void> finish_validation();
+  void start_staging();
+  void stage_next_chunk(uint64_t offset);
+  Result<void> validate_and_commit();
+  void commit_parts();
   void reset_batch();
 
   SessionContext& session_;
   Outbox& outbox_;
   Callback on_done_;
-  BatchParts parts_;
+  std::shared_ptr<BatchParts>
+      parts_;  // Shared with slices and background work, which only read it.
   Sequence last_sequence_ = 0;
   uint64_t object_count_ = 0;
   uint64_t size_bytes_ = 0;
@@ -66,8 +72,11 @@ class BatchCommitter {
   std::map<ShardId, std::unique_ptr<PeerCall>> validation_calls_;
   std::optional<CycleCheck> cycle_check_;  // While it is pending.
   bool depends_on_ancestors_ = false;
-  std::unique_ptr<PartValidation> home_validation_;  // While it is pending.
-  bool is_home_part_sliced_ = false;
+  bool is_home_part_sliced_ = false;  // Its validation and the commit are separate tasks.
+  bool is_home_validation_pending_ = false;
+  bool needs_staging_ = false;
+  std::map<ShardId, std::string> unstaged_parts_;  // Each is a serialized BatchPart.
+  Lifetime batch_lifetime_;
 };
 
 }  // namespace epochfs::server

@@ -1,71 +1,16 @@
 #include "server/coordinator/batch_parts.h"
 
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-#include <google/protobuf/wire_format_lite.h>
-
-#include <limits>
 #include <optional>
 #include <utility>
 #include <vector>
 
-#include "model/limits.h"
-
 namespace epochfs::server {
-namespace {
-
-constexpr Sequence kMaxSequence = std::numeric_limits<int64_t>::max();
-
-Result<void> check_size(const std::string& data) {
-  if (data.size() > kMaxChangeSetBytes) {
-    return make_error(std::errc::message_size, "change_set has {} bytes, the limit is {}",
-                      data.size(), kMaxChangeSetBytes);
-  }
-  return {};
-}
-
-Result<void> check_sequences(const SequenceRange& sequences) {
-  if (sequences.first == 0 || sequences.last < sequences.first || sequences.last > kMaxSequence) {
-    return make_error(std::errc::invalid_argument,
-                      "first_sequence={} and last_sequence={} are not a valid range",
-                      sequences.first, sequences.last);
-  }
-  return {};
-}
-
-tl::unexpected<Error> make_parse_error() {
-  return make_error(std::errc::bad_message, "change_set is not a serialized ChangeSet");
-}
-
-}  // namespace
-
-Result<SequenceRange> read_batch_sequences(const std::string& data) {
-  using Wire = google::protobuf::internal::WireFormatLite;
-  constexpr uint32_t kFirstTag =
-      Wire::MakeTag(proto::ChangeSet::kFirstSequenceFieldNumber, Wire::WIRETYPE_VARINT);
-  constexpr uint32_t kLastTag =
-      Wire::MakeTag(proto::ChangeSet::kLastSequenceFieldNumber, Wire::WIRETYPE_VARINT);
-  RETURN_IF_ERROR(check_size(data));
-  google::protobuf::io::ArrayInputStream array(data.data(), static_cast<int>(data.size()));
-  google::protobuf::io::CodedInputStream input(&array);
-  SequenceRange sequences;
-  while (const uint32_t tag = input.ReadTag()) {
-    const bool is_sequence = tag == kFirstTag || tag == kLastTag;
-    if (is_sequence ? !input.ReadVarint64(tag == kFirstTag ? &sequences.first : &sequences.last)
-                    : !Wire::SkipField(&input, tag)) {
-      return make_parse_error();
-    }
-  }
-  RETURN_IF_ERROR(check_sequences(sequences));
-  return sequences;
-}
 
 Result<proto::ChangeSet> parse_batch(const std::string& data) {
-  RETURN_IF_ERROR(check_size(data));
   proto::ChangeSet change_set;
   if (!change_set.ParseFromString(data)) {
-    return make_parse_error();
+    return make_error(std::errc::bad_message, "change_set is not a serialized ChangeSet");
   }
-  RETURN_IF_ERROR(check_sequences({change_set.first_sequence(), change_set.last_sequence()}));
   return change_set;
 }
 

@@ -12,14 +12,7 @@ namespace epochfs::server {
 // The non-empty parts of a batch. Each carries the sequence numbers of the batch.
 using BatchParts = std::map<ShardId, proto::ChangeSet>;
 
-struct SequenceRange {
-  Sequence first = 0;
-  Sequence last = 0;
-};
-
-// Returns the sequence numbers that parse_batch would, without parsing the objects.
-[[nodiscard]] Result<SequenceRange> read_batch_sequences(const std::string& data);
-// Fails if `data` is too large, is not a ChangeSet, or has no valid range of sequence numbers.
+// `data` must have passed summarize_change_set, which bounds the memory of the result.
 [[nodiscard]] Result<proto::ChangeSet> parse_batch(const std::string& data);
 
 // Fails unless objects and charges are strictly ascending and name existing shards. Each shard

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "model/change_set_summary.h"
 #include "server/coordinator/flow_control.h"
 
 namespace epochfs::server {
@@ -10,8 +11,8 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint64_t kBatchOverheadBytes = kKiB;
-// A batch that is larger than one slice of such records is parsed in the background.
-constexpr uint64_t kTypicalRecordBytes = 256;
+// A batch is parsed in the background if it exceeds a slice's records or this fraction of its size.
+constexpr uint64_t kInlineParseDivisor = 4;
 
 }  // namespace
 
@@ -30,14 +31,14 @@ CommitQueue::~CommitQueue() {
 }
 
 void CommitQueue::handle_request(proto::CommitRequest request, const Requester& requester) {
-  const Result<SequenceRange> sequences = read_batch_sequences(request.change_set());
-  if (!sequences) {
+  const Result<ChangeSetSummary> summary = summarize_change_set(request.change_set());
+  if (!summary) {
     send_reply_after_commit(session_.leader, requester,
-                            make_reply(tl::unexpected(sequences.error())));
+                            make_reply(tl::unexpected(summary.error())));
     return;
   }
-  flow_control_.credits.record_arrival(session_.get_session_id(), sequences->first);
-  const BatchKey key{sequences->first, requester.get_request_id()};
+  flow_control_.credits.record_arrival(session_.get_session_id(), summary->first_sequence);
+  const BatchKey key{summary->first_sequence, requester.get_request_id()};
   if (!batches_.contains(key)) {
     const uint64_t size_bytes = request.change_set().size() + kBatchOverheadBytes;
     const bool unblocks_queue = is_ready(key.first) && !has_ready_batch();
@@ -47,8 +48,9 @@ void CommitQueue::handle_request(proto::CommitRequest request, const Requester& 
       return;
     }
     batches_[key] = {.change_set = std::move(*request.mutable_change_set()),
-                     .last_sequence = sequences->last,
-                     .size_bytes = size_bytes};
+                     .last_sequence = summary->last_sequence,
+                     .size_bytes = size_bytes,
+                     .record_count = summary->record_count};
     queued_bytes_ += size_bytes;
   }
   batches_[key].requesters.add_requester(requester);
@@ -76,6 +78,7 @@ bool CommitQueue::is_ready(Sequence first_sequence) const {
 }
 
 void CommitQueue::commit_ready_batches() {
+  const SliceLimits& limits = session_.leader.get_participant_queue().get_limits();
   uint64_t immediate_bytes = 0;
   while (!is_start_pending_ && !committer_.is_validating() && !batches_.empty()) {
     const BatchKey key = batches_.begin()->first;
@@ -89,7 +92,8 @@ void CommitQueue::commit_ready_batches() {
     } else if (immediate_bytes + batch.size_bytes <= kMaxImmediateBytes) {
       immediate_bytes += batch.size_bytes;
       start_commit(key);
-    } else if (batch.size_bytes < kTypicalRecordBytes * flow_control_.slice_record_count) {
+    } else if (batch.size_bytes < limits.written_bytes / kInlineParseDivisor &&
+               batch.record_count <= limits.record_count) {
       commit_in_turn(key);
     } else {
       parse_in_background(key);

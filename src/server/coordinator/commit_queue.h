@@ -40,6 +40,7 @@ class CommitQueue {
     std::shared_ptr<Result<proto::ChangeSet>> parsed_change_set;
     Sequence last_sequence = 0;
     uint64_t size_bytes = 0;
+    uint64_t record_count = 0;
     RequesterGroup requesters;
   };
   using BatchKey = std::pair<Sequence, uint64_t>;  // first_sequence and request_id.

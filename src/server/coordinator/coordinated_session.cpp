@@ -153,6 +153,7 @@ void CoordinatedSession::change_phase(proto::SessionPhase phase) {
   }
   active_.reset();
   recovery_.reset();
+  outbox_.discard_staged_chunks();
   start_phase();
 }
 

@@ -9,16 +9,14 @@
 namespace epochfs::server {
 
 struct FlowControlOptions {
-  uint64_t memory_bytes = 0;   // For the batches that have credits or wait for their turn.
-  int slice_record_count = 0;  // See ShardNodeOptions.
+  uint64_t memory_bytes = 0;  // For the batches that have credits or wait for their turn.
 };
 
 // What divides a shard's capacity among the replays of its sessions.
 struct FlowControl {
   FlowControl(ShardContext& context, const FlowControlOptions& options)
       : scheduler(context, [this] { credits.schedule_update(); }),
-        credits(context, scheduler, options.memory_bytes),
-        slice_record_count(options.slice_record_count) {}
+        credits(context, scheduler, options.memory_bytes) {}
 
   // The turn is urgent if another session waits for this one.
   void request_turn(const SessionContext& session, uint64_t size_bytes, Task task) {
@@ -30,7 +28,6 @@ struct FlowControl {
 
   CommitScheduler scheduler;
   CreditIssuer credits;
-  int slice_record_count;
 };
 
 }  // namespace epochfs::server

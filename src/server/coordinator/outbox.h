@@ -1,31 +1,51 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <memory>
-#include <utility>
+#include <string>
 
+#include "base/lifetime.h"
+#include "server/coordinator/outbox_records.h"
 #include "server/coordinator/session_context.h"
 
 namespace epochfs::server {
 
 // Stores the committed parts of one session until their shards have applied them. A shard handles
-// each part before any later call to it.
+// each part before any later call to it. The home shard's part is stored only if one task does not
+// suffice to apply it.
+//
+// A large part is staged before its batch commits, as chunks that mean nothing until add_part.
 class Outbox {
  public:
   // Resumes the stored parts. `on_part_applied` runs after each part is removed.
   Outbox(SessionContext& session, Task on_part_applied);
 
+  // Appends `chunk` to the serialized BatchPart for `shard_id`.
+  void stage_chunk(ShardId shard_id, Sequence last_sequence, std::string chunk);
+  // Erases the chunks of an abandoned batch.
+  void discard_staged_chunks();
+
+  // The part is either staged whole, or not at all.
   void add_part(ShardId shard_id, proto::ChangeSet change_set);
-  [[nodiscard]] bool is_empty() const { return calls_.empty(); }
+  [[nodiscard]] bool is_empty() const { return parts_.empty(); }
   [[nodiscard]] bool has_parts(ShardId shard_id) const;
 
  private:
-  void send_part(ShardId shard_id, proto::BatchPart part);
-  [[nodiscard]] std::string make_key(ShardId shard_id, Sequence last_sequence) const;
+  struct StoredPart {
+    uint64_t chunk_count = 0;
+    std::unique_ptr<PeerCall> call;  // Null for the home shard.
+  };
+
+  void send_part(const PartId& id, proto::BatchPart part);
+  void remove_part(const PartId& id);
+  void erase_chunks(const PartId& id, uint64_t chunk_count);
 
   SessionContext& session_;
   Task on_part_applied_;
-  std::map<std::pair<ShardId, Sequence>, std::unique_ptr<PeerCall>> calls_;
+  std::map<PartId, uint64_t> staged_chunk_counts_;  // Of the uncommitted parts.
+  std::map<PartId, StoredPart> parts_;
+  Lifetime lifetime_;
 };
 
 }  // namespace epochfs::server

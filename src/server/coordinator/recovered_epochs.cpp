@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "model/change_set_summary.h"
 #include "model/fold.h"
 #include "server/coordinator/batch_parts.h"
 
@@ -13,6 +14,7 @@ namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kMaxRunBytes = 8 * kMiB;
+constexpr uint64_t kMaxRunRecordCount = 32768;
 
 using VersionMap = absl::flat_hash_map<InodeId, std::pair<SessionId, Sequence>>;
 
@@ -52,13 +54,17 @@ Result<proto::ChangeSet> RecoveredEpochs::fold_next_run() {
   ChangeSetFolder folder;
   VersionMap versions;
   uint64_t run_bytes = 0;
+  uint64_t record_count = 0;
   for (run_length_ = 0; run_length_ < std::min(epochs_.size(), max_run_length_); ++run_length_) {
     const proto::EdgeEpoch& epoch = epochs_[run_length_];
+    const Result<ChangeSetSummary> summary = summarize_change_set(epoch.change_set());
     run_bytes += epoch.change_set().size();
-    if (run_length_ > 0 && run_bytes > kMaxRunBytes) {
+    record_count += summary ? summary->record_count : 0;
+    if (run_length_ > 0 && (run_bytes > kMaxRunBytes || record_count > kMaxRunRecordCount)) {
       break;
     }
-    Result<proto::ChangeSet> change_set = parse_epoch(epoch);
+    Result<proto::ChangeSet> change_set =
+        summary.and_then([&](const ChangeSetSummary&) { return parse_epoch(epoch); });
     if (!change_set && run_length_ == 0) {
       return change_set;
     }

@@ -81,11 +81,16 @@ void RequestRelay::relay_request(uint64_t request_id) {
     request.call = session_.leader.call_shard(shard_id, std::move(peer_request), on_reply);
     return;
   }
-  // The home shard sees the request at once, so that its reply shares a commit with the batch.
-  session_.home_participant.handle_relayed_request(
-      relayed, [&leader = session_.leader, on_reply](proto::PeerReply reply) {
-        leader.run_after_commit([on_reply = on_reply, reply = std::move(reply)]() mutable {
-          on_reply(std::move(reply));
+  // The home shard usually sees the request at once, so that its reply shares a commit with the
+  // batch.
+  session_.leader.get_participant_queue().run_in_order(
+      session_.get_session_id(),
+      [&leader = session_.leader, &participant = session_.home_participant,
+       relayed = std::move(relayed), on_reply] {
+        participant.handle_relayed_request(relayed, [&leader, on_reply](proto::PeerReply reply) {
+          leader.run_after_commit([on_reply = on_reply, reply = std::move(reply)]() mutable {
+            on_reply(std::move(reply));
+          });
         });
       });
 }

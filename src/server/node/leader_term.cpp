@@ -21,6 +21,22 @@ proto::ClusterMap load_cluster_map(const storage::RecordStore& records,
       file_map);
 }
 
+// Returns the session whose parts must be applied before `request` is handled, if there is one.
+std::optional<SessionId> find_ordering_session_id(const proto::PeerRequest& request) {
+  switch (request.body_case()) {
+    case proto::PeerRequest::kRelayed:
+      return request.relayed().request().session_id();
+    case proto::PeerRequest::kRevoke:
+      return request.revoke().session_id();
+    case proto::PeerRequest::kEndSession:
+      return request.end_session().session_id();
+    case proto::PeerRequest::kAncestors:
+      return request.ancestors().session_id();
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
@@ -39,10 +55,9 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
                       : nullptr),
       ledger_(std::make_unique<ShardLedger>(*this)),
       participant_(make_participant(*this, *ledger_, options.leases)),
+      participant_queue_(*this, *participant_, make_slice_limits(options.slice_record_count)),
       coordinator_(std::make_unique<Coordinator>(
-          *this, *participant_,
-          FlowControlOptions{.memory_bytes = options.cache_bytes / 2,
-                             .slice_record_count = options.slice_record_count})) {
+          *this, *participant_, FlowControlOptions{.memory_bytes = options.cache_bytes / 2})) {
   offer_cluster_map(options_, cluster_map_);
   if (space_pool_ != nullptr) {
     controller_ = std::make_unique<PlacementController>(PlacementController::Dependencies{
@@ -149,6 +164,32 @@ std::unique_ptr<PeerCall> LeaderTerm::call_shard(ShardId shard_id, proto::PeerRe
 }
 
 void LeaderTerm::handle_peer_request(proto::PeerRequest request, PeerResponder responder) {
+  constexpr auto kStart = ParticipantQueue::Start::kImmediately;
+  if (request.has_validate()) {
+    const std::shared_ptr<const proto::ValidateRequest> validate(request.release_validate());
+    participant_queue_.validate_part(
+        validate->part().session_id(), {validate, &validate->part().change_set()},
+        validate->credential(), validate->is_recovery(), kStart,
+        [responder = std::move(responder)](proto::ValidateReply result) {
+          proto::PeerReply reply;
+          *reply.mutable_validate() = std::move(result);
+          responder(std::move(reply));
+        });
+  } else if (request.has_apply()) {
+    proto::BatchPart& part = *request.mutable_apply();
+    participant_queue_.apply_part(part.session_id(), std::move(*part.mutable_change_set()), kStart,
+                                  [responder = std::move(responder)] { responder({}); });
+  } else if (const std::optional<SessionId> session_id = find_ordering_session_id(request)) {
+    participant_queue_.run_in_order(*session_id, [this, request = std::move(request),
+                                                  responder = std::move(responder)]() mutable {
+      dispatch_peer_request(std::move(request), std::move(responder));
+    });
+  } else {
+    dispatch_peer_request(std::move(request), std::move(responder));
+  }
+}
+
+void LeaderTerm::dispatch_peer_request(proto::PeerRequest request, PeerResponder responder) {
   if (request.has_relayed()) {
     participant_->handle_relayed_request(request.relayed(), std::move(responder));
   } else if (request.has_search_check()) {
@@ -156,21 +197,13 @@ void LeaderTerm::handle_peer_request(proto::PeerRequest request, PeerResponder r
   } else if (request.has_reclaim()) {
     ledger_->handle_reclaim_request(request.reclaim(), std::move(responder));
   } else {
-    responder(execute_peer_request(std::move(request)));
+    responder(execute_peer_request(request));
   }
 }
 
-proto::PeerReply LeaderTerm::execute_peer_request(proto::PeerRequest request) {
+proto::PeerReply LeaderTerm::execute_peer_request(const proto::PeerRequest& request) {
   proto::PeerReply reply;
-  if (request.has_validate()) {
-    const proto::ValidateRequest& validate = request.validate();
-    *reply.mutable_validate() =
-        participant_->validate_part(validate.part().session_id(), validate.part().change_set(),
-                                    validate.credential(), validate.is_recovery());
-  } else if (request.has_apply()) {
-    proto::BatchPart& part = *request.mutable_apply();
-    participant_->apply_part(part.session_id(), std::move(*part.mutable_change_set()));
-  } else if (request.has_ancestors()) {
+  if (request.has_ancestors()) {
     *reply.mutable_ancestors() = participant_->list_ancestors(request.ancestors());
   } else if (request.has_revocations()) {
     coordinator_->get_revocations().add_revocations(request.revocations());

@@ -46,6 +46,7 @@ class LeaderTerm final : public LeaderContext {
   [[nodiscard]] uint64_t get_term() const override { return term_; }
   void run_after_commit(Task task) override;
   void allow_proposal_split(uint64_t upcoming_bytes) override;
+  [[nodiscard]] ParticipantQueue& get_participant_queue() override { return participant_queue_; }
   [[nodiscard]] std::unique_ptr<PeerCall> call_shard(
       ShardId shard_id, proto::PeerRequest request,
       std::function<void(proto::PeerReply)> on_reply) override;
@@ -59,8 +60,9 @@ class LeaderTerm final : public LeaderContext {
                                const Requester& requester);
   [[nodiscard]] proto::ShardReport make_report() const;
   void handle_peer_request(proto::PeerRequest request, PeerResponder responder);
+  void dispatch_peer_request(proto::PeerRequest request, PeerResponder responder);
   // Handles a request that never waits.
-  proto::PeerReply execute_peer_request(proto::PeerRequest request);
+  proto::PeerReply execute_peer_request(const proto::PeerRequest& request);
 
   Runtime& runtime_;
   raft::Replica& replica_;
@@ -74,6 +76,7 @@ class LeaderTerm final : public LeaderContext {
   std::unique_ptr<SpacePool> space_pool_;  // Only on the root shard.
   std::unique_ptr<ShardLedger> ledger_;
   std::unique_ptr<Participant> participant_;
+  ParticipantQueue participant_queue_;
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<PlacementController> controller_;  // Only on the root shard.
 };

@@ -2,24 +2,25 @@
 
 namespace epochfs::server {
 
-void measure_object_change(const ShardBlockStore& blocks, const proto::Object& record,
-                           const proto::ObjectChange& change, UsageChange& usage) {
+void measure_attribute_change(const ShardBlockStore& blocks, const proto::Object& record,
+                              const proto::ObjectChange& change, UsageChange& usage) {
   if (change.has_access()) {
     usage.added += get_object_cost(change.access());
     if (change.has_expected_version()) {
       usage.removed += get_object_cost(record.access());
     }
   }
-  for (const proto::EntryChange& entry : change.entries()) {
-    if (entry.expected_child_id() == 0) {
-      usage.added += get_entry_cost(entry.name());
-    } else if (entry.child_id() == 0) {
-      usage.removed += get_entry_cost(entry.name());
-    }
-  }
   usage.added += get_reservation_cost(change.status());
   usage.removed += get_reservation_cost(record.status());
-  measure_data_change(blocks, record, change, usage);
+  measure_truncation(blocks, record, change, usage);
+}
+
+void measure_entry_change(const proto::EntryChange& entry, UsageChange& usage) {
+  if (entry.expected_child_id() == 0) {
+    usage.added += get_entry_cost(entry.name());
+  } else if (entry.child_id() == 0) {
+    usage.removed += get_entry_cost(entry.name());
+  }
 }
 
 Space get_part_charge(const proto::ChangeSet& part) {

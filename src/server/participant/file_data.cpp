@@ -10,8 +10,6 @@
 namespace epochfs::server {
 namespace {
 
-using WriteIterator = google::protobuf::RepeatedPtrField<proto::DataWrite>::iterator;
-
 // Returns the offset from which no old data survives. It is at most the old and the new size.
 uint64_t get_retained_bytes(const proto::Object& record, const proto::ObjectChange& change) {
   return std::min({record.status().size_bytes(), change.status().size_bytes(),
@@ -24,10 +22,6 @@ uint64_t count_bytes_before(uint64_t end_offset, uint64_t block_index) {
   return end_offset <= block_offset ? 0 : std::min(end_offset - block_offset, kBlockBytes);
 }
 
-bool has_blocks(const proto::Object& record) {
-  return record.status().size_bytes() > kMaxInlineDataBytes;
-}
-
 uint64_t get_stored_length(const ShardBlockStore& blocks, const proto::Object& record,
                            InodeId inode_id, uint64_t block_index) {
   if (has_blocks(record)) {
@@ -36,32 +30,21 @@ uint64_t get_stored_length(const ShardBlockStore& blocks, const proto::Object& r
   return block_index == 0 ? record.inline_data().size() : 0;
 }
 
-void patch_block(std::string& block, proto::DataWrite& write) {
-  const size_t offset = write.offset() % kBlockBytes;
-  if (offset == 0 && write.data().size() >= block.size()) {
-    block = std::move(*write.mutable_data());
-    return;
-  }
-  block.resize(std::max(block.size(), offset + write.data().size()));
-  block.replace(offset, write.data().size(), write.data());
+// Returns how many old bytes of the block may survive the truncation and the punches.
+uint64_t get_retained_length(const proto::Object& record, const proto::ObjectChange& change,
+                             uint64_t block_index) {
+  return contains_block(change.punched_blocks(), block_index)
+             ? 0
+             : count_bytes_before(get_retained_bytes(record, change), block_index);
+}
+
+void replace_length(uint64_t old_length_bytes, uint64_t new_length_bytes, UsageChange& usage) {
+  usage.removed += get_block_cost(old_length_bytes);
+  usage.added += get_block_cost(new_length_bytes);
 }
 
 void shorten_block(std::string& block, uint64_t length_bytes) {
   block.resize(std::min<uint64_t>(block.size(), length_bytes));
-}
-
-Space discard_punched_blocks(ShardBlockStore& blocks, proto::Object& record,
-                             const proto::ObjectChange& change) {
-  const BlockSet& punched = change.punched_blocks();
-  Space erased_cost;
-  if (has_blocks(record)) {
-    for (int index = 0; index < get_run_count(punched); ++index) {
-      erased_cost += blocks.discard_blocks(change.inode_id(), get_run(punched, index));
-    }
-  } else if (contains_block(punched, 0)) {
-    record.mutable_inline_data()->clear();
-  }
-  return erased_cost;
 }
 
 // Removes the data from `retained_bytes` on, and moves the rest to where the new size keeps it.
@@ -89,85 +72,63 @@ Space truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, Ino
   if (becomes_inline) {
     record.set_inline_data(std::move(boundary_block));
   } else if (!boundary_block.empty()) {
-    erased_cost += blocks.write_block(inode_id, boundary_index, std::move(boundary_block));
+    erased_cost += blocks
+                       .write_range(inode_id, boundary_index * kBlockBytes,
+                                    std::move(boundary_block), /*may_patch=*/false)
+                       .removed;
   }
   return erased_cost;
-}
-
-// Applies the writes from `write` on that fall into its block, and advances `write` past them.
-Space apply_block_writes(ShardBlockStore& blocks, InodeId inode_id, uint64_t retained_bytes,
-                         WriteIterator& write, const WriteIterator& end) {
-  const uint64_t block_index = write->offset() / kBlockBytes;
-  const uint64_t overwritten_bytes = write->offset() % kBlockBytes == 0 ? write->data().size() : 0;
-  std::string block;
-  if (count_bytes_before(retained_bytes, block_index) > overwritten_bytes) {
-    block = blocks.read_block(inode_id, block_index);
-  }
-  for (; write != end && write->offset() / kBlockBytes == block_index; ++write) {
-    patch_block(block, *write);
-  }
-  return blocks.write_block(inode_id, block_index, std::move(block));
 }
 
 }  // namespace
 
-void measure_data_change(const ShardBlockStore& blocks, const proto::Object& record,
-                         const proto::ObjectChange& change, UsageChange& usage) {
-  const uint64_t retained_bytes = get_retained_bytes(record, change);
-  const auto replace_length = [&](uint64_t old_length_bytes, uint64_t new_length_bytes) {
-    usage.removed += get_block_cost(old_length_bytes);
-    usage.added += get_block_cost(new_length_bytes);
-  };
-  const auto get_retained_length = [&](uint64_t block_index) {
-    return contains_block(change.punched_blocks(), block_index)
-               ? 0
-               : count_bytes_before(retained_bytes, block_index);
-  };
+void measure_truncation(const ShardBlockStore& blocks, const proto::Object& record,
+                        const proto::ObjectChange& change, UsageChange& usage) {
   // The inline data, or the block in which a truncation ends.
+  const uint64_t retained_bytes = get_retained_bytes(record, change);
   const uint64_t boundary_index = retained_bytes / kBlockBytes;
-  const uint64_t boundary_bytes = get_retained_length(boundary_index);
+  const uint64_t boundary_bytes = get_retained_length(record, change, boundary_index);
   if (!has_blocks(record) ||
       (boundary_bytes != 0 && retained_bytes < record.status().size_bytes())) {
     const uint64_t length_bytes =
         get_stored_length(blocks, record, change.inode_id(), boundary_index);
-    replace_length(length_bytes, std::min(length_bytes, boundary_bytes));
-  }
-
-  for (int index = 0; index < change.writes_size(); ++index) {
-    const proto::DataWrite& write = change.writes(index);
-    const uint64_t block_index = write.offset() / kBlockBytes;
-    if (index + 1 < change.writes_size() &&
-        change.writes(index + 1).offset() / kBlockBytes == block_index) {
-      continue;  // The last write of a block decides its length.
-    }
-    uint64_t length_bytes = get_retained_length(block_index);
-    if (length_bytes != 0) {
-      length_bytes =
-          std::min(length_bytes, get_stored_length(blocks, record, change.inode_id(), block_index));
-    }
-    replace_length(length_bytes,
-                   std::max(length_bytes, (write.offset() % kBlockBytes) + write.data().size()));
+    replace_length(length_bytes, std::min(length_bytes, boundary_bytes), usage);
   }
 }
 
-Space apply_data_change(ShardBlockStore& blocks, proto::Object& record,
-                        proto::ObjectChange& change) {
-  const uint64_t retained_bytes = get_retained_bytes(record, change);
-  const bool becomes_inline = change.status().size_bytes() <= kMaxInlineDataBytes;
-  Space erased_cost = discard_punched_blocks(blocks, record, change);
-  erased_cost +=
-      truncate_and_move_data(blocks, record, change.inode_id(), retained_bytes, becomes_inline);
-
-  auto& writes = *change.mutable_writes();
-  for (auto write = writes.begin(); write != writes.end();) {
-    if (becomes_inline) {
-      patch_block(*record.mutable_inline_data(), *write++);
-    } else {
-      erased_cost +=
-          apply_block_writes(blocks, change.inode_id(), retained_bytes, write, writes.end());
-    }
+void measure_write(const ShardBlockStore& blocks, const proto::Object& record,
+                   const proto::ObjectChange& change, int write_index, UsageChange& usage) {
+  const proto::DataWrite& write = change.writes(write_index);
+  const uint64_t block_index = write.offset() / kBlockBytes;
+  if (write_index + 1 < change.writes_size() &&
+      change.writes(write_index + 1).offset() / kBlockBytes == block_index) {
+    return;
   }
-  return erased_cost;
+  uint64_t length_bytes = get_retained_length(record, change, block_index);
+  if (length_bytes != 0) {
+    length_bytes =
+        std::min(length_bytes, get_stored_length(blocks, record, change.inode_id(), block_index));
+  }
+  replace_length(length_bytes,
+                 std::max(length_bytes, (write.offset() % kBlockBytes) + write.data().size()),
+                 usage);
+}
+
+void resize_file(ShardBlockStore& blocks, proto::Object& record, const proto::ObjectChange& change,
+                 UsageChange& usage) {
+  if (!has_blocks(record) && contains_block(change.punched_blocks(), 0)) {
+    record.mutable_inline_data()->clear();
+  }
+  const bool becomes_inline = change.status().size_bytes() <= kMaxInlineDataBytes;
+  usage.removed += truncate_and_move_data(blocks, record, change.inode_id(),
+                                          get_retained_bytes(record, change), becomes_inline);
+  if (becomes_inline) {
+    const uint64_t length_bytes = record.inline_data().size();
+    for (const proto::DataWrite& write : change.writes()) {
+      overwrite_bytes(*record.mutable_inline_data(), write.offset(), write.data());
+    }
+    replace_length(length_bytes, record.inline_data().size(), usage);
+  }
 }
 
 Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object& record,

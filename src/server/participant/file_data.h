@@ -10,22 +10,23 @@
 // empty for a new file.
 namespace epochfs::server {
 
-// Records that cost `added` replace records that cost `removed`.
-struct UsageChange {
-  Space added;
-  Space removed;
-};
+[[nodiscard]] inline bool has_blocks(const proto::Object& record) {
+  return record.status().size_bytes() > kMaxInlineDataBytes;
+}
 
-// Adds the cost of the truncation, the punches and the writes of `change` to `usage`, apart from
-// that of the blocks which it removes whole.
-void measure_data_change(const ShardBlockStore& blocks, const proto::Object& record,
-                         const proto::ObjectChange& change, UsageChange& usage);
+// Adds the cost of the truncation of `change` to `usage`, apart from that of the blocks which it
+// removes whole.
+void measure_truncation(const ShardBlockStore& blocks, const proto::Object& record,
+                        const proto::ObjectChange& change, UsageChange& usage);
+// Adds the cost of one write. The last write to a block accounts for all writes to it.
+void measure_write(const ShardBlockStore& blocks, const proto::Object& record,
+                   const proto::ObjectChange& change, int write_index, UsageChange& usage);
 
-// Applies the truncation, the punches and the writes to `blocks` and to the inline data of
-// `record`. Moves the data out of `change`. Returns the cost of the whole blocks that it has
-// erased. It may leave garbage.
-[[nodiscard]] Space apply_data_change(ShardBlockStore& blocks, proto::Object& record,
-                                      proto::ObjectChange& change);
+// Applies the truncation, and moves the data to where the new size keeps it. It also applies the
+// punches if the old data is inline, and the writes if the new data is. Adds what
+// measure_truncation omits to `usage`. It may leave garbage.
+void resize_file(ShardBlockStore& blocks, proto::Object& record, const proto::ObjectChange& change,
+                 UsageChange& usage);
 
 // Appends the stored blocks in `range` to `reply`, and their size to `total_bytes`. Fails once that
 // exceeds kMaxReadBytes.

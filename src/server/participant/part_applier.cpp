@@ -1,5 +1,6 @@
 #include "server/participant/part_applier.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -10,20 +11,146 @@
 namespace epochfs::server {
 namespace {
 
-// Applies `change` to the entries, to the blocks and to `record`, which it does not store.
-// Returns the cost of the whole blocks that it has erased.
-Space apply_object_change(ShardTables& tables, proto::Object& record, proto::ObjectChange& change) {
-  if (change.has_access()) {
-    restore_hidden_values(record.access(), *change.mutable_access());
-    record.set_allocated_access(change.release_access());
+// Applies objects until it reaches its limits. It may stop between any two objects, punched runs,
+// entries or writes, and always applies at least one.
+class Slice {
+ public:
+  Slice(ShardContext& context, ShardTables& tables, OrphanCollector& orphans, PartCursor& cursor,
+        const SliceLimits& limits)
+      : records_(context.get_records()),
+        tables_(tables),
+        orphans_(orphans),
+        cursor_(cursor),
+        is_sliced_(has_sliced_format(context.get_cluster_map())),
+        limits_(is_sliced_ ? limits : SliceLimits{}),
+        start_bytes_(records_.get_pending_bytes()) {}
+
+  // Returns whether `change` is finished.
+  bool apply_object(SessionId session_id, proto::ObjectChange& change) {
+    if (is_full()) {
+      return false;
+    }
+    if (!cursor_.has_attributes && is_hot_directory_change(tables_, change)) {
+      PROBE("participant.hot_directory_change");
+      change = rebase_hot_directory_change(tables_, change);
+    }
+    if (!cursor_.has_attributes && !change.has_expected_version()) {
+      record_.Clear();
+    } else if (!tables_.objects.read_inode(change.inode_id(), record_)) {
+      // An orphan whose access key the writer did not hold was destroyed after the validation.
+      PROBE("participant.change_to_destroyed_orphan");
+      ++record_count_;
+      return true;
+    }
+    if (!cursor_.has_attributes) {
+      if (!apply_punches(change)) {
+        return false;
+      }
+      apply_attributes(change);
+    }
+    const bool is_finished = has_blocks(record_) ? apply_writes(change) : apply_entries(change);
+    if (!is_finished || !change.is_unreferenced() ||
+        !destroy_object(session_id, change.inode_id())) {
+      tables_.objects.write_inode(change.inode_id(), record_);
+      orphans_.set_orphan_state(change.inode_id(), record_.access().parent_ids().empty());
+    }
+    return is_finished;
   }
-  const Space erased_cost = record.access().type() == proto::FILE_TYPE_REGULAR
-                                ? apply_data_change(tables.blocks, record, change)
-                                : Space{};
-  tables.objects.apply_entry_changes(change);
-  record.set_allocated_status(change.release_status());
-  return erased_cost;
-}
+
+  [[nodiscard]] const Space& get_growth() const { return growth_; }
+
+ private:
+  [[nodiscard]] bool is_full() const {
+    const uint64_t pending_bytes = records_.get_pending_bytes();
+    return record_count_ >= limits_.record_count ||
+           (pending_bytes > start_bytes_ && pending_bytes - start_bytes_ >= limits_.written_bytes);
+  }
+
+  void add_usage(const UsageChange& usage) {
+    growth_ += usage.added - usage.removed;
+    cursor_.freed_space += usage.removed - usage.added;
+  }
+
+  // Calls `apply_item(int index)` for the remaining items, and returns whether it reached the end.
+  bool apply_items(int item_count, const auto& apply_item) {
+    for (; std::cmp_less(cursor_.item_index, item_count); ++cursor_.item_index, ++record_count_) {
+      if (is_full()) {
+        return false;
+      }
+      apply_item(static_cast<int>(cursor_.item_index));
+    }
+    return true;
+  }
+
+  bool apply_punches(const proto::ObjectChange& change) {
+    const BlockSet& punched = change.punched_blocks();
+    return apply_items(has_blocks(record_) ? get_run_count(punched) : 0, [&](int index) {
+      cursor_.freed_space +=
+          tables_.blocks.discard_blocks(change.inode_id(), get_run(punched, index));
+    });
+  }
+
+  void apply_attributes(proto::ObjectChange& change) {
+    UsageChange usage;
+    measure_attribute_change(tables_.blocks, record_, change, usage);
+    if (change.has_access()) {
+      restore_hidden_values(record_.access(), *change.mutable_access());
+      record_.set_allocated_access(change.release_access());
+    }
+    if (record_.access().type() == proto::FILE_TYPE_REGULAR) {
+      resize_file(tables_.blocks, record_, change, usage);
+    }
+    record_.set_allocated_status(change.release_status());
+    add_usage(usage);
+    cursor_.has_attributes = true;
+    cursor_.item_index = 0;
+    ++record_count_;
+  }
+
+  bool apply_writes(proto::ObjectChange& change) {
+    return apply_items(change.writes_size(), [&](int index) {
+      proto::DataWrite& write = *change.mutable_writes(index);
+      add_usage(tables_.blocks.write_range(change.inode_id(), write.offset(),
+                                           std::move(*write.mutable_data()), is_sliced_));
+    });
+  }
+
+  // The entries of a slice are written together, because that fills the pages.
+  bool apply_entries(const proto::ObjectChange& change) {
+    const auto begin = static_cast<int>(cursor_.item_index);
+    UsageChange usage;
+    const bool is_finished = apply_items(change.entries_size(), [&](int index) {
+      measure_entry_change(change.entries(index), usage);
+    });
+    tables_.objects.apply_entry_changes(change, begin, static_cast<int>(cursor_.item_index));
+    add_usage(usage);
+    return is_finished;
+  }
+
+  // Returns false if the object stays as an orphan.
+  bool destroy_object(SessionId session_id, InodeId inode_id) {
+    const KeyRange access_range = make_key_range(inode_id, kAccessPosition);
+    if (!tables_.leases.has_other_holder(session_id, access_range.begin)) {
+      cursor_.freed_space += orphans_.destroy_object(inode_id, record_);
+      return true;
+    }
+    // Only the other sessions keep the object alive from now on.
+    PROBE("participant.orphan_held_by_other_session");
+    tables_.leases.lower_lease(session_id, access_range, proto::LEASE_MODE_NONE);
+    return false;
+  }
+
+  const storage::RecordStore& records_;
+  ShardTables& tables_;
+  OrphanCollector& orphans_;
+  PartCursor& cursor_;
+  const bool is_sliced_;
+  const SliceLimits limits_;
+  const uint64_t start_bytes_;
+  uint64_t record_count_ = 0;
+  Space growth_;
+  proto::Object record_;  // Of the current object.
+};
 
 }  // namespace
 
@@ -49,41 +176,33 @@ void PartApplier::create_root_directory(const proto::ClusterMap& cluster_map,
   ledger_.update_usage(get_object_cost(access), {});
 }
 
-void PartApplier::apply_part(SessionId session_id, proto::ChangeSet part) {
-  ledger_.consume_grant(session_id, get_part_charge(part));
-  UsageChange usage;
-  proto::Object record;
-  for (proto::ObjectChange& change : *part.mutable_objects()) {
-    const InodeId inode_id = change.inode_id();
-    if (is_hot_directory_change(tables_, change)) {
-      PROBE("participant.hot_directory_change");
-      change = rebase_hot_directory_change(tables_, change);
+bool PartApplier::apply_slice(SessionId session_id, proto::ChangeSet& part, PartCursor& cursor,
+                              const SliceLimits& limits) {
+  Slice slice(context_, tables_, orphans_, cursor, limits);
+  auto& changes = *part.mutable_objects();
+  auto change = std::partition_point(changes.begin(), changes.end(), [&](const auto& element) {
+    return element.inode_id() < cursor.inode_id;
+  });
+  for (; change != changes.end(); ++change) {
+    if (std::exchange(cursor.inode_id, change->inode_id()) != change->inode_id()) {
+      cursor.has_attributes = false;
+      cursor.item_index = 0;
     }
-    if (!change.has_expected_version()) {
-      record.Clear();
-    } else if (!tables_.objects.read_inode(inode_id, record)) {
-      // An orphan whose access key the writer did not hold was destroyed after the validation.
-      PROBE("participant.change_to_destroyed_orphan");
-      continue;
+    if (!slice.apply_object(session_id, *change)) {
+      PROBE("participant.part_applied_partially");
+      break;
     }
-    measure_object_change(tables_.blocks, record, change, usage);
-    usage.removed += apply_object_change(tables_, record, change);
-
-    const KeyRange access_range = make_key_range(inode_id, kAccessPosition);
-    if (change.is_unreferenced()) {
-      if (!tables_.leases.has_other_holder(session_id, access_range.begin)) {
-        usage.removed += orphans_.destroy_object(inode_id, record);
-        continue;
-      }
-      // Only the other sessions keep the object alive from now on.
-      PROBE("participant.orphan_held_by_other_session");
-      tables_.leases.lower_lease(session_id, access_range, proto::LEASE_MODE_NONE);
-    }
-    tables_.objects.write_inode(inode_id, record);
-    orphans_.set_orphan_state(inode_id, record.access().parent_ids().empty());
   }
-  ledger_.update_usage(usage.added, usage.removed);
+  // The grant keeps covering the remaining slices, so no other session can take their space.
+  const bool is_finished = change == changes.end();
+  const Space remaining_charge = get_part_charge(part) - cursor.consumed_charge;
+  const Space charge =
+      is_finished ? remaining_charge : get_minimum(remaining_charge, slice.get_growth());
+  cursor.consumed_charge += charge;
+  ledger_.consume_grant(session_id, charge);
+  ledger_.update_usage(slice.get_growth(), is_finished ? cursor.freed_space : Space{});
   orphans_.schedule_step();
+  return is_finished;
 }
 
 }  // namespace epochfs::server

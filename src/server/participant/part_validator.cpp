@@ -15,6 +15,9 @@ namespace epochfs::server {
 namespace {
 
 constexpr std::errc kInvalid = std::errc::invalid_argument;
+// Without the sliced format, a part is one Raft batch, which a server of version 0.1.0 must parse.
+// The sender of a larger batch repeats it in shorter runs of epochs, each of which is far smaller.
+constexpr uint64_t kMaxUnslicedBytes = kGiB;
 
 // Checks the object's state after `change`. `access` is its resulting access.
 Result<void> check_resulting_state(const proto::Access& access, const proto::ObjectChange& change) {
@@ -78,37 +81,56 @@ Result<void> PartValidator::check_header() const {
 }
 
 Result<void> PartValidator::check_slice(uint64_t record_limit) {
-  if (checked_object_count_ == 0) {
+  if (checked_object_count_ == 0 && !next_item_index_) {
     RETURN_IF_ERROR(check_header());
   }
-  for (uint64_t record_count = 0; checked_object_count_ < part_.objects_size();) {
-    if (record_count >= record_limit) {
+  for (slice_record_count_ = 0; checked_object_count_ < part_.objects_size();) {
+    if (slice_record_count_ >= record_limit) {
       return {};
     }
-    const proto::ObjectChange& change = part_.objects(checked_object_count_++);
-    record_count += 1 + change.entries_size();
-    Result<void> result = check_object_change_form(writer_.session_id, part_, change);
-    if (result) {
-      result = check_object_change(change);
+    const InodeId inode_id = part_.objects(checked_object_count_).inode_id();
+    if (const Result<void> result = check_object_slice(record_limit); !result) {
+      return make_error(result.error().code, "inode_id={}: {}", inode_id, result.error().message);
     }
-    if (!result) {
-      return make_error(result.error().code, "inode_id={}: {}", change.inode_id(),
-                        result.error().message);
-    }
+  }
+  if (!writer_.has_sliced_format && rewritten_bytes_ > kMaxUnslicedBytes) {
+    return make_error(
+        std::errc::message_size,
+        "the part rewrites {} bytes, and the limit is {} until all servers are upgraded",
+        rewritten_bytes_, kMaxUnslicedBytes);
   }
   RETURN_IF_ERROR(check_charge(get_part_charge(part_), writer_.unused_grant, usage_));
   return links_.check_local_links(reply_);
 }
 
-Result<void> PartValidator::check_object_change(const proto::ObjectChange& change) {
-  // The leases come first, so that a rejection reveals nothing about an unleased object.
-  RETURN_IF_ERROR(check_leases(change));
-  return is_hot_directory_change(tables_, change)
-             ? check_leased_change(rebase_hot_directory_change(tables_, change))
-             : check_leased_change(change);
+Result<void> PartValidator::check_object_slice(uint64_t record_limit) {
+  const proto::ObjectChange& sent_change = part_.objects(checked_object_count_);
+  if (!next_item_index_) {
+    RETURN_IF_ERROR(check_object_change_form(writer_.session_id, part_, sent_change));
+    // The leases come first, so that a rejection reveals nothing about an unleased object.
+    RETURN_IF_ERROR(check_leases(sent_change));
+    rebased_change_.reset();
+    if (is_hot_directory_change(tables_, sent_change)) {
+      rebased_change_ = rebase_hot_directory_change(tables_, sent_change);
+    }
+    RETURN_IF_ERROR(begin_object(rebased_change_ ? *rebased_change_ : sent_change));
+    next_item_index_ = 0;
+    ++slice_record_count_;
+  }
+  const proto::ObjectChange& change = rebased_change_ ? *rebased_change_ : sent_change;
+  for (int& index = *next_item_index_; index < change.entries_size() + change.writes_size();
+       ++index, ++slice_record_count_) {
+    if (slice_record_count_ >= record_limit) {
+      return {};
+    }
+    RETURN_IF_ERROR(check_item(change, index));
+  }
+  next_item_index_.reset();
+  ++checked_object_count_;
+  return finish_object(change);
 }
 
-Result<void> PartValidator::check_leased_change(const proto::ObjectChange& change) {
+Result<void> PartValidator::begin_object(const proto::ObjectChange& change) {
   RETURN_IF_ERROR(load_expected_record(change));
   if (writer_.rights.is_restricted()) {
     RETURN_IF_ERROR(authorize_change(writer_.rights, record_, change, reply_));
@@ -116,34 +138,53 @@ Result<void> PartValidator::check_leased_change(const proto::ObjectChange& chang
   RETURN_IF_ERROR(
       check_resulting_state(change.has_access() ? change.access() : record_.access(), change));
   RETURN_IF_ERROR(check_access_change(change));
-  RETURN_IF_ERROR(check_entry_changes(change));
-  measure_object_change(tables_.blocks, record_, change, usage_);
+  measure_attribute_change(tables_.blocks, record_, change, usage_);
+  entry_count_ = record_.status().entry_count();
+  subdirectory_count_ = record_.status().subdirectory_count();
+  if (!writer_.has_sliced_format) {
+    rewritten_bytes_ += record_.ByteSizeLong() + (has_blocks(record_) ? kBlockBytes : 0);
+  }
+  return {};
+}
+
+Result<void> PartValidator::check_item(const proto::ObjectChange& change, int item_index) {
+  if (item_index < change.entries_size()) {
+    return check_entry_change(change.inode_id(), change.entries(item_index));
+  }
+  const uint64_t earlier_bytes = usage_.added.bytes;
+  measure_write(tables_.blocks, record_, change, item_index - change.entries_size(), usage_);
+  rewritten_bytes_ += usage_.added.bytes - earlier_bytes;
+  return {};
+}
+
+Result<void> PartValidator::finish_object(const proto::ObjectChange& change) const {
+  const proto::Status& status = change.status();
+  if (status.entry_count() != entry_count_ || status.subdirectory_count() != subdirectory_count_) {
+    return make_error(kInvalid, "entry_count={} and subdirectory_count={} must be {} and {}",
+                      status.entry_count(), status.subdirectory_count(), entry_count_,
+                      subdirectory_count_);
+  }
   return {};
 }
 
 Result<void> PartValidator::check_leases(const proto::ObjectChange& change) const {
-  const auto check_position = [&](uint64_t position) -> Result<void> {
-    if (!is_exclusive(tables_.leases.get_mode(writer_.session_id, {change.inode_id(), position}))) {
-      return make_error(std::errc::no_lock_available, "no exclusive lease on position={}",
-                        position);
-    }
-    return {};
-  };
+  const Key status_key{change.inode_id(), kStatusPosition};
+  const Key access_key{change.inode_id(), kAccessPosition};
   if (!is_hot_directory_change(tables_, change) ||
-      !is_readable(
-          tables_.leases.get_mode(writer_.session_id, {change.inode_id(), kStatusPosition}))) {
-    RETURN_IF_ERROR(check_position(kStatusPosition));
+      !is_readable(tables_.leases.get_mode(writer_.session_id, status_key))) {
+    RETURN_IF_ERROR(check_exclusive_lease(status_key));
   }
   if (writer_.rights.is_restricted() && !change.has_expected_version() &&
-      tables_.leases.get_mode(writer_.session_id, {change.inode_id(), kAccessPosition}) !=
-          proto::LEASE_MODE_EDGE_BACKED) {
+      tables_.leases.get_mode(writer_.session_id, access_key) != proto::LEASE_MODE_EDGE_BACKED) {
     return make_error(std::errc::no_lock_available, "the id is not a fresh id of the session");
   }
-  if (change.has_access()) {
-    RETURN_IF_ERROR(check_position(kAccessPosition));
-  }
-  for (const proto::EntryChange& entry : change.entries()) {
-    RETURN_IF_ERROR(check_position(get_entry_position(entry.name())));
+  return change.has_access() ? check_exclusive_lease(access_key) : Result<void>();
+}
+
+Result<void> PartValidator::check_exclusive_lease(Key key) const {
+  if (!is_exclusive(tables_.leases.get_mode(writer_.session_id, key))) {
+    return make_error(std::errc::no_lock_available, "no exclusive lease on position={}",
+                      key.position);
   }
   return {};
 }
@@ -193,35 +234,27 @@ Result<void> PartValidator::check_access_change(const proto::ObjectChange& chang
   return {};
 }
 
-Result<void> PartValidator::check_entry_changes(const proto::ObjectChange& change) {
-  uint64_t entry_count = record_.status().entry_count();
-  uint64_t subdirectory_count = record_.status().subdirectory_count();
-  const bool was_empty = entry_count == 0;
-  for (const proto::EntryChange& entry : change.entries()) {
-    const ShardObjectStore::Child child =
-        was_empty ? ShardObjectStore::Child{}
-                  : tables_.objects.find_entry(change.inode_id(), entry.name());
-    if (child.inode_id != entry.expected_child_id()) {
-      return make_error(kInvalid, "name={:?} has child_id={}, not expected_child_id={}",
-                        entry.name(), child.inode_id, entry.expected_child_id());
-    }
-    if (child.inode_id != 0) {
-      --entry_count;
-      subdirectory_count -= child.type == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
-      links_.add_change(change.inode_id(), child.inode_id, child.type, -1);
-    }
-    if (entry.child_id() != 0) {
-      ++entry_count;
-      subdirectory_count += entry.child_type() == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
-      links_.add_change(change.inode_id(), entry.child_id(), entry.child_type(), 1);
-    }
+Result<void> PartValidator::check_entry_change(InodeId directory_id,
+                                               const proto::EntryChange& entry) {
+  RETURN_IF_ERROR(check_exclusive_lease({directory_id, get_entry_position(entry.name())}));
+  const ShardObjectStore::Child child =
+      record_.status().entry_count() == 0 ? ShardObjectStore::Child{}
+                                          : tables_.objects.find_entry(directory_id, entry.name());
+  if (child.inode_id != entry.expected_child_id()) {
+    return make_error(kInvalid, "name={:?} has child_id={}, not expected_child_id={}", entry.name(),
+                      child.inode_id, entry.expected_child_id());
   }
-  const proto::Status& status = change.status();
-  if (status.entry_count() != entry_count || status.subdirectory_count() != subdirectory_count) {
-    return make_error(kInvalid, "entry_count={} and subdirectory_count={} must be {} and {}",
-                      status.entry_count(), status.subdirectory_count(), entry_count,
-                      subdirectory_count);
+  if (child.inode_id != 0) {
+    --entry_count_;
+    subdirectory_count_ -= child.type == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
+    links_.add_change(directory_id, child.inode_id, child.type, -1);
   }
+  if (entry.child_id() != 0) {
+    ++entry_count_;
+    subdirectory_count_ += entry.child_type() == proto::FILE_TYPE_DIRECTORY ? 1 : 0;
+    links_.add_change(directory_id, entry.child_id(), entry.child_type(), 1);
+  }
+  measure_entry_change(entry, usage_);
   return {};
 }
 

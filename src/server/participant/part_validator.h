@@ -23,6 +23,7 @@ class PartValidator final : public PartValidation {
     CredentialRights rights;
     SessionProgress progress;
     Space unused_grant;
+    bool has_sliced_format = false;
   };
 
   PartValidator(const ShardTables& tables, const proto::ChangeSet& part, const Writer& writer,
@@ -34,19 +35,32 @@ class PartValidator final : public PartValidation {
  private:
   [[nodiscard]] Result<void> check_header() const;
   Result<void> check_slice(uint64_t record_limit);
-  Result<void> check_object_change(const proto::ObjectChange& change);
-  Result<void> check_leased_change(const proto::ObjectChange& change);
+  // Each object is checked in this order. A slice may end between any two items.
+  Result<void> begin_object(const proto::ObjectChange& change);
+  Result<void> check_item(const proto::ObjectChange& change, int item_index);
+  [[nodiscard]] Result<void> finish_object(const proto::ObjectChange& change) const;
+
+  Result<void> check_object_slice(uint64_t record_limit);
   [[nodiscard]] Result<void> check_leases(const proto::ObjectChange& change) const;
+  [[nodiscard]] Result<void> check_exclusive_lease(Key key) const;
   Result<void> load_expected_record(const proto::ObjectChange& change);
   Result<void> check_access_change(const proto::ObjectChange& change);
-  Result<void> check_entry_changes(const proto::ObjectChange& change);
+  Result<void> check_entry_change(InodeId directory_id, const proto::EntryChange& entry);
 
   const ShardTables& tables_;
   const proto::ChangeSet& part_;
   Writer writer_;
   ShardId shard_id_;
   int checked_object_count_ = 0;
-  proto::Object record_;  // Of the current object, before its change.
+  uint64_t slice_record_count_ = 0;
+  uint64_t rewritten_bytes_ = 0;  // Only without the sliced format.
+  // Of the current object. Its items are its entries, and then its writes.
+  std::optional<int> next_item_index_;
+  std::optional<proto::ObjectChange> rebased_change_;  // For a hot directory.
+  proto::Object record_;                               // Before the change.
+  uint64_t entry_count_ = 0;
+  uint64_t subdirectory_count_ = 0;
+
   UsageChange usage_;
   proto::ValidateReply reply_;
   LinkBalance links_;

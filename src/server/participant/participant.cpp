@@ -19,12 +19,13 @@ class ShardParticipant final : public Participant {
  public:
   ShardParticipant(ShardContext& context, SpaceLedger& ledger,
                    const LeaseTableOptions& lease_options)
-      : shard_id_(context.get_shard_id()),
+      : context_(context),
+        shard_id_(context.get_shard_id()),
         records_(context.get_records()),
         ledger_(ledger),
         tables_(records_, shard_id_, lease_options),
         orphans_(context, ledger, tables_),
-        applier_(tables_, ledger, orphans_),
+        applier_(context, tables_, ledger, orphans_),
         leases_(context, tables_, orphans_,
                 [this](SessionId session_id) { end_session(session_id); }),
         locks_(context, tables_) {
@@ -96,20 +97,33 @@ class ShardParticipant final : public Participant {
         PartValidator::Writer{.session_id = session_id,
                               .rights = CredentialRights(credential),
                               .progress = progress,
-                              .unused_grant = ledger_.get_unused_grant(session_id)},
+                              .unused_grant = ledger_.get_unused_grant(session_id),
+                              .has_sliced_format = has_sliced_format(context_.get_cluster_map())},
         shard_id_);
   }
 
-  void apply_part(SessionId session_id, proto::ChangeSet change_set) override {
+  bool apply_slice(SessionId session_id, proto::ChangeSet& part,
+                   const SliceLimits& limits) override {
     SessionProgress progress = read_session_progress(records_, session_id);
-    if (progress.is_ended || change_set.last_sequence() <= progress.applied_sequence) {
+    std::optional<PartCursor> cursor;
+    if (!progress.is_ended && part.last_sequence() > progress.applied_sequence) {
+      progress.applied_sequence = part.last_sequence();
+      write_session_progress(records_, session_id, progress);
+      leases_.record_part(session_id, part);
+    } else if (cursor = read_part_cursor(records_, session_id);
+               !cursor || cursor->last_sequence != part.last_sequence()) {
       PROBE("participant.duplicate_part");
-      return;
+      return true;
     }
-    progress.applied_sequence = change_set.last_sequence();
-    write_session_progress(records_, session_id, progress);
-    leases_.record_part(session_id, change_set);
-    applier_.apply_part(session_id, std::move(change_set));
+    PartCursor next_cursor = cursor.value_or(PartCursor{.last_sequence = part.last_sequence()});
+    if (!applier_.apply_slice(session_id, part, next_cursor, limits)) {
+      write_part_cursor(records_, session_id, next_cursor);
+      return false;
+    }
+    if (cursor) {
+      erase_part_cursor(records_, session_id);
+    }
+    return true;
   }
 
   void revoke_leases(const proto::RevokeRequest& request) override {
@@ -187,6 +201,7 @@ class ShardParticipant final : public Participant {
     return reply;
   }
 
+  ShardContext& context_;
   ShardId shard_id_;
   storage::RecordStore& records_;
   SpaceLedger& ledger_;

@@ -10,36 +10,30 @@
 namespace epochfs::server {
 namespace {
 
-// The number of blocks that are erased in the task that discards them.
-constexpr uint64_t kImmediateBlockCount = 8;
-
-std::string encode_block_key(InodeId inode_id, uint64_t block_index) {
-  return encode_record_key(RecordPrefix::kBlock, {inode_id, block_index});
-}
-
-std::string encode_length_key(InodeId inode_id, uint64_t block_index) {
-  return encode_record_key(RecordPrefix::kBlockLength, {inode_id, block_index});
-}
+// The number of blocks and patches that are erased in the task that discards them.
+constexpr uint64_t kImmediateRecordCount = 8;
+// The patches of a block may take this fraction of its length. That bounds the space that no grant
+// covers, and the write that merges them costs a fixed multiple of their size.
+constexpr uint64_t kPatchBudgetDivisor = 4;
+// Exceeds the key and the framing of a patch, and limits a block to 127 patches.
+constexpr uint64_t kPatchOverheadBytes = 128;
 
 uint64_t decode_block_index(std::string_view key) {
   return require_well_formed(decode_record_key_field(key, 1));
 }
 
-uint64_t decode_length(std::string_view value) {
-  return require_well_formed(decode_record_field(value, 0));
-}
-
 }  // namespace
 
 uint64_t ShardBlockStore::get_length(InodeId inode_id, uint64_t block_index) const {
-  const auto value = records_.get_value(encode_length_key(inode_id, block_index));
-  return value && !garbage_.contains_block(inode_id, block_index) ? decode_length(*value) : 0;
+  return garbage_.contains_block(inode_id, block_index)
+             ? 0
+             : read_header(inode_id, block_index).length_bytes;
 }
 
 std::string ShardBlockStore::read_block(InodeId inode_id, uint64_t block_index) const {
   return garbage_.contains_block(inode_id, block_index)
              ? ""
-             : records_.get_value(encode_block_key(inode_id, block_index)).value_or("");
+             : merge_block(inode_id, block_index, read_header(inode_id, block_index));
 }
 
 void ShardBlockStore::visit_blocks(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
@@ -47,32 +41,56 @@ void ShardBlockStore::visit_blocks(InodeId inode_id, uint64_t begin_index, uint6
   for (bool is_continued = true; is_continued && begin_index < end_index;) {
     const BlockRun skipped = garbage_.find_overlap(inode_id, {begin_index, end_index})
                                  .value_or(BlockRun{end_index, end_index});
-    records_.scan_range(encode_block_key(inode_id, begin_index),
-                        encode_block_key(inode_id, skipped.begin),
+    records_.scan_range(encode_block_header_key(inode_id, begin_index),
+                        encode_block_header_key(inode_id, skipped.begin),
                         [&](std::string_view key, std::string_view value) {
-                          is_continued = visitor(decode_block_index(key), value);
+                          const uint64_t index = decode_block_index(key);
+                          const BlockHeader header =
+                              require_well_formed(decode_block_header(value));
+                          is_continued = visitor(index, merge_block(inode_id, index, header));
                           return is_continued;
                         });
     begin_index = skipped.end;
   }
 }
 
-Space ShardBlockStore::write_block(InodeId inode_id, uint64_t block_index, std::string data) {
-  Space replaced_cost;
+UsageChange ShardBlockStore::write_range(InodeId inode_id, uint64_t file_offset, std::string data,
+                                         bool may_patch) {
+  const uint64_t block_index = file_offset / kBlockBytes;
+  const uint64_t offset = file_offset % kBlockBytes;
+  UsageChange usage;
   if (garbage_.contains_block(inode_id, block_index)) {
     PROBE("participant.garbage_overwritten");
     const BlockRun run{block_index, block_index + 1};
-    replaced_cost = erase_blocks(inode_id, run, 1).cost;
+    usage.removed = erase_blocks(inode_id, run, 1).cost;
     garbage_.remove_run(inode_id, run);
   }
-  records_.put_record(encode_length_key(inode_id, block_index),
-                      encode_record_fields({data.size()}));
-  records_.put_record(encode_block_key(inode_id, block_index), std::move(data));
-  return replaced_cost;
+  const BlockHeader old_header = read_header(inode_id, block_index);
+  BlockHeader header{.length_bytes = std::max(old_header.length_bytes, offset + data.size()),
+                     .patch_count = old_header.patch_count + 1,
+                     .patch_bytes = old_header.patch_bytes + kPatchOverheadBytes + data.size()};
+  if (may_patch && header.patch_bytes <= header.length_bytes / kPatchBudgetDivisor) {
+    PROBE("participant.block_patched");
+    records_.put_record(encode_block_patch_key(inode_id, block_index, old_header.patch_count),
+                        encode_block_patch(offset, data));
+  } else {
+    if (data.size() < header.length_bytes) {
+      std::string block = merge_block(inode_id, block_index, old_header);
+      overwrite_bytes(block, offset, data);
+      data = std::move(block);
+    }
+    erase_patches(inode_id, block_index, old_header);
+    records_.put_record(encode_block_content_key(inode_id, block_index), std::move(data));
+    header = {.length_bytes = header.length_bytes};
+  }
+  records_.put_record(encode_block_header_key(inode_id, block_index), encode_block_header(header));
+  usage.removed += get_block_cost(old_header.length_bytes);
+  usage.added = get_block_cost(header.length_bytes);
+  return usage;
 }
 
 Space ShardBlockStore::discard_blocks(InodeId inode_id, const BlockRun& run) {
-  const ErasedBlocks erased = erase_blocks(inode_id, run, kImmediateBlockCount);
+  const ErasedBlocks erased = erase_blocks(inode_id, run, kImmediateRecordCount);
   if (erased.end_index != run.end) {
     PROBE("participant.deferred_block_deletion");
     garbage_.add_run(inode_id, {erased.end_index, run.end});
@@ -90,30 +108,52 @@ Space ShardBlockStore::erase_garbage(uint64_t count_limit) {
     const ErasedBlocks erased = erase_blocks(first->inode_id, first->run, count_limit);
     garbage_.remove_run(first->inode_id, {first->run.begin, erased.end_index});
     cost += erased.cost;
-    count_limit -= std::max<uint64_t>(erased.block_count, 1);
+    count_limit -= std::clamp<uint64_t>(erased.record_count, 1, count_limit);
   }
   return cost;
 }
 
+BlockHeader ShardBlockStore::read_header(InodeId inode_id, uint64_t block_index) const {
+  const auto value = records_.get_value(encode_block_header_key(inode_id, block_index));
+  return value ? require_well_formed(decode_block_header(*value)) : BlockHeader{};
+}
+
+std::string ShardBlockStore::merge_block(InodeId inode_id, uint64_t block_index,
+                                         const BlockHeader& header) const {
+  return header.length_bytes == 0
+             ? ""
+             : require_well_formed(merge_block_records(records_, inode_id, block_index, header));
+}
+
+void ShardBlockStore::erase_patches(InodeId inode_id, uint64_t block_index,
+                                    const BlockHeader& header) {
+  for (uint64_t patch_index = 0; patch_index < header.patch_count; ++patch_index) {
+    records_.erase_record(encode_block_patch_key(inode_id, block_index, patch_index));
+  }
+}
+
 ShardBlockStore::ErasedBlocks ShardBlockStore::erase_blocks(InodeId inode_id, const BlockRun& run,
                                                             uint64_t count_limit) {
-  std::vector<uint64_t> block_indexes;
+  std::vector<std::pair<uint64_t, BlockHeader>> headers;  // With their block indexes.
   ErasedBlocks erased{.end_index = run.end};
-  records_.scan_range(encode_length_key(inode_id, run.begin), encode_length_key(inode_id, run.end),
+  records_.scan_range(encode_block_header_key(inode_id, run.begin),
+                      encode_block_header_key(inode_id, run.end),
                       [&](std::string_view key, std::string_view value) {
-                        if (block_indexes.size() == count_limit) {
+                        if (erased.record_count >= count_limit) {
                           erased.end_index = decode_block_index(key);
                           return false;
                         }
-                        block_indexes.push_back(decode_block_index(key));
-                        erased.cost += get_block_cost(decode_length(value));
+                        const BlockHeader header = require_well_formed(decode_block_header(value));
+                        headers.emplace_back(decode_block_index(key), header);
+                        erased.record_count += 1 + header.patch_count;
+                        erased.cost += get_block_cost(header.length_bytes);
                         return true;
                       });
-  for (const uint64_t block_index : block_indexes) {
-    records_.erase_record(encode_length_key(inode_id, block_index));
-    records_.erase_record(encode_block_key(inode_id, block_index));
+  for (const auto& [block_index, header] : headers) {
+    records_.erase_record(encode_block_header_key(inode_id, block_index));
+    records_.erase_record(encode_block_content_key(inode_id, block_index));
+    erase_patches(inode_id, block_index, header);
   }
-  erased.block_count = block_indexes.size();
   return erased;
 }
 

@@ -9,13 +9,21 @@
 #include "model/block_set.h"
 #include "model/identifiers.h"
 #include "model/space.h"
+#include "server/participant/block_records.h"
 #include "server/participant/garbage_runs.h"
 #include "storage/record_store.h"
 
 namespace epochfs::server {
 
-// The blocks of the files that are not stored inline. Each block has a second, small record with
-// its length, so that accounting and deletion never read file data.
+// Records that cost `added` replace records that cost `removed`.
+struct UsageChange {
+  Space added;
+  Space removed;
+};
+
+// The blocks of the files that are not stored inline. Each block has a small header with its
+// length, so that accounting and deletion never read file data. A small write is stored as a patch,
+// and the write that exceeds the block's budget for patches merges them into its content.
 //
 // Discarding any number of blocks takes a bounded time. Those that stay stored are garbage: they
 // read as holes, and occupy space until they are erased or overwritten.
@@ -33,23 +41,29 @@ class ShardBlockStore {
   void visit_blocks(InodeId inode_id, uint64_t begin_index, uint64_t end_index,
                     BlockVisitor visitor) const;
 
-  // `data` is not empty. Returns the cost of the garbage that it replaces.
-  [[nodiscard]] Space write_block(InodeId inode_id, uint64_t block_index, std::string data);
+  // `data` is not empty, and lies within one block. The result includes the garbage that it
+  // replaces. `may_patch` requires has_sliced_format.
+  [[nodiscard]] UsageChange write_range(InodeId inode_id, uint64_t file_offset, std::string data,
+                                        bool may_patch);
   // Turns `run` into holes. Returns the cost of the blocks that it erases at once.
   [[nodiscard]] Space discard_blocks(InodeId inode_id, const BlockRun& run);
 
   [[nodiscard]] bool may_have_garbage() const { return !garbage_.is_empty(); }
-  // Erases at most `count_limit` blocks, and returns their cost.
+  // Erases blocks until they and their patches number `count_limit`, and returns their cost.
   [[nodiscard]] Space erase_garbage(uint64_t count_limit);
 
  private:
   struct ErasedBlocks {
-    uint64_t block_count = 0;
-    uint64_t end_index = 0;  // No block of the run remains before it.
+    uint64_t record_count = 0;  // Blocks and patches.
+    uint64_t end_index = 0;     // No block of the run remains before it.
     Space cost;
   };
 
-  // Erases the first `count_limit` stored blocks in `run`, garbage or not.
+  // These four do not distinguish garbage.
+  [[nodiscard]] BlockHeader read_header(InodeId inode_id, uint64_t block_index) const;
+  [[nodiscard]] std::string merge_block(InodeId inode_id, uint64_t block_index,
+                                        const BlockHeader& header) const;
+  void erase_patches(InodeId inode_id, uint64_t block_index, const BlockHeader& header);
   ErasedBlocks erase_blocks(InodeId inode_id, const BlockRun& run, uint64_t count_limit);
 
   storage::RecordStore& records_;

@@ -61,7 +61,8 @@ void ShardObjectStore::visit_entries(const KeyRange& range,
 
 // In key order, so that each page is visited once and new pages are filled. The keys are copied
 // into one buffer first, because visiting the messages in that order would miss the CPU caches.
-void ShardObjectStore::apply_entry_changes(const proto::ObjectChange& change) {
+void ShardObjectStore::apply_entry_changes(const proto::ObjectChange& change, int begin_index,
+                                           int end_index) {
   struct Write {
     uint64_t position;
     Child child;
@@ -69,9 +70,10 @@ void ShardObjectStore::apply_entry_changes(const proto::ObjectChange& change) {
     uint32_t key_bytes;
   };
   std::vector<Write> writes;
-  writes.reserve(static_cast<size_t>(change.entries_size()));
+  writes.reserve(static_cast<size_t>(end_index - begin_index));
   std::string keys;
-  for (const proto::EntryChange& entry : change.entries()) {
+  for (int index = begin_index; index < end_index; ++index) {
+    const proto::EntryChange& entry = change.entries(index);
     const uint64_t position = get_entry_position(entry.name());
     const auto offset = static_cast<uint32_t>(keys.size());
     append_entry_key(keys, {change.inode_id(), position}, entry.name());
