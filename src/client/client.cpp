@@ -46,6 +46,17 @@ class SessionClient final : public Client {
     }
   }
 
+  void release_pages(InodeId inode_id) override {
+    Session* session = sessions_.get_session();
+    Inode* inode = session != nullptr ? session->cache.find_inode(inode_id) : nullptr;
+    if (inode != nullptr && inode->page_reservation) {
+      session->grants.set_held_bytes(*inode, 0);
+      inode->page_reservation.reset();
+    }
+  }
+
+  void report_lost_pages(InodeId inode_id) override { sessions_.report_lost_pages(inode_id); }
+
   Result<void> unlock_range(const FileLock& lock) override {
     Session* session = sessions_.get_session();
     return session != nullptr ? session->locks.unlock_range(lock) : Result<void>();

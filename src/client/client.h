@@ -62,9 +62,10 @@ class UpperCache {
   // a later task. When a session ends, the range is kAllKeys.
   virtual void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) = 0;
 
-  // Passes any data that it has modified within `ranges` to the client, then runs `on_done` as a
-  // later task. Called before the client gives up exclusive leases, which it keeps using meanwhile.
-  // Returns false, without running `on_done`, if it can hold no such data.
+  // Writes back, drops and releases the reserved pages of the files in `ranges`, then runs
+  // `on_done` as a later task. Precedes each recall that leaves less than an exclusive lease, and
+  // the client keeps using its leases meanwhile. Returns false, without running `on_done`, if the
+  // recall need not wait.
   virtual bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) = 0;
 };
 
@@ -87,6 +88,12 @@ class Client {
   // An object with references stays usable after its last entry is removed, by any client.
   virtual void add_reference(InodeId inode_id) = 0;
   virtual void drop_references(InodeId inode_id, uint64_t count) = 0;
+
+  // Ends the reservation of a file's pages, if it has any; see Operation::reserve_pages.
+  virtual void release_pages(InodeId inode_id) = 0;
+  // Reports that changed pages of the file were not written back. Mutations and saves then fail as
+  // after discarded epochs, but open descriptors stay usable.
+  virtual void report_lost_pages(InodeId inode_id) = 0;
 
   // Removes the owner's advisory locks within `lock.range`. Never waits. Fails with ENOLCK if that
   // would split a lock of a file that has too many.

@@ -39,7 +39,7 @@ void MemoryGovernor::evict_objects(const std::function<bool(InodeId)>& is_needed
   // An orphan stays, because only its cached record says that it must be destroyed on release.
   const auto is_evictable = [&](const Inode& inode) {
     return inode.last_change_sequence <= committed_sequence && !inode.is_orphan() &&
-           !is_needed(inode.inode_id);
+           !inode.page_reservation && !is_needed(inode.inode_id);
   };
   const bool has_uncommitted_mutations = accepted_sequence > committed_sequence;
   for (const KeyRange& range : cache_.evict_objects(limit_bytes - (limit_bytes / kEvictionDivisor),

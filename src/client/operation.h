@@ -87,6 +87,8 @@ enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 struct WriteOptions {
   bool is_append = false;           // Write at the end of the file instead of at `offset`.
   uint32_t mode_bits_to_clear = 0;  // Set-id bits that the write removes.
+  // The data comes from reserved pages. The write never extends the file, and waits for no lease.
+  bool is_write_back = false;
 };
 
 // The modes of fallocate.
@@ -153,6 +155,10 @@ class Operation {
   virtual std::optional<InodeView> peek_attributes(InodeId inode_id) = 0;
   // Returns fewer than `size_bytes` only at the end of the file.
   virtual Result<std::string> read_data(InodeId inode_id, uint64_t offset, uint64_t size_bytes) = 0;
+  // Guarantees that a write-back of the range succeeds, until Client::release_pages or the end of
+  // the session: it takes the exclusive lease and holds the space. It is no mutation. The
+  // UpperCache must drop the pages of the file in write_back_ranges.
+  virtual Result<void> reserve_pages(InodeId inode_id, uint64_t offset, uint64_t size_bytes) = 0;
   // Fetches the ranges into the cache once, without those that are not part of a readable file.
   // Together they may cover the `prefetch_bytes` of the result, which a call without ranges
   // returns.

@@ -44,6 +44,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               recalls.receive_recall(notification.shard_id(), notification.recall());
             } else if (notification.has_space_recall()) {
               grants.receive_recall(notification.shard_id(), notification.space_recall());
+              recalls.recall_held_space(notification.shard_id());
             } else if (notification.has_lock_recall()) {
               locks.receive_recall(notification.lock_recall());
             }

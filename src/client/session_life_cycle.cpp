@@ -251,6 +251,20 @@ void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
   ++discard_count_;
 }
 
+// The store that was lost may have erased a secret, so later mutations must fail as after a
+// discard.
+void SessionLifeCycle::report_lost_pages(InodeId inode_id) {
+  const std::string path = fmt::format("<inode {}>", inode_id);
+  if (!discarded_) {
+    discarded_ = {.reason = "stores to a shared mapping could not be written back"};
+    gate_.discarded_changes.emplace(proto::ChangeSet(), discarded_->reason);
+  }
+  if (std::ranges::count(discarded_->paths, path) == 0) {
+    spdlog::error("discarded the stores to a shared mapping of inode_id={}", inode_id);
+    discarded_->paths.push_back(path);
+  }
+}
+
 void SessionLifeCycle::record_lost_locks() {
   const std::vector<uint64_t> file_handles = session_->locks.list_file_handles();
   if (!file_handles.empty() && !gate_.is_shutting_down) {

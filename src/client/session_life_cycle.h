@@ -33,6 +33,7 @@ class SessionLifeCycle {
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
   [[nodiscard]] ClientStatus get_status() const;
 
+  void report_lost_pages(InodeId inode_id);
   [[nodiscard]] uint64_t get_discard_count() const { return discard_count_; }
   std::optional<DiscardedEpochs> acknowledge_discarded_epochs();
   [[nodiscard]] const absl::btree_set<uint64_t>& get_lost_lock_handles() const {

@@ -51,8 +51,8 @@ void handle_status(fuse::FuseAdapter& adapter, const ControlRequest& request,
       names, [&adapter, names, status, includes_paths,
               on_reply = std::move(on_reply)](const client::Inspection& inspection) {
         json report = encode_status(status, inspection, names, includes_paths);
-        report["kernel"] = {{"inode_count", adapter.get_cache().get_inode_count()},
-                            {"name_count", adapter.get_cache().get_name_count()},
+        report["kernel"] = {{"inode_count", adapter.get_coherence().get_inodes().get_inode_count()},
+                            {"name_count", adapter.get_coherence().get_inodes().get_name_count()},
                             {"request_counts", adapter.get_channel().get_request_counts()}};
         report["daemon_pid"] = getpid();
         report["probes"] = get_probe_counts();
@@ -128,7 +128,8 @@ void handle_warmup(fuse::FuseAdapter& adapter, const ControlRequest& request,
   }
   // Other users cannot cause the recall of an object that no path lookup on this host has reached.
   std::erase_if(*ranges, [&](const client::DataRange& range) {
-    return !request.is_from_owner && adapter.get_cache().find_inode(range.inode_id) == nullptr;
+    return !request.is_from_owner &&
+           adapter.get_coherence().get_inodes().find_inode(range.inode_id) == nullptr;
   });
   adapter.get_client().run_operation(
       [ranges = *std::move(ranges), on_reply = std::move(on_reply)](client::Operation& operation) {
@@ -155,7 +156,7 @@ void handle_metrics(const ControlRequest& /*request*/, const ControlReplyCallbac
 }  // namespace
 
 void flush_mount(fuse::FuseAdapter& adapter, std::function<void(Result<void>)> on_done) {
-  adapter.run_after_write_back(kAllKeys, 0, [&adapter, on_done = std::move(on_done)] {
+  adapter.get_coherence().run_after_write_back(kAllKeys, [&adapter, on_done = std::move(on_done)] {
     adapter.get_client().run_operation([&adapter, on_done](client::Operation& operation) {
       Result<void> result = operation.flush_mutations();
       if (result || result.error().code != client::kWouldBlock) {

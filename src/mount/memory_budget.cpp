@@ -13,7 +13,7 @@ constexpr uint64_t kIdleBytes = 36 * kMiB;
 constexpr uint64_t kBytesPerThread = 2 * kMiB;
 constexpr uint64_t kLimitBytesPerWorker = 32 * kMiB;
 constexpr uint64_t kWriteDivisor = 512;
-// The records of one name in KernelCache, with those of its inode there and in the client.
+// The records of one name in InodeTable, with those of its inode there and in the client.
 constexpr uint64_t kBytesPerKernelName = 320;
 // Shares of what remains. The rest covers the allocator's fragmentation.
 constexpr uint64_t kClientPercent = 60;

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "fuse/handlers/sync_relay.h"
 #include "fuse/transport/kernel_notifier.h"
+#include "fuse/transport/thread_state.h"
 #include "monitor/metrics_server.h"
 #include "mount/control_handlers.h"
 #include "mount/event_waiter.h"
@@ -128,8 +129,10 @@ Result<void> MountDaemon::start_client() {
   const fuse::FuseAdapterOptions adapter_options{
       .is_close_durable = options_.mount.is_close_durable,
       .may_poll = may_poll,
-      .entry_timeout = options_.mount.entry_timeout,
-      .max_name_count = budget_.kernel_name_count};
+      .state_path = state_.get_path(),
+      .coherence = {.entry_timeout = options_.mount.entry_timeout,
+                    .max_name_count = budget_.kernel_name_count,
+                    .page_bytes = static_cast<uint64_t>(getpagesize())}};
   Result<void> result;
   runtime_->run_serialized([&] {
     adapter_ =
@@ -265,7 +268,7 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
       waiter_.notify_waiter();
     }
   };
-  return {.upper_cache = &adapter_->get_invalidator(),
+  return {.upper_cache = &adapter_->get_coherence(),
           .on_session_opened =
               [this, report_session](SessionId session_id) {
                 if (const Result<void> result = state_.write_session_id(session_id); !result) {

@@ -5,13 +5,9 @@ import mmap
 import os
 import select
 import subprocess
-import time
 
 import pytest
 from posix_support import make_user_command, needs_root
-
-# An idle descriptor follows an extension 25 ms after the recall.
-IDLE_SECONDS = 0.3
 
 
 def copy_with_sendfile(source, output, offset):
@@ -44,20 +40,21 @@ def test_copy_follows_the_size_that_another_mount_set(directories, copy):
         source.read()
         for size, offset in [(6000, 5000), (400_000, 300_000), (70_000, 0), (100, 200_000)]:
             (directories[0] / "file").write_bytes(content[:size])
-            time.sleep(IDLE_SECONDS)
+            assert os.fstat(source.fileno()).st_size == size
             copied = copy_to_end(copy, source, directories[1] / "copy", offset)
             assert copied == content[offset:size]
 
 
-def test_copy_from_a_writable_descriptor_continues_past_the_old_size(directories):
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_copy_continues_past_the_old_size(directories, mode):
     content = os.urandom(300_000)
     (directories[0] / "file").write_bytes(content[:8192])
-    with open(directories[1] / "file", "r+b", buffering=0) as source:
+    with open(directories[1] / "file", mode, buffering=0) as source:
         (directories[0] / "file").write_bytes(content)
         assert copy_to_end(copy_with_sendfile, source, directories[1] / "copy", 0) == content
 
 
-def test_provisional_size_is_not_visible(directories):
+def test_open_file_has_the_size_that_another_mount_set(directories):
     (directories[0] / "file").touch()
     with open(directories[1] / "file", "rb", buffering=0) as source:
 
@@ -75,7 +72,6 @@ def test_provisional_size_is_not_visible(directories):
             start=1,
         ):
             (directories[0] / "file").write_bytes(b"x" * size)
-            time.sleep(IDLE_SECONDS)
             assert get_size() == size
 
 
@@ -91,7 +87,8 @@ def test_mapping_without_a_descriptor_covers_an_extension(directories):
         )
     try:
         (directories[0] / "file").write_bytes(content)
-        time.sleep(IDLE_SECONDS)
+        # The kernel sends no request for a fault past its size, but this one updates the size.
+        assert ctypes.string_at(address, 100) == content[:100]
         # A fault in a system call gives EFAULT instead of SIGBUS.
         with open(os.memfd_create("copy"), "r+b") as copy:
             tail_address = ctypes.c_void_p(address.value + 150_000)

@@ -1,6 +1,7 @@
 """-o memory_limit bounds the peak resident size of the mount daemon."""
 
 import filecmp
+import mmap
 import os
 import random
 import re
@@ -69,6 +70,17 @@ def test_many_files_then_large_files_on_a_slow_link(cluster, tmp_path):
     results = run_in_threads(lambda name: filecmp.cmp(reader / name, tmp_path / "expected", False))
 
     assert results == [True] * THREAD_COUNT
+    check_peak_resident_sizes(cluster)
+
+
+def test_write_back_of_a_large_mapping_on_a_slow_link(cluster):
+    writer, reader = (mount / "mapped" for mount in cluster.mounts)
+    content = random.Random(1).randbytes(2 * LIMIT_MIB * 2**20)
+    with open(writer, "w+b") as file:
+        file.truncate(len(content))
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping.write(content)
+    assert reader.read_bytes() == content
     check_peak_resident_sizes(cluster)
 
 

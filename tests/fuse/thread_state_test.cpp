@@ -17,7 +17,7 @@ TEST(ThreadState, DescribesTheCallingThread) {
 TEST(ThreadState, ThreadOfAnotherNamespaceIsUnknown) {
   EXPECT_FALSE(read_thread_status(0));
   EXPECT_FALSE(read_thread_cpu_time(0));
-  EXPECT_FALSE(read_system_call(0));
+  EXPECT_EQ(read_system_call(0).kind, SystemCallKind::kUnknown);
 }
 
 }  // namespace

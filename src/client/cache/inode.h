@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "base/units.h"
 #include "client/cache/entry_table.h"
+#include "client/cache/page_reservation.h"
 #include "model/identifiers.h"
 #include "model/key.h"
 #include "proto/model.pb.h"
@@ -59,6 +61,7 @@ struct Inode {
   // Until then an exclusive lease is used without asking for an edge-backed one.
   std::optional<TimePoint> backing_retry_time;
 
+  std::unique_ptr<PageReservation> page_reservation;  // See Operation::reserve_pages.
   uint64_t cached_block_count = 0;
   // A block that is not cached and starts at or after this offset is a hole.
   uint64_t fetchable_bytes = 0;

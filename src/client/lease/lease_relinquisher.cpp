@@ -157,7 +157,19 @@ void LeaseRelinquisher::downgrade_idle_leases() {
       idle_keys.assign_value(range, true);
     }
   });
+  // The kernel would have to drop the pages of a mapped file, even if it only reads them.
+  std::vector<KeyRange> mapped_ranges;
+  idle_keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_idle) {
+    cache_.visit_inodes(is_idle ? range : KeyRange{}, [&](const Inode& inode) {
+      if (inode.page_reservation) {
+        mapped_ranges.push_back(make_object_range(inode.inode_id));
+      }
+    });
+  });
   const auto remove_kept_ranges = [&] {
+    for (const KeyRange& range : mapped_ranges) {
+      idle_keys.assign_value(range, false);
+    }
     for (const KeyRange& range : kept_ranges) {
       idle_keys.assign_value(range, false);
     }

@@ -88,17 +88,37 @@ bool RecallHandler::is_ready(RecallIterator pending) const {
 void RecallHandler::write_back_upper_cache(RecallIterator pending) {
   std::vector<KeyRange> ranges;
   for (const proto::Lease& limit : pending->recall.limits()) {
-    session_.cache.get_leases().visit_runs(get_range(limit),
-                                           [&](const KeyRange& range, LeaseMode mode) {
-                                             if (is_exclusive(mode)) {
-                                               ranges.push_back(range);
-                                             }
-                                           });
+    if (!is_exclusive(limit.mode())) {
+      ranges.push_back(get_range(limit));
+    }
   }
   if (ranges.empty() || session_.upper_cache == nullptr ||
       !session_.upper_cache->write_back_ranges(
           ranges, lifetime_.guard_callback([this, pending] { stop_using_leases(pending); }))) {
     stop_using_leases(pending);
+    return;
+  }
+  // A call that blocks the write-back must stop waiting for pins; see LeaseCheck.
+  for (const KeyRange& range : ranges) {
+    session_.cache.visit_inodes(range, [this](Inode& inode) {
+      if (inode.page_reservation && !std::exchange(inode.page_reservation->is_recalled, true)) {
+        session_.context.runtime.post_task(
+            lifetime_.guard_callback([this] { session_.context.retry_operations(); }));
+      }
+    });
+  }
+}
+
+void RecallHandler::recall_held_space(ShardId shard_id) {
+  std::vector<KeyRange> ranges;
+  session_.cache.visit_inodes(kAllKeys, [&](const Inode& inode) {
+    if (inode.page_reservation && inode.page_reservation->held_bytes != 0 &&
+        get_shard_id(inode.inode_id) == shard_id) {
+      ranges.push_back(make_object_range(inode.inode_id));
+    }
+  });
+  if (!ranges.empty() && session_.upper_cache != nullptr) {
+    session_.upper_cache->write_back_ranges(ranges, [] {});
   }
 }
 

@@ -37,6 +37,8 @@ class RecallHandler {
       : session_(std::move(dependencies)), deferral_timer_(session_.context.runtime) {}
 
   void receive_recall(ShardId shard_id, const proto::Recall& recall);
+  // Makes the upper cache give up the space that it holds on the shard, which repeats its recall.
+  void recall_held_space(ShardId shard_id);
   // Call it when the result of `should_defer` may have changed.
   void start_ready_recalls();
 

@@ -16,8 +16,9 @@ constexpr Space kMaxWindow{512 * kMiB, 262144};
 
 Space SpaceGrants::get_unused_grant(ShardId shard_id) const {
   const auto grant = grants_.find(shard_id);
-  return grant == grants_.end() ? Space{}
-                                : grant->second.granted_total - grant->second.charged_total;
+  return grant == grants_.end()
+             ? Space{}
+             : grant->second.granted_total - grant->second.charged_total - grant->second.held;
 }
 
 Space SpaceGrants::get_total_unused_grant() const {
@@ -36,7 +37,21 @@ void SpaceGrants::charge_grant(ShardId shard_id, const Space& cost, OpenEpoch& e
   grant.charged_total += cost;
   CHECK(grant.granted_total.covers(grant.charged_total));
   epoch.record_charge(shard_id, cost);
-  const Space unused = grant.granted_total - grant.charged_total;
+  request_top_up(shard_id);
+}
+
+void SpaceGrants::set_held_bytes(Inode& inode, uint64_t held_bytes) {
+  const ShardId shard_id = get_shard_id(inode.inode_id);
+  const uint64_t previous_bytes = std::exchange(inode.page_reservation->held_bytes, held_bytes);
+  if (held_bytes != previous_bytes) {
+    grants_[shard_id].held.bytes += held_bytes - previous_bytes;
+    request_top_up(shard_id);
+  }
+}
+
+void SpaceGrants::request_top_up(ShardId shard_id) {
+  const Grant& grant = grants_[shard_id];
+  const Space unused = get_unused_grant(shard_id);
   if (grant.may_top_up && grant.request_count == 0 && !(unused + unused).covers(grant.window)) {
     request_space(shard_id, {});
   }
@@ -49,7 +64,7 @@ SharedOutcome SpaceGrants::request_space(ShardId shard_id, const Space& cost,
     grant.window = get_minimum(grant.window + grant.window, kMaxWindow);
   }
   ++grant.request_count;
-  const Space required_total = grant.charged_total + cost;
+  const Space required_total = grant.charged_total + grant.held + cost;
   const Space desired_total = required_total + grant.window;
   proto::ShardRequest request;
   *request.mutable_space()->mutable_required_total() = encode_space(required_total);

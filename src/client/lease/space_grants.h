@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "client/cache/inode.h"
 #include "client/lease/inode_allocator.h"
 #include "client/link/shard_requester.h"
 #include "model/space.h"
@@ -24,6 +25,9 @@ class SpaceGrants {
   [[nodiscard]] Space get_total_unused_grant() const;
   // Consumes `cost`, which the unused grant must cover, for the current mutation of `epoch`.
   void charge_grant(ShardId shard_id, const Space& cost, OpenEpoch& epoch);
+  // Sets how much of the grant is held for the reserved pages of `inode`, and so is not unused. The
+  // unused grant must cover an increase.
+  void set_held_bytes(Inode& inode, uint64_t held_bytes);
 
   // Asks for an unused grant of at least `cost`, as of the commit of `after_sequence`. The outcome
   // is ENOSPC if the shard refuses.
@@ -36,6 +40,7 @@ class SpaceGrants {
   struct Grant {
     Space granted_total;
     Space charged_total;
+    Space held;
     // How far ahead to ask. It grows when a writer has to wait, and shrinks when a shard grants
     // less.
     Space window{16 * kMiB, 16384};
@@ -43,6 +48,8 @@ class SpaceGrants {
     bool may_top_up = false;
     int request_count = 0;
   };
+
+  void request_top_up(ShardId shard_id);
 
   ShardRequester& requester_;
   EpochPipeline& pipeline_;

@@ -1,9 +1,12 @@
 #include <absl/container/inlined_vector.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <span>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "client/cache/pending_change.h"
 #include "client/operation/mutation.h"
@@ -15,14 +18,86 @@
 namespace epochfs::client {
 namespace {
 
+// Returns the worst-case growth of one block from writing up to `end_offset`, which is in or after
+// it.
+Space get_block_growth(const BlockCache& blocks, const Inode& inode, uint64_t block_index,
+                       uint64_t end_offset) {
+  return get_block_cost(std::min(kBlockBytes, end_offset - (block_index * kBlockBytes))) -
+         get_block_cost(blocks.get_stored_length(inode, block_index));
+}
+
 // Returns the worst-case growth from writing `range`, which is not empty.
 Space get_write_cost(const BlockCache& blocks, const Inode& inode, const ByteRange& range) {
   Space cost;
   for (uint64_t index = range.begin / kBlockBytes; index < get_block_count(range.end); ++index) {
-    cost += get_block_cost(std::min(kBlockBytes, range.end - (index * kBlockBytes))) -
-            get_block_cost(blocks.get_stored_length(inode, index));
+    cost += get_block_growth(blocks, inode, index, range.end);
   }
   return cost;
+}
+
+// New amounts for some blocks of a PageReservation.
+class ReservationChange {
+ public:
+  // The change has no effect if `inode` has no reserved pages when it is applied.
+  explicit ReservationChange(Inode& inode)
+      : inode_(inode),
+        total_bytes_(inode.page_reservation ? inode.page_reservation->total_bytes : 0) {}
+
+  [[nodiscard]] uint64_t get_block_bytes(uint64_t block_index) const {
+    if (!inode_.page_reservation) {
+      return 0;
+    }
+    const auto& block_bytes = inode_.page_reservation->block_bytes;
+    const auto block = block_bytes.find(block_index);
+    return block == block_bytes.end() ? 0 : block->second;
+  }
+  // At most once per block.
+  void set_block_bytes(uint64_t block_index, uint64_t size_bytes) {
+    if (const uint64_t previous_bytes = get_block_bytes(block_index);
+        size_bytes != previous_bytes) {
+      total_bytes_ += size_bytes - previous_bytes;
+      changes_.emplace_back(block_index, size_bytes);
+    }
+  }
+
+  // Returns how much unused grant is needed for the change and a charge of `charge`. Afterwards the
+  // file's own reservation is `file_reservation`.
+  [[nodiscard]] Space get_needed_space(const Space& charge, const Space& file_reservation) const {
+    const Space held{inode_.page_reservation ? inode_.page_reservation->held_bytes : 0};
+    return charge + (Space{total_bytes_} - file_reservation) - held;
+  }
+  // Must precede that charge.
+  void apply_change(SpaceGrants& grants, const Space& file_reservation) const {
+    if (!inode_.page_reservation) {
+      return;
+    }
+    for (const auto& [block_index, size_bytes] : changes_) {
+      if (size_bytes == 0) {
+        inode_.page_reservation->block_bytes.erase(block_index);
+      } else {
+        inode_.page_reservation->block_bytes[block_index] = size_bytes;
+      }
+    }
+    inode_.page_reservation->total_bytes = total_bytes_;
+    grants.set_held_bytes(inode_, (Space{total_bytes_} - file_reservation).bytes);
+  }
+
+ private:
+  Inode& inode_;
+  uint64_t total_bytes_;
+  std::vector<std::pair<uint64_t, uint64_t>> changes_;
+};
+
+// Returns the change by which a write of `range` consumes the space of reserved pages.
+ReservationChange consume_reservation(const BlockCache& blocks, Inode& inode,
+                                      const ByteRange& range) {
+  ReservationChange change(inode);
+  for (uint64_t index = range.begin / kBlockBytes;
+       inode.page_reservation && index < get_block_count(range.end); ++index) {
+    const Space growth = get_block_growth(blocks, inode, index, range.end);
+    change.set_block_bytes(index, (Space{change.get_block_bytes(index)} - growth).bytes);
+  }
+  return change;
 }
 
 // Returns the parts of `range` in blocks of the file that it covers only in part.
@@ -85,6 +160,50 @@ Result<void> check_file_range(uint64_t offset, uint64_t size_bytes) {
   return {};
 }
 
+Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
+                                             uint64_t size_bytes) {
+  RETURN_IF_ERROR(gate_.check_nothing_discarded());
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
+  const Inode* cached = session_->cache.find_inode(inode_id);
+  // A write or truncation that removes privileges must not have to wait for a lease either.
+  const bool is_access_changed = has_privileges(cached, S_ISUID | S_ISGID);
+  if (cached != nullptr && cached->page_reservation) {
+    check.require_write_back(inode_id, is_access_changed);
+  } else {
+    check.require_object_change(inode_id, is_access_changed);
+  }
+  RETURN_IF_ERROR(wait_for_leases(check));
+  ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
+  RETURN_IF_ERROR(authorize_write(session_->rights, inode->access, 0));
+
+  // Only a cached block has a known stored length.
+  const uint64_t file_bytes = inode->status.size_bytes();
+  const uint64_t end_offset = std::min(file_bytes, offset + size_bytes);
+  const BlockRun run{offset / kBlockBytes, offset < end_offset ? get_block_count(end_offset) : 0};
+  if (offset < end_offset) {
+    const bool is_first_round = state_.block_round_count == 0;
+    if (Result<void> loaded = wait_for_blocks(*inode, {&run, 1}); !loaded) {
+      if (is_first_round) {
+        session_->read_ahead.record_miss(*inode, offset, end_offset - offset);
+      }
+      return loaded;
+    }
+  }
+  ReservationChange change(*inode);
+  for (uint64_t index = run.begin; index < run.end; ++index) {
+    change.set_block_bytes(index,
+                           get_block_growth(session_->blocks, *inode, index, file_bytes).bytes);
+  }
+  const Space reservation = get_reservation_cost(inode->status);
+  const ShardCost need{get_shard_id(inode_id), change.get_needed_space({}, reservation)};
+  RETURN_IF_ERROR(wait_for_space({&need, 1}));
+  if (!inode->page_reservation) {
+    inode->page_reservation = std::make_unique<PageReservation>();
+  }
+  change.apply_change(session_->grants, reservation);
+  return {};
+}
+
 Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
                                               std::string_view data, const WriteOptions& options) {
   if (data.size() > kMaxTransferBytes) {
@@ -92,14 +211,23 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
                       data.size(), kMaxTransferBytes);
   }
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
-  check.require_object_change(
-      inode_id, has_privileges(session_->cache.find_inode(inode_id), options.mode_bits_to_clear));
+  const bool is_access_changed =
+      has_privileges(session_->cache.find_inode(inode_id), options.mode_bits_to_clear);
+  if (options.is_write_back) {
+    check.require_write_back(inode_id, is_access_changed);
+    check.skip_commit_wait();
+  } else {
+    check.require_object_change(inode_id, is_access_changed);
+  }
   session_->grants.prepare_space(get_shard_id(inode_id), get_block_cost(data.size()));
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
   RETURN_IF_ERROR(authorize_write(session_->rights, inode->access, options.mode_bits_to_clear));
   const uint64_t file_bytes = inode->status.size_bytes();
   offset = options.is_append ? file_bytes : offset;
+  if (options.is_write_back) {
+    data = data.substr(0, file_bytes - std::min(offset, file_bytes));
+  }
   if (data.empty()) {
     return offset;
   }
@@ -118,10 +246,22 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
                        (is_tail_kept ? last_block_index : first_block_index) + 1};
     RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
   }
+  // A block that is not cached counts as empty, but the reservation relies on its stored length.
+  if (options.is_write_back && session_->rights.may_read(inode->access) &&
+      !session_->grants.get_unused_grant(get_shard_id(inode_id))
+           .covers(get_write_cost(session_->blocks, *inode, {offset, end_offset}))) {
+    const BlockRun run{first_block_index, last_block_index + 1};
+    RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
+  }
   const Space cost = get_write_cost(session_->blocks, *inode, {offset, end_offset});
   const Space reservation = get_reservation_cost(inode->status);
   const std::array<ShardCost, 1> costs = {{{get_shard_id(inode_id), cost - reservation}}};
-  RETURN_IF_ERROR(wait_for_space(costs));
+  const ReservationChange change =
+      consume_reservation(session_->blocks, *inode, {offset, end_offset});
+  const ShardCost need{costs[0].shard_id,
+                       change.get_needed_space(costs[0].space, reservation - cost)};
+  RETURN_IF_ERROR(wait_for_space({&need, 1}));
+  change.apply_change(session_->grants, reservation - cost);
 
   Mutation mutation = begin_mutation(check, costs);
   mutation.drop_privileges(*inode, options.mode_bits_to_clear);

@@ -49,6 +49,12 @@ void LeaseCheck::require_entries(InodeId directory_id, const KeyRange& range) {
 
 void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
                                        InodeId directory_id) {
+  if (const Inode* file = session_.cache.find_inode(inode_id);
+      file != nullptr && file->page_reservation && file->page_reservation->is_recalled &&
+      directory_id == 0 && !skips_missing_leases_) {
+    require_write_back(inode_id, is_access_changed);
+    return;
+  }
   const LeaseMiss miss{inode_id, directory_id};
   require_exclusive({inode_id, kStatusPosition}, true, miss);
   if (is_access_changed) {
@@ -66,6 +72,19 @@ void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
   } else {
     require_pins(inode->get_parent_id());
   }
+}
+
+void LeaseCheck::require_write_back(InodeId inode_id, bool is_access_changed) {
+  const LeaseMode access_mode = session_.cache.get_mode({inode_id, kAccessPosition});
+  if (!is_exclusive(session_.cache.get_mode({inode_id, kStatusPosition})) ||
+      !(is_access_changed ? is_exclusive(access_mode) : is_readable(access_mode))) {
+    require_exclusive({inode_id, kStatusPosition}, true, {inode_id});
+    require_exclusive({inode_id, kAccessPosition}, true, {inode_id});
+    return;
+  }
+  skips_missing_leases_ = true;
+  require_object_change(inode_id, is_access_changed);
+  skips_missing_leases_ = false;
 }
 
 void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name,
@@ -88,6 +107,10 @@ void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& nam
 }
 
 void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
+  if (!need.is_held && skips_missing_leases_) {
+    is_edge_backed_ = false;
+    return;
+  }
   if (needs_.needs.size() < (need.is_held ? kMaxHeldNeedCount : kMaxNeedCount)) {
     needs_.needs.push_back(need);
   }
@@ -144,7 +167,8 @@ void LeaseCheck::require_pins(InodeId directory_id) {
                  {});
     inode_id = inode == nullptr ? 0 : inode->get_parent_id();
   }
-  if (Inode* directory = is_satisfied_ ? cache.find_inode(directory_id) : nullptr) {
+  if (Inode* directory =
+          is_satisfied_ && !skips_missing_leases_ ? cache.find_inode(directory_id) : nullptr) {
     directory->pin_generation = cache.get_pin_generation();
   }
 }

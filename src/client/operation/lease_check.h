@@ -26,6 +26,11 @@ class LeaseCheck {
 
   // For a change to the object's status or data, and optionally to its access record.
   void require_object_change(InodeId inode_id, bool is_access_changed, InodeId directory_id = 0);
+  // The same for a file with reserved pages. It requires only leases that the session holds,
+  // because a recall may be waiting for the change. Only edge saves need the others.
+  void require_write_back(InodeId inode_id, bool is_access_changed);
+  // For the write-back of pages, which arrives one page at a time and has no caller to inform.
+  void skip_commit_wait() { skips_commit_wait_ = true; }
 
   struct EntryChangeOptions {
     bool is_adding = false;
@@ -42,7 +47,8 @@ class LeaseCheck {
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
   // Whether the mutation is pending (PendingMutations), so that its call waits for the commit.
   [[nodiscard]] bool must_wait_for_commit() const {
-    return changes_hot_directory_ || (!is_edge_backed_ && session_.pipeline.has_edges());
+    return changes_hot_directory_ ||
+           (!is_edge_backed_ && !skips_commit_wait_ && session_.pipeline.has_edges());
   }
   // Whether all exclusive leases and pins that were required survive expiry.
   [[nodiscard]] bool is_edge_backed() const { return is_edge_backed_; }
@@ -62,6 +68,8 @@ class LeaseCheck {
   TimePoint start_time_;
   bool is_satisfied_ = true;
   bool is_blocked_ = false;
+  bool skips_missing_leases_ = false;
+  bool skips_commit_wait_ = false;
   bool is_edge_backed_ = true;
   bool changes_hot_directory_ = false;
 };

@@ -90,6 +90,11 @@ Result<std::string> MutationReplay::read_data(InodeId /*inode_id*/, uint64_t /*o
   return make_unrecorded_error("read_data");
 }
 
+Result<void> MutationReplay::reserve_pages(InodeId /*inode_id*/, uint64_t /*offset*/,
+                                           uint64_t /*size_bytes*/) {
+  return make_unrecorded_error("reserve_pages");
+}
+
 Result<CacheCapacity> MutationReplay::prefetch_data(std::span<const DataRange> /*ranges*/) {
   return make_unrecorded_error("prefetch_data");
 }

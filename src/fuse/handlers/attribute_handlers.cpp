@@ -3,19 +3,18 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <optional>
 
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
-#include "fuse/transport/permission_check_proof.h"
+#include "fuse/transport/thread_state.h"
 #include "model/limits.h"
 #include "model/posix_acl.h"
 
 namespace epochfs::fuse {
 namespace {
-
-using Verdict = InodeFences::Verdict;
 
 constexpr uint64_t kStatfsBlockBytes = 4 * kKiB;
 
@@ -23,124 +22,27 @@ std::optional<uint64_t> get_file_handle(const fuse_file_info* info) {
   return info == nullptr ? std::nullopt : std::optional(info->fh);
 }
 
-void reply_to_refresh(FuseAdapter& adapter, const FuseRequest& request,
-                      const client::InodeView& inode) {
-  adapter.reply_with_attributes(request, inode);
-  KernelInode* cached = adapter.get_cache().find_inode(inode.inode_id);
-  if (adapter.get_attribute_refresher().record_reply(inode.inode_id, request.caller.get_thread_id(),
-                                                     inode.get_size_bytes()) &&
-      cached != nullptr) {
-    cached->has_uncertain_permissions = false;
-    adapter.get_outdated_sizes().remove_file(inode.inode_id);
-  }
+void reply_with_attributes(const FuseRequest& request, const AttributeReply& reply) {
+  const struct stat attributes = client::make_stat(reply.inode);
+  fuse_reply_attr(request.handle, &attributes,
+                  std::chrono::duration<double>(reply.timeout).count());
 }
-
-// The body of a GETATTR, which is also the request at which InodeFences stops a system call.
-struct AttributeReader {
-  Result<void> operator()(FuseRequest& request, client::Operation& operation) {
-    FuseAdapter& adapter = get_adapter(request.handle);
-    if (file_handle) {
-      RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
-    }
-    const pid_t thread_id = request.caller.get_thread_id();
-    if (is_refresh) {
-      ASSIGN_OR_RETURN(const client::InodeView inode, operation.get_attributes(inode_id));
-      reply_to_refresh(adapter, request, inode);
-      return {};
-    }
-    InodeFences& fences = adapter.get_fences();
-    RequestRunner& runner = adapter.get_runner();
-    if (!has_dropped_pages && fences.has_stale_data(inode_id)) {
-      wait_for_data(adapter, request);
-      return tl::unexpected(Error{kPostponed});
-    }
-    // If the kernel may search a directory by an old mode, each name must be checked by a LOOKUP.
-    if (adapter.has_uncertain_access(inode_id) && adapter.may_be_overtaken(request, inode_id)) {
-      adapter.get_invalidator().expire_directory(inode_id);
-    }
-    if (!may_pass_fence && fences.has_stale_names(inode_id)) {
-      // `held` owns this object.
-      fences.wait_for_names(inode_id, thread_id,
-                            [this, &runner, held = request.shared_from_this()](Verdict verdict) {
-                              may_pass_fence = verdict == Verdict::kPass;
-                              if (verdict == Verdict::kRestart) {
-                                runner.fail_request(held, std::errc{ESTALE});
-                              } else {
-                                runner.run_request(held);
-                              }
-                            });
-      return tl::unexpected(Error{kPostponed});
-    }
-    ASSIGN_OR_RETURN(client::InodeView inode, operation.get_access_attributes(inode_id));
-    if (!inode.is_status_leased && !is_path_walk(thread_id)) {
-      ASSIGN_OR_RETURN(inode, operation.get_attributes(inode_id));
-    }
-    if (!is_refreshed && needs_refresh(adapter, request, inode)) {
-      is_refreshed = true;
-      adapter.get_attribute_refresher().refresh_attributes(
-          inode_id, thread_id,
-          [&runner, held = request.shared_from_this()](std::optional<uint64_t>) {
-            runner.run_request(held);
-          });
-      return tl::unexpected(Error{kPostponed});
-    }
-    if (file_handle) {
-      adapter.get_outdated_sizes().record_read_reply(inode_id, /*has_attributes=*/true);
-    }
-    adapter.reply_with_attributes(request, inode);
-    return {};
-  }
-
-  bool is_path_walk(pid_t thread_id) {
-    needs_current_status = needs_current_status || !is_checking_permission(thread_id);
-    return !needs_current_status;
-  }
-
-  // A caller that passes no fence, such as sendfile, can keep the fence of a contended file up for
-  // ever. So an open or a stat waits only for the pages that are cached now.
-  void wait_for_data(FuseAdapter& adapter, FuseRequest& request) {
-    Task resume = [&adapter, held = request.shared_from_this()] {
-      adapter.get_runner().run_request(held);
-    };
-    const KernelInode* inode = adapter.get_cache().find_inode(inode_id);
-    has_dropped_pages = !file_handle && inode != nullptr && inode->write_back_count != 0;
-    if (has_dropped_pages) {
-      adapter.get_invalidator().write_back_files({inode_id}, std::move(resume));
-    } else {
-      adapter.get_fences().wait_for_data(inode_id, std::move(resume));
-    }
-  }
-
-  // A GETATTR with a file handle precedes a read or a seek, which uses the kernel's size. Any other
-  // may precede a permission check.
-  bool needs_refresh(FuseAdapter& adapter, const FuseRequest& request,
-                     const client::InodeView& inode) const {
-    if (!file_handle) {
-      return adapter.may_use_old_permissions(request, inode);
-    }
-    return adapter.may_span_recall(request, inode_id) ||
-           (adapter.get_outdated_sizes().is_provisional(inode_id) &&
-            adapter.may_be_overtaken(request, inode_id));
-  }
-
-  InodeId inode_id = 0;
-  std::optional<uint64_t> file_handle;
-  bool is_refresh = false;  // Caused by AttributeRefresher.
-  bool has_dropped_pages = false;
-  bool may_pass_fence = false;
-  bool is_refreshed = false;
-  bool needs_current_status = false;
-};
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
-  const bool is_refresh =
-      adapter.get_attribute_refresher().is_refresh_request(inode_id, fuse_req_ctx(handle)->pid);
-  const FuseRequestPointer request =
-      adapter.make_request(handle, AttributeReader{inode_id, get_file_handle(info), is_refresh});
-  request->read_inode_id = inode_id;
-  request->locked_file_id = is_refresh ? inode_id : 0;  // A READ may be waiting for it.
-  adapter.get_runner().run_request(request);
+  adapter.run_request(handle,
+                      [&adapter, inode_id, file_handle = get_file_handle(info)](
+                          FuseRequest& request, client::Operation& operation) -> Result<void> {
+                        if (file_handle) {
+                          RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
+                        }
+                        ASSIGN_OR_RETURN(
+                            const AttributeReply reply,
+                            adapter.get_coherence().get_attributes(request, operation, inode_id,
+                                                                   file_handle.has_value()));
+                        reply_with_attributes(request, reply);
+                        return {};
+                      });
 }
 
 client::AttributeChanges decode_changes(const struct stat& attributes, int field_mask) {
@@ -181,12 +83,12 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   const Caller& caller = request.caller;
   // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.
   const bool needs_check =
-      !file_handle && (!caller.is_root() || adapter.has_uncertain_access(inode_id));
+      !file_handle && (!caller.is_root() || may_be_outdated(request, operation, inode_id));
   const bool has_clear_flag = (field_mask & FUSE_SET_ATTR_KILL_SUID) != 0;
   std::string acl_value;
   if (needs_check || has_clear_flag || field_mask == 0 || changes.mode) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-    if (needs_check && (needs_permission_check(request, operation, inode_id) ||
+    if (needs_check && (has_access_changed(request, inode_id, *access) ||
                         (access->user_id() != caller.get_user_id() && !changes.size_bytes))) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
     }
@@ -206,16 +108,18 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   }
   RETURN_IF_ERROR(
       adapter.get_process_checks().check_changes(request, operation, inode_id, changes));
-  ASSIGN_OR_RETURN(const client::InodeView inode, operation.set_attributes(inode_id, changes));
-  adapter.record_change(inode_id);
+  Coherence& coherence = adapter.get_coherence();
+  ASSIGN_OR_RETURN(const client::InodeView inode,
+                   coherence.set_attributes(operation, inode_id, changes));
   if (!changes.size_bytes) {
     RETURN_IF_ERROR(save_descriptor_change(
-        request, inode, [&adapter, inode_id](FuseRequest& saved, client::Operation& next) {
-          return next.get_attributes(inode_id).map(
-              [&](const client::InodeView& view) { adapter.reply_with_attributes(saved, view); });
+        request, inode, [&coherence, inode_id](FuseRequest& saved, client::Operation& next) {
+          return next.get_attributes(inode_id).map([&](const client::InodeView& view) {
+            reply_with_attributes(saved, coherence.make_setattr_reply(saved, view));
+          });
         }));
   }
-  adapter.reply_with_attributes(request, inode);
+  reply_with_attributes(request, coherence.make_setattr_reply(request, inode));
   return {};
 }
 
@@ -230,14 +134,14 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* attribu
       });
   // A truncation suspends the write-back of the file, so it must not wait for one.
   if (changes.size_bytes) {
-    request->locked_file_id = inode_id;
     adapter.get_runner().run_request(request);
     return;
   }
   // Earlier stores to mapped pages must precede a loosening, and must not replace a given time.
   const bool may_loosen = changes.mode || changes.user_id || changes.group_id;
-  adapter.run_after_write_back(
-      may_loosen ? adapter.get_protected_range(inode_id) : make_object_range(inode_id), 0, request);
+  adapter.run_after_write_back(may_loosen ? adapter.get_coherence().get_range_below_inode(inode_id)
+                                          : make_object_range(inode_id),
+                               request);
 }
 
 void reply_with_usage(fuse_req_t handle, const client::SpaceUsage& usage) {

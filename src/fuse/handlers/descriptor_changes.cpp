@@ -5,7 +5,6 @@
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/attribute_calls.h"
-#include "model/range_map.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -36,7 +35,7 @@ void continue_request(FuseAdapter& adapter, const FuseRequestPointer& request,
         RETURN_IF_ERROR(operation.save_mutations());
         return reply(current, operation);
       };
-      adapter.run_after_write_back(kAllKeys, 0, request);
+      adapter.get_runner().run_request(request);
       break;
   }
 }
@@ -52,9 +51,8 @@ Result<void> save_descriptor_change(FuseRequest& request, const client::InodeVie
       read_call_target(request.caller.get_thread_id()) == CallTarget::kPath) {
     return {};
   }
-  adapter.get_runtime().post_task([&adapter, held = request.shared_from_this(), reply] {
-    continue_request(adapter, held, reply);
-  });
+  adapter.get_runtime().post_task(
+      [&adapter, held = request.get_pointer(), reply] { continue_request(adapter, held, reply); });
   return tl::unexpected(Error{kPostponed});
 }
 

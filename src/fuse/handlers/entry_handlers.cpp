@@ -21,7 +21,9 @@ struct EntryName {
 Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry,
                               const client::InodeView& child) {
   const fuse_entry_param parameters =
-      get_adapter(request.handle).make_entry(request, entry.parent_id, entry.name, &child);
+      encode_entry(get_adapter(request.handle)
+                       .get_coherence()
+                       .make_entry(request, entry.parent_id, entry.name, child));
   fuse_reply_entry(request.handle, &parameters);
   return {};
 }
@@ -29,11 +31,11 @@ Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry
 // Repeats the kernel's check that the caller may remove or replace `entry`, which may be absent.
 Result<void> recheck_removal(const FuseRequest& request, client::Operation& operation,
                              const EntryName& entry) {
-  if (!needs_permission_check(request, operation, entry.parent_id)) {
+  if (!may_be_outdated(request, operation, entry.parent_id)) {
     return {};
   }
+  RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(entry.parent_id));
-  RETURN_IF_ERROR(request.caller.check_access(*parent, W_OK | X_OK));
   if ((parent->mode() & S_ISVTX) == 0) {
     return {};
   }
@@ -87,7 +89,7 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
                          operation.link_object(inode_id, entry.parent_id, entry.name));
         return reply_with_entry(request, entry, child);
       });
-  get_adapter(handle).run_after_write_back(make_object_range(inode_id), 0, link_request);
+  get_adapter(handle).run_after_write_back(make_object_range(inode_id), link_request);
 }
 
 template <Result<void> (client::Operation::*Remove)(InodeId, std::string_view)>
@@ -98,17 +100,9 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
                                            client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(recheck_removal(request, operation, entry));
         RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
-        get_adapter(request.handle).get_cache().remove_name(entry.parent_id, entry.name);
+        get_adapter(request.handle).get_coherence().record_removal(entry.parent_id, entry.name);
         return reply_with_success(request);
       });
-}
-
-// The kernel moves the dentry that it had before the request, and so would move a stale one out of
-// the reach of its pending invalidation.
-void invalidate_moved_name(FuseAdapter& adapter, const EntryName& source, const EntryName& target) {
-  if (const auto expiry_time = adapter.get_fences().get_name_expiry_time(source.parent_id)) {
-    adapter.get_invalidator().invalidate_name(target.parent_id, target.name, *expiry_time);
-  }
 }
 
 Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
@@ -118,14 +112,10 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   RETURN_IF_ERROR(recheck_removal(request, operation, target));
   RETURN_IF_ERROR(
       operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
-  FuseAdapter& adapter = get_adapter(request.handle);
-  const bool is_exchange = mode == client::RenameMode::kExchange;
-  adapter.get_cache().move_name(source.parent_id, source.name, target.parent_id, target.name,
-                                is_exchange);
-  invalidate_moved_name(adapter, source, target);
-  if (is_exchange) {
-    invalidate_moved_name(adapter, target, source);
-  }
+  get_adapter(request.handle)
+      .get_coherence()
+      .record_rename(source.parent_id, source.name, target.parent_id, target.name,
+                     mode == client::RenameMode::kExchange);
   return reply_with_success(request);
 }
 
@@ -145,8 +135,14 @@ void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* s
         return rename_entry(request, operation, source, target, mode);
       });
   // A move between directories can loosen access to everything below the moved entry.
-  get_adapter(handle).run_after_write_back(
-      source_parent_id == target_parent_id ? KeyRange{} : kAllKeys, 0, rename_request);
+  FuseAdapter& adapter = get_adapter(handle);
+  KeyRange range;
+  if (source_parent_id != target_parent_id) {
+    range = flags == RENAME_EXCHANGE
+                ? kAllKeys
+                : adapter.get_coherence().get_range_below_name(source_parent_id, source_name);
+  }
+  adapter.run_after_write_back(range, rename_request);
 }
 
 }  // namespace

@@ -47,8 +47,8 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
                                         client::Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access,
                          get_checked_access(request, operation, inode_id, name, R_OK));
-        if (KernelInode* inode = get_adapter(request.handle).get_cache().find_inode(inode_id)) {
-          inode->has_attributes |= is_acl_name(name);  // The kernel caches ACLs without a timeout.
+        if (is_acl_name(name)) {
+          get_adapter(request.handle).get_coherence().record_acl_reply(inode_id);
         }
         const proto::ExtendedAttribute* attribute = find_extended_attribute(*access, name);
         if (attribute == nullptr) {
@@ -93,7 +93,7 @@ Result<void> apply_changes(FuseRequest& request, client::Operation& operation, I
 Result<void> change_acl(FuseRequest& request, client::Operation& operation, InodeId inode_id,
                         const std::string& name, const std::optional<std::string>& value) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  if (needs_permission_check(request, operation, inode_id)) {
+  if (has_access_changed(request, inode_id, *access)) {
     RETURN_IF_ERROR(request.caller.check_changes(*access, {.mode = access->mode()}));
   }
   client::AttributeChanges changes;
@@ -127,7 +127,7 @@ void change_attribute(fuse_req_t handle, InodeId inode_id, const char* raw_name,
                           FuseRequest& request, client::Operation& operation) {
       return change_acl(request, operation, inode_id, name, value);
     };
-    adapter.run_after_write_back(adapter.get_protected_range(inode_id), 0,
+    adapter.run_after_write_back(adapter.get_coherence().get_range_below_inode(inode_id),
                                  adapter.make_mutation_request(handle, body));
     return;
   }

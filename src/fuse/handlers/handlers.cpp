@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <chrono>
+
+#include "client/attribute_conversion.h"
 #include "fuse/transport/fuse_channel.h"
 #include "model/posix_acl.h"
 
@@ -11,19 +14,24 @@ FuseAdapter& get_adapter(fuse_req_t handle) {
   return *static_cast<FuseAdapter*>(FuseChannel::get_handler_context(handle));
 }
 
-bool needs_permission_check(const FuseRequest& request, const client::Operation& operation,
-                            InodeId inode_id) {
+bool may_be_outdated(const FuseRequest& request, const client::Operation& operation,
+                     InodeId inode_id) {
   return operation.has_waited() || request.is_held ||
-         get_adapter(request.handle).has_uncertain_access(inode_id);
+         get_adapter(request.handle).get_coherence().has_uncertain_access(inode_id);
+}
+
+bool has_access_changed(const FuseRequest& request, InodeId inode_id, const proto::Access& access) {
+  return get_adapter(request.handle).get_coherence().has_access_changed(request, inode_id, access);
 }
 
 Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
                             InodeId inode_id, uint32_t mask) {
-  if (!needs_permission_check(request, operation, inode_id)) {
+  if (!may_be_outdated(request, operation, inode_id)) {
     return {};
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  return request.caller.check_access(*access, mask);
+  return has_access_changed(request, inode_id, *access) ? request.caller.check_access(*access, mask)
+                                                        : Result<void>();
 }
 
 Result<client::InodeView> create_object(const FuseRequest& request, client::Operation& operation,
@@ -45,6 +53,17 @@ void clear_set_id_bits(const Caller& caller, const proto::Access& access,
   if (const uint32_t bits = caller.get_set_id_bits_to_clear(access); bits != 0 && !changes.mode) {
     changes.mode = access.mode() & ~bits;
   }
+}
+
+fuse_entry_param encode_entry(const EntryReply& reply) {
+  fuse_entry_param entry{};
+  if (reply.child) {
+    entry.ino = reply.child->inode_id;
+    entry.attr = client::make_stat(*reply.child);
+  }
+  entry.attr_timeout = std::chrono::duration<double>(reply.attribute_timeout).count();
+  entry.entry_timeout = std::chrono::duration<double>(reply.entry_timeout).count();
+  return entry;
 }
 
 Result<void> reply_with_success(const FuseRequest& request) {

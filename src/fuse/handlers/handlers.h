@@ -20,9 +20,12 @@ void add_open_file_handlers(fuse_lowlevel_ops& operations);
 
 [[nodiscard]] FuseAdapter& get_adapter(fuse_req_t handle);
 
-// Whether the kernel's permission check on `inode_id` may be outdated.
-[[nodiscard]] bool needs_permission_check(const FuseRequest& request,
-                                          const client::Operation& operation, InodeId inode_id);
+// Whether another client may have changed something since the kernel checked `request` against
+// `inode_id`. If so, has_access_changed tells whether it was the permissions.
+[[nodiscard]] bool may_be_outdated(const FuseRequest& request, const client::Operation& operation,
+                                   InodeId inode_id);
+[[nodiscard]] bool has_access_changed(const FuseRequest& request, InodeId inode_id,
+                                      const proto::Access& access);
 // Repeats the kernel's check of `mask`, which combines R_OK, W_OK and X_OK, if it may be outdated.
 [[nodiscard]] Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
                                           InodeId inode_id, uint32_t mask);
@@ -40,6 +43,8 @@ void clear_set_id_bits(const Caller& caller, const proto::Access& access,
 
 // Replies to `handle` once all mapped pages and earlier mutations are saved.
 void save_all_files(FuseAdapter& adapter, fuse_req_t handle);
+
+[[nodiscard]] fuse_entry_param encode_entry(const EntryReply& reply);
 
 // Replies to a request that returns no data, and returns success.
 Result<void> reply_with_success(const FuseRequest& request);

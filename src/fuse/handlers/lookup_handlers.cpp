@@ -2,12 +2,10 @@
 
 #include <unistd.h>
 
-#include <chrono>
 #include <optional>
 #include <span>
 #include <string>
 
-#include "base/probe.h"
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/handlers.h"
 
@@ -17,15 +15,6 @@ namespace {
 // The offsets at which a listing continues after "." and after "..".
 constexpr uint64_t kAfterSelfOffset = 1;
 constexpr uint64_t kAfterParentOffset = 2;
-
-constexpr Duration kAliasPollInterval = std::chrono::milliseconds(1);
-// The old dentry stays if it is a working directory, or if the caller of the LOOKUP holds or blocks
-// the lock of the old parent.
-constexpr Duration kAliasDropTimeout = std::chrono::milliseconds(500);
-// The blocked requests may be unrelated, and wait for a disconnected office.
-constexpr Duration kUsedAliasTimeout = std::chrono::seconds(30);
-// The caller of a blocked request keeps its locks after the reply, until it has run again.
-constexpr Duration kUnlockDelay = std::chrono::milliseconds(200);
 
 // Assembles the reply to one READDIR or READDIRPLUS.
 class ListingBuilder {
@@ -44,31 +33,29 @@ class ListingBuilder {
     fuse_entry_param parameters{};
     parameters.attr.st_ino = entry.child_id;
     parameters.attr.st_mode = client::get_type_bits(entry.child_type);
-    const size_t entry_bytes = encode_entry(parameters, next_offset, 0);
+    const size_t entry_bytes = write_entry(parameters, next_offset, 0);
     if (entry_bytes > buffer_.size() - used_bytes_) {
       return false;
     }
-    FuseAdapter& adapter = get_adapter(request_.handle);
-    if (has_attributes_ && entry.position >= kFirstEntryPosition &&
-        adapter.get_cache().find_outdated_alias(entry.child_id, directory_id_) == nullptr) {
-      if (const std::optional<client::InodeView> child =
-              operation_.peek_attributes(entry.child_id)) {
-        parameters = adapter.make_entry(request_, directory_id_, name_, &*child);
+    if (has_attributes_ && entry.position >= kFirstEntryPosition) {
+      Coherence& coherence = get_adapter(request_.handle).get_coherence();
+      if (const auto reply =
+              coherence.make_listed_entry(request_, operation_, directory_id_, entry)) {
+        parameters = encode_entry(*reply);
       }
     }
-    used_bytes_ += encode_entry(parameters, next_offset, entry_bytes);
+    used_bytes_ += write_entry(parameters, next_offset, entry_bytes);
     return true;
   }
 
   void send_reply() {
-    get_adapter(request_.handle).record_listing(request_, directory_id_);
+    get_adapter(request_.handle).get_coherence().record_listing(request_, directory_id_);
     fuse_reply_buf(request_.handle, buffer_.data(), used_bytes_);
   }
 
  private:
   // Returns the size of the entry, and stores it only if that is at most `limit_bytes`.
-  size_t encode_entry(const fuse_entry_param& parameters, uint64_t next_offset,
-                      size_t limit_bytes) {
+  size_t write_entry(const fuse_entry_param& parameters, uint64_t next_offset, size_t limit_bytes) {
     char* output = buffer_.data() + used_bytes_;
     const auto offset = static_cast<off_t>(next_offset);
     return has_attributes_ ? fuse_add_direntry_plus(request_.handle, output, limit_bytes,
@@ -105,10 +92,11 @@ Result<void> add_dot_entries(ListingBuilder& builder, client::Operation& operati
 template <bool HasAttributes>
 void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_bytes, off_t offset,
                     fuse_file_info* /*info*/) {
-  get_adapter(handle).run_request(
-      handle, [=](FuseRequest& request, client::Operation& operation) -> Result<void> {
+  FuseAdapter& adapter = get_adapter(handle);
+  const FuseRequestPointer listing_request = adapter.make_request(
+      handle, [=, &adapter](FuseRequest& request, client::Operation& operation) -> Result<void> {
         const auto position = static_cast<uint64_t>(offset);
-        if (position == 0 && get_adapter(request.handle).has_uncertain_access(directory_id)) {
+        if (position == 0 && adapter.get_coherence().has_uncertain_access(directory_id)) {
           RETURN_IF_ERROR(recheck_access(request, operation, directory_id, R_OK));
         }
         ListingBuilder builder(request, operation, directory_id, size_bytes, HasAttributes);
@@ -121,6 +109,8 @@ void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_byte
         builder.send_reply();
         return {};
       });
+  listing_request->kind = RequestKind::kListing;
+  adapter.get_runner().run_request(listing_request);
 }
 
 // The kernel then stops sending OPENDIR and RELEASEDIR, and caches listings.
@@ -128,77 +118,29 @@ void handle_opendir(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* 
   fuse_reply_err(handle, ENOSYS);
 }
 
-// The body of a LOOKUP.
-//
-// If it finds a directory that another client moved, the kernel has to move the old dentry. For
-// that it only tries the rename lock and the lock of the old parent, and otherwise fails with
-// ESTALE. So the old dentry is dropped first, and the reply waits until the kernel has forgotten
-// the directory. If it stays in use, the reply waits until no request that may hold those locks is
-// blocked.
-struct NameResolver {
-  Result<void> operator()(FuseRequest& request, client::Operation& operation) {
-    FuseAdapter& adapter = get_adapter(request.handle);
-    RETURN_IF_ERROR(recheck_access(request, operation, parent_id, X_OK));
-    Result<client::InodeView> child = operation.look_up_entry(parent_id, name);
-    if (!child && child.error().code != std::errc::no_such_file_or_directory) {
-      return tl::unexpected(std::move(child.error()));
-    }
-    if (child && must_wait_for_alias(adapter, request, child->inode_id)) {
-      adapter.get_runtime().start_timer(kAliasPollInterval,
-                                        [&adapter, held = request.shared_from_this()] {
-                                          adapter.get_runner().run_request(held);
-                                        });
-      return tl::unexpected(Error{kPostponed});
-    }
-    const fuse_entry_param entry =
-        adapter.make_entry(request, parent_id, name, child ? &*child : nullptr);
-    fuse_reply_entry(request.handle, &entry);
-    return {};
-  }
-
-  bool must_wait_for_alias(FuseAdapter& adapter, FuseRequest& request, InodeId child_id) {
-    const DirectoryAlias* alias = adapter.get_cache().find_outdated_alias(child_id, parent_id);
-    if (alias == nullptr) {
-      return false;
-    }
-    const TimePoint now = adapter.get_runtime().get_time();
-    if (!drop_start_time) {
-      PROBE("fuse.directory_moved");
-      drop_start_time = now;
-      is_drop_complete = adapter.get_cache().is_name_reused(*alias, child_id);
-      if (!is_drop_complete) {  // `held` owns this object.
-        adapter.get_notifier().invalidate_names(
-            alias->parent_id, {{.name = alias->name}},
-            [this, held = request.shared_from_this()] { is_drop_complete = true; });
-      }
-    }
-    const Duration wait_duration = now - *drop_start_time;
-    if (adapter.get_invalidator().has_blocked_requests()) {
-      unlock_time = now + kUnlockDelay;
-      return !is_drop_complete || wait_duration < kUsedAliasTimeout;
-    }
-    return wait_duration < kAliasDropTimeout || now < unlock_time;
-  }
-
-  InodeId parent_id = 0;
-  std::string name;
-  std::optional<TimePoint> drop_start_time;
-  TimePoint unlock_time;
-  bool is_drop_complete = false;
-};
-
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
-  get_adapter(handle).run_request(handle, NameResolver{parent_id, name});
+  get_adapter(handle).run_request(
+      handle,
+      [parent_id, name = std::string(name)](FuseRequest& request,
+                                            client::Operation& operation) -> Result<void> {
+        RETURN_IF_ERROR(recheck_access(request, operation, parent_id, X_OK));
+        Coherence& coherence = get_adapter(request.handle).get_coherence();
+        ASSIGN_OR_RETURN(const EntryReply reply,
+                         coherence.look_up_entry(request, operation, parent_id, name));
+        const fuse_entry_param entry = encode_entry(reply);
+        fuse_reply_entry(request.handle, &entry);
+        return {};
+      });
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, uint64_t lookup_count) {
-  get_adapter(handle).forget_inode(inode_id, lookup_count);
+  get_adapter(handle).get_coherence().forget_inode(inode_id, lookup_count);
   fuse_reply_none(handle);
 }
 
 void handle_batch_forget(fuse_req_t handle, size_t count, fuse_forget_data* items) {
   for (const fuse_forget_data& item : std::span(items, count)) {
-    get_adapter(handle).forget_inode(item.ino, item.nlookup);
+    get_adapter(handle).get_coherence().forget_inode(item.ino, item.nlookup);
   }
   fuse_reply_none(handle);
 }

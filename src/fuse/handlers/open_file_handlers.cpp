@@ -31,19 +31,14 @@ Result<client::InodeView> truncate_file(const FuseRequest& request, client::Oper
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     clear_set_id_bits(request.caller, *access, changes);
   }
-  ASSIGN_OR_RETURN(const client::InodeView inode, operation.set_attributes(inode_id, changes));
-  if (changes.mode) {
-    get_adapter(request.handle).get_notifier().invalidate_attributes(inode_id);
-  }
-  return inode;
+  return get_adapter(request.handle).get_coherence().truncate_file(operation, inode_id, changes);
 }
 
 // Most opens need no lease, because the kernel has just checked valid attributes.
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_info) {
   FuseAdapter& adapter = get_adapter(handle);
-  adapter.get_fences().end_system_call(fuse_req_ctx(handle)->pid);
   if (!ProcessChecks::needs_open_check(raw_info->flags) &&
-      !adapter.has_uncertain_access(inode_id)) {
+      !adapter.get_coherence().has_uncertain_access(inode_id)) {
     adapter.open_file(handle, inode_id, *raw_info);
     fuse_reply_open(handle, raw_info);
     return;
@@ -55,6 +50,8 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_inf
         RETURN_IF_ERROR(recheck_access(request, operation, inode_id, get_access_mask(info.flags)));
         RETURN_IF_ERROR(
             adapter.get_process_checks().check_open(request, operation, inode_id, info.flags));
+        RETURN_IF_ERROR(
+            adapter.get_coherence().prepare_open(request, operation, inode_id, info.flags));
         const bool truncates = (info.flags & O_TRUNC) != 0;
         if (truncates) {
           RETURN_IF_ERROR(truncate_file(request, operation, inode_id, clears_bits));
@@ -94,9 +91,10 @@ Result<client::InodeView> open_existing_file(FuseRequest& request, client::Opera
     result.error().code = request.caller.is_inspectable() ? result.error().code : std::errc{ESTALE};
     return tl::unexpected(std::move(result.error()));
   }
-  RETURN_IF_ERROR(get_adapter(request.handle)
-                      .get_process_checks()
-                      .check_open(request, operation, file.inode_id, flags));
+  FuseAdapter& adapter = get_adapter(request.handle);
+  RETURN_IF_ERROR(
+      adapter.get_process_checks().check_open(request, operation, file.inode_id, flags));
+  RETURN_IF_ERROR(adapter.get_coherence().prepare_open(request, operation, file.inode_id, flags));
   if ((arguments.info.flags & O_TRUNC) == 0) {
     return file;
   }
@@ -118,8 +116,8 @@ Result<void> create_file(FuseRequest& request, client::Operation& operation,
   FuseAdapter& adapter = get_adapter(request.handle);
   RETURN_IF_ERROR(adapter.get_process_checks().check_open(request, operation, file->inode_id,
                                                           arguments.info.flags));
-  const fuse_entry_param entry =
-      adapter.make_entry(request, arguments.parent_id, arguments.name, &*file);
+  const fuse_entry_param entry = encode_entry(
+      adapter.get_coherence().make_entry(request, arguments.parent_id, arguments.name, *file));
   fuse_file_info info = arguments.info;
   adapter.open_file(request.handle, entry.ino, info);
   adapter.record_change(entry.ino);
@@ -142,11 +140,12 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
   fuse_reply_err(handle, 0);
 }
 
-// The kernel has already written back the mapped pages of the file itself.
+// The kernel has already written back the mapped pages of this file. A store to another file is no
+// operation of the client until its own write-back.
 void save_file(fuse_req_t handle, InodeId inode_id, uint64_t file_handle, bool is_close) {
   FuseAdapter& adapter = get_adapter(handle);
   const Result<OpenFile*> file = adapter.find_open_file(file_handle);
-  const KernelInode* inode = adapter.get_cache().find_inode(inode_id);
+  const KernelInode* inode = adapter.get_coherence().get_inodes().find_inode(inode_id);
   if (!file || inode == nullptr) {
     fuse_reply_err(handle, static_cast<int>(file ? std::errc{ESTALE} : file.error().code));
     return;
@@ -165,7 +164,7 @@ void save_file(fuse_req_t handle, InodeId inode_id, uint64_t file_handle, bool i
     adapter.get_save_replier().reply_to_save(request.handle);
     return {};
   };
-  adapter.run_after_write_back(kAllKeys, inode_id, adapter.make_request(handle, save));
+  adapter.run_request(handle, save);
 }
 
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
@@ -193,7 +192,7 @@ void save_all_files(FuseAdapter& adapter, fuse_req_t handle) {
     RETURN_IF_ERROR(operation.save_mutations());
     return reply_with_success(request);
   };
-  adapter.run_after_write_back(kAllKeys, 0, adapter.make_request(handle, save));
+  adapter.run_after_write_back(kAllKeys, adapter.make_request(handle, save));
 }
 
 void add_open_file_handlers(fuse_lowlevel_ops& operations) {

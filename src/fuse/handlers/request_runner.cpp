@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <chrono>
 #include <vector>
 
@@ -25,7 +24,6 @@ void RequestRunner::run_request(const FuseRequestPointer& request) {
       [this, request](client::Operation& operation) { run_attempt(request, operation); });
   if (operation_id != 0 && request->handle != nullptr) {
     request->operation_id = operation_id;
-    invalidator_.add_blocked_request(request->locked_file_id);
     hold_request(request);
   }
 }
@@ -42,12 +40,12 @@ void RequestRunner::fail_request(const FuseRequestPointer& request, std::errc co
 }
 
 void RequestRunner::hold_request(const FuseRequestPointer& request) {
-  if (std::exchange(request->is_held, true)) {
+  if (!held_requests_.insert(request).second) {
     return;
   }
+  coherence_.hold_request(*request);
   request->data_copy = request->data;
   request->data = request->data_copy;
-  held_requests_.insert(request);
   fuse_req_interrupt_func(request->handle, handle_interrupt, this);
 }
 
@@ -55,12 +53,6 @@ void RequestRunner::fail_all_requests(std::errc code) {
   for (const FuseRequestPointer& request : std::exchange(held_requests_, {})) {
     fail_request(request, code);
   }
-}
-
-bool RequestRunner::has_held_read(InodeId inode_id) const {
-  return std::ranges::any_of(held_requests_, [inode_id](const FuseRequestPointer& request) {
-    return request->read_inode_id == inode_id;
-  });
 }
 
 // libfuse holds the lock of the request during this call, so the reply is left to a task.
@@ -78,7 +70,7 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
   if (result) {
     finish_request(request);
   } else if (result.error().code == kPostponed) {
-    end_operation(*request);
+    request->operation_id = 0;
     hold_request(request);
   } else if (result.error().code != client::kWouldBlock) {
     spdlog::debug("request failed: {}", result.error().message);
@@ -87,15 +79,9 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
   }
 }
 
-void RequestRunner::end_operation(FuseRequest& request) {
-  if (std::exchange(request.operation_id, 0) != 0) {
-    invalidator_.remove_blocked_request(request.locked_file_id);
-  }
-}
-
 void RequestRunner::finish_request(const FuseRequestPointer& request) {
-  end_operation(*request);
   request->handle = nullptr;
+  coherence_.finish_request(*request);
   if (request->on_finished) {
     std::exchange(request->on_finished, nullptr)();
   }

@@ -8,31 +8,31 @@
 #include <string_view>
 
 #include "client/client.h"
-#include "fuse/coherence/cache_invalidator.h"
+#include "fuse/coherence/coherence.h"
 #include "fuse/process/caller.h"
 #include "fuse/transport/libfuse.h"
 #include "runtime/timer.h"
 
 namespace epochfs::fuse {
 
-// The error of a request body that has arranged for a later RequestRunner::run_request.
-inline constexpr std::errc kPostponed = std::errc::operation_in_progress;
-
 // A kernel request that may have to wait.
-struct FuseRequest : std::enable_shared_from_this<FuseRequest> {
-  // One attempt. It either replies and succeeds, or fails without replying.
+struct FuseRequest : Request {
+  // One attempt. It either replies and succeeds, or fails without replying. It fails with
+  // kPostponed if it has arranged for a later RequestRunner::run_request.
   using Body = std::function<Result<void>(FuseRequest&, client::Operation&)>;
 
   FuseRequest(fuse_req_t request_handle, Caller request_caller, Body request_body)
-      : handle(request_handle), caller(std::move(request_caller)), body(std::move(request_body)) {}
+      : handle(request_handle), caller(std::move(request_caller)), body(std::move(request_body)) {
+    thread_id = caller.get_thread_id();
+  }
+
+  [[nodiscard]] std::shared_ptr<FuseRequest> get_pointer() {
+    return std::static_pointer_cast<FuseRequest>(shared_from_this());
+  }
 
   fuse_req_t handle;  // nullptr once answered.
   Caller caller;
   Body body;
-  TimePoint arrival_time;
-  bool is_mutation = false;
-  InodeId locked_file_id = 0;  // The file whose pages the kernel may hold locked meanwhile.
-  InodeId read_inode_id = 0;   // The inode of a READ or GETATTR.
   bool is_cancelled_by_any_signal = false;
   Task on_finished;  // Optional. Runs after the reply, possibly within an attempt.
   // Bulk input. Points into the receive buffer, and is copied only if the request waits.
@@ -41,7 +41,6 @@ struct FuseRequest : std::enable_shared_from_this<FuseRequest> {
   // Owned by RequestRunner.
   std::string data_copy;
   client::Client::OperationId operation_id = 0;
-  bool is_held = false;
 };
 
 using FuseRequestPointer = std::shared_ptr<FuseRequest>;
@@ -50,8 +49,8 @@ using FuseRequestPointer = std::shared_ptr<FuseRequest>;
 // Follows the threading rule of its Runtime.
 class RequestRunner {
  public:
-  RequestRunner(Runtime& runtime, client::Client& client, CacheInvalidator& invalidator)
-      : client_(client), invalidator_(invalidator), interrupt_timer_(runtime) {}
+  RequestRunner(Runtime& runtime, client::Client& client, Coherence& coherence)
+      : client_(client), coherence_(coherence), interrupt_timer_(runtime) {}
 
   // Each does nothing if the request has been answered.
   void run_request(const FuseRequestPointer& request);
@@ -60,18 +59,16 @@ class RequestRunner {
   // Keeps a request that will be run later, and makes it interruptible.
   void hold_request(const FuseRequestPointer& request);
   void fail_all_requests(std::errc code);
-  [[nodiscard]] bool has_held_read(InodeId inode_id) const;
 
  private:
   static void handle_interrupt(fuse_req_t handle, void* runner);
 
   void run_attempt(const FuseRequestPointer& request, client::Operation& operation);
-  void end_operation(FuseRequest& request);
   void finish_request(const FuseRequestPointer& request);
   void cancel_terminated_requests();
 
   client::Client& client_;
-  CacheInvalidator& invalidator_;
+  Coherence& coherence_;
   absl::flat_hash_set<FuseRequestPointer> held_requests_;
   Timer interrupt_timer_;
 };

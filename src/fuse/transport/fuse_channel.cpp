@@ -131,6 +131,14 @@ void FuseChannel::wait_for_replies() const {
   }
 }
 
+void FuseChannel::wait_for_queued_requests() const {
+  pollfd event{fuse_session_fd(session_), POLLIN, 0};
+  while (poll(&event, 1, 0) > 0 && event.revents == POLLIN && !is_stopping_) {
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+  }
+  wait_for_earlier_requests();
+}
+
 std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
   std::map<std::string, uint64_t> counts;
   for (uint32_t opcode = 0; opcode < request_counts_.size(); ++opcode) {
@@ -260,6 +268,7 @@ void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
   const auto run_handler = [&] {
     ++worker.reply_phase;
     ++request_counts_[std::min<size_t>(scope.get_opcode(), request_counts_.size() - 1)];
+    has_direct_mappings_ |= offers_direct_mappings(buffer);
     if (is_refusing_) {
       scope.refuse_request();
     } else {

@@ -65,6 +65,10 @@ class FuseChannel {
   void refuse_requests() { is_refusing_ = true; }
   // Returns once every reply that a handler has made so far is written. The lock must not be held.
   void wait_for_replies() const;
+  // Returns once every request that the kernel has queued so far is dispatched. The same applies.
+  void wait_for_queued_requests() const;
+  // Whether the kernel allows shared mappings of direct handles. Requires the lock.
+  [[nodiscard]] bool has_direct_mappings() const { return has_direct_mappings_; }
 
   // Returns the number of requests so far, by opcode name. Requires the lock.
   [[nodiscard]] std::map<std::string, uint64_t> get_request_counts() const;
@@ -109,6 +113,7 @@ class FuseChannel {
   std::string mount_path_;
   void* handler_context_ = nullptr;
   bool is_refusing_ = false;
+  bool has_direct_mappings_ = false;
   std::array<uint64_t, 64> request_counts_{};  // By opcode.
   FileDescriptor stop_event_;
   std::deque<Worker> workers_;

@@ -1,42 +1,165 @@
 #include "fuse/transport/kernel_notifier.h"
 
-#include <fcntl.h>
-#include <linux/fuse.h>
-#include <sched.h>
-#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <chrono>
 #include <csignal>
 #include <utility>
 
 #include "base/probe.h"
 #include "base/thread_name.h"
-#include "fuse/transport/kernel_protocol.h"
+#include "fuse/transport/cached_attributes.h"
+#include "fuse/transport/notifications.h"
+#include "fuse/transport/permission_check_proof.h"
 #include "fuse/transport/thread_state.h"
+#include "system/mount_point_names.h"
 
 namespace epochfs::fuse {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxBlockingThreadCount = 32;
-constexpr off_t kNoPagesOffset = -1;
+// Beyond this many threads, the pool grows only if no job starts for kBlockedPoolTimeout.
+constexpr size_t kEagerThreadCount = 8;
+constexpr Duration kBlockedPoolTimeout = 1ms;
 // CPU time in which a woken thread has applied any reply.
-constexpr Duration kReplyCpuTime = 200us;
-constexpr Duration kSchedulingPollInterval = 200us;
-constexpr Duration kMaxSchedulingWait = 500ms;
-// Stands in for the inspection of a thread in another PID namespace.
-constexpr Duration kUnknownThreadWait = 20ms;
+constexpr Duration kReplyCpuTime = 500us;
+constexpr Duration kPollInterval = 100us;
+// A rename that waits for a disconnected office can hold the lock that a lookup needs. The callers
+// then receive ESTALE.
+constexpr Duration kLookupTimeout = 30s;
 
-// A thread was woken by its reply. It has applied the reply once it sleeps again or has run.
-void wait_for_threads(const std::vector<pid_t>& thread_ids) {
-  std::vector<std::pair<pid_t, Duration>> pending;
+}  // namespace
+
+KernelNotifier::KernelNotifier(net::ThreadedRuntime& runtime, const FuseChannel& channel)
+    : runtime_(runtime), channel_(channel), completion_thread_([this] { run_completions(); }) {}
+
+void KernelNotifier::stop_threads() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopping_.exchange(true)) {
+      return;
+    }
+  }
+  state_changed_.notify_all();
+  job_added_.notify_all();
+  completion_thread_.join();
+  for (std::thread& thread : job_threads_) {
+    thread.join();
+  }
+}
+
+void KernelNotifier::invalidate_attributes(InodeId inode_id) {
+  send_inode_invalidation(get_device(), inode_id, std::nullopt);
+}
+
+void KernelNotifier::invalidate_inodes(std::vector<InodeNotification> inodes,
+                                       std::vector<pid_t> thread_ids, InodeListCallback on_done) {
+  submit_job([this, inodes = std::move(inodes), thread_ids = std::move(thread_ids),
+              on_done = std::move(on_done)]() mutable -> Task {
+    wait_for_threads(thread_ids);
+    std::vector<InodeId> missing_ids;
+    for (const InodeNotification& inode : inodes) {
+      if (!send_inode_invalidation(get_device(), inode.inode_id,
+                                   inode.drops_listing ? std::optional(kAllPages) : std::nullopt)) {
+        missing_ids.push_back(inode.inode_id);
+      }
+    }
+    return std::bind_front(std::move(on_done), std::move(missing_ids));
+  });
+}
+
+void KernelNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges,
+                                      bool may_be_dirty, std::vector<pid_t> thread_ids,
+                                      Task on_done) {
+  submit_job([this, inode_id, may_be_dirty, ranges = std::move(ranges),
+              thread_ids = std::move(thread_ids), on_done = std::move(on_done)]() mutable {
+    wait_for_threads(thread_ids);
+    for (const ByteRange& range : ranges) {
+      send_inode_invalidation(get_device(), inode_id, range);
+    }
+    if (may_be_dirty) {
+      channel_.wait_for_queued_requests();
+    }
+    return std::move(on_done);
+  });
+}
+
+void KernelNotifier::expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) {
+  submit_job([this, parent_id, names = std::move(names), on_done = std::move(on_done)]() mutable {
+    for (const std::string& name : names) {
+      send_entry_invalidation(get_device(), parent_id, name, /*is_expire_only=*/true);
+    }
+    return std::move(on_done);
+  });
+}
+
+// Before Linux 6.18, only dropping a dentry releases its inode. That detaches what is mounted on
+// it, and makes getcwd fail below it.
+void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
+  submit_job([this, inodes = std::move(inodes)]() -> Task {
+    std::vector<InodeId> inode_ids(inodes.size());
+    std::ranges::transform(inodes, inode_ids.begin(), &UnusedInode::inode_id);
+    if (!send_prune_notification(get_device(), inode_ids)) {
+      const std::set<std::string> mount_point_names = system::list_mount_point_names();
+      for (const UnusedInode& inode : inodes) {
+        if (inode.parent_id != 0 && !mount_point_names.contains(inode.name)) {
+          send_entry_invalidation(get_device(), inode.parent_id, inode.name,
+                                  /*is_expire_only=*/false);
+        }
+      }
+    }
+    return nullptr;
+  });
+}
+
+void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
+                                        const KernelAttributes& expected,
+                                        AttributeCallback on_done) {
+  submit_job([this, inode_id, thread_id, expected, on_done = std::move(on_done)]() mutable -> Task {
+    return std::bind_front(
+        std::move(on_done),
+        refresh_cached_attributes(channel_.get_mount_path(), inode_id, thread_id, expected));
+  });
+}
+
+void KernelNotifier::look_up_path(std::string path, Task on_done) {
+  submit_job([this, path = channel_.get_mount_path() + '/' + path,
+              on_done = std::move(on_done)]() mutable {
+    const auto deadline = std::chrono::steady_clock::now() + kLookupTimeout;
+    struct stat attributes{};
+    while (lstat(path.c_str(), &attributes) != 0 && errno == ESTALE && !is_stopping_ &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return std::move(on_done);
+  });
+}
+
+bool KernelNotifier::is_own_thread(pid_t thread_id) const {
+  return thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0;
+}
+
+bool KernelNotifier::is_checking_permission(pid_t thread_id) const {
+  return fuse::is_checking_permission(thread_id);
+}
+
+SystemCall KernelNotifier::read_system_call(pid_t thread_id) const {
+  return fuse::read_system_call(thread_id);
+}
+
+// A thread was woken by its reply. It has applied the reply once it sleeps again or has run. A
+// thread that gets no CPU delays the caller for as long.
+void KernelNotifier::wait_for_threads(const std::vector<pid_t>& thread_ids) const {
+  channel_.wait_for_replies();
+  std::vector<std::pair<pid_t, Duration>> threads;
   for (const pid_t thread_id : thread_ids) {
-    if (thread_id == 0) {
-      std::this_thread::sleep_for(kUnknownThreadWait);
-    } else {
-      pending.emplace_back(thread_id, read_thread_cpu_time(thread_id).value_or(Duration::zero()));
+    if (const std::optional<ThreadStatus> status = read_thread_status(thread_id);
+        status && status->is_runnable) {
+      threads.emplace_back(thread_id, read_thread_cpu_time(thread_id).value_or(Duration::zero()));
     }
   }
   const auto has_applied_reply = [](const auto& thread) {
@@ -44,186 +167,81 @@ void wait_for_threads(const std::vector<pid_t>& thread_ids) {
     return !status || !status->is_runnable ||
            read_thread_cpu_time(thread.first) >= thread.second + kReplyCpuTime;
   };
-  const auto deadline = std::chrono::steady_clock::now() + kMaxSchedulingWait;
-  while (std::chrono::steady_clock::now() < deadline) {
-    std::erase_if(pending, has_applied_reply);
-    if (pending.empty()) {
-      return;
-    }
+  while (!threads.empty() && !is_stopping_) {
     PROBE("fuse.reply_in_flight");
-    std::this_thread::sleep_for(kSchedulingPollInterval);
+    std::this_thread::sleep_for(kPollInterval);
+    std::erase_if(threads, has_applied_reply);
   }
 }
 
-// A thread that waits for a kernel lock cannot be killed. If it shared the descriptors of a killed
-// daemon, they would stay open, the request that holds the lock would never fail, and neither would
-// ever end. So the thread keeps only the standard streams and its own clone of the FUSE device.
-void isolate_descriptors(int device_descriptor) {
-  if (unshare(CLONE_FILES) != 0) {
-    return;
-  }
-  const int clone_descriptor = open("/dev/fuse", O_RDWR | O_CLOEXEC);
-  auto source = static_cast<uint32_t>(device_descriptor);
-  if (clone_descriptor >= 0 && ioctl(clone_descriptor, FUSE_DEV_IOC_CLONE, &source) == 0) {
-    dup2(clone_descriptor, device_descriptor);
-  }
-  close_range(STDERR_FILENO + 1, source - 1, 0);
-  close_range(source + 1, UINT32_MAX, 0);
-}
-
-}  // namespace
-
-KernelNotifier::KernelNotifier(net::ThreadedRuntime& runtime, const FuseChannel& channel)
-    : runtime_(runtime),
-      channel_(channel),
-      nonblocking_thread_([this] { run_nonblocking_jobs(); }) {}
-
-void KernelNotifier::stop_threads() {
-  {
-    const std::lock_guard lock(mutex_);
-    if (std::exchange(is_stopping_, true)) {
-      return;
-    }
-  }
-  nonblocking_work_.notify_all();
-  blocking_work_.notify_all();
-  nonblocking_thread_.join();
-  for (std::thread& thread : blocking_threads_) {
-    thread.join();
-  }
-}
-
-void KernelNotifier::invalidate_attributes(InodeId inode_id) {
-  fuse_lowlevel_notify_inval_inode(channel_.get_session(), inode_id, kNoPagesOffset, 0);
-}
-
-// A store that does not start at a page boundary leaves its page invalid.
-void KernelNotifier::raise_size(InodeId inode_id, uint64_t size_bytes) {
-  char byte = 0;
-  fuse_bufvec data{.count = 1, .buf = {{.size = sizeof(byte), .mem = &byte}}};
-  fuse_lowlevel_notify_store(channel_.get_session(), inode_id, static_cast<off_t>(size_bytes - 1),
-                             &data, FUSE_BUF_NO_SPLICE);
-}
-
-void KernelNotifier::invalidate_inodes(std::vector<InodeNotification> inodes,
-                                       std::vector<pid_t> thread_ids, Task on_done) {
-  Task work = [this, inodes = std::move(inodes), thread_ids = std::move(thread_ids)] {
-    channel_.wait_for_replies();
-    wait_for_threads(thread_ids);
-    for (const InodeNotification& inode : inodes) {
-      fuse_lowlevel_notify_inval_inode(channel_.get_session(), inode.inode_id,
-                                       inode.drops_listing ? 0 : kNoPagesOffset, 0);
-    }
-  };
+void KernelNotifier::submit_job(Job job) {
   const std::lock_guard lock(mutex_);
-  nonblocking_jobs_.push_back({std::move(work), std::move(on_done)});
-  nonblocking_work_.notify_one();
+  jobs_.push_back(std::move(job));
+  if (jobs_.size() <= idle_thread_count_) {
+    job_added_.notify_one();
+  } else if (job_threads_.size() < kEagerThreadCount) {
+    start_thread();
+  } else {
+    state_changed_.notify_one();
+  }
 }
 
-void KernelNotifier::invalidate_pages(InodeId inode_id, Task on_done) {
-  submit_blocking_job({[this, inode_id] {
-                         fuse_lowlevel_notify_inval_inode(channel_.get_session(), inode_id, 0, 0);
-                       },
-                       std::move(on_done)});
-}
-
-void KernelNotifier::invalidate_names(InodeId parent_id, std::vector<NameNotification> names,
-                                      Task on_done) {
-  Task work = [this, parent_id, names = std::move(names)] {
-    for (const NameNotification& entry : names) {
-      fuse_lowlevel_notify_expire_entry(
-          channel_.get_session(), parent_id, entry.name.c_str(), entry.name.size(),
-          entry.is_expire_only ? FUSE_LL_EXPIRE_ONLY : fuse_expire_flags{});
-    }
-  };
-  submit_blocking_job({std::move(work), std::move(on_done)});
-}
-
-void KernelNotifier::prune_inodes(std::vector<InodeId> inode_ids) {
-  submit_blocking_job({[this, inode_ids = std::move(inode_ids)] {
-                         send_prune_notification(fuse_session_fd(channel_.get_session()),
-                                                 inode_ids);
-                       },
-                       [] {}});
-}
-
-void KernelNotifier::request_attributes(pid_t thread_id, InodeId inode_id, Task on_done) {
-  Task work = [this, thread_id, inode_id] {
-    // The call can wait, unkillably, for a page whose READ is still queued. That READ fails only
-    // once every clone of the FUSE device is closed, so the waiting thread must hold none.
-    std::thread([&] {
-      close_range(STDERR_FILENO + 1, UINT32_MAX, CLOSE_RANGE_UNSHARE);
-      if (!stat_descriptor(thread_id, inode_id)) {
-        stat_cached_inode(channel_.get_mount_path(), inode_id);
-      }
-    }).join();
-  };
-  submit_blocking_job({std::move(work), std::move(on_done)}, /*is_urgent=*/true);
-}
-
-bool KernelNotifier::is_own_thread(pid_t thread_id) const {
-  return thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0;
-}
-
-void KernelNotifier::submit_blocking_job(Job job, bool is_urgent) {
-  const std::lock_guard lock(mutex_);
-  blocking_jobs_.insert(is_urgent ? blocking_jobs_.begin() : blocking_jobs_.end(), std::move(job));
-  if (!is_stopping_ && blocking_jobs_.size() > idle_thread_count_ &&
-      (blocking_threads_.size() < kMaxBlockingThreadCount ||
-       (is_urgent && idle_thread_count_ <= urgent_job_count_))) {
+void KernelNotifier::start_thread() {
+  if (!is_stopping_) {
     ++idle_thread_count_;
-    blocking_threads_.emplace_back([this] { run_blocking_jobs(); });
+    job_threads_.emplace_back([this] { run_jobs(); });
   }
-  urgent_job_count_ += is_urgent ? 1 : 0;
-  blocking_work_.notify_one();
 }
 
-void KernelNotifier::run_nonblocking_jobs() {
-  set_thread_name("fuse-notify");
+void KernelNotifier::run_jobs() {
+  set_thread_name("fuse-invalidate");
   std::unique_lock lock(mutex_);
   while (true) {
-    nonblocking_work_.wait(lock, [this] {
-      return is_stopping_ || !nonblocking_jobs_.empty() || !completions_.empty();
-    });
+    job_added_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
     if (is_stopping_) {
       return;
     }
-    std::deque<Job> jobs = std::exchange(nonblocking_jobs_, {});
+    const Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    ++started_job_count_;
+    --idle_thread_count_;
+    lock.unlock();
+    Task completion = job();
+    lock.lock();
+    ++idle_thread_count_;
+    if (completion) {
+      completions_.push_back(std::move(completion));
+      state_changed_.notify_one();
+    }
+  }
+}
+
+// Also grows the pool, because a queued job may be what the blocked ones are waiting for.
+void KernelNotifier::run_completions() {
+  set_thread_name("fuse-notify");
+  std::unique_lock lock(mutex_);
+  const auto has_completions = [this] { return is_stopping_ || !completions_.empty(); };
+  const auto has_backlog = [this] { return jobs_.size() > idle_thread_count_; };
+  while (true) {
+    state_changed_.wait(lock, [&] { return has_completions() || has_backlog(); });
+    const uint64_t started_job_count = started_job_count_;
+    if (!state_changed_.wait_for(lock, kBlockedPoolTimeout, has_completions)) {
+      if (started_job_count == started_job_count_ && idle_thread_count_ == 0) {
+        start_thread();
+      }
+      continue;
+    }
+    if (is_stopping_) {
+      return;
+    }
     std::vector<Task> completions = std::exchange(completions_, {});
     lock.unlock();
-    for (Job& job : jobs) {
-      job.work();
-      completions.push_back(std::move(job.on_done));
-    }
     runtime_.run_serialized([&] {
       for (const Task& on_done : std::exchange(completions, {})) {
         on_done();
       }
     });
     lock.lock();
-  }
-}
-
-// These threads cannot enter the runtime, whose descriptors they do not have.
-void KernelNotifier::run_blocking_jobs() {
-  set_thread_name("fuse-invalidate");
-  isolate_descriptors(fuse_session_fd(channel_.get_session()));
-  std::unique_lock lock(mutex_);
-  while (true) {
-    blocking_work_.wait(lock, [this] { return is_stopping_ || !blocking_jobs_.empty(); });
-    if (is_stopping_) {
-      return;
-    }
-    Job job = std::move(blocking_jobs_.front());
-    blocking_jobs_.pop_front();
-    urgent_job_count_ -= urgent_job_count_ != 0 ? 1 : 0;
-    --idle_thread_count_;
-    lock.unlock();
-    job.work();
-    lock.lock();
-    ++idle_thread_count_;
-    completions_.push_back(std::move(job.on_done));
-    nonblocking_work_.notify_one();
   }
 }
 

@@ -1,20 +1,21 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
 #include <vector>
 
-#include "fuse/coherence/notifier.h"
+#include "fuse/coherence/kernel.h"
 #include "fuse/transport/fuse_channel.h"
 #include "net/threaded_runtime.h"
 
 namespace epochfs::fuse {
 
-// The Notifier of a real mount. One thread sends the notifications that take no kernel lock and
-// delivers all completions. A pool that grows on demand sends those that can block.
-class KernelNotifier final : public Notifier {
+// The Kernel of a real mount. Effects that can block run on a pool of threads, which grows whenever
+// all its threads are blocked.
+class KernelNotifier final : public Kernel {
  public:
   // The references must outlive this object.
   KernelNotifier(net::ThreadedRuntime& runtime, const FuseChannel& channel);
@@ -25,41 +26,45 @@ class KernelNotifier final : public Notifier {
   void stop_threads();
 
   void invalidate_attributes(InodeId inode_id) override;
-  void raise_size(InodeId inode_id, uint64_t size_bytes) override;
   void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
-                         Task on_done) override;
-  void invalidate_pages(InodeId inode_id, Task on_done) override;
-  void invalidate_names(InodeId parent_id, std::vector<NameNotification> names,
-                        Task on_done) override;
-  void prune_inodes(std::vector<InodeId> inode_ids) override;
-  void request_attributes(pid_t thread_id, InodeId inode_id, Task on_done) override;
+                         InodeListCallback on_done) override;
+  void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
+                        std::vector<pid_t> thread_ids, Task on_done) override;
+  void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
+  void release_inodes(std::vector<UnusedInode> inodes) override;
+  void refresh_attributes(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected,
+                          AttributeCallback on_done) override;
+  void look_up_path(std::string path, Task on_done) override;
+  [[nodiscard]] bool has_direct_mappings() const override { return channel_.has_direct_mappings(); }
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
+  [[nodiscard]] bool is_checking_permission(pid_t thread_id) const override;
+  [[nodiscard]] SystemCall read_system_call(pid_t thread_id) const override;
 
  private:
-  struct Job {
-    Task work;
-    Task on_done;
-  };
+  // Runs on a thread of the pool, and returns a task for the runtime, or nothing.
+  using Job = std::function<Task()>;
 
-  // An urgent job gets a thread at once, because the running jobs may be waiting for it.
-  void submit_blocking_job(Job job, bool is_urgent = false);
-  void run_nonblocking_jobs();
-  void run_blocking_jobs();
+  void submit_job(Job job);
+  // Requires `mutex_`.
+  void start_thread();
+  void run_jobs();
+  void run_completions();
+  void wait_for_threads(const std::vector<pid_t>& thread_ids) const;
+  [[nodiscard]] int get_device() const { return fuse_session_fd(channel_.get_session()); }
 
   net::ThreadedRuntime& runtime_;
   const FuseChannel& channel_;
 
   std::mutex mutex_;
-  std::condition_variable nonblocking_work_;
-  std::condition_variable blocking_work_;
-  std::deque<Job> nonblocking_jobs_;
-  std::deque<Job> blocking_jobs_;
+  std::condition_variable job_added_;
+  std::condition_variable state_changed_;
+  std::deque<Job> jobs_;
   std::vector<Task> completions_;
   size_t idle_thread_count_ = 0;
-  size_t urgent_job_count_ = 0;  // At the front of `blocking_jobs_`.
-  bool is_stopping_ = false;
-  std::vector<std::thread> blocking_threads_;
-  std::thread nonblocking_thread_;
+  uint64_t started_job_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  std::vector<std::thread> job_threads_;
+  std::thread completion_thread_;
 };
 
 }  // namespace epochfs::fuse

@@ -1,9 +1,7 @@
 #include "fuse/transport/kernel_protocol.h"
 
-#include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,13 +11,14 @@
 #include <span>
 #include <string>
 
-#include "base/file_descriptor.h"
-
 namespace epochfs::fuse {
 namespace {
 
 // Read-ahead that waits for a lease must not hold up the RELEASE and write-back requests behind it.
 constexpr uint32_t kMaxBackgroundRequestCount = 4096;
+
+// FUSE_DIRECT_IO_ALLOW_MMAP, in the second word of the INIT flags.
+constexpr uint32_t kDirectMappingsFlag = 1U << 4;
 
 constexpr auto kOpcodeNames = std::to_array<std::pair<uint32_t, const char*>>({
     {FUSE_LOOKUP, "lookup"},       {FUSE_FORGET, "forget"},
@@ -69,13 +68,17 @@ void add_init_flags(const char* request, std::span<iovec> reply_parts) {
     static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags |=
         load_arguments<fuse_init_in>(request).flags &
         (FUSE_HANDLE_KILLPRIV_V2 | FUSE_PARALLEL_DIROPS);
+    if (offers_direct_mappings(request)) {
+      static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags |= FUSE_INIT_EXT;
+      static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags2 |= kDirectMappingsFlag;
+    }
   }
 }
 
 }  // namespace
 
 void negotiate_capabilities(void* /*context*/, fuse_conn_info* connection) {
-  // AUTO_INVAL_DATA makes each read check the attributes, on which InodeFences relies.
+  // AUTO_INVAL_DATA makes each read check the attributes.
   connection->want = connection->capable &
                      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
                       FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
@@ -88,6 +91,12 @@ void negotiate_capabilities(void* /*context*/, fuse_conn_info* connection) {
 bool is_lock_request(const char* request) {
   const uint32_t opcode = load_struct<fuse_in_header>(request).opcode;
   return opcode == FUSE_GETLK || opcode == FUSE_SETLK || opcode == FUSE_SETLKW;
+}
+
+bool offers_direct_mappings(const char* request) {
+  return load_struct<fuse_in_header>(request).opcode == FUSE_INIT &&
+         (load_arguments<fuse_init_in>(request).flags & FUSE_INIT_EXT) != 0 &&
+         (load_arguments<fuse_init_in>(request).flags2 & kDirectMappingsFlag) != 0;
 }
 
 const char* get_opcode_name(uint32_t opcode) {
@@ -177,39 +186,6 @@ ssize_t DispatchScope::write_message(int descriptor, iovec* parts, int part_coun
     current_scope->replies_.append(static_cast<const char*>(part.iov_base), part.iov_len);
   }
   return header.len;
-}
-
-void stat_cached_inode(const std::string& mount_path, uint64_t inode_id) {
-  if (geteuid() != 0) {
-    return;
-  }
-  // The layout of fuse_encode_fh: the halves of the node id, and the generation.
-  constexpr int kHandleType = 0x81;
-  const std::array<uint32_t, 3> words{static_cast<uint32_t>(inode_id >> 32),
-                                      static_cast<uint32_t>(inode_id), 0};
-  alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> buffer{};
-  auto* handle = new (buffer.data()) file_handle{sizeof(words), kHandleType};
-  std::memcpy(buffer.data() + sizeof(file_handle), words.data(), sizeof(words));
-  const FileDescriptor root(open(mount_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const FileDescriptor inode(open_by_handle_at(root.get(), handle, O_PATH | O_CLOEXEC));
-  struct statx attributes{};
-  statx(inode.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &attributes);
-}
-
-void send_prune_notification(int device_descriptor, std::span<const uint64_t> inode_ids) {
-  constexpr int32_t kPruneNotificationCode = 9;
-  struct {
-    fuse_out_header header;
-    uint32_t count;
-    uint32_t padding;
-    uint64_t spare;
-  } prefix{.header = {.error = kPruneNotificationCode},
-           .count = static_cast<uint32_t>(inode_ids.size())};
-  prefix.header.len = static_cast<uint32_t>(sizeof(prefix) + inode_ids.size_bytes());
-  const std::array<iovec, 2> parts{
-      {{&prefix, sizeof(prefix)},
-       {const_cast<uint64_t*>(inode_ids.data()), inode_ids.size_bytes()}}};
-  std::ignore = writev(device_descriptor, parts.data(), parts.size());
 }
 
 }  // namespace epochfs::fuse

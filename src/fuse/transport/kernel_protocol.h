@@ -6,7 +6,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -26,6 +25,9 @@ void negotiate_capabilities(void* context, fuse_conn_info* connection);
 
 // Whether `request` is a GETLK, SETLK or SETLKW.
 [[nodiscard]] bool is_lock_request(const char* request);
+
+// Whether `request` is an INIT that offers shared mappings of direct handles, which are accepted.
+[[nodiscard]] bool offers_direct_mappings(const char* request);
 
 // Returns "other" for rare and unknown opcodes.
 [[nodiscard]] const char* get_opcode_name(uint32_t opcode);
@@ -62,12 +64,5 @@ class DispatchScope {
   char* buffer_;
   std::string& replies_;
 };
-
-// Makes the kernel send a GETATTR for an inode that it has cached, and waits for it. Reaches the
-// inode through its file handle, which needs root, and opens `mount_path` for that.
-void stat_cached_inode(const std::string& mount_path, uint64_t inode_id);
-
-// Sends FUSE_NOTIFY_PRUNE, which libfuse 3.14 does not know. Older kernels refuse it.
-void send_prune_notification(int device_descriptor, std::span<const uint64_t> inode_ids);
 
 }  // namespace epochfs::fuse

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -10,7 +9,6 @@
 #include <array>
 #include <charconv>
 #include <chrono>
-#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
@@ -34,6 +32,10 @@ constexpr auto kChownNumbers = std::to_array<int>({
     SYS_chown, SYS_lchown,
 #endif
     SYS_fchown, SYS_fchownat});
+
+constexpr auto kReadNumbers =
+    std::to_array<int>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_sendfile,
+                        SYS_splice, SYS_copy_file_range, SYS_io_submit, SYS_io_uring_enter});
 
 SystemCallKind classify_open(uint64_t flags) {
   return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kPathWalk;
@@ -106,25 +108,6 @@ std::optional<SystemCallKind> classify_kernel_stack(pid_t thread_id) {
 
 }  // namespace
 
-bool stat_descriptor(pid_t thread_id, InodeId inode_id) {
-  const auto stat_link = [](const std::filesystem::path& link, int flags) {
-    struct statx attributes{};
-    return statx(AT_FDCWD, link.c_str(), flags, STATX_BASIC_STATS, &attributes) == 0
-               ? attributes.stx_ino
-               : 0;
-  };
-  bool is_found = false;
-  std::error_code error;
-  for (std::filesystem::directory_iterator link(system::get_thread_path(thread_id, "fd"), error);
-       link != end(link); link.increment(error)) {
-    // The same number on another file system costs only a needless call.
-    if (stat_link(link->path(), AT_STATX_DONT_SYNC) == inode_id) {
-      is_found |= stat_link(link->path(), AT_STATX_FORCE_SYNC) == inode_id;
-    }
-  }
-  return is_found;
-}
-
 std::optional<bool> is_changing_owner(pid_t thread_id) {
   const auto deadline = std::chrono::steady_clock::now() + kSleepTimeout;
   std::string number;
@@ -174,16 +157,20 @@ int read_runnable_thread_count() {
   return count;
 }
 
-std::optional<SystemCall> read_system_call(pid_t thread_id) {
+// A thread that sleeps outside a system call, as in a page fault, has the number -1.
+SystemCall read_system_call(pid_t thread_id) {
   SystemCall call;
   std::getline(open_thread_file(thread_id, "syscall"), call.registers);
   std::istringstream values(call.registers);
   int64_t number = 0;
-  std::array<uint64_t, 3> arguments{};
-  if (!(values >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2])) {
-    return std::nullopt;
+  if (!(values >> number)) {
+    call.kind = call.registers.empty() ? SystemCallKind::kUnknown : SystemCallKind::kRunning;
+    return call;
   }
+  std::array<uint64_t, 3> arguments{};
+  values >> std::hex >> arguments[0] >> arguments[1] >> arguments[2];
   call.kind = classify_kernel_stack(thread_id).value_or(classify_system_call(number, arguments));
+  call.is_read = std::ranges::count(kReadNumbers, number) != 0;
   return call;
 }
 

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/units.h"
+#include "fuse/coherence/kernel.h"
 #include "fuse/process/thread_status.h"
-#include "model/identifiers.h"
 
 namespace epochfs::fuse {
 
@@ -22,31 +22,11 @@ namespace epochfs::fuse {
 // Counts the whole host. Returns 0 if /proc/loadavg is unreadable.
 [[nodiscard]] int read_runnable_thread_count();
 
-// Where a system call that waits for the attributes of a directory may be.
-enum class SystemCallKind : uint8_t {
-  kPathWalk,         // It holds no lock, and may use a dentry of the directory next.
-  kOutsidePathWalk,  // It may hold the lock of the directory, and starts no lookup in it.
-  // Either of those, in a call that adds or removes an entry. The kernel restarts it once if the
-  // request fails with ESTALE.
-  kEntryMutation,
-  // The same for a call that changes attributes. Its restart revalidates every dentry on the path.
-  kAttributeMutation,
-};
-
-struct SystemCall {
-  SystemCallKind kind = SystemCallKind::kPathWalk;
-  std::string registers;  // Number, arguments, stack pointer and program counter.
-};
-
 // Returns the system call in which the thread sleeps. The kind is exact if the kernel stack of the
 // thread is readable, which needs root. Otherwise it is derived from the system call number.
-[[nodiscard]] std::optional<SystemCall> read_system_call(pid_t thread_id);
+[[nodiscard]] SystemCall read_system_call(pid_t thread_id);
 // Returns whether that call is one of the chown family. Waits briefly for the thread to sleep.
 [[nodiscard]] std::optional<bool> is_changing_owner(pid_t thread_id);
 [[nodiscard]] bool can_read_kernel_stacks();
-
-// Makes the kernel send a GETATTR for a file that the thread has open, and waits for it. Returns
-// false if it finds no such descriptor.
-[[nodiscard]] bool stat_descriptor(pid_t thread_id, InodeId inode_id);
 
 }  // namespace epochfs::fuse

@@ -1,0 +1,241 @@
+// Attribute replies and their timeouts, and the refresh of the kernel's copy.
+//
+// The kernel ignores the attributes in a reply if anything updated or invalidated the inode after
+// the request began, and the system call continues with the old copy. A read then misses appended
+// data or returns zeros for removed data, and a permission check uses the old mode. No notification
+// sets attributes. So after another client has changed them, the daemon itself calls stat on the
+// inode and reads the kernel's copy back, before it answers a request that depends on that copy.
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+#include "model/posix_acl.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A write or truncation makes the kernel ignore all sizes while it waits for the page of a READ. So
+// a READ stops waiting after this many refreshes that the kernel ignored for no other reason.
+constexpr uint8_t kMaxIgnoredRefreshCount = 3;
+constexpr uint8_t kRefreshImpossible = UINT8_MAX;
+
+KernelAttributes make_kernel_attributes(const proto::Access& access, uint64_t size_bytes) {
+  return {access.type() == proto::FILE_TYPE_REGULAR ? size_bytes : 0, access.mode(),
+          access.user_id(), access.group_id()};
+}
+
+KernelAttributes make_kernel_attributes(const client::InodeView& view) {
+  return make_kernel_attributes(*view.access, view.get_size_bytes());
+}
+
+uint32_t hash_acl(const proto::Access& access) {
+  const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
+  return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));
+}
+
+}  // namespace
+
+Result<AttributeReply> Coherence::get_attributes(Request& request, client::Operation& operation,
+                                                 InodeId inode_id, bool has_file_handle) {
+  const bool is_own = own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);
+  if (Activity* activity = find_activity(inode_id); activity != nullptr && !is_own) {
+    // A GETATTR with a file handle precedes each read from the page cache.
+    if (has_file_handle && activity->blocks_reads()) {
+      return postpone_request(request, activity->waiters);
+    }
+    RETURN_IF_ERROR(pass_fence(request, inode_id));
+  }
+  // The current status of a hot directory costs a round trip, which a path walk does not need.
+  ASSIGN_OR_RETURN(client::InodeView view, operation.get_access_attributes(inode_id));
+  if (!view.is_status_leased && !is_own &&
+      (request.needs_current_status || !kernel_.is_checking_permission(request.thread_id))) {
+    request.needs_current_status = true;
+    ASSIGN_OR_RETURN(view, operation.get_attributes(inode_id));
+  }
+  if (KernelInode* inode = inodes_.find_inode(inode_id); inode != nullptr && is_own) {
+    record_attributes(*inode, view);
+  } else {
+    RETURN_IF_ERROR(confirm_attributes(request, view));
+  }
+  if (request.is_held && !is_own) {
+    record_reply(request, 0, inode_id);
+  }
+  return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
+}
+
+Result<client::InodeView> Coherence::set_attributes(client::Operation& operation, InodeId inode_id,
+                                                    const client::AttributeChanges& changes) {
+  compare_attributes(operation, inode_id);
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.set_attributes(inode_id, changes));
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    ++inode->change_count;
+    inode->reported = make_kernel_attributes(view);  // The kernel never ignores this reply.
+    inode->min_size_bytes = std::min(inode->min_size_bytes, inode->reported.size_bytes);
+    inode->access_sequence = last_sequence_;
+  }
+  return view;
+}
+
+AttributeReply Coherence::make_setattr_reply(const Request& request,
+                                             const client::InodeView& view) {
+  if (KernelInode* inode = inodes_.find_inode(view.inode_id)) {
+    record_attributes(*inode, view);
+  }
+  record_reply(request, 0, view.inode_id);
+  return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
+}
+
+void Coherence::record_acl_reply(InodeId inode_id) {
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    inode->has_attributes = true;
+  }
+}
+
+bool Coherence::has_uncertain_access(InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  return inode != nullptr && !inode->are_permissions_confirmed;
+}
+
+bool Coherence::has_access_changed(const Request& request, InodeId inode_id,
+                                   const proto::Access& access) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  return inode == nullptr || !inode->are_permissions_confirmed ||
+         inode->access_sequence >= request.arrival_sequence ||
+         inode->acl_hash != hash_acl(access) ||
+         !inode->reported.has_same_permissions(make_kernel_attributes(access, 0));
+}
+
+// Reports attributes that the kernel receives and may ignore.
+void Coherence::record_attributes(KernelInode& inode, const client::InodeView& view) {
+  const KernelAttributes attributes = make_kernel_attributes(view);
+  const uint32_t acl_hash = hash_acl(*view.access);
+  if (!std::exchange(inode.is_reported, true)) {
+    inode.reported = attributes;
+    inode.acl_hash = acl_hash;
+    inode.min_size_bytes = attributes.size_bytes;
+  }
+  const bool has_same_permissions = attributes.has_same_permissions(inode.reported);
+  if (std::exchange(inode.acl_hash, acl_hash) != acl_hash || !has_same_permissions) {
+    inode.access_sequence = last_sequence_;
+  }
+  inode.are_permissions_confirmed &= has_same_permissions;
+  inode.is_size_confirmed &= attributes.size_bytes == inode.reported.size_bytes;
+  inode.reported = attributes;
+  inode.reported_time_ns = view.status->modification_time_ns();
+  inode.min_size_bytes = std::min(inode.min_size_bytes, attributes.size_bytes);
+}
+
+// Precedes a mutation. The kernel follows its effect, but not an earlier change by another client.
+void Coherence::compare_attributes(client::Operation& operation, InodeId inode_id) {
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
+  if (inode != nullptr && view && operation.get_pending_mutation() == nullptr) {
+    const KernelAttributes attributes = make_kernel_attributes(*view);
+    inode->are_permissions_confirmed &= attributes.has_same_permissions(inode->reported);
+    inode->is_size_confirmed &= attributes.size_bytes == inode->reported.size_bytes;
+  }
+}
+
+// Succeeds once the kernel's copy of the attributes equals `view`.
+Result<void> Coherence::confirm_attributes(Request& request, const client::InodeView& view) {
+  const InodeId inode_id = view.inode_id;
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr) {
+    return {};
+  }
+  record_attributes(*inode, view);
+  const bool is_fill = request.kind == RequestKind::kPageFill;
+  if (is_fill ? inode->is_size_confirmed || request.ignored_refresh_count >= kMaxIgnoredRefreshCount
+              : inode->is_size_confirmed && inode->are_permissions_confirmed) {
+    return {};
+  }
+  if (request.ignored_refresh_count == kRefreshImpossible) {
+    // A thread's second request began after the last INVAL_INODE if its first reply followed that.
+    if (request.thread_id != 0 && !invalidations_.contains(inode->invalidation_id) &&
+        std::exchange(inode->last_thread_id, request.thread_id) == request.thread_id) {
+      inode->are_permissions_confirmed = true;
+    }
+    return {};
+  }
+  const Activity* activity = find_activity(inode_id);
+  if (activity == nullptr || !activity->is_refreshing) {
+    if (is_draining(inode_id, Drain::Phase::kRefreshes)) {
+      return postpone_request(request, drain_waiters_);
+    }
+    PROBE("fuse.attribute_refresh");
+    activities_[inode_id].is_refreshing = true;
+    ++own_call_count_;
+    kernel_.refresh_attributes(inode_id, request.thread_id, inode->reported,
+                               std::bind_front(&Coherence::finish_refresh, this, inode_id,
+                                               inode->notification_count, inode->reported));
+  }
+  return postpone_request(request, activities_.at(inode_id).refresh_waiters);
+}
+
+void Coherence::finish_refresh(InodeId inode_id, uint32_t notification_count,
+                               const KernelAttributes& expected,
+                               const std::optional<KernelAttributes>& attributes) {
+  --own_call_count_;
+  Activity& activity = activities_.at(inode_id);
+  activity.is_refreshing = false;
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode != nullptr && !attributes) {
+    PROBE("fuse.attribute_refresh_impossible");
+    inode->is_size_confirmed = true;
+    for (const RequestPointer& request : activity.refresh_waiters) {
+      request->ignored_refresh_count = kRefreshImpossible;
+    }
+    // The kernel may search the directory by an old mode, so each name must be checked by a LOOKUP.
+    if (inode->is_directory && !inode->are_permissions_confirmed) {
+      fence_directory(inode_id);
+    }
+  } else if (inode != nullptr) {
+    inode->is_size_confirmed = attributes->size_bytes == inode->reported.size_bytes;
+    inode->are_permissions_confirmed = attributes->has_same_permissions(inode->reported);
+    if (*attributes != expected && expected == inode->reported &&
+        notification_count == inode->notification_count) {
+      PROBE("fuse.attribute_refresh_ignored");
+      for (const RequestPointer& request : std::exchange(activity.refresh_waiters, {})) {
+        request->ignored_refresh_count =
+            std::min<uint8_t>(request->ignored_refresh_count + 1, kMaxIgnoredRefreshCount);
+        std::ignore = poll_request(*request);
+      }
+    }
+  }
+  resume_requests(activity.refresh_waiters);
+  update_activity(inode_id);
+}
+
+// Every path walk checks the attributes of its directories, and every use of a descriptor those of
+// its file. Only these must time out with the lease.
+Duration Coherence::choose_attribute_timeout(const Request& request, const client::InodeView& view,
+                                             Duration lease_timeout) {
+  KernelInode* inode = inodes_.find_inode(view.inode_id);
+  const Activity* activity = find_activity(view.inode_id);
+  const bool is_mutation = request.kind == RequestKind::kMutation;
+  // No invalidation can wait for an unknown thread to apply a reply.
+  if (lease_timeout == Duration::zero() || !view.is_status_leased || inode == nullptr ||
+      !inode->are_permissions_confirmed || invalidations_.contains(inode->invalidation_id) ||
+      (is_mutation && request.thread_id == 0) ||
+      (activity != nullptr && (activity->fence_count != 0 || activity->blocks_reads()))) {
+    return Duration::zero();
+  }
+  inode->has_attributes = true;
+  // The reply to a mutation can take effect after the invalidation by a concurrent open.
+  const proto::FileType type = view.access->type();
+  if (options_.entry_timeout <= lease_timeout || is_mutation || inode->open_count != 0 ||
+      (type != proto::FILE_TYPE_REGULAR && type != proto::FILE_TYPE_SYMLINK)) {
+    return lease_timeout;
+  }
+  // The next open would have to invalidate a long timeout, which costs another GETATTR.
+  if (std::exchange(inode->recent_open_count, 0) > 1) {
+    return lease_timeout;
+  }
+  inode->has_long_timeout = true;
+  return options_.entry_timeout;
+}
+
+}  // namespace epochfs::fuse

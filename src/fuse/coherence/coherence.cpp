@@ -1,0 +1,231 @@
+// The life cycle of requests and replies, and the timers.
+
+#include "fuse/coherence/coherence.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+// A longer interval between two polls may contain a suspend, which stops the kernel's timeouts.
+constexpr Duration kMaxCountedPollInterval = 10 * kPollInterval;
+// The kernel starts a timeout when the requesting thread runs again, and rounds it up. This matters
+// only while the daemon is paused, because check_lease otherwise invalidates the caches.
+constexpr Duration kTimeoutMargin = std::chrono::milliseconds(250);
+// Threads that have exited leave their last reply behind.
+constexpr size_t kMaxReplyCount = 256;
+
+}  // namespace
+
+Coherence::Coherence(Runtime& runtime, Kernel& kernel, const CoherenceOptions& options)
+    : runtime_(runtime),
+      kernel_(kernel),
+      options_(options),
+      inodes_(options.max_name_count),
+      poll_timer_(runtime),
+      lease_timer_(runtime) {}
+
+void Coherence::attach_client(client::Client& client, ResumeCallback resume_request) {
+  client_ = &client;
+  resume_request_ = std::move(resume_request);
+  client.add_reference(kRootInodeId);
+}
+
+void Coherence::start_request(Request& request) {
+  request.arrival_sequence = ++last_sequence_;
+  replies_.erase(request.thread_id);  // The thread has applied its previous reply.
+}
+
+void Coherence::hold_request(Request& request) {
+  if (std::exchange(request.is_held, true)) {
+    return;
+  }
+  ++held_request_count_;
+  track_request(request);
+}
+
+// A page job that has reached a page of this request would wait for as long as the request does.
+void Coherence::track_request(Request& request) {
+  if (request.file_id == 0 || std::exchange(request.is_tracked, true)) {
+    return;
+  }
+  Activity& activity = activities_[request.file_id];
+  activity.held_requests.push_back(request.shared_from_this());
+  const bool blocks_job =
+      request.kind == RequestKind::kPageFill ||
+      (request.kind == RequestKind::kCachedWrite && !reserved_ids_.contains(request.file_id));
+  if (blocks_job && activity.job_id != 0 && !activity.is_job_complete) {
+    PROBE("fuse.page_job_replaced");
+    start_page_job(request.file_id);
+  }
+}
+
+void Coherence::finish_request(Request& request) {
+  if (request.kind == RequestKind::kMutation) {
+    restarted_calls_.erase(request.thread_id);
+  }
+  held_request_count_ -= request.is_held ? 1 : 0;
+  if (std::exchange(request.is_tracked, false)) {
+    std::erase(activities_.at(request.file_id).held_requests, request.shared_from_this());
+    finish_page_job(request.file_id);
+    update_activity(request.file_id);
+  }
+}
+
+void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
+  if (inodes_.drop_lookups(inode_id, lookup_count)) {
+    end_reservation(inode_id);
+    client_->drop_references(inode_id, 1);
+  }
+}
+
+tl::unexpected<Error> Coherence::postpone_request(Request& request,
+                                                  std::vector<RequestPointer>& waiters) {
+  waiters.push_back(request.shared_from_this());
+  hold_request(request);
+  return tl::unexpected(Error{kPostponed});
+}
+
+tl::unexpected<Error> Coherence::poll_request(Request& request) {
+  schedule_poll();
+  return postpone_request(request, polled_requests_);
+}
+
+void Coherence::resume_requests(std::vector<RequestPointer>& waiters) {
+  if (!waiters.empty()) {
+    post_task([this, requests = std::exchange(waiters, {})] {
+      for (const RequestPointer& request : requests) {
+        resume_request_(request, {});
+      }
+    });
+  }
+}
+
+void Coherence::schedule_poll() {
+  if (poll_timer_.is_pending()) {
+    return;
+  }
+  poll_timer_.start_once(kPollInterval, [this, start_time = runtime_.get_time()] {
+    poll_clock_ += std::min(runtime_.get_time() - start_time, kMaxCountedPollInterval);
+    resume_requests(polled_requests_);
+    review_drains();
+    review_invalidations();
+  });
+}
+
+void Coherence::post_task(Task task) {
+  runtime_.post_task(lifetime_.guard_callback(std::move(task)));
+}
+
+Coherence::Activity* Coherence::find_activity(InodeId inode_id) {
+  const auto activity = activities_.find(inode_id);
+  return activity == activities_.end() ? nullptr : &activity->second;
+}
+
+// Resumes the waiters, and erases the activity if nothing is left in progress.
+void Coherence::update_activity(InodeId inode_id) {
+  Activity& activity = activities_.at(inode_id);
+  resume_requests(activity.waiters);
+  if (activity.held_requests.empty() && !activity.is_refreshing && activity.job_id == 0 &&
+      activity.fence_count == 0) {
+    activities_.erase(inode_id);
+  }
+  if (!drains_.empty()) {
+    post_task([this] { review_drains(); });
+  }
+}
+
+// The kernel caches a reply only once the requesting thread runs again, which may be after an
+// invalidation that was sent later.
+void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId child_id) {
+  if (request.thread_id == 0) {
+    return;
+  }
+  replies_[request.thread_id] = {parent_id, child_id, ++last_sequence_,
+                                 request.is_held || request.kind == RequestKind::kPageFill};
+  if (replies_.size() > kMaxReplyCount && !std::exchange(is_trimming_replies_, true)) {
+    post_task([this] {
+      invalidate_inodes({}, find_threads({kAllKeys}),
+                        [this](const std::vector<InodeId>&) { is_trimming_replies_ = false; });
+    });
+  }
+}
+
+std::vector<pid_t> Coherence::find_threads(const std::vector<KeyRange>& ranges,
+                                           bool is_held_only) const {
+  std::vector<pid_t> thread_ids;
+  for (const auto& entry : replies_) {
+    const Reply& reply = entry.second;
+    const auto is_affected = [&](const KeyRange& range) {
+      return (reply.child_id != 0 && range.overlaps(make_object_range(reply.child_id))) ||
+             (reply.parent_id != 0 && range.overlaps(make_object_range(reply.parent_id)));
+    };
+    if ((reply.was_held || !is_held_only) && std::ranges::any_of(ranges, is_affected)) {
+      thread_ids.push_back(entry.first);
+    }
+  }
+  std::ranges::sort(thread_ids);
+  return thread_ids;
+}
+
+// Must not be called from an attempt that replies to one of `thread_ids`.
+void Coherence::invalidate_inodes(std::vector<InodeNotification> inodes,
+                                  std::vector<pid_t> thread_ids,
+                                  Kernel::InodeListCallback on_done) {
+  for (const InodeNotification& inode : inodes) {
+    record_notification(inode.inode_id);
+  }
+  auto on_invalidated = [this, inodes, thread_ids, sequence = last_sequence_,
+                         on_done = std::move(on_done)](std::vector<InodeId> missing_ids) {
+    for (const InodeNotification& inode : inodes) {
+      record_notification(inode.inode_id);
+    }
+    for (const pid_t thread_id : thread_ids) {
+      if (const auto reply = replies_.find(thread_id);
+          reply != replies_.end() && reply->second.sequence <= sequence) {
+        replies_.erase(reply);
+      }
+    }
+    on_done(std::move(missing_ids));
+  };
+  kernel_.invalidate_inodes(std::move(inodes), std::move(thread_ids), std::move(on_invalidated));
+}
+
+void Coherence::record_notification(InodeId inode_id) {
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    ++inode->notification_count;
+    inode->last_thread_id = 0;
+  }
+}
+
+void Coherence::invalidate_attributes(InodeId inode_id) {
+  record_notification(inode_id);
+  kernel_.invalidate_attributes(inode_id);
+}
+
+// Returns how long the kernel may rely on the lease for a reply that is made now.
+Duration Coherence::begin_lease_timeout() {
+  const Duration remaining = client_->get_remaining_lease_duration();
+  if (!lease_timer_.is_pending()) {
+    lease_timer_.start_once(remaining, [this] { check_lease(); });
+  }
+  return std::max(remaining, kTimeoutMargin) - kTimeoutMargin;
+}
+
+// Timeouts do not cover mapped pages, and the kernel does not count them down during a suspend.
+void Coherence::check_lease() {
+  if (const Duration remaining = client_->get_remaining_lease_duration();
+      remaining > Duration::zero()) {
+    lease_timer_.start_once(remaining, [this] { check_lease(); });
+  } else {
+    PROBE("fuse.lease_lapsed");
+    drop_all_caches();
+  }
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,301 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "client/client.h"
+#include "fuse/coherence/inode_table.h"
+#include "fuse/coherence/kernel.h"
+#include "fuse/coherence/request.h"
+#include "runtime/timer.h"
+
+namespace epochfs::fuse {
+
+struct CoherenceOptions {
+  Duration entry_timeout{};              // See MountOptions.
+  uint64_t max_name_count = UINT64_MAX;  // See InodeTable.
+  uint64_t page_bytes = 4 * kKiB;
+};
+
+struct AttributeReply {
+  client::InodeView inode;
+  Duration timeout{};
+};
+
+struct EntryReply {
+  std::optional<client::InodeView> child;  // Absent if the name is.
+  Duration entry_timeout{};
+  Duration attribute_timeout{};
+};
+
+// How the kernel must treat one open file. It always keeps the cached pages.
+struct OpenMode {
+  bool is_direct = false;    // Its reads and writes bypass the page cache.
+  bool is_mappable = false;  // It allows a shared writable mapping.
+};
+
+// The state machine that makes the kernel's dentry, attribute and page caches follow the client's
+// leases. Its events are the kernel's requests, the client's recalls and the completions of its own
+// effects, which are the methods of Kernel. It owns no thread or clock and performs no I/O.
+//
+// It maintains these invariants:
+//
+// 1. A lease is released only after the kernel has dropped the attributes and pages that it
+//    covered. Its names are expired too, or their directory is fenced: every path walk through it
+//    then sends a GETATTR, which waits.
+// 2. No release waits for a request that waits for a lease, so no cycle can span clients.
+// 3. A GETATTR or a page fill is answered only when the kernel's own copy of the size, mode and
+//    owner is current, because the kernel may ignore the reply.
+// 4. A page that a shared writable mapping could reach is cached only while the client has reserved
+//    it, which means an exclusive lease and the space to write it back.
+//
+// Timers only repeat a check or choose between two correct actions. All methods follow the
+// threading rule of the Runtime. A method that takes an Operation is part of an attempt. It can
+// fail with kWouldBlock or kPostponed, and its result must otherwise be sent to the kernel.
+class Coherence final : public client::UpperCache {
+ public:
+  // Runs a postponed request again if `code` is zero, and otherwise fails the request, postponed or
+  // not. Must ignore a request that has been answered. Never called from an attempt.
+  using ResumeCallback = std::function<void(const RequestPointer&, std::errc code)>;
+
+  // The references must outlive this object, and `kernel` must run no callback after it.
+  Coherence(Runtime& runtime, Kernel& kernel, const CoherenceOptions& options);
+  // Must precede the first request. `client` must use this object as its UpperCache.
+  void attach_client(client::Client& client, ResumeCallback resume_request);
+
+  // The life cycle of a request; see coherence.cpp.
+  void start_request(Request& request);
+  // Reports that an attempt has left `request` unanswered. Idempotent.
+  void hold_request(Request& request);
+  // Reports the answer to a request, whether it was held or not.
+  void finish_request(Request& request);
+  void forget_inode(InodeId inode_id, uint64_t lookup_count);
+  [[nodiscard]] InodeTable& get_inodes() { return inodes_; }
+
+  // Recalls; see recalls.cpp.
+  bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override;
+  void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
+  // Invalidates everything that the kernel caches, while the session may continue.
+  void drop_all_caches();
+
+  // Attributes; see attributes.cpp.
+  Result<AttributeReply> get_attributes(Request& request, client::Operation& operation,
+                                        InodeId inode_id, bool has_file_handle);
+  // Makes the change of a SETATTR, whose reply then comes from make_setattr_reply.
+  Result<client::InodeView> set_attributes(client::Operation& operation, InodeId inode_id,
+                                           const client::AttributeChanges& changes);
+  AttributeReply make_setattr_reply(const Request& request, const client::InodeView& view);
+  // Reports the reply to a GETXATTR for an ACL, which the kernel caches without a timeout.
+  void record_acl_reply(InodeId inode_id);
+  // Whether the kernel's copy of the permissions of the inode may be outdated.
+  [[nodiscard]] bool has_uncertain_access(InodeId inode_id);
+  // Whether the kernel may have checked `request` against other permissions than `access`.
+  [[nodiscard]] bool has_access_changed(const Request& request, InodeId inode_id,
+                                        const proto::Access& access);
+
+  // Names; see names.cpp.
+  Result<EntryReply> look_up_entry(Request& request, client::Operation& operation,
+                                   InodeId parent_id, std::string_view name);
+  // Returns the reply to a request that has created or linked `child`.
+  EntryReply make_entry(const Request& request, InodeId parent_id, std::string_view name,
+                        const std::optional<client::InodeView>& child);
+  // Returns the attributes for one entry of a READDIRPLUS, if it should have any.
+  std::optional<EntryReply> make_listed_entry(const Request& request, client::Operation& operation,
+                                              InodeId directory_id, const client::EntryView& entry);
+  void record_listing(const Request& request, InodeId directory_id);
+  void record_removal(InodeId parent_id, std::string_view name);
+  void record_rename(InodeId source_parent_id, std::string_view source_name,
+                     InodeId target_parent_id, std::string_view target_name, bool is_exchange);
+
+  // Open files and pages; see files.cpp and pages.cpp. `flags` are those of open(2).
+  // For a writable handle, it must succeed before truncate_file and open_file, in the same attempt.
+  Result<void> prepare_open(Request& request, const client::Operation& operation, InodeId inode_id,
+                            int flags);
+  Result<client::InodeView> truncate_file(client::Operation& operation, InodeId inode_id,
+                                          const client::AttributeChanges& changes);
+  OpenMode open_file(pid_t thread_id, InodeId inode_id, int flags);
+  void close_file(InodeId inode_id, const OpenMode& mode);
+  // Each serves `request.range` of `request.file_id`, for a handle that was opened with `mode`.
+  Result<std::string> read_data(Request& request, client::Operation& operation,
+                                const OpenMode& mode);
+  // `options.is_append` is the O_APPEND flag of the handle.
+  Result<void> write_data(Request& request, client::Operation& operation, std::string_view data,
+                          client::WriteOptions options);
+  Result<void> allocate_range(client::Operation& operation, InodeId inode_id, uint64_t offset,
+                              uint64_t size_bytes, const client::AllocationOptions& options);
+  // Runs `task` once the stores to mappings of the files in `range` have been passed to the client:
+  // at once if there can be none.
+  void run_after_write_back(const KeyRange& range, Task task);
+  // Each returns a range with every file to which the change can give access.
+  [[nodiscard]] KeyRange get_range_below_inode(InodeId inode_id);
+  [[nodiscard]] KeyRange get_range_below_name(InodeId parent_id, std::string_view name);
+
+ private:
+  // The work in progress on one inode.
+  struct Activity {
+    std::vector<RequestPointer> held_requests;  // Those whose `file_id` it is.
+    std::vector<RequestPointer> waiters;        // Resumed whenever this activity changes.
+    std::vector<RequestPointer> refresh_waiters;
+    bool is_refreshing = false;
+
+    std::vector<ByteRange> stale_ranges;  // To be dropped by the next job.
+    std::vector<ByteRange> job_ranges;    // Being dropped by the current job.
+    uint64_t job_id = 0;                  // 0 if no job is awaited.
+    bool is_job_complete = false;         // It still waits for write-back requests.
+    std::vector<Task> stale_callbacks;    // Run after the next job.
+    std::vector<Task> job_callbacks;      // Run after the current job.
+    bool has_wrong_pages = false;         // Reads must wait until no range is left to drop.
+
+    uint32_t fence_count = 0;
+    Duration fence_end_time{};  // On `poll_clock_`, when the stale dentries have timed out.
+    // Threads whose next GETATTR comes from a restarted call that trusts no dentry.
+    std::vector<pid_t> revalidating_thread_ids;
+
+    // Whether the page cache may hold data that a read must not return.
+    [[nodiscard]] bool blocks_reads() const;
+  };
+
+  // The invalidation for one recall.
+  struct Invalidation {
+    Task on_done;
+    absl::btree_set<uint64_t> earlier_ids;   // They may still have work that this one relies on.
+    uint32_t pending_count = 0;              // Steps that no request can block for long.
+    absl::btree_set<InodeId> directory_ids;  // With an incomplete expiry of names.
+    TimePoint progress_time;
+  };
+
+  // The first step of a recall, during which the client still uses its leases.
+  struct Drain {
+    enum class Phase : uint8_t { kRefreshes, kThreads, kPages };
+
+    std::vector<KeyRange> ranges;
+    Task on_done;
+    TimePoint start_time;
+    Phase phase = Phase::kRefreshes;
+
+    [[nodiscard]] bool contains_inode(InodeId inode_id) const;
+  };
+
+  // The last reply to one thread, which that thread may not have applied yet.
+  struct Reply {
+    InodeId parent_id = 0;
+    InodeId child_id = 0;
+    uint64_t sequence = 0;
+    bool was_held = false;  // Or it filled pages. Its thread gets the time to use the lease once.
+  };
+
+  // coherence.cpp
+  void track_request(Request& request);
+  tl::unexpected<Error> postpone_request(Request& request, std::vector<RequestPointer>& waiters);
+  tl::unexpected<Error> poll_request(Request& request);
+  void resume_requests(std::vector<RequestPointer>& waiters);
+  void schedule_poll();
+  void post_task(Task task);
+  [[nodiscard]] Activity* find_activity(InodeId inode_id);
+  void update_activity(InodeId inode_id);
+  void record_reply(const Request& request, InodeId parent_id, InodeId child_id);
+  [[nodiscard]] std::vector<pid_t> find_threads(const std::vector<KeyRange>& ranges,
+                                                bool is_held_only = false) const;
+  void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
+                         Kernel::InodeListCallback on_done);
+  void record_notification(InodeId inode_id);
+  void invalidate_attributes(InodeId inode_id);
+  [[nodiscard]] Duration begin_lease_timeout();
+  void check_lease();
+
+  // recalls.cpp
+  void start_invalidation(const std::vector<KeyRange>& ranges, Task on_done);
+  void join_invalidation(uint64_t invalidation_id, InodeId inode_id);
+  void start_name_expiry(uint64_t invalidation_id, NamesByDirectory names,
+                         const std::vector<InodeId>& missing_ids);
+  void complete_step(uint64_t invalidation_id);
+  void review_invalidations();
+  void review_drains();
+  [[nodiscard]] bool advance_drain(Drain& drain);
+  [[nodiscard]] bool has_refresh(const Drain& drain) const;
+  [[nodiscard]] bool is_draining(InodeId inode_id, Drain::Phase min_phase) const;
+
+  // attributes.cpp
+  void record_attributes(KernelInode& inode, const client::InodeView& view);
+  void compare_attributes(client::Operation& operation, InodeId inode_id);
+  Result<void> confirm_attributes(Request& request, const client::InodeView& view);
+  void finish_refresh(InodeId inode_id, uint32_t notification_count,
+                      const KernelAttributes& expected,
+                      const std::optional<KernelAttributes>& attributes);
+  [[nodiscard]] Duration choose_attribute_timeout(const Request& request,
+                                                  const client::InodeView& view,
+                                                  Duration lease_timeout);
+
+  // names.cpp
+  Result<void> pass_fence(Request& request, InodeId directory_id);
+  void raise_fence(InodeId directory_id);
+  void lower_fence(InodeId directory_id);
+  void fence_directory(InodeId directory_id, std::vector<std::string> names = {});
+  void move_directory(InodeId parent_id, InodeId directory_id);
+  void evict_unused_entries();
+
+  // files.cpp
+  [[nodiscard]] OpenMode choose_open_mode(int flags) const;
+  Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
+  Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
+                             const ByteRange& range);
+  Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
+  Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
+  Result<void> prepare_cached_write(Request& request, client::Operation& operation);
+  void finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset);
+  Result<void> write_back_pages(Request& request, client::Operation& operation,
+                                std::string_view data);
+
+  // pages.cpp
+  [[nodiscard]] bool may_have_pages(InodeId inode_id, const ByteRange& range = kAllPages);
+  [[nodiscard]] std::optional<ByteRange> find_locked_page(const Request& request) const;
+  [[nodiscard]] std::vector<InodeId> find_reserved_files(const std::vector<KeyRange>& ranges) const;
+  void drop_pages(InodeId inode_id, const ByteRange& range, Task on_done);
+  void start_page_job(InodeId inode_id);
+  void finish_page_job(InodeId inode_id);
+  void end_reservation(InodeId inode_id);
+  void lose_reservation(InodeId inode_id);
+  void report_lost_pages(InodeId inode_id);
+
+  Runtime& runtime_;
+  Kernel& kernel_;
+  CoherenceOptions options_;
+  client::Client* client_ = nullptr;
+  ResumeCallback resume_request_;
+
+  InodeTable inodes_;
+  std::map<InodeId, Activity> activities_;
+  absl::btree_set<InodeId> reserved_ids_;           // The files with reserved pages.
+  std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
+  std::list<Drain> drains_;
+  absl::flat_hash_map<pid_t, Reply> replies_;
+  // The kernel restarts a call only once, so a second ESTALE would reach the application.
+  absl::flat_hash_map<pid_t, std::string> restarted_calls_;
+  // Until these times, the names of a directory that was fenced are not cached.
+  absl::btree_map<InodeId, TimePoint> contention_end_times_;
+  std::vector<RequestPointer> drain_waiters_;
+  std::vector<RequestPointer> polled_requests_;
+
+  uint64_t last_sequence_ = 0;  // Numbers requests, replies, invalidations and page jobs.
+  uint64_t held_request_count_ = 0;
+  uint32_t own_call_count_ = 0;  // Effects in progress that send requests.
+  bool is_trimming_replies_ = false;
+  Duration max_entry_timeout_{};
+  Duration poll_clock_{};  // Advances only with the polls, so never faster than the kernel's clock.
+  Timer poll_timer_;
+  Timer lease_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,299 @@
+// Open files, reads and writes.
+//
+// The kernel sends no request when a mapping makes a page dirty, nor for mmap itself. So while a
+// file has a handle that allows a shared writable mapping, each page is reserved before it is
+// filled, and stays reserved until it has been written back and dropped.
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+
+// The page cache would split a write at a partial page, store an append at a stale offset, and make
+// a plain read take an exclusive lease. Before Linux 6.6 a direct handle cannot be mapped shared,
+// so a handle for reading and writing uses the page cache there, unless it appends.
+OpenMode Coherence::choose_open_mode(int flags) const {
+  if ((flags & O_ACCMODE) != O_RDWR) {
+    return {.is_direct = (flags & O_ACCMODE) == O_WRONLY};
+  }
+  const bool is_direct = kernel_.has_direct_mappings() || (flags & O_APPEND) != 0;
+  return {.is_direct = is_direct, .is_mappable = kernel_.has_direct_mappings() || !is_direct};
+}
+
+// With direct mappings, mmap itself drops the pages that were filled without a reservation.
+Result<void> Coherence::prepare_open(Request& request, const client::Operation& operation,
+                                     InodeId inode_id, int flags) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (kernel_.has_direct_mappings() || !choose_open_mode(flags).is_mappable || inode == nullptr ||
+      inode->mappable_count != 0 || operation.get_pending_mutation() != nullptr) {
+    return {};
+  }
+  return exclude_pages(request, inode_id, kAllPages);
+}
+
+// Succeeds once the kernel has no page in `range`. None is filled until `request` is answered.
+Result<void> Coherence::exclude_pages(Request& request, InodeId inode_id, const ByteRange& range) {
+  if (request.file_id != inode_id && request.is_tracked) {
+    return make_error(std::errc{ESTALE}, "the target of the request is no longer inode_id={}",
+                      request.file_id);
+  }
+  request.file_id = inode_id;
+  if (request.is_held) {
+    track_request(request);
+  }
+  if (std::exchange(request.excludes_fills, true) || !may_have_pages(inode_id, range)) {
+    return {};
+  }
+  hold_request(request);
+  drop_pages(inode_id, range,
+             [this, held = request.shared_from_this()] { resume_request_(held, {}); });
+  return tl::unexpected(Error{kPostponed});
+}
+
+Result<client::InodeView> Coherence::truncate_file(client::Operation& operation, InodeId inode_id,
+                                                   const client::AttributeChanges& changes) {
+  compare_attributes(operation, inode_id);
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.set_attributes(inode_id, changes));
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    inode->reported.size_bytes = inode->min_size_bytes = 0;
+  }
+  if (changes.mode) {
+    invalidate_attributes(inode_id);
+  }
+  return view;
+}
+
+OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
+  restarted_calls_.erase(thread_id);
+  const OpenMode mode = choose_open_mode(flags);
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    ++inode->open_count;
+    ++inode->recent_open_count;
+    inode->mappable_count += mode.is_mappable ? 1 : 0;
+    if (std::exchange(inode->has_long_timeout, false)) {
+      invalidate_attributes(inode_id);
+    }
+  }
+  return mode;
+}
+
+// The kernel has written back the pages of a mapping before it releases the handle.
+void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || inode->open_count == 0) {
+    return;  // A FORGET has overtaken this RELEASE.
+  }
+  if (mode.is_mappable && inode->mappable_count != 0 && --inode->mappable_count == 0) {
+    end_reservation(inode_id);
+  }
+  if (--inode->open_count == 0 && std::exchange(inode->has_recalled_name, false)) {
+    inodes_.release_file(inode_id);
+    evict_unused_entries();
+  }
+}
+
+Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inode_id,
+                                      const ByteRange& range) {
+  RETURN_IF_ERROR(operation.reserve_pages(inode_id, range.begin, range.end - range.begin));
+  reserved_ids_.insert(inode_id);
+  return {};
+}
+
+Result<std::string> Coherence::read_data(Request& request, client::Operation& operation,
+                                         const OpenMode& mode) {
+  const InodeId inode_id = request.file_id;
+  const ByteRange& range = request.range;
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (request.kind != RequestKind::kPageFill || inode == nullptr) {
+    return operation.read_data(inode_id, range.begin, range.end - range.begin);
+  }
+  if (Activity* activity = find_activity(inode_id);
+      activity != nullptr &&
+      std::ranges::any_of(activity->held_requests, &Request::excludes_fills)) {
+    return postpone_request(request, activity->waiters);
+  }
+  if (inode->mappable_count != 0) {
+    RETURN_IF_ERROR(prepare_fill(request, operation, mode));
+  }
+  ASSIGN_OR_RETURN(std::string data,
+                   operation.read_data(inode_id, range.begin, range.end - range.begin));
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
+  const int64_t reported_time_ns = inode->reported_time_ns;  // A READ carries no attributes.
+  const Result<void> confirmation = confirm_attributes(request, view);
+  inode->reported_time_ns = reported_time_ns;
+  RETURN_IF_ERROR(confirmation);
+  inode->has_pages = true;
+  std::ignore = begin_lease_timeout();
+  if (request.is_held || inode->mappable_count != 0) {
+    record_reply(request, 0, inode_id);
+  }
+  if (request.is_unreserved) {
+    post_task([this, inode_id, range] { drop_pages(inode_id, range, nullptr); });
+  }
+  return data;
+}
+
+// Without the space or the right to write, a page fault through a mappable handle fails, and the
+// process receives SIGBUS. A plain read still succeeds, and its pages are dropped after its reply.
+Result<void> Coherence::prepare_fill(Request& request, client::Operation& operation,
+                                     const OpenMode& mode) {
+  if (is_draining(request.file_id, Drain::Phase::kPages)) {
+    return postpone_request(request, drain_waiters_);
+  }
+  if (!request.is_unreserved) {
+    const Result<void> result = reserve_pages(operation, request.file_id, request.range);
+    if (result || result.error().code == client::kWouldBlock) {
+      return result;
+    }
+    PROBE("fuse.page_reservation_refused");
+    request.is_unreserved = true;
+  }
+  if (!mode.is_mappable || request.is_classified) {
+    return {};
+  }
+  if (!mode.is_direct) {
+    const SystemCall call = kernel_.read_system_call(request.thread_id);
+    request.is_classified = call.is_read || call.kind == SystemCallKind::kUnknown;
+    if (request.is_classified) {
+      return {};
+    }
+    // The kernel repeats a failed read-ahead page by page, and the caller then sleeps.
+    if (call.kind == SystemCallKind::kRunning &&
+        request.range.end - request.range.begin <= options_.page_bytes) {
+      return poll_request(request);
+    }
+  }
+  return make_error(std::errc::no_space_on_device, "cannot reserve offset={} of inode_id={}",
+                    request.range.begin, request.file_id);
+}
+
+Result<void> Coherence::write_data(Request& request, client::Operation& operation,
+                                   std::string_view data, client::WriteOptions options) {
+  const InodeId inode_id = request.file_id;
+  const ByteRange& range = request.range;
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr) {
+    return make_error(std::errc{ESTALE}, "the kernel has forgotten inode_id={}", inode_id);
+  }
+  if (request.kind == RequestKind::kWriteBack) {
+    return write_back_pages(request, operation, data);
+  }
+  // The kernel passes O_APPEND even with RWF_NOAPPEND. But an append starts at the kernel's size.
+  options.is_append = options.is_append && range.begin >= inode->min_size_bytes;
+  if (operation.get_pending_mutation() == nullptr) {
+    RETURN_IF_ERROR(request.kind == RequestKind::kCachedWrite
+                        ? prepare_cached_write(request, operation)
+                        : prepare_direct_write(request, *inode, options.is_append));
+  }
+  compare_attributes(operation, inode_id);
+  ASSIGN_OR_RETURN(const uint64_t offset,
+                   operation.write_data(inode_id, range.begin, data, options));
+  ++inode->change_count;
+  inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
+  if (inode->open_count == 1) {  // No truncation by another open can take effect later.
+    inode->min_size_bytes = std::max(inode->min_size_bytes, range.end);
+  }
+  if (request.kind == RequestKind::kCachedWrite) {
+    finish_cached_write(request, *inode, offset);
+  }
+  if (options.mode_bits_to_clear != 0) {
+    invalidate_attributes(inode_id);
+  }
+  return {};
+}
+
+// A cached page would hide this write, and a dirty one would undo it. The kernel drops all pages
+// before the next read anyway, but not before a load from a mapping.
+Result<void> Coherence::prepare_direct_write(Request& request, const KernelInode& inode,
+                                             bool is_append) {
+  if (Activity* activity = find_activity(request.file_id); activity && activity->is_refreshing) {
+    return postpone_request(request, activity->waiters);  // Its reply would overtake the refresh.
+  }
+  return exclude_pages(request, request.file_id,
+                       inode.mappable_count == 0 || is_append ? kAllPages : request.range);
+}
+
+// A WRITE may wait for a drain or a refresh only if no page job can be waiting for its last page.
+Result<void> Coherence::prepare_cached_write(Request& request, client::Operation& operation) {
+  const InodeId inode_id = request.file_id;
+  const std::optional<ByteRange> page = find_locked_page(request);
+  request.has_absent_page = page && (request.has_absent_page || !may_have_pages(inode_id, *page));
+  if (!page || request.has_absent_page || !reserved_ids_.contains(inode_id)) {
+    if (is_draining(inode_id, Drain::Phase::kPages)) {
+      return postpone_request(request, drain_waiters_);
+    }
+    if (Activity* activity = find_activity(inode_id); activity && activity->is_refreshing) {
+      return postpone_request(request, activity->waiters);
+    }
+  }
+  return reserve_pages(operation, inode_id, {});
+}
+
+// The kernel has copied the data into its pages before it sent the request.
+void Coherence::finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset) {
+  const InodeId inode_id = request.file_id;
+  const Activity* activity = find_activity(inode_id);
+  std::ignore = begin_lease_timeout();
+  if (offset != request.range.begin) {
+    PROBE("fuse.append_at_stale_offset");
+    drop_pages(inode_id, kAllPages, nullptr);
+  } else if (request.is_held || (activity != nullptr && activity->job_id != 0) ||
+             is_draining(inode_id, Drain::Phase::kPages)) {
+    // A job may have dropped one of those pages, and a READ filled it with the previous data.
+    drop_pages(inode_id, request.range, nullptr);
+  } else {
+    inode.has_pages = true;
+    return;
+  }
+  activities_.at(inode_id).has_wrong_pages = true;
+  invalidate_attributes(inode_id);
+}
+
+// Without a reservation, only the pages that a held WRITE has filled can be dirty and current.
+Result<void> Coherence::write_back_pages(Request& request, client::Operation& operation,
+                                         std::string_view data) {
+  const InodeId inode_id = request.file_id;
+  const Activity* activity = find_activity(inode_id);
+  const auto has_filled_pages = [&](const RequestPointer& write) {
+    return write->kind == RequestKind::kCachedWrite && write->range.begin <= request.range.begin &&
+           request.range.end <= write->range.end;
+  };
+  Result<uint64_t> result =
+      make_error(std::errc::io_error, "the pages of inode_id={} are not reserved", inode_id);
+  if (reserved_ids_.contains(inode_id) ||
+      (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages))) {
+    result = operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true});
+  }
+  if (result) {
+    ++inodes_.find_inode(inode_id)->change_count;
+    return {};
+  }
+  if (result.error().code != client::kWouldBlock) {
+    report_lost_pages(inode_id);
+  }
+  return tl::unexpected(std::move(result.error()));
+}
+
+Result<void> Coherence::allocate_range(client::Operation& operation, InodeId inode_id,
+                                       uint64_t offset, uint64_t size_bytes,
+                                       const client::AllocationOptions& options) {
+  compare_attributes(operation, inode_id);
+  RETURN_IF_ERROR(operation.allocate_range(inode_id, offset, size_bytes, options));
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    ++inode->change_count;
+    if (!options.keeps_size) {
+      inode->reported.size_bytes = std::max(inode->reported.size_bytes, offset + size_bytes);
+    }
+  }
+  if (options.mode_bits_to_clear != 0) {
+    invalidate_attributes(inode_id);
+  }
+  return {};
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fuse/coherence/kernel.h"
+#include "model/key.h"
+
+namespace epochfs::fuse {
+
+struct KernelInode {
+  uint64_t lookup_count = 0;
+  // The keys of its cached names. Some may be outdated or repeated.
+  absl::InlinedVector<Key, 1> name_keys;
+  uint64_t change_count = 0;     // Local mutations of its data or attributes.
+  uint64_t invalidation_id = 0;  // Of the latest invalidation that concerned it.
+
+  // What the kernel has once it applies the latest replies. It ignores the reply to a request that
+  // an invalidation or a write overtook, so a new value counts only after a refresh confirms it.
+  KernelAttributes reported;
+  int64_t reported_time_ns = 0;  // The modification time.
+  uint64_t min_size_bytes = 0;   // The kernel's size is not below this.
+  uint64_t access_sequence = 0;  // Of the last request before its permissions or ACL changed.
+  uint32_t acl_hash = 0;
+  uint32_t notification_count = 0;  // Changes at the start and the end of each INVAL_INODE.
+  pid_t last_thread_id = 0;         // Received its attributes after the last INVAL_INODE.
+
+  uint32_t open_count = 0;
+  uint32_t mappable_count = 0;     // Handles that allow a shared writable mapping.
+  uint32_t recent_open_count = 0;  // Since the last reply that found it closed.
+  bool is_directory = false;
+  bool is_reported = false;
+  bool is_size_confirmed = true;
+  bool are_permissions_confirmed = true;
+  bool has_attributes = false;    // A reply since the last invalidation let it cache them.
+  bool has_long_timeout = false;  // Its attributes may outlast the lease.
+  bool has_listing = false;
+  bool has_pages = false;  // It may have pages that no invalidation in progress covers.
+  bool has_recalled_name = false;
+};
+
+using NamesByDirectory = absl::btree_map<InodeId, std::vector<std::string>>;
+
+// Records the inodes that the kernel knows, and the present and absent names that it may cache.
+//
+// It keeps no expiry times. The kernel starts a timeout only when the requesting thread runs again,
+// and stops it during a suspend, so a name counts as valid until a notification has expired it.
+// Performs no I/O. Not thread-safe.
+class InodeTable {
+ public:
+  // Above `max_name_count`, idle files and unused directories are evicted from the kernel. Absent
+  // names are evicted above half of that.
+  explicit InodeTable(uint64_t max_name_count);
+
+  // Returns nullptr if the kernel does not know the inode. Valid until the inode is forgotten.
+  [[nodiscard]] KernelInode* find_inode(InodeId inode_id);
+  // The inode is new to the kernel if the result has a `lookup_count` of 1.
+  KernelInode& add_lookup(InodeId inode_id, bool is_directory);
+  // Returns whether the kernel has forgotten the inode. It never forgets the root.
+  bool drop_lookups(InodeId inode_id, uint64_t count);
+  // Returns the known inodes that have a key in `range`.
+  [[nodiscard]] std::vector<InodeId> list_inodes(const KeyRange& range) const;
+
+  // `child_id` is 0 for an absent name. `is_valid` tells whether the reply has a timeout.
+  void record_name(InodeId parent_id, std::string_view name, InodeId child_id, bool is_valid);
+  void remove_name(InodeId parent_id, std::string_view name);
+  // The kernel moves a dentry together with its timeout.
+  void move_name(InodeId source_parent_id, std::string_view source_name, InodeId target_parent_id,
+                 std::string_view target_name, bool is_exchange);
+  // Returns the target of a name that is valid in the kernel, which is 0 if the name is absent.
+  [[nodiscard]] std::optional<InodeId> find_child(InodeId parent_id, std::string_view name);
+  // Whether `inode_id` is a directory whose dentry is under another parent than `parent_id`.
+  [[nodiscard]] bool has_other_parent(InodeId inode_id, InodeId parent_id) const;
+  // Returns the path of a directory's dentry, without a leading slash.
+  [[nodiscard]] std::optional<std::string> find_path(InodeId directory_id) const;
+
+  // Each adds valid names to `names`, and records them as expired.
+  void expire_names(const KeyRange& range, NamesByDirectory& names);
+  // With `includes_expired`, it adds all names of the inode.
+  void expire_names_of_inode(InodeId inode_id, bool includes_expired, NamesByDirectory& names);
+
+  // Marks the idle files with an expired name in `range` as unused, because they may be removed.
+  void release_names(const KeyRange& range);
+  // The same for the names of one file.
+  void release_file(InodeId inode_id);
+  [[nodiscard]] std::vector<UnusedInode> take_unused_inodes();
+  // Returns absent names that should be expired, after which `confirm_eviction` forgets them.
+  [[nodiscard]] NamesByDirectory take_evicted_names();
+  void confirm_eviction(InodeId parent_id, const std::vector<std::string>& names);
+
+  [[nodiscard]] uint64_t get_inode_count() const { return inodes_.size(); }
+  [[nodiscard]] uint64_t get_name_count() const { return names_.size(); }
+
+ private:
+  struct CachedName {
+    std::string name;
+    InodeId child_id = 0;
+    bool is_valid = false;
+    bool is_being_evicted = false;
+  };
+  // With inline values a node would hold only three names.
+  using Names = absl::btree_multimap<Key, std::unique_ptr<CachedName>>;
+  // The kernel keeps a directory's dentry after its timeout, and moves it when a lookup finds the
+  // directory elsewhere.
+  struct DirectoryAlias {
+    InodeId parent_id = 0;
+    std::string name;
+  };
+
+  [[nodiscard]] Names::iterator find_name(const Key& key, std::string_view name);
+  [[nodiscard]] std::unique_ptr<CachedName> take_name(InodeId parent_id, std::string_view name);
+  void visit_names(InodeId inode_id, const std::function<void(InodeId, CachedName&)>& visitor);
+  void release_if_idle(InodeId parent_id, const CachedName& cached);
+  void sweep_names();
+  void sweep_directories();
+
+  uint64_t max_name_count_;
+  absl::node_hash_map<InodeId, KernelInode> inodes_;
+  absl::btree_set<InodeId> inode_ids_;  // The keys of `inodes_`, for range queries.
+  Names names_;
+  absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;
+  Key sweep_key_;
+  InodeId sweep_inode_id_ = 0;  // The sweep continues after it.
+  uint32_t insertions_since_sweep_ = 0;
+  std::vector<UnusedInode> unused_inodes_;
+  NamesByDirectory evicted_names_;
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/file_allocation.h"
+#include "model/identifiers.h"
+#include "runtime/runtime.h"
+
+namespace epochfs::fuse {
+
+// The attributes that the kernel uses from its own copy, even after a GETATTR whose reply it has
+// ignored.
+struct KernelAttributes {
+  uint64_t size_bytes = 0;
+  uint32_t mode = 0;  // Without the file type.
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+
+  [[nodiscard]] bool has_same_permissions(const KernelAttributes& other) const {
+    return mode == other.mode && user_id == other.user_id && group_id == other.group_id;
+  }
+  friend bool operator==(const KernelAttributes&, const KernelAttributes&) = default;
+};
+
+struct InodeNotification {
+  InodeId inode_id = 0;
+  bool drops_listing = false;  // Besides the attributes.
+
+  friend bool operator==(const InodeNotification&, const InodeNotification&) = default;
+};
+
+// An inode that the kernel should forget, and for a file one of its dentries.
+struct UnusedInode {
+  InodeId inode_id = 0;
+  InodeId parent_id = 0;  // 0 for a directory.
+  std::string name;
+};
+
+// Where a system call that waits for the attributes of a directory may be.
+enum class SystemCallKind : uint8_t {
+  kRunning,          // The thread is not asleep, so its system call cannot be read yet.
+  kUnknown,          // The thread has exited or may not be inspected.
+  kPathWalk,         // It holds no lock, and may use a dentry of the directory next.
+  kOutsidePathWalk,  // It may hold the lock of the directory, and starts no lookup in it.
+  // Either of the last two, in a call that adds or removes an entry. The kernel restarts it once if
+  // the request fails with ESTALE.
+  kEntryMutation,
+  // The same for a call that changes attributes. Its restart revalidates every dentry on the path.
+  kAttributeMutation,
+};
+
+struct SystemCall {
+  SystemCallKind kind = SystemCallKind::kUnknown;
+  bool is_read = false;   // It is read, sendfile or a similar call, and not a page fault.
+  std::string registers;  // Identifies the call across its restart.
+};
+
+// The range that covers every page of a file.
+inline constexpr ByteRange kAllPages{0, UINT64_MAX};
+
+// The effects of Coherence on the kernel. Methods follow the threading rule of the mount's Runtime
+// and return at once. Each `on_done` runs as a later task. No effect waits for another effect.
+//
+// A method with `thread_ids` first waits until the replies made so far are written, and until each
+// of those threads has applied its reply or is asleep.
+class Kernel {
+ public:
+  using InodeListCallback = std::function<void(std::vector<InodeId>)>;
+  using AttributeCallback = std::function<void(std::optional<KernelAttributes>)>;
+
+  virtual ~Kernel() = default;
+
+  // Sends INVAL_INODE without pages, which takes effect before this method returns.
+  virtual void invalidate_attributes(InodeId inode_id) = 0;
+
+  // Sends INVAL_INODE for each of `inodes`, which may be empty, and never waits for a request.
+  // `on_done` receives the inodes that the kernel did not have.
+  virtual void invalidate_inodes(std::vector<InodeNotification> inodes,
+                                 std::vector<pid_t> thread_ids, InodeListCallback on_done) = 0;
+
+  // Writes back and drops the pages in `ranges`. Waits for each READ or WRITE that has locked one
+  // of them. If `may_be_dirty`, it also waits until the queued write-back requests have arrived.
+  virtual void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
+                                std::vector<pid_t> thread_ids, Task on_done) = 0;
+
+  // Keeps the dentries, and makes their next use send a LOOKUP. Waits for each request that holds
+  // the lock of the directory.
+  virtual void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) = 0;
+
+  // Makes the kernel forget those of `inodes` that nothing uses. Mount points count as used.
+  virtual void release_inodes(std::vector<UnusedInode> inodes) = 0;
+
+  // Reads the kernel's copy of the attributes of an inode that `thread_id` is using. If that
+  // differs from `expected`, it makes the kernel send a GETATTR, and reads the copy again after the
+  // reply. Never waits for a page. `on_done` receives nothing if the inode cannot be reached.
+  virtual void refresh_attributes(InodeId inode_id, pid_t thread_id,
+                                  const KernelAttributes& expected, AttributeCallback on_done) = 0;
+
+  // Looks up `path`, which is relative to the root of the mount, until the result is not ESTALE.
+  virtual void look_up_path(std::string path, Task on_done) = 0;
+
+  // Whether a direct handle allows shared mappings, as it does from Linux 6.6 on.
+  [[nodiscard]] virtual bool has_direct_mappings() const = 0;
+  // Whether the requests of this thread come from refresh_attributes or look_up_path.
+  [[nodiscard]] virtual bool is_own_thread(pid_t thread_id) const = 0;
+  // Whether the GETATTR of the thread provably serves only a permission check.
+  [[nodiscard]] virtual bool is_checking_permission(pid_t thread_id) const = 0;
+  [[nodiscard]] virtual SystemCall read_system_call(pid_t thread_id) const = 0;
+};
+
+}  // namespace epochfs::fuse

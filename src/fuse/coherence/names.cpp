@@ -1,0 +1,225 @@
+// Entry replies and their timeouts, and fences.
+//
+// The expiry of a name waits for the lock of its directory, whose holder may wait for a lease. But
+// the kernel checks the attributes of a directory before each lookup in it, and invalidating those
+// takes no lock. So while every reply gives them no timeout, each use of the directory sends a
+// GETATTR, and postponing that GETATTR postpones the use. The directory is then fenced.
+
+#include <algorithm>
+#include <cerrno>
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// The names of a directory are not cached for this long after a fence, which avoids the next one.
+constexpr Duration kContentionDuration = std::chrono::seconds(10);
+// Covers the rounding of the kernel's timeouts.
+constexpr Duration kFenceMargin = std::chrono::seconds(1);
+
+}  // namespace
+
+Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation& operation,
+                                            InodeId parent_id, std::string_view name) {
+  Result<client::InodeView> child = operation.look_up_entry(parent_id, name);
+  if (!child && child.error().code != std::errc::no_such_file_or_directory) {
+    return tl::unexpected(std::move(child.error()));
+  }
+  const bool has_moved = child && inodes_.has_other_parent(child->inode_id, parent_id);
+  EntryReply reply =
+      make_entry(request, parent_id, name, child ? std::optional(*child) : std::nullopt);
+  if (has_moved) {
+    move_directory(parent_id, child->inode_id);
+  }
+  return reply;
+}
+
+EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std::string_view name,
+                                 const std::optional<client::InodeView>& child) {
+  const Duration lease_timeout = begin_lease_timeout();
+  const auto contention_end_time = contention_end_times_.find(parent_id);
+  bool is_cached = lease_timeout > Duration::zero() && !has_uncertain_access(parent_id) &&
+                   (contention_end_time == contention_end_times_.end() ||
+                    contention_end_time->second <= runtime_.get_time());
+  EntryReply reply{.child = child};
+  if (child) {
+    KernelInode& inode =
+        inodes_.add_lookup(child->inode_id, child->access->type() == proto::FILE_TYPE_DIRECTORY);
+    if (inode.lookup_count == 1) {
+      client_->add_reference(child->inode_id);
+    }
+    const int64_t previous_time_ns = inode.reported_time_ns;
+    record_attributes(inode, *child);
+    // A revalidation sets its timeout without the lock of the directory, so an expiry must wait for
+    // the thread. It cannot if the thread is unknown, or may first sleep on a page of the file.
+    const bool may_drop_pages =
+        (inode.open_count != 0 || may_have_pages(child->inode_id)) &&
+        (!inode.is_size_confirmed || inode.reported_time_ns != previous_time_ns);
+    if (request.kind == RequestKind::kOther && inode.lookup_count != 1 &&
+        (request.thread_id == 0 || may_drop_pages)) {
+      is_cached = false;
+    }
+    reply.attribute_timeout = choose_attribute_timeout(request, *child, lease_timeout);
+    if (request.kind != RequestKind::kListing) {
+      record_reply(request, parent_id, child->inode_id);
+    }
+  }
+  if (is_cached) {
+    reply.entry_timeout = std::max(lease_timeout, options_.entry_timeout);
+    max_entry_timeout_ = std::max(max_entry_timeout_, reply.entry_timeout);
+  }
+  inodes_.record_name(parent_id, name, child ? child->inode_id : 0, is_cached);
+  evict_unused_entries();
+  return reply;
+}
+
+// The kernel drops an entry whose old dentry it cannot move, so that is left to a LOOKUP.
+std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
+                                                       client::Operation& operation,
+                                                       InodeId directory_id,
+                                                       const client::EntryView& entry) {
+  const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
+  if (!child || inodes_.has_other_parent(entry.child_id, directory_id)) {
+    return std::nullopt;
+  }
+  return make_entry(request, directory_id, entry.name, child);
+}
+
+void Coherence::record_listing(const Request& request, InodeId directory_id) {
+  if (KernelInode* directory = inodes_.find_inode(directory_id)) {
+    directory->has_listing = true;
+  }
+  record_reply(request, directory_id, 0);
+}
+
+void Coherence::record_removal(InodeId parent_id, std::string_view name) {
+  inodes_.remove_name(parent_id, name);
+}
+
+void Coherence::record_rename(InodeId source_parent_id, std::string_view source_name,
+                              InodeId target_parent_id, std::string_view target_name,
+                              bool is_exchange) {
+  inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
+  // The kernel moves the dentry that it had before the request, and so would move a stale one out
+  // of the reach of its pending expiry.
+  const auto expire_moved_name = [this](InodeId old_parent_id, InodeId new_parent_id,
+                                        std::string_view new_name) {
+    const KernelInode* old_parent = inodes_.find_inode(old_parent_id);
+    const Activity* activity = find_activity(old_parent_id);
+    if ((old_parent != nullptr && invalidations_.contains(old_parent->invalidation_id)) ||
+        (activity != nullptr && activity->fence_count != 0)) {
+      fence_directory(new_parent_id, {std::string(new_name)});
+    }
+  };
+  expire_moved_name(source_parent_id, target_parent_id, target_name);
+  if (is_exchange) {
+    expire_moved_name(target_parent_id, source_parent_id, source_name);
+  }
+}
+
+// A GETATTR for a fenced directory may also come from the holder of the lock that the expiry needs.
+// So only path walks wait. A caller that may be either is restarted, which releases the lock. If a
+// caller cannot be inspected, it waits until the stale dentries have timed out.
+Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
+  Activity& activity = activities_.at(directory_id);
+  if (activity.fence_count == 0 || request.has_passed_fence ||
+      poll_clock_ >= activity.fence_end_time) {
+    return {};
+  }
+  const SystemCall call =
+      request.is_classified ? SystemCall{} : kernel_.read_system_call(request.thread_id);
+  request.is_classified = call.kind != SystemCallKind::kRunning;
+  if (call.kind == SystemCallKind::kRunning || call.kind == SystemCallKind::kUnknown) {
+    return poll_request(request);
+  }
+  const bool is_revalidating = std::erase(activity.revalidating_thread_ids, request.thread_id) != 0;
+  if (call.kind == SystemCallKind::kEntryMutation ||
+      call.kind == SystemCallKind::kAttributeMutation) {
+    if (std::exchange(restarted_calls_[request.thread_id], call.registers) != call.registers) {
+      PROBE("fuse.system_call_restart");
+      if (call.kind == SystemCallKind::kAttributeMutation) {
+        activity.revalidating_thread_ids.push_back(request.thread_id);
+      }
+      return make_error(std::errc{ESTALE}, "directory_id={} is fenced", directory_id);
+    }
+    // A restarted entry mutation walks its path again without the lock, and may wait there.
+    request.has_passed_fence = is_revalidating;
+  }
+  if (request.has_passed_fence || call.kind == SystemCallKind::kOutsidePathWalk) {
+    PROBE("fuse.fence_passed");
+    request.has_passed_fence = true;
+    return {};
+  }
+  return poll_request(request);
+}
+
+// The attributes of the directory must be invalid in the kernel.
+void Coherence::raise_fence(InodeId directory_id) {
+  Activity& activity = activities_[directory_id];
+  ++activity.fence_count;
+  activity.fence_end_time = poll_clock_ + max_entry_timeout_ + kFenceMargin;
+}
+
+void Coherence::lower_fence(InodeId directory_id) {
+  --activities_.at(directory_id).fence_count;
+  update_activity(directory_id);
+  resume_requests(polled_requests_);
+}
+
+// Expires `names` and every valid name behind a fence, and stops caching new ones. So a system call
+// that one fence restarts does not meet a second one, for which it could not be restarted again.
+void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> names) {
+  PROBE("fuse.name_fence");
+  const TimePoint now = runtime_.get_time();
+  absl::erase_if(contention_end_times_, [&](const auto& entry) { return entry.second <= now; });
+  contention_end_times_[directory_id] = now + kContentionDuration;
+  const KeyRange range = make_object_range(directory_id);
+  NamesByDirectory all_names{{directory_id, std::move(names)}};
+  inodes_.expire_names(range, all_names);
+  if (all_names[directory_id].empty()) {
+    return;
+  }
+  invalidate_attributes(directory_id);
+  raise_fence(directory_id);
+  invalidate_inodes({}, find_threads({range}),
+                    [this, directory_id,
+                     names = std::move(all_names[directory_id])](const std::vector<InodeId>&) {
+                      kernel_.expire_names(directory_id, names,
+                                           [this, directory_id] { lower_fence(directory_id); });
+                    });
+}
+
+// If a LOOKUP finds a directory that another client has moved, the kernel must move the old dentry.
+// It only tries the two locks for that, and otherwise restarts the system call after ESTALE. So the
+// daemon repeats the lookup until the dentry has moved, while the restarted call waits at a fence.
+void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
+  std::optional<std::string> path = inodes_.find_path(directory_id);
+  if (!path) {
+    return;
+  }
+  PROBE("fuse.directory_moved");
+  invalidate_attributes(parent_id);
+  raise_fence(parent_id);
+  ++own_call_count_;
+  kernel_.look_up_path(std::move(*path), [this, parent_id] {
+    --own_call_count_;
+    lower_fence(parent_id);
+  });
+}
+
+// Nothing waits for these effects. They bound the memory, and let the servers free removed files.
+void Coherence::evict_unused_entries() {
+  if (std::vector<UnusedInode> inodes = inodes_.take_unused_inodes(); !inodes.empty()) {
+    kernel_.release_inodes(std::move(inodes));
+  }
+  for (const auto& entry : inodes_.take_evicted_names()) {
+    kernel_.expire_names(entry.first, entry.second,
+                         [this, entry] { inodes_.confirm_eviction(entry.first, entry.second); });
+  }
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,215 @@
+// The invalidation of pages.
+//
+// A page job waits for the lock of each page in its ranges. A READ that waits for a lease holds
+// such locks, but its pages have no data. So a job skips the pages of held requests, and is
+// replaced when another request is held. The replaced job ends after that request, and nothing
+// waits for it.
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+bool are_overlapping(const ByteRange& first, const ByteRange& second) {
+  return first.begin < second.end && second.begin < first.end;
+}
+
+ByteRange align_range(const ByteRange& range, uint64_t page_bytes) {
+  const uint64_t padding_bytes = (page_bytes - (range.end % page_bytes)) % page_bytes;
+  return {range.begin - (range.begin % page_bytes),
+          range.end + std::min(padding_bytes, UINT64_MAX - range.end)};
+}
+
+void subtract_range(std::vector<ByteRange>& ranges, const ByteRange& removed) {
+  for (const ByteRange& range : std::exchange(ranges, {})) {
+    for (const ByteRange& part : {ByteRange{range.begin, std::min(range.end, removed.begin)},
+                                  ByteRange{std::max(range.begin, removed.end), range.end}}) {
+      if (part.begin < part.end) {
+        ranges.push_back(part);
+      }
+    }
+  }
+}
+
+void add_range(std::vector<ByteRange>& ranges, const ByteRange& added) {
+  subtract_range(ranges, added);
+  ranges.push_back(added);
+}
+
+bool is_write_back(const RequestPointer& request) {
+  return request->kind == RequestKind::kWriteBack;
+}
+
+}  // namespace
+
+bool Coherence::Activity::blocks_reads() const {
+  return has_wrong_pages || std::ranges::any_of(held_requests, &Request::has_skipped_pages);
+}
+
+bool Coherence::may_have_pages(InodeId inode_id, const ByteRange& range) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  const Activity* activity = find_activity(inode_id);
+  const auto overlaps = [&](const ByteRange& other) { return are_overlapping(range, other); };
+  return (inode != nullptr && inode->has_pages) ||
+         (activity != nullptr && (std::ranges::any_of(activity->stale_ranges, overlaps) ||
+                                  std::ranges::any_of(activity->job_ranges, overlaps)));
+}
+
+// A WRITE through the page cache keeps only its last page locked, and only if that page is written
+// in part and has no valid data.
+std::optional<ByteRange> Coherence::find_locked_page(const Request& request) const {
+  const ByteRange page =
+      align_range({request.range.end - 1, request.range.end}, options_.page_bytes);
+  if (request.range.begin <= page.begin && request.range.end == page.end) {
+    return std::nullopt;
+  }
+  return page;
+}
+
+std::vector<InodeId> Coherence::find_reserved_files(const std::vector<KeyRange>& ranges) const {
+  const Drain drain{.ranges = reserved_ids_.empty() ? std::vector<KeyRange>() : ranges};
+  std::vector<InodeId> file_ids;
+  std::ranges::copy_if(reserved_ids_, std::back_inserter(file_ids),
+                       [&](InodeId file_id) { return drain.contains_inode(file_id); });
+  return file_ids;
+}
+
+// Writes back and drops the pages that are in `range` now. `on_done` is optional.
+void Coherence::drop_pages(InodeId inode_id, const ByteRange& range, Task on_done) {
+  Activity& activity = activities_[inode_id];
+  add_range(activity.stale_ranges, align_range(range, options_.page_bytes));
+  if (KernelInode* inode = inodes_.find_inode(inode_id);
+      inode != nullptr && range.begin == 0 && range.end == kAllPages.end) {
+    inode->has_pages = false;
+  }
+  if (on_done) {
+    activity.stale_callbacks.push_back(std::move(on_done));
+  }
+  if (activity.job_id == 0) {
+    start_page_job(inode_id);
+  }
+}
+
+// Starts a job for the stale ranges, which also replaces the current job.
+void Coherence::start_page_job(InodeId inode_id) {
+  Activity& activity = activities_.at(inode_id);
+  for (const ByteRange& range : std::exchange(activity.stale_ranges, {})) {
+    add_range(activity.job_ranges, range);
+  }
+  std::ranges::move(std::exchange(activity.stale_callbacks, {}),
+                    std::back_inserter(activity.job_callbacks));
+  const bool is_reserved = reserved_ids_.contains(inode_id);
+  std::vector<ByteRange> ranges = activity.job_ranges;
+  for (const RequestPointer& request : activity.held_requests) {
+    if (request->kind == RequestKind::kPageFill) {
+      subtract_range(ranges, align_range(request->range, options_.page_bytes));
+    } else if (request->kind == RequestKind::kCachedWrite && !is_reserved) {
+      // This WRITE waits for a lease. Its pages are dropped after it, and reads wait until then.
+      request->has_skipped_pages = true;
+      subtract_range(ranges, align_range(request->range, options_.page_bytes));
+    } else if (request->has_absent_page) {
+      subtract_range(ranges, *find_locked_page(*request));
+    }
+  }
+  activity.job_id = ++last_sequence_;
+  activity.is_job_complete = false;
+  record_notification(inode_id);
+  kernel_.invalidate_pages(inode_id, std::move(ranges), /*may_be_dirty=*/is_reserved,
+                           find_threads({make_object_range(inode_id)}, /*is_held_only=*/true),
+                           [this, inode_id, job_id = activity.job_id] {
+                             record_notification(inode_id);
+                             if (Activity* current = find_activity(inode_id);
+                                 current && current->job_id == job_id) {
+                               current->is_job_complete = true;
+                               finish_page_job(inode_id);
+                               update_activity(inode_id);
+                             }
+                           });
+}
+
+// Before Linux 6.16, an invalidation does not wait for a write-back that the kernel has started by
+// itself. So a job also waits for the write-back requests that have arrived.
+void Coherence::finish_page_job(InodeId inode_id) {
+  Activity& activity = activities_.at(inode_id);
+  if (!activity.is_job_complete || (reserved_ids_.contains(inode_id) &&
+                                    std::ranges::any_of(activity.held_requests, is_write_back))) {
+    return;
+  }
+  activity.job_id = 0;
+  activity.is_job_complete = false;
+  activity.job_ranges.clear();
+  for (Task& on_done : std::exchange(activity.job_callbacks, {})) {
+    post_task(std::move(on_done));
+  }
+  if (activity.stale_ranges.empty()) {
+    activity.has_wrong_pages = false;
+  } else {
+    start_page_job(inode_id);
+  }
+}
+
+void Coherence::run_after_write_back(const KeyRange& range, Task task) {
+  std::vector<InodeId> file_ids = find_reserved_files({range});
+  std::erase_if(file_ids, [this](InodeId file_id) { return !may_have_pages(file_id); });
+  if (file_ids.empty()) {
+    task();
+    return;
+  }
+  const auto remaining_count = std::make_shared<size_t>(file_ids.size());
+  for (const InodeId file_id : file_ids) {
+    drop_pages(file_id, kAllPages, [remaining_count, task] {
+      if (--*remaining_count == 0) {
+        task();
+      }
+    });
+  }
+}
+
+KeyRange Coherence::get_range_below_inode(InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  return inode == nullptr || inode->is_directory ? kAllKeys : make_object_range(inode_id);
+}
+
+KeyRange Coherence::get_range_below_name(InodeId parent_id, std::string_view name) {
+  const InodeId child_id =
+      reserved_ids_.empty() ? 0 : inodes_.find_child(parent_id, name).value_or(0);
+  return get_range_below_inode(child_id);
+}
+
+// The file must have no page that a writable mapping could reach.
+void Coherence::end_reservation(InodeId inode_id) {
+  if (reserved_ids_.erase(inode_id) != 0) {
+    client_->release_pages(inode_id);
+  }
+}
+
+// From now on the write-back of the file fails, so its dirty pages do not reach the next session.
+void Coherence::lose_reservation(InodeId inode_id) {
+  PROBE("fuse.reservation_lost");
+  reserved_ids_.erase(inode_id);
+  Activity* activity = find_activity(inode_id);
+  if (activity == nullptr) {
+    return;
+  }
+  for (const RequestPointer& request : activity->held_requests) {
+    if (is_write_back(request)) {
+      report_lost_pages(inode_id);
+      post_task([this, request] { resume_request_(request, std::errc::io_error); });
+    }
+  }
+  if (activity->job_id != 0) {
+    start_page_job(inode_id);
+  }
+}
+
+void Coherence::report_lost_pages(InodeId inode_id) {
+  PROBE("fuse.dirty_pages_lost");
+  post_task([this, inode_id] { client_->report_lost_pages(inode_id); });
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,252 @@
+// The two steps of a recall: the drain, while the client still uses its leases, and the
+// invalidation, after which it releases them.
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// After this long without progress, the expiry of names continues behind a fence.
+constexpr Duration kStallTimeout = std::chrono::milliseconds(2);
+// A drain waits this long for a refresh, so that its requests are answered under the current lease.
+constexpr Duration kRefreshTimeout = std::chrono::milliseconds(100);
+
+}  // namespace
+
+bool Coherence::Drain::contains_inode(InodeId inode_id) const {
+  const KeyRange attributes{{inode_id, kAccessPosition}, {inode_id, kStatusPosition + 1}};
+  return std::ranges::any_of(ranges,
+                             [&](const KeyRange& range) { return range.overlaps(attributes); });
+}
+
+bool Coherence::write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) {
+  Drain drain{ranges, std::move(on_done), runtime_.get_time()};
+  if (!has_refresh(drain) && find_reserved_files(ranges).empty() &&
+      find_threads(ranges, /*is_held_only=*/true).empty()) {
+    return false;
+  }
+  drains_.push_back(std::move(drain));
+  post_task([this] { review_drains(); });
+  return true;
+}
+
+void Coherence::review_drains() {
+  const auto drain = std::ranges::find_if(drains_, [this](Drain& d) { return advance_drain(d); });
+  if (drain == drains_.end()) {
+    return;
+  }
+  for (const InodeId file_id : find_reserved_files(drain->ranges)) {
+    end_reservation(file_id);
+  }
+  const Task on_done = std::move(drain->on_done);
+  drains_.erase(drain);
+  on_done();
+  resume_requests(drain_waiters_);
+  post_task([this] { review_drains(); });
+}
+
+// Returns whether the drain is complete. Its first two phases let the callers that have waited for
+// the lease use it once, so that two clients cannot take it from each other for ever.
+bool Coherence::advance_drain(Drain& drain) {
+  if (drain.phase == Drain::Phase::kRefreshes) {
+    if (has_refresh(drain) && runtime_.get_time() < drain.start_time + kRefreshTimeout) {
+      schedule_poll();
+      return false;
+    }
+    drain.phase = Drain::Phase::kThreads;
+    // The task follows those that resume the requests of the refreshes.
+    post_task([this, &drain] {
+      invalidate_inodes({}, find_threads(drain.ranges, /*is_held_only=*/true),
+                        [this, &drain](const std::vector<InodeId>&) {
+                          drain.phase = Drain::Phase::kPages;
+                          review_drains();
+                        });
+    });
+  }
+  if (drain.phase != Drain::Phase::kPages) {
+    return false;
+  }
+  bool is_complete = true;
+  for (const InodeId file_id : find_reserved_files(drain.ranges)) {
+    if (const KernelInode* inode = inodes_.find_inode(file_id); inode && inode->has_pages) {
+      PROBE("fuse.reserved_pages_recalled");
+      drop_pages(file_id, kAllPages, nullptr);
+    }
+    is_complete = is_complete && !may_have_pages(file_id);
+  }
+  return is_complete;
+}
+
+bool Coherence::has_refresh(const Drain& drain) const {
+  return own_call_count_ != 0 && std::ranges::any_of(activities_, [&](const auto& entry) {
+           return entry.second.is_refreshing && drain.contains_inode(entry.first);
+         });
+}
+
+bool Coherence::is_draining(InodeId inode_id, Drain::Phase min_phase) const {
+  return std::ranges::any_of(drains_, [&](const Drain& drain) {
+    return drain.phase >= min_phase && drain.contains_inode(inode_id);
+  });
+}
+
+// A recall has drained its files before, so a file that is still reserved has lost its session.
+void Coherence::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
+  for (const InodeId file_id : find_reserved_files(ranges)) {
+    lose_reservation(file_id);
+  }
+  start_invalidation(ranges, std::move(on_done));
+}
+
+void Coherence::drop_all_caches() {
+  start_invalidation({kAllKeys}, [] {});
+}
+
+void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_done) {
+  const uint64_t invalidation_id = ++last_sequence_;
+  invalidations_[invalidation_id] = {.on_done = std::move(on_done), .pending_count = 1};
+  std::vector<InodeNotification> notifications;
+  NamesByDirectory names;
+  for (const KeyRange& range : ranges) {
+    inodes_.expire_names(range, names);
+    for (const InodeId inode_id : inodes_.list_inodes(range)) {
+      KernelInode& inode = *inodes_.find_inode(inode_id);
+      const bool has_access = range.contains(Key{inode_id, kAccessPosition});
+      const bool has_status = range.contains(Key{inode_id, kStatusPosition});
+      // The access key holds the parent, which a listing shows as "..".
+      const bool has_entries =
+          inode.is_directory &&
+          (has_access || range.overlaps(make_object_range(inode_id, kFirstEntryPosition)));
+      if (!has_access && !has_status && !has_entries) {
+        continue;
+      }
+      join_invalidation(invalidation_id, inode_id);
+      const bool drops_listing = has_entries && std::exchange(inode.has_listing, false);
+      if (std::exchange(inode.has_attributes, false) || drops_listing) {
+        notifications.push_back({inode_id, drops_listing});
+      }
+      // For chmod, chown, utimensat and the sticky bit, the kernel uses its cached owner even after
+      // the attributes were invalidated. An expired name makes the path walk refresh it.
+      if (has_access) {
+        inodes_.expire_names_of_inode(inode_id, /*includes_expired=*/false, names);
+      }
+      if (has_status && may_have_pages(inode_id)) {
+        ++invalidations_.at(invalidation_id).pending_count;
+        drop_pages(inode_id, kAllPages,
+                   [this, invalidation_id] { complete_step(invalidation_id); });
+      }
+    }
+  }
+  for (const auto& entry : names) {
+    join_invalidation(invalidation_id, entry.first);
+    if (std::exchange(inodes_.find_inode(entry.first)->has_attributes, false)) {
+      notifications.push_back({.inode_id = entry.first});
+    }
+  }
+  auto on_invalidated = [this, invalidation_id, ranges, names = std::move(names)](
+                            const std::vector<InodeId>& missing_ids) mutable {
+    start_name_expiry(invalidation_id, std::move(names), missing_ids);
+    std::ranges::for_each(ranges, [this](const KeyRange& range) { inodes_.release_names(range); });
+    evict_unused_entries();
+    complete_step(invalidation_id);
+  };
+  std::vector<pid_t> thread_ids = find_threads(ranges);
+  if (notifications.empty() && thread_ids.empty()) {
+    post_task([on_invalidated = std::move(on_invalidated)]() mutable { on_invalidated({}); });
+  } else {
+    invalidate_inodes(std::move(notifications), std::move(thread_ids), std::move(on_invalidated));
+  }
+}
+
+// Until the invalidation is complete, replies give the attributes of the inode no timeout.
+void Coherence::join_invalidation(uint64_t invalidation_id, InodeId inode_id) {
+  uint64_t& latest_id = inodes_.find_inode(inode_id)->invalidation_id;
+  if (latest_id == invalidation_id || !invalidations_.contains(latest_id)) {
+    latest_id = invalidation_id;
+    return;
+  }
+  const auto [earlier_id, later_id] = std::minmax({latest_id, invalidation_id});
+  invalidations_.at(later_id).earlier_ids.insert(earlier_id);
+  latest_id = later_id;
+}
+
+// An inode is missing if the kernel has forgotten it, or has not yet applied the reply that
+// introduces it. Such a reply holds the lock of the parent, for which the expiry of a name waits.
+// So the inode is invalidated again after that expiry, and is unreachable until then.
+void Coherence::start_name_expiry(uint64_t invalidation_id, NamesByDirectory names,
+                                  const std::vector<InodeId>& missing_ids) {
+  absl::btree_map<InodeId, std::vector<InodeId>> missing_children;
+  for (const InodeId inode_id : missing_ids) {
+    NamesByDirectory own_names;
+    if (inodes_.find_inode(inode_id) != nullptr) {
+      PROBE("fuse.inode_missing");
+      inodes_.expire_names_of_inode(inode_id, /*includes_expired=*/true, own_names);
+    }
+    for (auto& [parent_id, list] : own_names) {
+      names[parent_id].insert(names[parent_id].end(), list.begin(), list.end());
+      missing_children[parent_id].push_back(inode_id);
+    }
+  }
+  for (auto& entry : names) {
+    const InodeId directory_id = entry.first;
+    invalidations_.at(invalidation_id).directory_ids.insert(directory_id);
+    if (missing_children.contains(directory_id)) {
+      join_invalidation(invalidation_id, directory_id);
+      invalidate_attributes(directory_id);
+    }
+    kernel_.expire_names(
+        directory_id, std::move(entry.second),
+        [this, invalidation_id, directory_id, child_ids = missing_children[directory_id]] {
+          std::ranges::for_each(child_ids, [this](InodeId id) { invalidate_attributes(id); });
+          if (const auto own = invalidations_.find(invalidation_id); own != invalidations_.end()) {
+            own->second.directory_ids.erase(directory_id);
+            own->second.progress_time = runtime_.get_time();
+            review_invalidations();
+          } else {
+            lower_fence(directory_id);
+          }
+        });
+  }
+}
+
+void Coherence::complete_step(uint64_t invalidation_id) {
+  Invalidation& invalidation = invalidations_.at(invalidation_id);
+  if (--invalidation.pending_count == 0) {
+    invalidation.progress_time = runtime_.get_time();
+    review_invalidations();
+  }
+}
+
+// Any held request can block an expiry, because a rename waits for one lock while it holds another.
+void Coherence::review_invalidations() {
+  const auto is_incomplete = [this](uint64_t id) { return invalidations_.contains(id); };
+  std::vector<Task> completions;
+  for (auto entry = invalidations_.begin(); entry != invalidations_.end();) {
+    Invalidation& invalidation = entry->second;
+    const bool is_stalled = held_request_count_ != 0 &&
+                            runtime_.get_time() >= invalidation.progress_time + kStallTimeout;
+    if (invalidation.pending_count != 0 ||
+        std::ranges::any_of(invalidation.earlier_ids, is_incomplete)) {
+      ++entry;
+    } else if (!invalidation.directory_ids.empty() && !is_stalled) {
+      schedule_poll();
+      ++entry;
+    } else {
+      for (const InodeId directory_id : invalidation.directory_ids) {
+        raise_fence(directory_id);
+        fence_directory(directory_id);
+      }
+      completions.push_back(std::move(invalidation.on_done));
+      entry = invalidations_.erase(entry);
+    }
+  }
+  for (const Task& on_done : completions) {
+    on_done();
+  }
+}
+
+}  // namespace epochfs::fuse

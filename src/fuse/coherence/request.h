@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <memory>
+#include <system_error>
+
+#include "model/file_allocation.h"
+#include "model/identifiers.h"
+
+namespace epochfs::fuse {
+
+// The error of an attempt that Coherence will resume later.
+inline constexpr std::errc kPostponed = std::errc::operation_in_progress;
+
+enum class RequestKind : uint8_t {
+  kOther,
+  kMutation,     // The kernel applies the attributes in its reply even after an invalidation.
+  kListing,      // READDIR or READDIRPLUS.
+  kPageFill,     // A READ into the page cache. Its pages are locked until the reply.
+  kCachedWrite,  // A WRITE through the page cache. Its last page may be locked until the reply.
+  kDirectWrite,  // A WRITE that bypasses the page cache.
+  kWriteBack,    // A WRITE of pages that a shared mapping has changed.
+};
+
+// What Coherence knows about one kernel request. It must be owned by a shared_ptr.
+struct Request : std::enable_shared_from_this<Request> {
+  pid_t thread_id = 0;  // 0 for a kernel thread and for a caller in another PID namespace.
+  RequestKind kind = RequestKind::kOther;
+  InodeId file_id = 0;  // Of a READ or WRITE.
+  ByteRange range;      // Of a READ or WRITE.
+
+  // The remaining fields are owned by Coherence.
+  uint64_t arrival_sequence = 0;
+  bool is_held = false;     // It was not answered in its first attempt.
+  bool is_tracked = false;  // It is listed with the activity of `file_id`.
+  bool is_classified = false;
+  bool has_passed_fence = false;
+  bool needs_current_status = false;
+  uint8_t ignored_refresh_count = 0;
+  bool is_unreserved = false;      // Its pages could not be reserved.
+  bool excludes_fills = false;     // No page of `file_id` is filled until it is answered.
+  bool has_absent_page = false;    // The last page of this cached WRITE holds no valid data.
+  bool has_skipped_pages = false;  // An invalidation has skipped the pages of this cached WRITE.
+};
+
+using RequestPointer = std::shared_ptr<Request>;
+
+}  // namespace epochfs::fuse

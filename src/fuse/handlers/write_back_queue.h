@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "base/lifetime.h"
+#include "fuse/handlers/request_runner.h"
+
+namespace epochfs::fuse {
+
+// Bounds the memory for the write-back of mapped pages.
+//
+// The kernel sends thousands of these WRITE requests without waiting for a reply, and they must be
+// read to reach the requests behind them. So only a few run at a time, and the data of the others
+// waits in an unnamed file. Follows the threading rule of its Runtime.
+class WriteBackQueue {
+ public:
+  // The file is created in `directory_path` when it is first needed.
+  WriteBackQueue(Runtime& runtime, RequestRunner& runner, std::string directory_path)
+      : runtime_(runtime), runner_(runner), directory_path_(std::move(directory_path)) {}
+
+  void run_request(const FuseRequestPointer& request);
+
+ private:
+  struct QueuedRequest {
+    FuseRequestPointer request;
+    uint64_t file_offset = 0;
+    uint64_t size_bytes = 0;
+  };
+
+  void start_request(const FuseRequestPointer& request);
+  void start_queued_requests();
+  [[nodiscard]] bool store_data(std::string_view data);
+
+  Runtime& runtime_;
+  RequestRunner& runner_;
+  std::string directory_path_;
+  FileDescriptor file_;
+  uint64_t file_bytes_ = 0;
+  std::deque<QueuedRequest> queue_;
+  uint32_t running_count_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs::fuse

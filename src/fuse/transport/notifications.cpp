@@ -1,0 +1,67 @@
+#include "fuse/transport/notifications.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace epochfs::fuse {
+namespace {
+
+// The kernel headers of Linux 6.1 lack these definitions.
+constexpr int32_t kPruneCode = 9;
+constexpr uint32_t kExpireOnlyFlag = 1;
+
+struct EntryInvalidation {
+  uint64_t parent_id = 0;
+  uint32_t name_bytes = 0;
+  uint32_t flags = 0;
+};
+
+struct PruneRequest {
+  uint32_t inode_count = 0;
+  std::array<uint32_t, 3> padding{};
+};
+
+template <typename Arguments>
+bool send_notification(int device_descriptor, int32_t code, Arguments arguments,
+                       std::span<const std::byte> payload = {}) {
+  fuse_out_header header{
+      .len = static_cast<uint32_t>(sizeof(fuse_out_header) + sizeof(arguments) + payload.size()),
+      .error = code};
+  const std::array<iovec, 3> parts{{{&header, sizeof(header)},
+                                    {&arguments, sizeof(arguments)},
+                                    {const_cast<std::byte*>(payload.data()), payload.size()}}};
+  return writev(device_descriptor, parts.data(), parts.size()) >= 0;
+}
+
+}  // namespace
+
+// A negative offset selects no page, and a length of 0 all further pages.
+bool send_inode_invalidation(int device_descriptor, InodeId inode_id,
+                             const std::optional<ByteRange>& range) {
+  fuse_notify_inval_inode_out arguments{.ino = inode_id, .off = -1};
+  if (range && range->begin <= INT64_MAX) {
+    arguments.off = static_cast<int64_t>(range->begin);
+    arguments.len = range->end > INT64_MAX ? 0 : static_cast<int64_t>(range->end - range->begin);
+  }
+  return send_notification(device_descriptor, FUSE_NOTIFY_INVAL_INODE, arguments);
+}
+
+void send_entry_invalidation(int device_descriptor, InodeId parent_id, const std::string& name,
+                             bool is_expire_only) {
+  send_notification(device_descriptor, FUSE_NOTIFY_INVAL_ENTRY,
+                    EntryInvalidation{parent_id, static_cast<uint32_t>(name.size()),
+                                      is_expire_only ? kExpireOnlyFlag : 0},
+                    std::as_bytes(std::span(name.c_str(), name.size() + 1)));
+}
+
+bool send_prune_notification(int device_descriptor, std::span<const InodeId> inode_ids) {
+  return send_notification(device_descriptor, kPruneCode,
+                           PruneRequest{static_cast<uint32_t>(inode_ids.size())},
+                           std::as_bytes(inode_ids));
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "model/file_allocation.h"
+#include "model/identifiers.h"
+
+// The notifications to the kernel. They bypass libfuse, which does not know all of them. Each
+// function is thread-safe, and returns after the notification has taken effect.
+
+namespace epochfs::fuse {
+
+// Invalidates the attributes, and writes back and drops the pages in `range`. Returns false if the
+// kernel does not have the inode.
+bool send_inode_invalidation(int device_descriptor, InodeId inode_id,
+                             const std::optional<ByteRange>& range);
+
+// Drops a dentry, or only makes its next use send a LOOKUP.
+void send_entry_invalidation(int device_descriptor, InodeId parent_id, const std::string& name,
+                             bool is_expire_only);
+
+// Drops the unused dentries of the inodes. Returns false before Linux 6.18.
+bool send_prune_notification(int device_descriptor, std::span<const InodeId> inode_ids);
+
+}  // namespace epochfs::fuse

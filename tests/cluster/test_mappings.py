@@ -1,0 +1,207 @@
+"""Shared writable mappings keep the promises, across mounts and on a full file system."""
+
+import errno
+import mmap
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+from harness import EPOCHFS, TIMEOUT_SECONDS, run_epochfs
+from posix_support import expect_errno
+
+PAGE_BYTES = mmap.PAGESIZE
+MIB = 1 << 20
+
+
+@contextmanager
+def map_file(path):
+    with open(path, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as mapping:
+        yield mapping
+
+
+def run_python(script, *arguments):
+    """A process of its own does not hold the interpreter lock of the test during a page fault."""
+    command = [sys.executable, "-Ic", script, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+
+def run_on_each_mount(script, paths):
+    with ThreadPoolExecutor(len(paths)) as pool:
+        for result in pool.map(run_python, [script] * len(paths), paths, range(len(paths))):
+            assert (result.returncode, result.stderr) == (0, "")
+
+
+@pytest.mark.parametrize("writer_index", [0, 1])
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
+@pytest.mark.parametrize("is_cached_before", [False, True])
+def test_dirty_page_does_not_undo_a_write(directories, writer_index, access_mode, is_cached_before):
+    (directories[1] / "file").write_bytes(b"." * PAGE_BYTES)
+    if is_cached_before:
+        (directories[0] / "file").read_bytes()
+    descriptor = os.open(directories[writer_index] / "file", access_mode)
+    with map_file(directories[0] / "file") as mapping:
+        mapping[0:1] = b"A"
+        os.pwrite(descriptor, b"B", 1)
+        assert mapping[:3] == b"AB."
+    os.close(descriptor)
+    assert [(path / "file").read_bytes()[:3] for path in directories] == [b"AB."] * 2
+
+
+def test_page_that_a_read_only_descriptor_filled_is_reserved_too(directories):
+    (directories[1] / "file").write_bytes(b"." * PAGE_BYTES)
+    with map_file(directories[0] / "file") as mapping:
+        (directories[0] / "file").read_bytes()
+        mapping[0:1] = b"A"
+        assert (directories[1] / "file").read_bytes()[:2] == b"A."
+
+
+def test_dirty_page_does_not_restore_truncated_data(directories):
+    (directories[1] / "file").write_bytes(b"0 secret")
+    with map_file(directories[0] / "file") as mapping:
+        mapping[0:1] = b"1"
+        os.truncate(directories[1] / "file", 0)
+    assert [(path / "file").read_bytes() for path in directories] == [b"", b""]
+
+
+INCREMENT_UNDER_LOCK = """
+import fcntl, mmap, sys
+with open(sys.argv[1], "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+    counters = memoryview(mapping).cast("Q")
+    for _ in range(25):
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        counters[0] += 1
+        counters[-1] += 1
+        fcntl.lockf(file, fcntl.LOCK_UN)
+    counters.release()
+"""
+
+
+def test_counters_under_a_lock_count_every_increment(directories):
+    (directories[0] / "file").write_bytes(bytes(MIB))
+    run_on_each_mount(INCREMENT_UNDER_LOCK, [path / "file" for path in directories] * 2)
+    counters = memoryview((directories[1] / "file").read_bytes()).cast("Q")
+    assert (counters[0], counters[-1]) == (100, 100)
+
+
+# The writes make the kernel's size outdated and keep requests in flight during each recall.
+INCREMENT_OWN_COUNTER = """
+import mmap, os, sys, time
+index = int(sys.argv[2])
+with open(sys.argv[1], "r+b") as file, mmap.mmap(file.fileno(), 4096) as mapping:
+    for count in range(1, 41):
+        mapping[index] += 1
+        os.pwrite(file.fileno(), bytes([count]), 100 + index)
+        os.pwrite(file.fileno(), b"x" * 5000, (4 * count + index) * 5000)
+        time.sleep(0.005)
+"""
+
+
+def test_stores_and_writes_to_different_bytes_of_one_page_are_all_kept(directories):
+    (directories[0] / "file").write_bytes(bytes(4096))
+    run_on_each_mount(INCREMENT_OWN_COUNTER, [path / "file" for path in directories] * 2)
+    for path in directories:
+        content = (path / "file").read_bytes()
+        assert list(content[:4] + content[100:104]) == [40] * 8
+        assert content[20_000:] == b"x" * 800_000
+
+
+INSERT_ROWS = """
+import sqlite3, sys
+database = sqlite3.connect(sys.argv[1], timeout=200, isolation_level=None)
+for index in range(15):
+    database.execute("INSERT INTO rows VALUES (?, ?)", (int(sys.argv[2]), index))
+database.close()
+"""
+
+
+def test_sqlite_in_wal_mode_keeps_the_commits_of_two_mounts(directories):
+    with closing(sqlite3.connect(directories[0] / "database")) as database:
+        database.executescript("PRAGMA journal_mode=WAL; CREATE TABLE rows (writer, number);")
+    run_on_each_mount(INSERT_ROWS, [path / "database" for path in directories])
+    with closing(sqlite3.connect(directories[1] / "database")) as database:
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        rows = database.execute("SELECT * FROM rows").fetchall()
+    assert sorted(rows) == [(writer, index) for writer in range(2) for index in range(15)]
+
+
+def test_saving_or_moving_another_file_keeps_the_mapped_pages(shared_cluster, directories):
+    (directories[0] / "file").write_bytes(bytes(MIB))
+    (directories[0] / "target").mkdir()
+    with map_file(directories[0] / "file") as mapping:
+        assert mapping[:] == bytes(MIB)
+        read_count = shared_cluster.get_status(0)["kernel"]["request_counts"]["read"]
+        (directories[0] / "other").write_bytes(b"data")
+        (directories[0] / "other").rename(directories[0] / "target/other")
+        assert mapping[:] == bytes(MIB)
+        assert shared_cluster.get_status(0)["kernel"]["request_counts"]["read"] == read_count
+
+
+# Starts before the file is mapped, because closing an inherited descriptor writes the pages back.
+REPLACE_DURING_PARTITION = """
+read line
+"$0" cluster partition "$1" mount-0
+printf "public text" > "$2"
+"$0" flush "$2"
+"$0" cluster heal "$1"
+"""
+
+
+def test_dirty_page_of_an_expired_session_is_discarded_with_an_error(start_cluster):
+    cluster = start_cluster(servers=1, edges=0, lease="3s")
+    first, second = (mount / "file" for mount in cluster.mounts)
+    first.write_bytes(b"0 secret")
+    command = ["sh", "-ec", REPLACE_DURING_PARTITION, EPOCHFS, cluster.directory, second]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as other, map_file(first) as mapping:
+        mapping[0:1] = b"1"
+        other.communicate(b"\n")
+        with expect_errno(errno.EIO):
+            mapping.flush()
+    assert first.read_bytes() == second.read_bytes() == b"public text"
+    with expect_errno(errno.EIO):
+        first.chmod(0o666)
+    run_epochfs("recover", cluster.mounts[0])
+    first.chmod(0o666)
+
+
+# Like a linker, it ignores the errors of close and munmap.
+FILL_MAPPING = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+mapping.write(b"m" * len(mapping))
+os._exit(0)
+"""
+
+
+def fill_file_system(path):
+    with suppress(OSError), open(path, "wb", buffering=0) as filler:
+        while True:
+            filler.write(os.urandom(65536))
+
+
+def test_full_file_system_refuses_a_store_up_front_and_allows_reads(start_cluster):
+    cluster = start_cluster(servers=1, edges=0, capacity="32MiB")
+    writer, reader = cluster.mounts
+    (writer / "dense").write_bytes(b"d" * MIB)
+    with open(writer / "allocated", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, MIB)
+    for name in ("sparse", "reserved"):
+        (writer / name).touch()
+        os.truncate(writer / name, MIB)
+    with map_file(writer / "reserved") as mapping:
+        mapping.write(b"m" * MIB)
+        fill_file_system(writer / "filler")
+
+    assert run_python(FILL_MAPPING, writer / "sparse").returncode == -signal.SIGBUS
+    with open(writer / "sparse", "r+b") as file:
+        assert file.read()[-PAGE_BYTES:] == bytes(PAGE_BYTES)
+        assert (writer / "sparse").read_bytes()[-PAGE_BYTES:] == bytes(PAGE_BYTES)
+    for name in ("dense", "allocated"):
+        assert run_python(FILL_MAPPING, writer / name).returncode == 0
+    for name in ("dense", "allocated", "reserved"):
+        assert (reader / name).read_bytes() == b"m" * MIB
+    cluster.check_file_system(0)
