@@ -30,7 +30,8 @@ struct SessionContext {
   ServerClock& clock;
   ShardLink& link;
   SessionId session_id = 0;
-  // Runs the waiting operations again. Never call it from an attempt.
+  // Runs the operations that were woken or whose condition now holds. Never call it from an
+  // attempt.
   Task retry_operations;
   uint64_t standing_credit_bytes = kMinStandingCreditBytes;  // As of the latest renewal.
 

@@ -134,7 +134,7 @@ SessionEnvironment SessionLifeCycle::make_environment() {
       .references = references_,
       .disk_cache = disk_cache_.get(),
       .upper_cache = callbacks_.upper_cache,
-      .retry_operations = [this] { operations_.retry_operations(); },
+      .retry_operations = [this] { operations_.resume_operations(); },
       .should_defer_recall =
           [this](ShardId shard_id, const proto::Recall& recall) {
             return operations_.should_defer_recall(shard_id, recall);

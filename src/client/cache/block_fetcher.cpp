@@ -133,7 +133,7 @@ void BlockFetcher::send_request(Request request) {
           requests_.update_runs(
               make_block_range(span.inode_id, span.first_block_index, span.end_block_index),
               [](const KeyRange&, SharedOutcome& outcome) {
-                if (outcome && outcome->is_finished) {
+                if (outcome && outcome->is_finished()) {
                   outcome.reset();
                 }
               });

@@ -132,7 +132,10 @@ bool EpochPipeline::request_save(Sequence sequence) {
 void EpochPipeline::handle_edge_change() {
   const Sequence previous_sequence = saved_sequence_;
   update_saved_sequence();
-  if (saved_sequence_ > previous_sequence || !edges_.is_available()) {
+  if (!edges_.is_available()) {
+    request_flush(requested_save_sequence_);
+  }
+  if (saved_sequence_ > previous_sequence) {
     context_.retry_operations();
   }
 }

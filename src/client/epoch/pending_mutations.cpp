@@ -1,7 +1,7 @@
 #include "client/epoch/pending_mutations.h"
 
 #include <algorithm>
-#include <ranges>
+
 #include <utility>
 
 #include "base/probe.h"
@@ -21,7 +21,14 @@ std::shared_ptr<CommitWait> PendingMutations::add_mutation(Sequence sequence, Ch
   if (shard_ids.empty()) {
     shard_ids.insert(get_shard_id(context_.session_id));
   }
-  mutations_[sequence] = {std::move(changes.keys), wait, shard_ids.size()};
+  Entry& entry = mutations_[sequence];
+  entry.keys = std::move(changes.keys);
+  entry.wait = wait;
+  entry.request_count = shard_ids.size();
+  for (const KeyRange& range : entry.keys) {
+    sequences_by_key_.update_runs(
+        range, [&](const KeyRange&, auto& sequences) { sequences.push_back(sequence); });
+  }
   for (const ShardId shard_id : shard_ids) {
     // This request changes nothing. The shard answers it after it has applied the mutation.
     proto::ShardRequest request;
@@ -60,12 +67,13 @@ void PendingMutations::run_after_replies(std::span<const KeyRange> ranges, Task 
 }
 
 Sequence PendingMutations::find_last_mutation(const KeyRange& range) const {
-  for (const auto& [sequence, entry] : std::views::reverse(mutations_)) {
-    if (std::ranges::any_of(entry.keys, [&](const KeyRange& key) { return key.overlaps(range); })) {
-      return sequence;
-    }
+  Sequence last_sequence = 0;
+  if (!is_empty()) {
+    sequences_by_key_.visit_runs(range, [&](const KeyRange&, const auto& sequences) {
+      last_sequence = std::max(last_sequence, sequences.empty() ? 0 : sequences.back());
+    });
   }
-  return 0;
+  return last_sequence;
 }
 
 void PendingMutations::receive_confirmation(Sequence sequence) {
@@ -75,8 +83,9 @@ void PendingMutations::receive_confirmation(Sequence sequence) {
   }
   if (const std::shared_ptr<CommitWait> wait = entry.wait.lock()) {
     wait->is_committed = true;
+    wait->waiters.wake_all_waiters();
   } else {
-    remove_finished_mutations();
+    remove_mutation_if_finished(sequence);
   }
 }
 
@@ -87,20 +96,29 @@ void PendingMutations::release_wait(const CommitWait& wait) {
     PROBE("client.pending_mutation_cancelled");
     stale_keys = mutations_.at(wait.sequence).keys;
   }
-  context_.runtime.post_task(lifetime_.guard_callback([this, stale_keys]() mutable {
-    if (!stale_keys.empty()) {
-      std::ranges::sort(stale_keys, {}, &KeyRange::begin);
-      upper_cache_->invalidate_ranges(std::move(stale_keys), [] {});
-    }
-    remove_finished_mutations();
-    context_.retry_operations();
-  }));
+  context_.runtime.post_task(
+      lifetime_.guard_callback([this, stale_keys, sequence = wait.sequence]() mutable {
+        if (!stale_keys.empty()) {
+          std::ranges::sort(stale_keys, {}, &KeyRange::begin);
+          upper_cache_->invalidate_ranges(std::move(stale_keys), [] {});
+        }
+        remove_mutation_if_finished(sequence);
+        context_.retry_operations();
+      }));
 }
 
-void PendingMutations::remove_finished_mutations() {
-  absl::erase_if(mutations_, [](const auto& element) {
-    return element.second.request_count == 0 && element.second.wait.expired();
-  });
+void PendingMutations::remove_mutation_if_finished(Sequence sequence) {
+  const auto element = mutations_.find(sequence);
+  if (element == mutations_.end() || element->second.request_count != 0 ||
+      !element->second.wait.expired()) {
+    return;
+  }
+  for (const KeyRange& range : element->second.keys) {
+    sequences_by_key_.update_runs(range, [&](const KeyRange&, auto& sequences) {
+      sequences.erase(std::ranges::find(sequences, sequence));
+    });
+  }
+  mutations_.erase(element);
   const Sequence first_sequence = is_empty() ? UINT64_MAX : mutations_.begin()->first;
   for (DelayedTask& delayed : std::exchange(delayed_tasks_, {})) {
     if (delayed.sequence < first_sequence) {

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <list>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -11,7 +12,7 @@
 #include "base/lifetime.h"
 #include "client/link/shard_requester.h"
 #include "client/session_context.h"
-#include "model/key.h"
+#include "model/range_map.h"
 
 namespace epochfs::client {
 
@@ -20,6 +21,7 @@ struct CommitWait {
   Sequence sequence = 0;
   bool is_committed = false;
   bool has_returned = false;  // The operation has passed the result to its caller.
+  WaitQueue waiters;          // For `is_committed`.
 };
 
 // The mutations of a session that are applied to its cache, but whose calls return only after the
@@ -50,8 +52,14 @@ class PendingMutations {
   void record_final_sequence(Sequence sequence);
 
   [[nodiscard]] bool is_empty() const { return mutations_.empty(); }
+  // Returns the sequence of the last mutation with a key in `range`, or 0.
+  [[nodiscard]] Sequence find_last_mutation(const KeyRange& range) const;
   [[nodiscard]] bool is_blocked(const KeyRange& range) const {
-    return !is_empty() && find_last_mutation(range) != 0;
+    return find_last_mutation(range) != 0;
+  }
+  // Is woken once the keys of that mutation are no longer blocked.
+  [[nodiscard]] WaitQueue& get_wait_queue(Sequence sequence) {
+    return mutations_.at(sequence).blocked_operations;
   }
   // Runs `task` once the calls that are now pending on the objects of `ranges` have returned or are
   // cancelled, and at once if there is none. An invalidation must follow their replies.
@@ -62,22 +70,22 @@ class PendingMutations {
     std::vector<KeyRange> keys;
     std::weak_ptr<CommitWait> wait;
     size_t request_count = 0;  // The shards that have not confirmed the mutation.
+    WaitQueue blocked_operations;
   };
   struct DelayedTask {
     Sequence sequence = 0;
     Task task;
   };
 
-  // Returns the sequence of the last mutation with a key in `range`, or 0.
-  [[nodiscard]] Sequence find_last_mutation(const KeyRange& range) const;
   void receive_confirmation(Sequence sequence);
   void release_wait(const CommitWait& wait);
-  void remove_finished_mutations();
+  void remove_mutation_if_finished(Sequence sequence);
 
   SessionContext& context_;
   ShardRequester& requester_;
   UpperCache* upper_cache_;
-  absl::btree_map<Sequence, Entry> mutations_;
+  std::map<Sequence, Entry> mutations_;
+  RangeMap<absl::InlinedVector<Sequence, 1>> sequences_by_key_;  // Ascending.
   std::list<DelayedTask> delayed_tasks_;
   Lifetime lifetime_;
 };

@@ -49,7 +49,7 @@ void add_unsaved_objects(const Session& session, Inspection& inspection) {
 
 WaitReason get_wait_reason(const Session* session, const OperationState& state) {
   const auto is_pending = [](const SharedOutcome& request) {
-    return request != nullptr && !request->is_finished;
+    return request != nullptr && !request->is_finished();
   };
   if (state.save_sequence) {
     return WaitReason::kSave;

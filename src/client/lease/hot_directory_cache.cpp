@@ -10,7 +10,7 @@ constexpr Duration kLeaseRetryInterval = std::chrono::seconds(1);
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 constexpr int kMaxLeasedNameCount = 512;
 
-bool is_in_flight(const SharedOutcome& request) { return request && !request->is_finished; }
+bool is_in_flight(const SharedOutcome& request) { return request && !request->is_finished(); }
 
 }  // namespace
 

@@ -61,7 +61,7 @@ bool InodeAllocator::is_own_id(InodeId inode_id) const {
 
 SharedOutcome InodeAllocator::request_ids() {
   SharedOutcome& request = requests_[shard_id_];
-  if (!request || request->is_finished) {
+  if (!request || request->is_finished()) {
     request = acquirer_.acquire_fresh_ids(
         shard_id_, kRangeIdCount, [this](const proto::AcquireReply& reply) {
           const InodeId first_id = reply.first_fresh_inode_id();

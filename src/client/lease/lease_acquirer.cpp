@@ -89,7 +89,7 @@ void LeaseAcquirer::send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
 
 SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& needs,
                                           uint64_t priority) const {
-  const auto request = std::ranges::find_if(requests_, [&](const Request& candidate) {
+  const auto is_sufficient = [&](const Request& candidate) {
     // A younger operation's request may wait behind one that waits for this operation.
     return candidate.shard_id == shard_id && candidate.priority <= priority &&
            (!needs.was_denied ||
@@ -98,8 +98,18 @@ SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& ne
              return need.is_held || get_shard_id(need.range.begin.inode_id) != shard_id ||
                     find_first_gap(candidate.required, need.range, need.mode).is_empty();
            });
-  });
-  return request == requests_.end() ? nullptr : request->outcome;
+  };
+  const InodeId inode_id =
+      std::ranges::find_if(needs.needs, [&](const LeaseNeed& need) {
+        return !need.is_held && get_shard_id(need.range.begin.inode_id) == shard_id;
+      })->range.begin.inode_id;
+  for (auto element = requests_by_object_.lower_bound({inode_id, 0});
+       element != requests_by_object_.end() && element->first.first == inode_id; ++element) {
+    if (is_sufficient(*element->second)) {
+      return element->second->outcome;
+    }
+  }
+  return nullptr;
 }
 
 proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const LeaseNeeds& needs,
@@ -165,12 +175,13 @@ void LeaseAcquirer::widen_request(const LeaseMiss& miss, Extent extent,
 SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireRequest message,
                                           GrantHandler on_grant,
                                           PrefetchStream::Completion on_done) {
-  ++context_.counters.lease_request_count;
+  const uint64_t number = ++context_.counters.lease_request_count;
   const Sequence committed_sequence = pipeline_.get_committed_sequence();
   std::erase_if(uncommitted_barriers_, [&](const LeaseBarrier& barrier) {
     return barrier.sequence <= committed_sequence;
   });
-  const auto request = requests_.insert(requests_.end(), {.shard_id = shard_id,
+  const auto request = requests_.insert(requests_.end(), {.number = number,
+                                                          .shard_id = shard_id,
                                                           .priority = message.priority(),
                                                           .send_time = context_.runtime.get_time(),
                                                           .after_sequence = committed_sequence,
@@ -178,6 +189,7 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
   for (const proto::Lease& lease : message.required()) {
     // Only a prefix of a long range is certain to be granted; a repeated request then continues.
     raise_mode(request->required, get_range(lease), lease.mode());
+    requests_by_object_[{lease.begin_inode_id(), number}] = &*request;
     request->after_sequence =
         std::max(request->after_sequence, get_released_sequence(get_range(lease)));
   }
@@ -198,7 +210,7 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
             on_grant(reply->acquire());
           }
         }
-        requests_.erase(request);
+        erase_request(request);
         if (on_done) {
           on_done(reply ? static_cast<uint64_t>(reply->acquire().objects_size()) : 0);
         }
@@ -233,6 +245,18 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
       cache_.visit_inodes(range, [&](Inode& inode) { inode.backing_retry_time = retry_time; });
     }
   });
+  new_grants_.push_back(std::move(granted));
+}
+
+void LeaseAcquirer::erase_request(std::list<Request>::iterator request) {
+  request->required.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
+    // The ranges of neighboring objects may have coalesced.
+    for (InodeId inode_id = range.begin.inode_id;
+         mode != proto::LEASE_MODE_NONE && Key{inode_id, 0} < range.end; ++inode_id) {
+      requests_by_object_.erase({inode_id, request->number});
+    }
+  });
+  requests_.erase(request);
 }
 
 SharedOutcome LeaseAcquirer::request_status(InodeId directory_id) {

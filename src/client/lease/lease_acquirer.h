@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstdint>
 #include <functional>
 #include <list>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "client/cache/object_cache.h"
@@ -44,6 +47,11 @@ class LeaseAcquirer {
   // `on_grant` runs after the grant is installed.
   SharedOutcome acquire_fresh_ids(ShardId shard_id, uint32_t id_count, GrantHandler on_grant);
 
+  // Returns the leases of the grants that were installed since the previous call.
+  [[nodiscard]] std::vector<RangeMap<LeaseMode>> take_new_grants() {
+    return std::exchange(new_grants_, {});
+  }
+
   // Call it whenever leases are removed from the cache.
   void add_barrier(const LeaseBarrier& barrier);
   // The last mutation in `range` that was released but may not be committed, or 0.
@@ -54,6 +62,7 @@ class LeaseAcquirer {
 
  private:
   struct Request {
+    uint64_t number = 0;  // In order of sending.
     ShardId shard_id = 0;
     uint64_t priority = 0;
     TimePoint send_time;
@@ -76,6 +85,8 @@ class LeaseAcquirer {
                      PrefetchStream::Completion on_done);
   void install_grant(const Request& request, proto::AcquireReply& reply);
   SharedOutcome request_status(InodeId directory_id);
+  void erase_request(std::list<Request>::iterator request);
+
   void install_snapshots(const Request& request, const proto::AcquireReply& reply);
 
   SessionContext& context_;
@@ -86,6 +97,9 @@ class LeaseAcquirer {
   PrefetchPlanner planner_;
   HotDirectoryCache hot_directories_;
   std::list<Request> requests_;
+  // By each object that they require, then by number.
+  absl::btree_map<std::pair<InodeId, uint64_t>, const Request*> requests_by_object_;
+  std::vector<RangeMap<LeaseMode>> new_grants_;
   std::vector<LeaseBarrier> uncommitted_barriers_;
 };
 

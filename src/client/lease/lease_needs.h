@@ -44,6 +44,7 @@ struct LeaseNeeds {
   // operation, an outdated need or a pin, so from now on each request names exactly `needs`.
   bool was_denied = false;
   std::optional<TimePoint> start_time;  // Of the operation, once it has lacked a lease.
+  Sequence blocking_sequence = 0;       // A pending mutation that has changed a needed key, or 0.
 
   [[nodiscard]] bool is_missing_on_shard(ShardId shard_id) const {
     return std::ranges::any_of(needs, [&](const LeaseNeed& need) {

@@ -76,13 +76,15 @@ void RecallHandler::start_ready_recalls() {
 }
 
 bool RecallHandler::is_ready(RecallIterator pending) const {
+  if (session_.context.runtime.get_time() < pending->deferral_deadline &&
+      session_.should_defer(pending->shard_id, pending->recall)) {
+    return false;
+  }
   // A new leader recalls the same keys again. That recall must not finish before the first.
-  const bool is_behind_another = std::ranges::any_of(recalls_, [&](const PendingRecall& other) {
+  return std::ranges::none_of(recalls_, [&](const PendingRecall& other) {
     return other.is_started && !other.is_invalidated && other.shard_id == pending->shard_id &&
            are_overlapping(other.recall, pending->recall);
   });
-  return !is_behind_another && (session_.context.runtime.get_time() >= pending->deferral_deadline ||
-                                !session_.should_defer(pending->shard_id, pending->recall));
 }
 
 void RecallHandler::write_back_upper_cache(RecallIterator pending) {

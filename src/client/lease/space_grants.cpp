@@ -77,7 +77,7 @@ SharedOutcome SpaceGrants::request_space(ShardId shard_id, const Space& cost,
        outcome](const Result<proto::ShardReply>& reply) {
         Grant& updated = grants_[shard_id];
         --updated.request_count;
-        outcome->is_finished = true;
+        outcome->finish();
         if (!reply) {
           updated.may_top_up = false;
           outcome->error = reply.error();

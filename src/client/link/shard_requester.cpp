@@ -21,7 +21,7 @@ SharedOutcome ShardRequester::send_request(proto::ShardRequest request,
   context_.link.send_request(
       std::move(message), options.channel,
       [this, outcome, on_reply = std::move(on_reply)](proto::Message reply) {
-        outcome->is_finished = true;
+        outcome->finish();
         if (reply.has_shard_reply()) {
           on_reply(std::move(*reply.mutable_shard_reply()));
         } else {

@@ -8,13 +8,25 @@
 #include "base/result.h"
 #include "client/epoch/epoch_pipeline.h"
 #include "client/session_context.h"
+#include "client/wait_queue.h"
 
 namespace epochfs::client {
 
-// Lets the operations that wait for one request learn that it failed.
-struct RequestOutcome {
-  bool is_finished = false;
+// Lets operations wait for one request, and learn that it failed.
+class RequestOutcome {
+ public:
+  // Wakes the waiters. The caller must retry the operations after it has processed the reply.
+  void finish() {
+    is_finished_ = true;
+    waiters.wake_all_waiters();
+  }
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+
   std::optional<Error> error;
+  WaitQueue waiters;
+
+ private:
+  bool is_finished_ = false;
 };
 using SharedOutcome = std::shared_ptr<RequestOutcome>;
 

@@ -35,7 +35,7 @@ std::optional<SpaceUsage> UsageCache::get_recent_usage(Sequence sequence) const 
 }
 
 SharedOutcome UsageCache::request_usage(Sequence committed_sequence) {
-  if (request_ && !request_->is_finished) {
+  if (request_ && !request_->is_finished()) {
     return request_;
   }
   request_ = std::make_shared<RequestOutcome>();
@@ -60,7 +60,7 @@ void UsageCache::send_request(Sequence committed_sequence) {
                                  send_request(committed_sequence);
                                  return;
                                }
-                               request_->is_finished = true;
+                               request_->finish();
                                context_.retry_operations();
                              });
 }

@@ -159,7 +159,8 @@ void LockTable::handle_unlock(const LockTarget& target, File& file) {
   if (file.recall_generation != 0) {
     return_unused_ranges(target, file);
   }
-  if (std::exchange(file.has_local_waiter, false) && !retry_timer_.is_pending()) {
+  if (std::exchange(file.has_local_waiter, false)) {
+    file.waiters.wake_all_waiters();
     retry_timer_.start_once(Duration::zero(), context_.retry_operations);
   }
 }
@@ -225,6 +226,7 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
     return;
   }
   File& file = element->second;
+  file.waiters.wake_all_waiters();
   const proto::LockReply& body = reply ? reply->lock() : proto::LockReply::default_instance();
   for (const proto::LockClaimOutcome& outcome : body.outcomes()) {
     const std::shared_ptr<LockClaim> claim = find_undecided_claim(file.claims, outcome.claim_id());

@@ -41,6 +41,10 @@ class LockTable {
   void receive_recall(const proto::LockRecall& recall);
 
   [[nodiscard]] bool has_target(const LockTarget& target) const { return files_.contains(target); }
+  // Where an operation waits after lock_range has failed with kWouldBlock.
+  [[nodiscard]] WaitQueue& get_wait_queue(const LockTarget& target) {
+    return files_.at(target).waiters;
+  }
   // Returns the handle of each flock and fcntl lock.
   [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
 
@@ -53,6 +57,7 @@ class LockTable {
     uint64_t request_number = 0;                   // Of the latest request, or 0.
     bool is_request_pending = false;
     bool has_local_waiter = false;  // An operation waits for an unlock on this client.
+    WaitQueue waiters;
   };
 
   File& get_or_add_file(const LockTarget& target);

@@ -36,8 +36,10 @@ const proto::Status* LeaseCheck::require_attributes(InodeId inode_id, InodeId di
 }
 
 void LeaseCheck::require_committed(const KeyRange& range) {
-  if (session_.pending_mutations.is_blocked(range)) {
+  if (const Sequence sequence = session_.pending_mutations.find_last_mutation(range);
+      sequence != 0) {
     PROBE("client.call_waits_for_pending_mutation");
+    needs_.blocking_sequence = sequence;
     is_blocked_ = true;
     is_satisfied_ = false;
   }

@@ -69,11 +69,17 @@ void merge_earlier_needs(Session& session, OperationState& state) {
 
 }  // namespace
 
-OperationAttempt::OperationAttempt(const ClientGate& gate, OperationState& state, bool has_waited)
-    : gate_(gate), session_(gate.session), state_(state), has_waited_(has_waited) {
+OperationAttempt::OperationAttempt(const ClientGate& gate, ConditionQueues& conditions,
+                                   OperationState& state, bool has_waited)
+    : gate_(gate),
+      conditions_(conditions),
+      session_(gate.session),
+      state_(state),
+      has_waited_(has_waited) {
   take_lease_denial();
   state_.lease_needs.needs.clear();
   state_.lease_needs.first_miss = {};
+  state_.lease_needs.blocking_sequence = 0;
   for (const auto* requests : {&state_.requests, &state_.block_requests}) {
     for (const SharedOutcome& request : *requests) {
       if (request->error) {
@@ -110,6 +116,33 @@ void OperationAttempt::request_leases(uint64_t priority) {
   }
 }
 
+void OperationAttempt::enqueue_waiter(const std::shared_ptr<Waiter>& waiter) {
+  const auto add_request = [&](const SharedOutcome& request) {
+    if (request != nullptr && !request->is_finished()) {
+      wait_queues_.push_back(&request->waiters);
+    }
+  };
+  std::ranges::for_each(state_.requests, add_request);
+  std::ranges::for_each(state_.block_requests, add_request);
+  add_request(state_.space_request);
+  add_request(state_.usage_request);
+  if (const Sequence sequence = state_.lease_needs.blocking_sequence; sequence != 0) {
+    wait_queues_.push_back(&session_->pending_mutations.get_wait_queue(sequence));
+  }
+  if (wait_queues_.empty()) {
+    PROBE("client.wait_for_any_event");
+    wait_queues_.push_back(&conditions_.any_event);
+  }
+  for (WaitQueue* queue : wait_queues_) {
+    queue->add_waiter(waiter);
+  }
+}
+
+tl::unexpected<Error> OperationAttempt::wait_in_queue(WaitQueue& queue) {
+  wait_queues_.push_back(&queue);
+  return wait_for_retry();
+}
+
 tl::unexpected<Error> OperationAttempt::wait_for_retry() {
   if (request_error_) {
     return tl::unexpected(*request_error_);
@@ -126,11 +159,11 @@ Result<LeaseCheck> OperationAttempt::begin_read() {
     return tl::unexpected(*gate_.call_error);
   }
   if (session_ == nullptr) {
-    return wait_for_retry();
+    return wait_in_queue(conditions_.session_lease);
   }
   const TimePoint now = session_->context.runtime.get_time();
   if (!session_->lease.is_valid_at(now)) {
-    return wait_for_retry();
+    return wait_in_queue(conditions_.session_lease);
   }
   return LeaseCheck(*session_, state_.lease_needs, now);
 }
@@ -142,7 +175,7 @@ Result<LeaseCheck> OperationAttempt::begin_write() {
   }
   if (session_ != nullptr && !session_->memory.has_capacity()) {
     PROBE("client.writer_waits_for_memory");
-    return wait_for_retry();
+    return wait_in_queue(conditions_.memory);
   }
   return begin_read();
 }
@@ -162,7 +195,7 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) 
     return {};
   }
   const SharedOutcome& previous = state_.space_request;
-  if (previous && !previous->is_finished) {
+  if (previous && !previous->is_finished()) {
     return wait_for_retry();
   }
   Sequence after_sequence = 0;
@@ -200,8 +233,8 @@ Result<void> OperationAttempt::wait_for_blocks(Inode& inode, std::span<const Blo
   return wait_for_retry();
 }
 
-Result<void> OperationAttempt::wait_for_sequence(
-    bool (EpochPipeline::*request_sequence)(Sequence)) {
+Result<void> OperationAttempt::wait_for_sequence(bool (EpochPipeline::*request_sequence)(Sequence),
+                                                 std::map<Sequence, WaitQueue>& queues) {
   RETURN_IF_ERROR(gate_.check_nothing_discarded());
   // Between sessions everything is either committed or discarded.
   if (session_ == nullptr) {
@@ -211,7 +244,7 @@ Result<void> OperationAttempt::wait_for_sequence(
     state_.save_sequence = session_->pipeline.get_accepted_sequence();
   }
   if (!(session_->pipeline.*request_sequence)(*state_.save_sequence)) {
-    return wait_for_retry();
+    return wait_in_queue(queues[*state_.save_sequence]);
   }
   return {};
 }
@@ -220,11 +253,11 @@ Result<void> OperationAttempt::save_mutations() {
   if (session_ != nullptr && !state_.save_sequence) {
     state_.save_sequence = session_->pipeline.get_last_returned_sequence();
   }
-  return wait_for_sequence(&EpochPipeline::request_save);
+  return wait_for_sequence(&EpochPipeline::request_save, conditions_.saves);
 }
 
 Result<void> OperationAttempt::flush_mutations() {
-  return wait_for_sequence(&EpochPipeline::request_flush);
+  return wait_for_sequence(&EpochPipeline::request_flush, conditions_.commits);
 }
 
 Mutation OperationAttempt::begin_mutation(const LeaseCheck& check,
@@ -243,6 +276,7 @@ Result<void> OperationAttempt::finish_mutation(Mutation& mutation) {
   state_.replay->set_commit_wait(session_->context.session_id, mutation.start_commit());
   // The operation needs no lease any more, so it defers no recall.
   state_.lease_needs.needs.clear();
+  wait_queues_.push_back(&state_.replay->get_commit_wait().waiters);
   is_waiting_ = true;
   return tl::unexpected(Error{kWouldBlock, {}});
 }

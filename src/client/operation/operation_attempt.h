@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,6 +11,7 @@
 #include <utility>
 
 #include "client/operation.h"
+#include "client/operation/condition_queues.h"
 #include "client/operation/discarded_changes.h"
 #include "client/operation/lease_check.h"
 #include "client/operation/mutation.h"
@@ -33,12 +37,15 @@ struct ClientGate {
 // file_calls.cpp and data_calls.cpp.
 class OperationAttempt final : public Operation {
  public:
-  OperationAttempt(const ClientGate& gate, OperationState& state, bool has_waited);
+  OperationAttempt(const ClientGate& gate, ConditionQueues& conditions, OperationState& state,
+                   bool has_waited);
 
   // Whether a call failed with kWouldBlock.
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   // Requests the leases that the calls lacked.
   void request_leases(uint64_t priority);
+  // Adds `waiter` to the queue of each event that the attempt waits for. Call it last.
+  void enqueue_waiter(const std::shared_ptr<Waiter>& waiter);
 
   [[nodiscard]] bool has_waited() const override { return has_waited_; }
   [[nodiscard]] const PendingMutation* get_pending_mutation() const override {
@@ -84,6 +91,8 @@ class OperationAttempt final : public Operation {
   void take_lease_denial();
   // Marks the attempt as waiting, unless a request that it waited for has failed.
   tl::unexpected<Error> wait_for_retry();
+  // The same, for an event other than the end of a request in the state.
+  tl::unexpected<Error> wait_in_queue(WaitQueue& queue);
   // Each starts a call, and fails unless the client can serve it now.
   Result<LeaseCheck> begin_read();
   Result<LeaseCheck> begin_write();
@@ -95,7 +104,8 @@ class OperationAttempt final : public Operation {
   Result<void> wait_for_blocks(Inode& inode, std::span<const BlockRun> runs);
   // Prefetches `ranges`, whose attributes are leased, and keeps the requests in the state.
   void request_ranges(std::span<const DataRange> ranges);
-  Result<void> wait_for_sequence(bool (EpochPipeline::*request_sequence)(Sequence));
+  Result<void> wait_for_sequence(bool (EpochPipeline::*request_sequence)(Sequence),
+                                 std::map<Sequence, WaitQueue>& queues);
 
   // These bracket the changes of a call. Each finish_mutation returns its argument, or waits for
   // the commit of a pending mutation.
@@ -120,10 +130,12 @@ class OperationAttempt final : public Operation {
   Result<void> remove_entry(InodeId parent_id, std::string_view name, bool is_directory_expected);
 
   const ClientGate& gate_;
+  ConditionQueues& conditions_;
   Session* session_;
   OperationState& state_;
   std::optional<Error> request_error_;
   std::unique_ptr<LeaseDenial> denial_;
+  absl::InlinedVector<WaitQueue*, 2> wait_queues_;
   bool has_waited_;
   bool is_waiting_ = false;
 };

@@ -1,25 +1,34 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "client/client.h"
+#include "client/operation/condition_queues.h"
+#include "client/operation/need_index.h"
 #include "client/operation/operation_attempt.h"
 
 namespace epochfs::client {
 
-// Runs operations, and keeps those that must wait.
+// Runs operations, and keeps those that must wait. A waiting operation runs again only after an
+// event that it waits for, so the cost of an event does not depend on the number of other waiters.
 class OperationQueue {
  public:
   OperationQueue(Runtime& runtime, const ClientGate& gate) : runtime_(runtime), gate_(gate) {}
 
   Client::OperationId run_operation(Client::Attempt attempt);
   bool cancel_operation(Client::OperationId operation_id);
-  // Runs an attempt of each waiting operation, oldest first.
+  // Runs an attempt of each operation that was woken or whose condition holds, oldest first.
+  void resume_operations();
+
+  // The same for every waiting operation. Call it after the gate has changed.
   void retry_operations();
-  // Forgets what the operations requested in a session that has ended, and the pending
-  // mutations that it did not commit.
+  // Forgets what the operations requested and waited for in a session that has ended, and the
+  // pending mutations that it did not commit. A call of retry_operations must follow.
   void reset_states();
 
   // Whether an operation that is older than the recall's waiter holds leases of the recall while it
@@ -42,17 +51,30 @@ class OperationQueue {
     Client::Attempt attempt;
     uint64_t priority = 0;
     OperationState state;
+    std::shared_ptr<Waiter> waiter;
   };
 
-  bool run_attempt(WaitingOperation& operation, bool has_waited);
+  // Returns whether the operation has finished. Otherwise it has begun a wait.
+  bool run_attempt(Client::OperationId operation_id, WaitingOperation& operation, bool has_waited);
+  // Indexes the operation, and returns the waiter to add to its wait queues.
+  const std::shared_ptr<Waiter>& begin_wait(Client::OperationId operation_id,
+                                            WaitingOperation& operation);
+  // Removes the operation from all wait queues and indexes.
+  void end_wait(Client::OperationId operation_id, WaitingOperation& operation);
+  // Wakes the operations that lack a lease which has arrived, possibly for another request.
+  void wake_lease_waiters();
+  void run_woken_operations();
   // Call it after the set of waiting operations or their requests have changed.
   void update_miss_duration();
-  // Returns whether this made room for mutations that had to wait.
-  bool enforce_memory_limits();
+  void enforce_memory_limits();
 
   Runtime& runtime_;
   const ClientGate& gate_;
+  absl::btree_set<Client::OperationId> runnable_ids_;  // Outlives the waiters.
+  ConditionQueues conditions_;
+  NeedIndex needs_;
   std::map<Client::OperationId, WaitingOperation> operations_;
+  size_t missed_operation_count_ = 0;  // Those that wait for a lease or file data.
   Client::OperationId next_operation_id_ = 1;
   uint64_t operation_count_ = 0;
   uint64_t miss_count_ = 0;

@@ -207,7 +207,7 @@ Result<CacheCapacity> OperationAttempt::prefetch_data(std::span<const DataRange>
   if (state_.block_round_count == 0 && !ranges.empty()) {
     RETURN_IF_ERROR(check_prefetch_size(ranges, capacity.prefetch_bytes));
     if (session_->fetcher.get_unused_budget_bytes() == 0) {
-      return wait_for_retry();
+      return wait_in_queue(conditions_.prefetch_budget);
     }
     for (const DataRange& range : ranges) {
       check.require_attributes(range.inode_id);
@@ -251,7 +251,7 @@ Result<SpaceUsage> OperationAttempt::get_space_usage() {
     state_.usage_request = session_->usage.request_usage(committed_sequence);
   }
   const RequestOutcome& outcome = *state_.usage_request;
-  if (!outcome.is_finished) {
+  if (!outcome.is_finished()) {
     return wait_for_retry();
   }
   if (outcome.error) {
