@@ -76,11 +76,6 @@ void LockArbiter::remove_session(SessionId session_id) {
   }
 }
 
-bool LockArbiter::is_unused() const {
-  return std::ranges::all_of(
-      sessions_, [](const auto& element) { return element.second.request_number == 0; });
-}
-
 void LockArbiter::shrink_delegation(SessionId session_id, const proto::LockRequest& request) {
   Session& session = sessions_.at(session_id);
   session.request_number = request.request_number();

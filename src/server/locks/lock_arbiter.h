@@ -39,8 +39,8 @@ class LockArbiter {
                       const Result<void>& permission, PeerResponder responder);
   void remove_session(SessionId session_id);
 
-  // Whether the arbiter has no state except that from delegate_to_creator.
-  [[nodiscard]] bool is_unused() const;
+  // Without claims, the records have all of its state, so it may be destroyed.
+  [[nodiscard]] bool has_claims() const { return !claims_.empty(); }
 
  private:
   struct Recall {

@@ -1,13 +1,16 @@
 #include "server/locks/lock_service.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <iterator>
 #include <utility>
 
 #include "base/serialization.h"
 #include "model/credential_rights.h"
+#include "model/limits.h"
 #include "server/message_record.h"
 #include "server/participant/request_form.h"
+#include "server/participant/session_progress.h"
 
 namespace epochfs::server {
 namespace {
@@ -49,21 +52,8 @@ LockService::LockService(ShardContext& context, const ShardTables& tables)
     : context_{.shard = context,
                .last_generation = context.get_term() << kGenerationCounterBits,
                .on_session_expired = [this](SessionId session_id) { end_session(session_id); }},
-      tables_(tables) {
-  scan_message_records<proto::LockCreatorRecord>(context.get_records(), RecordPrefix::kLockCreator,
-                                                 [this](const proto::LockCreatorRecord& record) {
-                                                   creators_.emplace(record.first_inode_id(),
-                                                                     record);
-                                                   return true;
-                                                 });
-  scan_message_records<proto::LockDelegationRecord>(
-      context.get_records(), RecordPrefix::kLockDelegation,
-      [this](const proto::LockDelegationRecord& record) {
-        const LockTarget target = decode_lock_target(record.target());
-        arbiters_.try_emplace(target, context_, target).first->second.load_delegation(record);
-        return true;
-      });
-}
+      tables_(tables),
+      collector_(context) {}
 
 void LockService::handle_request(const proto::RelayedRequest& relayed, PeerResponder responder) {
   const proto::LockRequest& request = relayed.request().lock();
@@ -79,7 +69,7 @@ void LockService::handle_request(const proto::RelayedRequest& relayed, PeerRespo
           : check_permission(session_id, target.inode_id, relayed.credential());
   LockArbiter& arbiter = get_or_add_arbiter(target);
   arbiter.handle_request(session_id, request, permission, std::move(responder));
-  if (arbiter.is_unused()) {
+  if (!arbiter.has_claims()) {
     arbiters_.erase(target);
   }
 }
@@ -88,7 +78,7 @@ PeerResponder LockService::delegate_fresh_ids(SessionId session_id, PeerResponde
   return [this, session_id, responder = std::move(responder)](proto::PeerReply reply) {
     if (const proto::AcquireReply& grant = reply.shard().acquire();
         grant.fresh_inode_count() != 0) {
-      proto::LockCreatorRecord& record = creators_[grant.first_fresh_inode_id()];
+      proto::LockCreatorRecord record;
       record.set_first_inode_id(grant.first_fresh_inode_id());
       record.set_inode_count(grant.fresh_inode_count());
       record.set_session_id(session_id);
@@ -101,31 +91,55 @@ PeerResponder LockService::delegate_fresh_ids(SessionId session_id, PeerResponde
 }
 
 void LockService::end_session(SessionId session_id) {
-  std::erase_if(creators_, [&](const auto& element) {
-    if (element.second.session_id() != session_id) {
-      return false;
-    }
-    context_.shard.get_records().erase_record(
-        encode_record_key(RecordPrefix::kLockCreator, {element.first}));
-    return true;
-  });
   for (auto element = arbiters_.begin(); element != arbiters_.end();) {
     element->second.remove_session(session_id);
-    element = element->second.is_unused() ? arbiters_.erase(element) : std::next(element);
+    element = element->second.has_claims() ? std::next(element) : arbiters_.erase(element);
   }
+  collector_.request_pass();
 }
 
-// The creator may have returned its delegation earlier. Assuming that it has not costs one recall.
 LockArbiter& LockService::get_or_add_arbiter(const LockTarget& target) {
   const auto [element, is_new] = arbiters_.try_emplace(target, context_, target);
-  if (const auto next = creators_.upper_bound(target.inode_id);
-      is_new && next != creators_.begin()) {
-    const proto::LockCreatorRecord& creator = std::prev(next)->second;
-    if (target.inode_id - creator.first_inode_id() < creator.inode_count()) {
-      element->second.delegate_to_creator(creator.session_id());
-    }
+  LockArbiter& arbiter = element->second;
+  if (!is_new) {
+    return arbiter;
   }
-  return element->second;
+  const auto family = static_cast<uint64_t>(target.family);
+  bool is_delegated = false;
+  scan_message_records<proto::LockDelegationRecord>(
+      context_.shard.get_records(),
+      encode_record_key(RecordPrefix::kLockDelegation, {target.inode_id, family}),
+      encode_record_key(RecordPrefix::kLockDelegation, {target.inode_id, family + 1}),
+      [&](const proto::LockDelegationRecord& record) {
+        arbiter.load_delegation(record);
+        is_delegated = true;
+        return true;
+      });
+  // The creator may have returned its delegation earlier. Assuming that it has not costs one
+  // recall.
+  if (const std::optional<SessionId> creator_id =
+          is_delegated ? std::nullopt : find_creator(target.inode_id)) {
+    arbiter.delegate_to_creator(*creator_id);
+  }
+  return arbiter;
+}
+
+std::optional<SessionId> LockService::find_creator(InodeId inode_id) const {
+  const storage::RecordStore& records = context_.shard.get_records();
+  std::optional<SessionId> creator_id;
+  scan_message_records<proto::LockCreatorRecord>(
+      records,
+      encode_record_key(RecordPrefix::kLockCreator,
+                        {inode_id - std::min<InodeId>(inode_id, kMaxFreshInodeCount)}),
+      encode_record_key(RecordPrefix::kLockCreator, {inode_id + 1}),
+      [&](const proto::LockCreatorRecord& record) {
+        if (inode_id - record.first_inode_id() < record.inode_count()) {
+          creator_id = record.session_id();
+        }
+        return true;
+      });
+  return creator_id && !read_session_progress(records, *creator_id).is_ended ? creator_id
+                                                                             : std::nullopt;
 }
 
 Result<void> LockService::check_permission(SessionId session_id, InodeId inode_id,

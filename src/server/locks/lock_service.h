@@ -1,13 +1,16 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "server/locks/lock_arbiter.h"
+#include "server/locks/lock_record_collector.h"
 #include "server/participant/shard_tables.h"
 
 namespace epochfs::server {
 
-// The advisory locks on the files of one shard. They are independent of leases.
+// The advisory locks on the files of one shard. They are independent of leases. Only the files
+// with undecided claims are in memory; the delegations of the others are read for each request.
 class LockService {
  public:
   LockService(ShardContext& context, const ShardTables& tables);
@@ -17,18 +20,22 @@ class LockService {
   // Returns a responder for an AcquireRequest that also delegates the locks of the fresh inode ids
   // in the reply, so that the session can lock the files that it creates without a request.
   [[nodiscard]] PeerResponder delegate_fresh_ids(SessionId session_id, PeerResponder responder);
-  // Frees the session's delegations and claims.
+  // Frees the session's claims, and its delegations on files with claims. Its other delegations are
+  // freed when a claim conflicts with them, or in the background once the session has ended.
   void end_session(SessionId session_id);
 
  private:
   LockArbiter& get_or_add_arbiter(const LockTarget& target);
+  // Returns the session that received `inode_id` as a fresh id, unless it has ended.
+  [[nodiscard]] std::optional<SessionId> find_creator(InodeId inode_id) const;
   [[nodiscard]] Result<void> check_permission(SessionId session_id, InodeId inode_id,
                                               const proto::Credential& credential) const;
 
   LockArbiterContext context_;
   const ShardTables& tables_;
-  std::map<InodeId, proto::LockCreatorRecord> creators_;  // By first_inode_id.
+
   std::map<LockTarget, LockArbiter> arbiters_;
+  LockRecordCollector collector_;
 };
 
 }  // namespace epochfs::server

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "server/shard_context.h"
+#include "server/step_scheduler.h"
+
+namespace epochfs::server {
+
+// Erases the delegation and creator records of ended sessions, in passes of bounded steps. Each
+// term begins with a pass, which finishes the work of earlier leaders.
+class LockRecordCollector {
+ public:
+  explicit LockRecordCollector(ShardContext& context);
+
+  // Ensures that a whole pass begins after this call.
+  void request_pass();
+
+ private:
+  void run_step();
+
+  storage::RecordStore& records_;
+  std::optional<std::string> next_key_;  // Of the current pass.
+  bool is_pass_requested_ = false;
+  StepScheduler steps_;
+};
+
+}  // namespace epochfs::server
