@@ -1,7 +1,49 @@
 #include "client/client_fixture.h"
+#include "model/session_timing.h"
 
 namespace epochfs {
 namespace {
+
+// The parameters are the lease duration, and whether another mount recalls from the isolated one.
+class IsolationShorterThanTheLease : public testing::TestWithParam<std::tuple<Duration, bool>> {};
+
+TEST_P(IsolationShorterThanTheLease, DiscardsNothingWheneverItBegins) {
+  constexpr int kPhaseCount = 10;
+  const auto [lease_duration, has_waiter] = GetParam();
+  SimulatedCluster cluster({.site_count = 2, .edge_count = 0, .lease_duration = lease_duration});
+  TestClient& writer = add_writer(cluster, "/d");
+  TestClient& reader = add_writer(cluster, "/other", {.site_index = 1});
+  const SessionId session_id = writer.get_status().session_id;
+  for (int phase = 0; phase < kPhaseCount; ++phase) {
+    const std::string path = fmt::format("/d/{}", phase);
+    ASSERT_OK(writer.create_file(path));
+    ASSERT_OK(writer.flush_mutations());
+    // The remaining duration is highest just after a renewal.
+    Duration remaining_duration = writer.get_client().get_remaining_lease_duration();
+    ASSERT_TRUE(cluster.get_world().run_until([&] {
+      const Duration previous = remaining_duration;
+      remaining_duration = writer.get_client().get_remaining_lease_duration();
+      return remaining_duration > previous;
+    }));
+    cluster.run_for(get_renewal_interval(lease_duration) * phase / kPhaseCount);
+
+    cluster.cut_site(0);
+    ASSERT_OK(writer.write_file(path, 0, "content"));
+    if (has_waiter) {
+      reader.start_attempt(
+          [path](client::Operation& operation) { return resolve_path(operation, path); });
+    }
+    cluster.run_for(lease_duration * 99 / 100);
+    cluster.heal_all_cuts();
+    ASSERT_OK(writer.flush_mutations());
+    EXPECT_EQ(reader.read_file(path), "content");
+    cluster.run_for(2 * get_session_timeout(lease_duration));
+    ASSERT_EQ(writer.get_status().session_id, session_id);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Leases, IsolationShorterThanTheLease,
+                         testing::Combine(testing::Values(2s, 5s, 20s), testing::Bool()));
 
 // The parameters are the number of edge replies after which the WAN link of site 0 is cut, and the
 // home shard of its client.

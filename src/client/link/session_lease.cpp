@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/session_timing.h"
+
 namespace epochfs::client {
 namespace {
 
-constexpr int kRenewalsPerLease = 8;
 // The client gives up this fraction of the lease, for clock drift and kernel timer granularity.
 constexpr int kMarginDivisor = 10;
 constexpr Duration kOutcomePollInterval = std::chrono::milliseconds(200);
@@ -60,7 +61,7 @@ void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_
       context_.clock.record_sample(request_time, reply.session_state().server_time_ns());
     }
     context_.standing_credit_bytes = reply.session_state().standing_credit_bytes();
-    const TimePoint next_time = request_time + lease_duration_ / kRenewalsPerLease;
+    const TimePoint next_time = request_time + get_renewal_interval(lease_duration_);
     timer_.start_once(std::max(next_time - context_.runtime.get_time(), Duration::zero()),
                       [this] { renew_session(); });
     if (!was_valid) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/session_timing.h"
 #include "server/coordinator/flow_control.h"
 
 namespace epochfs::server {
@@ -101,9 +102,9 @@ void ActiveSession::answer_all_requests() {
 // uses up one step instead of the whole lease.
 void ActiveSession::restart_lease_timer(int elapsed_step_count) {
   constexpr int kStepCount = 4;
-  const Duration lease_duration = session_.get_lease_duration();
+
   lease_timer_.start_once(
-      lease_duration / kStepCount,
+      get_session_timeout(session_.get_lease_duration()) / kStepCount,
       elapsed_step_count + 1 == kStepCount ? on_expired_ : [this, elapsed_step_count] {
         restart_lease_timer(elapsed_step_count + 1);
       });

@@ -17,7 +17,7 @@ namespace epochfs::server {
 // Destroying it abandons the batch under validation and the relayed requests.
 class ActiveSession {
  public:
-  // Starts a full lease period. `on_expired` may destroy this object.
+  // Starts a full session timeout. `on_expired` may destroy this object.
   ActiveSession(SessionContext& session, Outbox& outbox, RecallTracker& recalls, Task on_expired);
 
   void renew_lease(const Requester& requester);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/session_timing.h"
+
 namespace epochfs::server {
 namespace {
 
@@ -22,7 +24,8 @@ bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now,
   Recall& recall = recalls_.try_emplace(recall_id, Recall{now, now}).first->second;
   recall.latest_time = now;
   return now - std::max(recall.first_time, progress_time_) >=
-         lease_duration_ * (is_awaiting_batch ? kUploadLeasePeriodCount : 1);
+         std::max(get_session_timeout(lease_duration_),
+                  lease_duration_ * (is_awaiting_batch ? kUploadLeasePeriodCount : 0));
 }
 
 void RecallTracker::record_release(const RecallId& recall_id, TimePoint now) {

@@ -17,9 +17,9 @@ class RecallTracker {
 
   explicit RecallTracker(Duration lease_duration) : lease_duration_(lease_duration) {}
 
-  // Returns whether the recall has been outstanding for a lease period without any progress. With
-  // `is_awaiting_batch` the limit is several lease periods, because a slow link shows no progress
-  // until a whole batch has arrived.
+  // Returns whether the recall has been outstanding for a session timeout without any progress.
+  // With `is_awaiting_batch` the limit is several lease periods, because a slow link shows no
+  // progress until a whole batch has arrived.
   bool record_recall(const RecallId& recall_id, TimePoint now, bool is_awaiting_batch = false);
   void record_release(const RecallId& recall_id, TimePoint now);
   void record_progress(TimePoint now) { progress_time_ = now; }
