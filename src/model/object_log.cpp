@@ -39,6 +39,11 @@ proto::ObjectChange ObjectLog::take_net_change() {
   for (auto& [name, entry] : entries_) {
     *net_change_.add_entries() = std::move(entry);
   }
+  // In ascending order each insertion takes constant time.
+  std::ranges::sort(punched_runs_, {}, &BlockRun::begin);
+  for (const BlockRun& run : punched_runs_) {
+    insert_blocks(*net_change_.mutable_punched_blocks(), run);
+  }
   for (auto& [offset, data] : writes_) {
     proto::DataWrite& write = *net_change_.add_writes();
     write.set_offset(offset);
@@ -74,7 +79,7 @@ void ObjectLog::append_truncation(uint64_t offset) {
 
 void ObjectLog::append_punch(const BlockRun& run) {
   if (net_change_.has_expected_version()) {
-    insert_blocks(*net_change_.mutable_punched_blocks(), run);
+    punched_runs_.push_back(run);
   }
   for (auto write = writes_.lower_bound(run.begin * kBlockBytes);
        write != writes_.end() && write->first / kBlockBytes < run.end;) {

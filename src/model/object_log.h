@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "model/block_set.h"
 #include "proto/model.pb.h"
@@ -26,7 +27,8 @@ class ObjectLog {
   void append_punch(const BlockRun& run);
   void append_write(uint64_t offset, std::string data);
 
-  proto::ObjectChange net_change_;  // Without entries and writes.
+  proto::ObjectChange net_change_;  // Without entries, punches and writes.
+  std::vector<BlockRun> punched_runs_;
   absl::btree_map<std::string, proto::EntryChange> entries_;
   absl::btree_map<uint64_t, std::string> writes_;  // By offset.
 };

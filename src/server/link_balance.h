@@ -17,6 +17,7 @@ class LinkBalance {
     changes_.push_back({child_id, parent_id, child_type, count});
   }
   void add_imbalances(const proto::ValidateReply& reply);
+  [[nodiscard]] size_t get_change_count() const { return changes_.size(); }
 
   // Fails if a link is unbalanced.
   [[nodiscard]] Result<void> check_all_links();

@@ -45,14 +45,6 @@ class Participant {
   [[nodiscard]] virtual std::unique_ptr<PartValidation> start_validation(
       SessionId session_id, const proto::ChangeSet& change_set, const proto::Credential& credential,
       bool is_recovery) = 0;
-  // The same in one slice.
-  [[nodiscard]] proto::ValidateReply validate_part(SessionId session_id,
-                                                   const proto::ChangeSet& change_set,
-                                                   const proto::Credential& credential,
-                                                   bool is_recovery) {
-    return *start_validation(session_id, change_set, credential, is_recovery)
-                ->validate_slice(UINT64_MAX);
-  }
   // Applies the next slice of a validated part, and returns whether the part is finished, now or
   // earlier. It may move the applied content out of `part`. The progress is stored, so a later term
   // continues with either form of the part. Until then the caller must hold back the session's

@@ -20,10 +20,12 @@ struct SliceLimits {
   uint64_t written_bytes = UINT64_MAX;
 };
 
+// Reading or writing this much takes about as long as handling one small record.
+inline constexpr uint64_t kSliceBytesPerRecord = 512;
+
 // See ShardNodeOptions::slice_record_count.
 [[nodiscard]] constexpr SliceLimits make_slice_limits(uint64_t record_count) {
-  constexpr uint64_t kBytesPerRecord = 512;
-  return {record_count, kBytesPerRecord * record_count};
+  return {record_count, kSliceBytesPerRecord * record_count};
 }
 
 }  // namespace epochfs::server

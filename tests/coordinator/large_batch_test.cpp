@@ -106,7 +106,10 @@ INSTANTIATE_TEST_SUITE_P(, ScatteredWrites, testing::Bool(),
 
 TEST_P(ScatteredWrites, CostTheLogLittleMoreThanTheirData) {
   const LogObserver log(cluster);
-  write_to_each_block(40'000, "patched");
+  for (uint64_t offset = 0; offset < content.size(); offset += kBlockBytes / 2) {
+    content[offset] = 'x';
+    ASSERT_OK(writer.write_file("/d/image", offset, "x"));
+  }
   commit_and_verify_writes();
   EXPECT_LT(log.total_bytes, kBlockCount * 256);
 }
@@ -175,6 +178,25 @@ TEST_F(LargeBatch, PartiallyAppliedPartIsNoDefect) {
   ASSERT_OK(report);
   EXPECT_THAT(report->defects, IsEmpty());
   expect_whole_batch();
+}
+
+TEST(LargeRecords, SmallChangesToThemAreValidatedInSlices) {
+  constexpr int kFileCount = 8;
+  SimulatedCluster cluster({.shard_count = 1, .slice_record_count = 2 * kFileCount});
+  TestClient& writer = add_writer(cluster, "/d", make_holding_options());
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("/d/link-{}", index);
+    ASSERT_OK(writer.create_object(
+        path, {.type = proto::FILE_TYPE_SYMLINK, .symlink_target = std::string(4000, 'x')}));
+  }
+  ASSERT_OK(writer.flush_mutations());
+  const uint64_t sliced_count = get_probe_counter("coordinator.home_part_sliced");
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(writer.set_attributes(fmt::format("/d/link-{}", index), {.user_id = 7}));
+  }
+  ASSERT_OK(writer.flush_mutations());
+  EXPECT_EQ(get_probe_counter("coordinator.home_part_sliced"), sliced_count + 1);
+  EXPECT_EQ(cluster.add_client().get_attributes("/d/link-7").value().access.user_id(), 7);
 }
 
 struct CrashPoint {

@@ -170,7 +170,13 @@ void FakeShard::apply_part(SessionId session_id, proto::ChangeSet part) {
 }
 
 proto::ValidateReply FakeShard::validate_part(SessionId session_id, const proto::ChangeSet& part) {
-  return participant_->validate_part(session_id, part, get_credential(session_id), false);
+  const proto::Credential credential = get_credential(session_id);
+  const auto validation = participant_->start_validation(session_id, part, credential, false);
+  std::optional<proto::ValidateReply> reply;
+  while (!reply) {
+    reply = validation->validate_slice(3);
+  }
+  return *reply;
 }
 
 std::string FakeShard::commit_part(SessionId session_id, const proto::ChangeSet& part) {

@@ -216,7 +216,9 @@ TEST_F(Recall, RevocationIsIgnoredOnceARecoveryHasValidatedAPart) {
   proto::Credential credential;
   credential.set_may_act_as_root(true);
   EXPECT_FALSE(shard.get_participant()
-                   .validate_part(kHolder, writer.take_part(), credential, true)
+                   .start_validation(kHolder, writer.take_part(), credential, true)
+                   ->validate_slice(UINT64_MAX)
+                   .value()
                    .has_rejection());
   shard.start_next_term();
   const PendingReply reader = shard.send_acquire(kFirst, kRoot, kShared);

@@ -43,5 +43,44 @@ TEST(RaftSlowStore, CommitsStayWithinAWindowOfTheStore) {
   EXPECT_LE(max_lead_count, options.window_bytes / kValueBytes);
 }
 
+TEST(RaftSlowStore, MembersWithStalledStoresVoteAndAcknowledge) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_process(2).stall_background_work(1h);
+  ASSERT_TRUE(group.commit_batches(1));
+  group.crash_member(0);
+  EXPECT_TRUE(group.get_world().run_until([&] { return group.is_serving(1); }, 4s));
+  EXPECT_TRUE(group.commit_batches(1));
+}
+
+TEST(RaftSlowStore, FollowersWithStalledStoresAcknowledgeABoundedLog) {
+  ReplicaOptions options;
+  options.window_bytes = 100 * kKiB;
+  ReplicaGroup group({.replica = options});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_process(1).stall_background_work(1min);
+  group.get_process(2).stall_background_work(1min);
+  for (int count = 0; count < 100; ++count) {
+    group.propose_batch(0, 10 * kKiB);
+  }
+  group.get_world().run_for(50s);
+  EXPECT_LE(group.get_batch_number(0), 30);
+  ASSERT_TRUE(group.get_world().run_until([&] { return group.get_batch_number(2) == 100; }));
+  EXPECT_EQ(group.get_leader_term_count(), 1);
+}
+
+TEST(RaftSlowStore, LeaderWhoseStoreHasFailedHandsOver) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_process(0).stall_background_work(1h);
+  group.propose_batch(0, 10);
+  group.get_world().run_for(8s);
+  EXPECT_TRUE(group.is_serving(0));
+  group.get_world().run_for(1min);
+  EXPECT_FALSE(group.is_serving(0));
+  EXPECT_TRUE(group.commit_batches(1));
+  EXPECT_EQ(group.get_leader_term_count(), 2);
+}
+
 }  // namespace
 }  // namespace epochfs::raft

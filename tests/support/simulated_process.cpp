@@ -58,7 +58,8 @@ Runtime::TimerId SimulatedProcess::start_timer(Duration delay, Task task) {
 }
 
 void SimulatedProcess::run_in_background(Task work, Task on_done) {
-  const Duration work_delay = random_.draw_duration(Duration(1), options_.max_background_delay);
+  const Duration work_delay = random_.draw_duration(Duration(1), options_.max_background_delay) +
+                              std::max(Duration(0), background_stall_end_ - get_time());
   const Duration done_delay = random_.draw_duration(Duration(0), options_.max_background_delay);
   tasks_.schedule_task(work_delay, [this, done_delay, work = std::move(work),
                                     on_done = std::move(on_done)]() mutable {
@@ -92,6 +93,7 @@ void SimulatedProcess::restart_process() {
   is_running_ = true;
   ++start_count_;
   has_power_ = true;
+  background_stall_end_ = {};
   clock_origin_ = TimePoint(random_.draw_duration(std::chrono::seconds(1), kMaxUptime));
   resume_process();
 }

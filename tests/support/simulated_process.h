@@ -51,6 +51,8 @@ class SimulatedProcess final : public Runtime {
   // A paused process runs nothing and sends no keepalives. Its clocks keep running.
   void pause_process();
   void resume_process();
+  // The background work that starts within `duration` waits until its end, as in a write stall.
+  void stall_background_work(Duration duration) { background_stall_end_ = get_time() + duration; }
   void step_wall_clock(Duration step) { wall_clock_offset_ += step; }
 
   // Work that is charged within a task of this process delays its later tasks and messages.
@@ -74,6 +76,7 @@ class SimulatedProcess final : public Runtime {
   AcceptHandler accept_handler_;
   TimePoint clock_origin_;
   Duration wall_clock_offset_;
+  TimePoint background_stall_end_;
   uint64_t start_count_ = 0;
   bool is_running_ = false;
   bool has_power_ = true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <optional>
@@ -27,7 +28,9 @@ struct PendingChange {
   absl::btree_map<std::string, PendingEntryChange> entries;  // By name.
   std::optional<uint64_t> truncation_offset;
   BlockSet punched_blocks;
-  absl::btree_map<uint64_t, ByteRange> written_ranges;  // By block index, relative to the block.
+  // By block index. The ranges of a block are relative to it, ascending, and neither overlap nor
+  // adjoin. There is at least one.
+  absl::btree_map<uint64_t, absl::InlinedVector<ByteRange, 1>> written_ranges;
 };
 
 }  // namespace epochfs::client

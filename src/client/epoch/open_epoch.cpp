@@ -38,11 +38,13 @@ void encode_contents(const PendingChange& change, const BlockCache& blocks,
     entry.set_child_id(pending.target.child_id);
     entry.set_child_type(pending.target.child_type);
   }
-  for (const auto& [block_index, range] : change.written_ranges) {
-    proto::DataWrite& write = *message.add_writes();
-    write.set_offset((block_index * kBlockBytes) + range.begin);
-    write.mutable_data()->assign(
-        blocks.get_data(inode, block_index).substr(range.begin, range.end - range.begin));
+  for (const auto& [block_index, ranges] : change.written_ranges) {
+    const std::string_view block = blocks.get_data(inode, block_index);
+    for (const ByteRange& range : ranges) {
+      proto::DataWrite& write = *message.add_writes();
+      write.set_offset((block_index * kBlockBytes) + range.begin);
+      write.mutable_data()->assign(block.substr(range.begin, range.end - range.begin));
+    }
   }
 }
 
@@ -128,15 +130,18 @@ void OpenEpoch::record_entry_change(Inode& directory, std::string_view name,
 void OpenEpoch::record_truncation(Inode& inode, uint64_t size_bytes) {
   PendingChange& change = record_change(inode);
   change.truncation_offset = std::min(size_bytes, change.truncation_offset.value_or(size_bytes));
-  auto& ranges = change.written_ranges;
+  auto& blocks = change.written_ranges;
   const uint64_t length_bytes = size_bytes % kBlockBytes;
-  auto first_removed = ranges.lower_bound(size_bytes / kBlockBytes);
-  if (first_removed != ranges.end() && first_removed->first == size_bytes / kBlockBytes &&
-      first_removed->second.begin < length_bytes) {
-    first_removed->second.end = std::min(first_removed->second.end, length_bytes);
+  auto first_removed = blocks.lower_bound(size_bytes / kBlockBytes);
+  if (first_removed != blocks.end() && first_removed->first == size_bytes / kBlockBytes &&
+      first_removed->second.front().begin < length_bytes) {
+    auto& ranges = first_removed->second;
+    ranges.erase(std::ranges::lower_bound(ranges, length_bytes, {}, &ByteRange::begin),
+                 ranges.end());
+    ranges.back().end = std::min(ranges.back().end, length_bytes);
     ++first_removed;
   }
-  ranges.erase(first_removed, ranges.end());
+  blocks.erase(first_removed, blocks.end());
 }
 
 void OpenEpoch::record_punch(Inode& inode, const BlockRun& run) {
@@ -148,12 +153,18 @@ void OpenEpoch::record_punch(Inode& inode, const BlockRun& run) {
 }
 
 void OpenEpoch::record_write(Inode& inode, uint64_t block_index, ByteRange range) {
-  const auto [element, is_first] =
-      record_change(inode).written_ranges.try_emplace(block_index, range);
-  ByteRange& merged = element->second;
+  auto& ranges = record_change(inode).written_ranges[block_index];
   // The whole block stays in memory until the seal, so the bytes before the range count too.
-  size_bytes_ += is_first ? kWriteBytes + range.end : range.end - std::min(range.end, merged.end);
-  merged = {std::min(merged.begin, range.begin), std::max(merged.end, range.end)};
+  size_bytes_ += range.end - std::min(range.end, ranges.empty() ? 0 : ranges.back().end);
+  const auto first = std::ranges::lower_bound(ranges, range.begin, {}, &ByteRange::end);
+  const auto end = std::ranges::upper_bound(first, ranges.end(), range.end, {}, &ByteRange::begin);
+  if (first == end) {
+    size_bytes_ += kWriteBytes;
+    ranges.insert(first, range);
+  } else {
+    *first = {std::min(first->begin, range.begin), std::max(std::prev(end)->end, range.end)};
+    ranges.erase(std::next(first), end);
+  }
 }
 
 void OpenEpoch::record_destruction(Inode& inode, TimePoint now) {

@@ -135,22 +135,6 @@ Result<void> authorize_write(CredentialRights rights, const proto::Access& acces
   return rights.authorize_update({.before = &access, .after = after, .changes_data = true});
 }
 
-// Prepares a write to a file that the credential may not read. An epoch sends one range per block,
-// so it is sealed rather than spanning bytes that this client does not know.
-void prepare_blind_write(EpochPipeline& pipeline, const Inode& inode, const ByteRange& range) {
-  for (const uint64_t index : {range.begin / kBlockBytes, (range.end - 1) / kBlockBytes}) {
-    if (inode.pending_change == nullptr) {
-      return;
-    }
-    const auto written = inode.pending_change->written_ranges.find(index);
-    if (written != inode.pending_change->written_ranges.end() &&
-        (range.end < (index * kBlockBytes) + written->second.begin ||
-         range.begin > (index * kBlockBytes) + written->second.end)) {
-      pipeline.seal_epoch();
-    }
-  }
-}
-
 }  // namespace
 
 Result<void> check_file_range(uint64_t offset, uint64_t size_bytes) {
@@ -239,9 +223,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   const uint64_t last_block_index = (end_offset - 1) / kBlockBytes;
   const bool is_head_kept = offset % kBlockBytes != 0;
   const bool is_tail_kept = end_offset % kBlockBytes != 0 && end_offset < file_bytes;
-  if (!session_->rights.may_read(inode->access)) {
-    prepare_blind_write(session_->pipeline, *inode, {offset, end_offset});
-  } else if (is_head_kept || is_tail_kept) {
+  if ((is_head_kept || is_tail_kept) && session_->rights.may_read(inode->access)) {
     const BlockRun run{is_head_kept ? first_block_index : last_block_index,
                        (is_tail_kept ? last_block_index : first_block_index) + 1};
     RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
@@ -299,8 +281,6 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
         const uint64_t index = part.begin / kBlockBytes;
         part.end = std::min(
             part.end, (index * kBlockBytes) + session_->blocks.get_data(*inode, index).size());
-      } else {
-        prepare_blind_write(session_->pipeline, *inode, part);
       }
       if (part.begin < part.end) {
         zeroed_ranges.push_back(part);

@@ -68,12 +68,12 @@ std::optional<Result<void>> BatchCommitter::commit_batch(proto::ChangeSet batch,
       start_home_validation(part);
     }
   }
-  if (has_pending_checks()) {
+  std::optional<Result<void>> result = has_pending_checks() ? std::nullopt : validate_and_commit();
+  if (result) {
+    reset_batch();
+  } else {
     on_done_ = std::move(on_done);
-    return std::nullopt;
   }
-  Result<void> result = validate_and_commit();
-  reset_batch();
   return result;
 }
 
@@ -139,17 +139,19 @@ bool BatchCommitter::has_pending_checks() const {
 }
 
 void BatchCommitter::handle_check_result(const Result<void>& result) {
+  const auto commit = [this] {
+    if (const std::optional<Result<void>> outcome = validate_and_commit()) {
+      finish_batch(*outcome);
+    }
+  };
   if (!result) {
     finish_batch(result);
   } else if (has_pending_checks()) {
     return;
-  } else if (needs_staging_) {
-    start_staging();
   } else if (size_bytes_ <= kMaxImmediateBytes) {
-    finish_batch(validate_and_commit());
+    commit();
   } else {
-    session_.flow_control.request_turn(session_, 0,
-                                       [this] { finish_batch(validate_and_commit()); });
+    session_.flow_control.request_turn(session_, 0, commit);
   }
 }
 
@@ -170,23 +172,32 @@ Result<void> BatchCommitter::add_validation(ShardId shard_id, const proto::Valid
 
 // Unless it is sliced, the home part is validated last, so that nothing can happen between its
 // validation and the commit.
-Result<void> BatchCommitter::finish_validation() {
+std::optional<Result<void>> BatchCommitter::validate_and_commit() {
+  session_.leader.allow_proposal_split(size_bytes_);
   const auto home_part = parts_->find(session_.leader.get_shard_id());
   if (home_part != parts_->end() && !is_home_part_sliced_) {
-    RETURN_IF_ERROR(add_validation(home_part->first,
-                                   session_.home_participant.validate_part(
-                                       session_.get_session_id(), home_part->second,
-                                       session_.record.credential(), session_.is_recovering())));
+    const std::optional<proto::ValidateReply> reply =
+        session_.home_participant
+            .start_validation(session_.get_session_id(), home_part->second,
+                              session_.record.credential(), session_.is_recovering())
+            ->validate_slice(session_.leader.get_participant_queue().get_limits().record_count);
+    if (!reply) {
+      start_home_validation(home_part->second);
+      return std::nullopt;
+    }
+    RETURN_IF_ERROR(add_validation(home_part->first, *reply));
   }
   RETURN_IF_ERROR(links_.check_all_links());
-  return entitlements_.check_balance();
+  RETURN_IF_ERROR(entitlements_.check_balance());
+  if (needs_staging_) {
+    start_staging();
+    return std::nullopt;
+  }
+  commit_parts();
+  return Result<void>();
 }
 
 void BatchCommitter::start_staging() {
-  if (const Result<void> result = finish_validation(); !result) {
-    finish_batch(result);
-    return;
-  }
   const auto result = std::make_shared<std::map<ShardId, std::string>>();
   session_.leader.get_runtime().run_in_background(
       [result, session_id = session_.get_session_id(), parts = parts_] {
@@ -216,13 +227,6 @@ void BatchCommitter::stage_next_chunk(uint64_t offset) {
     offset = 0;
   }
   session_.flow_control.request_turn(session_, 0, [this, offset] { stage_next_chunk(offset); });
-}
-
-Result<void> BatchCommitter::validate_and_commit() {
-  session_.leader.allow_proposal_split(size_bytes_);
-  RETURN_IF_ERROR(finish_validation());
-  commit_parts();
-  return {};
 }
 
 void BatchCommitter::commit_parts() {

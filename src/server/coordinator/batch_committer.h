@@ -52,10 +52,10 @@ class BatchCommitter {
   void handle_check_result(const Result<void>& result);
   void finish_batch(const Result<void>& result);
   Result<void> add_validation(ShardId shard_id, const proto::ValidateReply& reply);
-  Result<void> finish_validation();
+  // Returns std::nullopt if the batch continues in later tasks.
+  std::optional<Result<void>> validate_and_commit();
   void start_staging();
   void stage_next_chunk(uint64_t offset);
-  Result<void> validate_and_commit();
   void commit_parts();
   void reset_batch();
 

@@ -3,13 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/probe.h"
+#include "model/limits.h"
 #include "server/participant/change_authorizer.h"
 #include "server/participant/change_cost.h"
 #include "server/participant/change_form.h"
 #include "server/participant/hot_directory_change.h"
+#include "server/slice_limits.h"
 
 namespace epochfs::server {
 namespace {
@@ -18,6 +21,8 @@ constexpr std::errc kInvalid = std::errc::invalid_argument;
 // Without the sliced format, a part is one Raft batch, which a server of version 0.1.0 must parse.
 // The sender of a larger batch repeats it in shorter runs of epochs, each of which is far smaller.
 constexpr uint64_t kMaxUnslicedBytes = kGiB;
+// Each entry of a valid batch changes at most two links, and each of those one parent pointer.
+constexpr uint64_t kMaxLinkChangeCount = 4 * kMaxChangeSetRecordCount;
 
 // Checks the object's state after `change`. `access` is its resulting access.
 Result<void> check_resulting_state(const proto::Access& access, const proto::ObjectChange& change) {
@@ -100,7 +105,14 @@ Result<void> PartValidator::check_slice(uint64_t record_limit) {
         rewritten_bytes_, kMaxUnslicedBytes);
   }
   RETURN_IF_ERROR(check_charge(get_part_charge(part_), writer_.unused_grant, usage_));
-  return links_.check_local_links(reply_);
+  RETURN_IF_ERROR(links_.check_local_links(reply_));
+  // A larger reply could not be sent, and its repetition would block the coordinator's other calls.
+  if (const uint64_t size_bytes = reply_.ByteSizeLong(); size_bytes > kMaxChangeSetBytes) {
+    return make_error(std::errc::message_size,
+                      "the changed links to other shards take {} bytes, the limit is {}",
+                      size_bytes, kMaxChangeSetBytes);
+  }
+  return {};
 }
 
 Result<void> PartValidator::check_object_slice(uint64_t record_limit) {
@@ -144,6 +156,10 @@ Result<void> PartValidator::begin_object(const proto::ObjectChange& change) {
   if (!writer_.has_sliced_format) {
     rewritten_bytes_ += record_.ByteSizeLong() + (has_blocks(record_) ? kBlockBytes : 0);
   }
+  // A small change to an object with many links or attributes reads a large record.
+  slice_record_count_ += (get_object_cost(record_.access()).bytes +
+                          (sizeof(InodeId) * record_.access().parent_ids_size())) /
+                         kSliceBytesPerRecord;
   return {};
 }
 
@@ -223,13 +239,20 @@ Result<void> PartValidator::check_access_change(const proto::ObjectChange& chang
     return make_error(kInvalid, "type, symlink_target and device_number are immutable");
   }
   RETURN_IF_ERROR(check_hidden_values(before, after));
-  if (!std::ranges::equal(before.parent_ids(), after.parent_ids())) {
-    for (const InodeId parent_id : before.parent_ids()) {
-      links_.add_change(parent_id, change.inode_id(), after.type(), 1);
+  const auto add_missing_parents = [&](const proto::Access& from, const proto::Access& other,
+                                       int32_t count) {
+    std::ranges::set_difference(from.parent_ids(), other.parent_ids(),
+                                std::back_inserter(changed_parent_ids_));
+    for (const InodeId parent_id : changed_parent_ids_) {
+      links_.add_change(parent_id, change.inode_id(), after.type(), count);
     }
-    for (const InodeId parent_id : after.parent_ids()) {
-      links_.add_change(parent_id, change.inode_id(), after.type(), -1);
-    }
+    changed_parent_ids_.clear();
+  };
+  add_missing_parents(before, after, 1);
+  add_missing_parents(after, before, -1);
+  if (links_.get_change_count() > kMaxLinkChangeCount) {
+    return make_error(std::errc::message_size, "the part changes more than {} links",
+                      kMaxLinkChangeCount);
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/result.h"
 #include "model/credential_rights.h"
@@ -58,6 +59,7 @@ class PartValidator final : public PartValidation {
   std::optional<int> next_item_index_;
   std::optional<proto::ObjectChange> rebased_change_;  // For a hot directory.
   proto::Object record_;                               // Before the change.
+  std::vector<InodeId> changed_parent_ids_;            // Only a buffer.
   uint64_t entry_count_ = 0;
   uint64_t subdirectory_count_ = 0;
 
