@@ -218,6 +218,31 @@ TEST_F(OfficeCut, ADirectoryIsNoLongerSharedOnceTheOtherWriterIsIdle) {
   EXPECT_GE(builder_.get_status().accepted_sequence, builder_.get_status().committed_sequence + 9);
 }
 
+TEST_F(OfficeCut, TakingOverAFinishedTreeCostsNoRoundTripPerFile) {
+  constexpr int kFileCount = 300;
+  ASSERT_OK(builder_.create_directory("/builds/own/objects"));
+  ASSERT_OK(builder_.create_file("/builds/own/objects/main.o"));
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(builder_.create_file(fmt::format("/builds/own/{}", index)));
+  }
+  const Duration start_time = cluster_.get_world().get_elapsed_time();
+  const std::vector<std::string> names = other_.list_directory("/builds/own").value();
+  for (const std::string& name : names) {
+    if (name != "objects") {
+      ASSERT_OK(other_.unlink_file("/builds/own/" + name));
+    }
+  }
+  EXPECT_LT(cluster_.get_world().get_elapsed_time() - start_time, kFileCount * 40ms / 4);
+}
+
+TEST_F(OfficeCut, AnEmptySubdirectoryOfAnotherOfficeDoesNotShareItsParent) {
+  ASSERT_OK(other_.create_directory("/builds/other/tree"));
+  ASSERT_OK(other_.create_directory("/builds/other/tree/empty"));
+  ASSERT_OK(builder_.create_file("/builds/other/tree/first"));
+  ASSERT_OK(builder_.create_file("/builds/other/tree/second"));
+  EXPECT_GT(builder_.get_status().accepted_sequence, builder_.get_status().committed_sequence + 1);
+}
+
 TEST_F(OfficeCut, ACancelledPendingCallInvalidatesTheUpperCache) {
   ASSERT_OK(builder_.create_directory("/builds/earlier"));
   const Key name_key{builds_id_, get_entry_position("tree")};

@@ -98,8 +98,10 @@ void ActivityTracker::record_change(Inode& inode, TimePoint now) {
 void ActivityTracker::record_activity(Inode& inode, ActivityField field, TimePoint now) {
   for (Inode* current = &inode; current != nullptr;) {
     const bool was_recent = is_recent(current->*field, now, kActivityResolution);
-    // A new directory has been active since before it had a parent.
-    const bool is_subdirectory_change = field == &Inode::change_activity && current->is_directory();
+    // Creating an empty directory is a change in its parent only, although it counts as activity.
+    const bool is_subdirectory_change = field == &Inode::change_activity &&
+                                        current->is_directory() &&
+                                        (current != &inode || inode.status.entry_count() != 0);
     if (was_recent && !is_subdirectory_change) {
       return;
     }
@@ -128,7 +130,8 @@ std::vector<InodeId> ActivityTracker::list_shared_directories(const proto::Recal
   return directory_ids;
 }
 
-void ActivityTracker::record_required_recall(InodeId inode_id) {
+void ActivityTracker::record_required_recall(InodeId inode_id,
+                                             std::vector<InodeId>& unshared_directory_ids) {
   // One operation may recall the keys of an object one after another.
   if (std::exchange(last_required_id_, inode_id) == inode_id) {
     return;
@@ -144,6 +147,13 @@ void ActivityTracker::record_required_recall(InodeId inode_id) {
           !recalled->is_directory() || recalled->get_parent_id() != inode->inode_id;
       (inode->*field).required_recall_count += is_above_activity && is_entered ? 1 : 0;
       is_above_activity = is_above_activity || is_recent(inode->*field, now, kActivityTimeout);
+    }
+  }
+  for (Inode* inode = recalled; inode != nullptr;
+       inode = cache_.find_inode(inode->get_parent_id())) {
+    if (inode->change_activity.required_recall_count >= kHandoverRecallCount &&
+        std::exchange(inode->subdirectory_change_time, TimePoint::min()) > now - kActivityTimeout) {
+      unshared_directory_ids.push_back(inode->inode_id);
     }
   }
 }

@@ -19,7 +19,9 @@ class ActivityTracker {
   void record_read(Inode& inode);
   void record_change(Inode& inode, TimePoint now);
   // Reports a recall of the object that an operation of another session waits for.
-  void record_required_recall(InodeId inode_id);
+  // Appends the directories above it that are thereby no longer shared: other sessions are taking
+  // over the work beneath them.
+  void record_required_recall(InodeId inode_id, std::vector<InodeId>& unshared_directory_ids);
 
   // Removes the keys of active subtrees from the limits of a speculative recall, and returns them.
   [[nodiscard]] std::vector<KeyRange> decline_active_ranges(proto::Recall& recall) const;

@@ -13,7 +13,7 @@ namespace {
 using Extent = PrefetchPlanner::Plan::Extent;
 
 // How long an exclusive lease is used after the server declined to make it edge-backed.
-constexpr Duration kBackingRetryDelay = std::chrono::seconds(3);
+constexpr Duration kBackingRetryDelay = std::chrono::milliseconds(500);
 // Replies to larger prefetches would delay renewals and recalls on the control connection.
 constexpr uint32_t kMaxControlRecordCount = 256;
 constexpr uint64_t kReplyBytesPerRecord = 64;

@@ -40,8 +40,7 @@ void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall
       added.declined_ranges = session_.activity.decline_active_ranges(added.recall);
     } else if (recall.waiter_session_id() != 0 &&
                recall.waiter_session_id() != session_.context.session_id) {
-      added.shared_directory_ids = session_.activity.list_shared_directories(recall);
-      record_required_recall(recall);
+      record_required_recall(added);
     }
   } else {
     known->recall.set_priority(recall.priority());
@@ -50,14 +49,15 @@ void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall
   start_ready_recalls();
 }
 
-void RecallHandler::record_required_recall(const proto::Recall& recall) {
-  for (const proto::Lease& limit : recall.limits()) {
+void RecallHandler::record_required_recall(PendingRecall& pending) {
+  for (const proto::Lease& limit : pending.recall.limits()) {
     if (const InodeId inode_id = limit.begin_inode_id();
         make_object_range(inode_id).contains(get_range(limit))) {
       session_.acquirer.record_recall(inode_id);
-      session_.activity.record_required_recall(inode_id);
+      session_.activity.record_required_recall(inode_id, pending.unshared_directory_ids);
     }
   }
+  pending.shared_directory_ids = session_.activity.list_shared_directories(pending.recall);
 }
 
 void RecallHandler::start_ready_recalls() {
@@ -174,6 +174,8 @@ void RecallHandler::send_release(RecallIterator pending) {
   release.set_generation(pending->recall.generation());
   release.mutable_shared_directory_ids()->Assign(pending->shared_directory_ids.begin(),
                                                  pending->shared_directory_ids.end());
+  release.mutable_unshared_directory_ids()->Assign(pending->unshared_directory_ids.begin(),
+                                                   pending->unshared_directory_ids.end());
   for (const KeyRange& range : pending->declined_ranges) {
     *release.add_declined() = make_lease(range, proto::LEASE_MODE_NONE);
   }

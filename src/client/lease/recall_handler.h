@@ -48,6 +48,7 @@ class RecallHandler {
     proto::Recall recall;  // Without the declined ranges.
     std::vector<KeyRange> declined_ranges;
     std::vector<InodeId> shared_directory_ids;
+    std::vector<InodeId> unshared_directory_ids;
     TimePoint deferral_deadline;
     bool is_started = false;
     bool is_invalidated = false;
@@ -56,7 +57,7 @@ class RecallHandler {
   using RecallIterator = std::list<PendingRecall>::iterator;
 
   // Tells the components that adapt to other sessions which objects those need.
-  void record_required_recall(const proto::Recall& recall);
+  void record_required_recall(PendingRecall& pending);
   [[nodiscard]] bool is_ready(RecallIterator pending) const;
   void write_back_upper_cache(RecallIterator pending);
   void stop_using_leases(RecallIterator pending);

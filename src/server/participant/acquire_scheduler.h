@@ -48,6 +48,9 @@ class AcquireScheduler {
   void record_subtree_writer(InodeId directory_id, SessionId writer_id) {
     contention_.record_subtree_writer(directory_id, writer_id, context_.get_runtime().get_time());
   }
+  void remove_subtree_writer(InodeId directory_id, SessionId writer_id) {
+    contention_.remove_subtree_writer(directory_id, writer_id);
+  }
   // Re-evaluates the waiters in a later task. Call it after leases or recalls were removed.
   void schedule_pass();
   // Drops the session's acquire requests without a reply, and fails its path checks.

@@ -32,6 +32,14 @@ void ContentionTracker::record_subtree_writer(InodeId directory_id, SessionId wr
   record_event(directory_id, now).subtree_writers.add_writer(writer_id, now);
 }
 
+void ContentionTracker::remove_subtree_writer(InodeId directory_id, SessionId writer_id) {
+  if (const auto history = histories_.find(directory_id); history != histories_.end()) {
+    std::ranges::replace_if(
+        history->second.subtree_writers.writers,
+        [&](const Writer& writer) { return writer.session_id == writer_id; }, Writer{});
+  }
+}
+
 bool ContentionTracker::is_shared(InodeId inode_id, SessionId session_id, TimePoint now) const {
   const auto history = histories_.find(inode_id);
   return history != histories_.end() &&

@@ -23,6 +23,7 @@ class ContentionTracker {
   void record_conflict(InodeId inode_id, SessionId waiter_id, TimePoint now);
   // Reports that `writer_id` has recently made changes in a subdirectory of `directory_id`.
   void record_subtree_writer(InodeId directory_id, SessionId writer_id, TimePoint now);
+  void remove_subtree_writer(InodeId directory_id, SessionId writer_id);
   // Whether other sessions are likely to need the object soon, because it is contended or they
   // write beneath it. A lease of `session_id` on it must then not outlast an office cut.
   [[nodiscard]] bool is_shared(InodeId inode_id, SessionId session_id, TimePoint now) const;

@@ -62,6 +62,9 @@ void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequ
     PROBE("participant.stale_release");
     return;
   }
+  for (const InodeId directory_id : request.unshared_directory_ids()) {
+    scheduler_.remove_subtree_writer(directory_id, session_id);
+  }
   for (const InodeId directory_id : request.shared_directory_ids()) {
     limits->visit_limits(make_object_range(directory_id), [&](const KeyRange&, LeaseMode) {
       scheduler_.record_subtree_writer(directory_id, session_id);
