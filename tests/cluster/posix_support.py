@@ -1,6 +1,7 @@
 """Assertions and callers that the tests of the kernel interface share."""
 
 import os
+import re
 import struct
 import subprocess
 from contextlib import contextmanager
@@ -8,6 +9,7 @@ from contextlib import contextmanager
 import pytest
 from harness import TIMEOUT_SECONDS
 
+KERNEL_RELEASE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 USER_ID = 4321
 FILE_CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)  # cap_net_raw=ep
 

@@ -5,14 +5,15 @@ import mmap
 import os
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from threading import Barrier, Event
 
 import pytest
 from harness import TIMEOUT_SECONDS, wait_until
-from posix_support import USER_ID, expect_errno, make_user_command, needs_root, run_as_user
+from posix_support import KERNEL_RELEASE, USER_ID, expect_errno, make_user_command, needs_root, run_as_user
 
 
 def run_concurrently(function, argument_lists):
@@ -99,6 +100,50 @@ def test_moved_directory_is_found_while_a_rename_is_blocked(start_cluster, is_in
     os.close(descriptor)
 
 
+RENAME_FOR_EVER = """
+import os
+while True:
+    os.rename("first/file", "second/file")
+    os.rename("second/file", "first/file")
+"""
+
+
+@pytest.mark.parametrize("renamer_count", [1, 3])
+def test_moved_directory_in_use_is_found_beside_other_renames(directories, renamer_count):
+    mover, observer = directories
+    (mover / "new").mkdir()
+    with ExitStack() as stack:
+        for index in range(renamer_count):
+            for name in ("first/file", "second"):
+                (observer / f"private-{index}" / name).mkdir(parents=True)
+            command = [sys.executable, "-Ic", RENAME_FOR_EVER]
+            renamer = subprocess.Popen(command, cwd=observer / f"private-{index}")
+            stack.enter_context(renamer)
+            stack.callback(renamer.kill)
+        for index in range(8):
+            (mover / f"old/{index}").mkdir(parents=True)
+            descriptor = os.open(observer / f"old/{index}", os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            (mover / f"old/{index}").rename(mover / f"new/{index}")
+            assert (observer / f"new/{index}").stat().st_ino == os.fstat(descriptor).st_ino
+            assert os.stat("..", dir_fd=descriptor).st_ino == (observer / "new").stat().st_ino
+
+
+@needs_root
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_bind_mount_survives_the_recall_of_its_entry(directories, tmp_path, is_directory):
+    for path in (tmp_path / "source", directories[0] / "target"):
+        path.mkdir() if is_directory else path.touch()
+    subprocess.run(["mount", "--bind", tmp_path / "source", directories[1] / "target"], check=True)
+    try:
+        (directories[0] / "target").rename(directories[0] / "moved")
+        (directories[0] / "moved").rename(directories[0] / "target")
+        (directories[0] / "target").chmod(0o700)
+        assert (directories[1] / "target").samefile(tmp_path / "source")
+    finally:
+        subprocess.run(["umount", directories[1] / "target"], check=False)
+
+
 def test_moved_directory_is_found_while_a_rename_waits_for_the_lookup(start_cluster):
     """The rename holds the kernel's rename lock, and the old dentry is in use a little longer."""
     cluster = start_cluster(servers=1, edges=0, rtt="10ms")
@@ -179,13 +224,26 @@ def test_appends_of_two_mounts_do_not_overwrite_each_other(directories, access_m
     def append_records(directory, letter):
         descriptor = os.open(directory / "log", access_mode | os.O_APPEND | os.O_CREAT)
         for index in range(40):
-            os.write(descriptor, f"{letter}{index:02}\n".encode())
+            os.write(descriptor, f"{letter}{index:02}\n".encode().rjust(1000))
         os.close(descriptor)
 
     run_concurrently(append_records, list(zip(directories, "ab", strict=True)))
     for directory in directories:
         records = (directory / "log").read_text().split()
         assert sorted(records) == [f"{letter}{index:02}" for letter in "ab" for index in range(40)]
+
+
+@pytest.mark.skipif(KERNEL_RELEASE < (6, 9), reason="the kernel has no RWF_NOAPPEND")
+def test_write_that_overrides_the_append_flag_keeps_its_offset(directories):
+    no_append_flag = 0x20
+    (directories[0] / "file").write_bytes(b"....")
+    with open(directories[1] / "file", "ab", buffering=0) as file:
+        os.pwritev(file.fileno(), [b"A"], 1, no_append_flag)
+        os.truncate(directories[0] / "file", 2)
+        file.write(b"B")
+        assert os.fstat(file.fileno()).st_size == 3
+        file.write(b"C")
+    assert (directories[0] / "file").read_bytes() == b".ABC"
 
 
 @pytest.mark.parametrize("create", [os.mkdir, lambda path: open(path, "x").close()])

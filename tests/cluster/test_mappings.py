@@ -199,6 +199,9 @@ def test_full_file_system_refuses_a_store_up_front_and_allows_reads(start_cluste
     assert run_python(FILL_MAPPING, writer / "sparse").returncode == -signal.SIGBUS
     with open(writer / "sparse", "r+b") as file:
         assert file.read()[-PAGE_BYTES:] == bytes(PAGE_BYTES)
+        with open(os.memfd_create("copy"), "r+b") as copy:
+            offset = MIB - PAGE_BYTES
+            assert os.sendfile(copy.fileno(), file.fileno(), offset, PAGE_BYTES) == PAGE_BYTES
         assert (writer / "sparse").read_bytes()[-PAGE_BYTES:] == bytes(PAGE_BYTES)
     for name in ("dense", "allocated"):
         assert run_python(FILL_MAPPING, writer / name).returncode == 0

@@ -2,7 +2,6 @@
 
 import filecmp
 import mmap
-import os
 import random
 import re
 import subprocess
@@ -10,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from posix_support import KERNEL_RELEASE
 
 LIMIT_MIB = 64
 THREAD_COUNT = 4
-KERNEL_RELEASE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 @pytest.fixture

@@ -156,17 +156,17 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
   if (!mode.is_mappable || request.is_classified) {
     return {};
   }
-  if (!mode.is_direct) {
-    const SystemCall call = kernel_.read_system_call(request.thread_id);
-    request.is_classified = call.is_read || call.kind == SystemCallKind::kUnknown;
-    if (request.is_classified) {
-      return {};
-    }
-    // The kernel repeats a failed read-ahead page by page, and the caller then sleeps.
-    if (call.kind == SystemCallKind::kRunning &&
-        request.range.end - request.range.begin <= options_.page_bytes) {
-      return poll_request(request);
-    }
+  // Through a direct handle, only page faults and the relatives of splice fill pages.
+  const SystemCall call = kernel_.read_system_call(request.thread_id);
+  request.is_classified =
+      call.is_read || (call.kind == SystemCallKind::kUnknown && !mode.is_direct);
+  if (request.is_classified) {
+    return {};
+  }
+  // The kernel repeats a failed read-ahead page by page, and the caller then sleeps.
+  if (call.kind == SystemCallKind::kRunning &&
+      request.range.end - request.range.begin <= options_.page_bytes) {
+    return poll_request(request);
   }
   return make_error(std::errc::no_space_on_device, "cannot reserve offset={} of inode_id={}",
                     request.range.begin, request.file_id);
