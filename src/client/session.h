@@ -37,6 +37,7 @@ struct SessionEnvironment {
   DiskCache* disk_cache = nullptr;
   UpperCache* upper_cache = nullptr;
   Task retry_operations;
+  Task retry_all_operations;  // Also those that nothing has woken.
   RecallHandler::DeferralPredicate should_defer_recall;
   std::function<void(const proto::SessionState&)> on_inactive;
   std::function<void(const std::string& reason)> on_epoch_rejected;

@@ -135,6 +135,7 @@ SessionEnvironment SessionLifeCycle::make_environment() {
       .disk_cache = disk_cache_.get(),
       .upper_cache = callbacks_.upper_cache,
       .retry_operations = [this] { operations_.resume_operations(); },
+      .retry_all_operations = [this] { operations_.retry_operations(); },
       .should_defer_recall =
           [this](ShardId shard_id, const proto::Recall& recall) {
             return operations_.should_defer_recall(shard_id, recall);

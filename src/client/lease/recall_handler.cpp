@@ -104,8 +104,7 @@ void RecallHandler::write_back_upper_cache(RecallIterator pending) {
   for (const KeyRange& range : ranges) {
     session_.cache.visit_inodes(range, [this](Inode& inode) {
       if (inode.page_reservation && !std::exchange(inode.page_reservation->is_recalled, true)) {
-        session_.context.runtime.post_task(
-            lifetime_.guard_callback([this] { session_.context.retry_operations(); }));
+        session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
       }
     });
   }

@@ -31,6 +31,7 @@ class RecallHandler {
     ActivityTracker& activity;
     UpperCache* upper_cache = nullptr;
     DeferralPredicate should_defer;
+    Task retry_all_operations;
   };
 
   explicit RecallHandler(Dependencies dependencies)
