@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "model/cluster_map.h"
 #include "raft/replica_options.h"
 #include "simulated_cluster/simulated_host.h"
 #include "simulated_cluster/test_client.h"
@@ -29,7 +30,8 @@ struct SimulatedClusterOptions {
   uint32_t spare_edge_count = 0;  // Per site.
   Duration lease_duration = std::chrono::seconds(20);
   Duration rebuild_delay = std::chrono::minutes(10);
-  uint64_t capacity_bytes = 0;  // As in the cluster map.
+  uint32_t format_version = kLatestFormatVersion;  // Until the controller raises it.
+  uint64_t capacity_bytes = 0;                     // As in the cluster map.
   uint64_t server_capacity_bytes = 1024 * kGiB;
   std::map<ServerId, uint64_t> server_capacity_overrides;
   // By server id, for the servers with a limit. See ShardNodeOptions.

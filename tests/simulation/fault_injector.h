@@ -35,6 +35,13 @@ class FaultInjector {
   [[nodiscard]] bool has_lost_servers() const { return !lost_addresses_.empty(); }
 
  private:
+  // The roles of a shard's replicas in form_stale_majority.
+  struct StaleMajority {
+    std::string restored_address;
+    std::vector<std::string> lagging_addresses;
+    std::vector<std::string> intact_addresses;
+  };
+
   void register_hosts();
   void declare_lost_servers();
   void schedule_fault();
@@ -49,12 +56,16 @@ class FaultInjector {
   void cut_site_power(uint32_t site_index, Duration duration);
   void step_wall_clock(const std::string& address);
   void form_stale_majority();
+  void restore_behind_lag(const StaleMajority& majority);
   void fail_over_without_client();
   void start_interrupted_recovery();
   void interrupt_recovery();
   void change_settings();
   void schedule_short_isolation();
-  void make_unreachable(const std::string& address, Duration duration);
+  void make_unreachable(const std::vector<std::string>& addresses, Duration duration);
+  // Runs `step` after `delay`, unless the faults have ended.
+  void schedule_step(Duration delay, Task step);
+  void postpone_end(Duration remaining_duration);
   // Runs `undo` after `duration`, or in stop_faults.
   void schedule_undo(Duration duration, Task undo);
 

@@ -56,8 +56,7 @@ void FaultInjector::lose_disk(const std::string& address, Duration duration) {
   if (!backups_.contains(address)) {
     return;
   }
-  const bool is_wiped =
-      random_.draw_chance(30) || (is_server(address) && !scenario_.may_restore_servers);
+  const bool is_wiped = random_.draw_chance(30);
   crash_node(address, CrashKind::kPowerLoss, duration);
   TRACE_SIMULATION(spdlog::level::debug, world_, "{} gets an {} disk", address,
                    is_wiped ? "empty" : "old");
@@ -65,7 +64,7 @@ void FaultInjector::lose_disk(const std::string& address, Duration duration) {
 }
 
 void FaultInjector::lose_server() {
-  if (backups_.empty() || scenario_.may_restore_servers) {
+  if (backups_.empty()) {
     return;
   }
   // A new group needs all its members once.

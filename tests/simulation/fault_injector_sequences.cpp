@@ -34,33 +34,40 @@ void FaultInjector::form_stale_majority() {
   if (restorable == addresses.end()) {
     return;
   }
-  const std::string restored_address = *restorable;
+  StaleMajority majority{.restored_address = *restorable};
   addresses.erase(restorable);
   std::ranges::rotate(addresses,
                       addresses.begin() + static_cast<int>(random_.draw_below(addresses.size())));
   const auto first_intact = addresses.begin() + (placement.size() / 2);
-  const std::vector<std::string> lagging_addresses(addresses.begin(), first_intact);
-  const std::vector<std::string> intact_addresses(first_intact, addresses.end());
+  majority.lagging_addresses.assign(addresses.begin(), first_intact);
+  majority.intact_addresses.assign(first_intact, addresses.end());
 
-  backups_[restored_address] = hosts_.at(restored_address)->back_up_disk();
-  const Duration lag = random_.draw_duration(milliseconds(100), kMaxReplicaLag);
-  for (const std::string& address : lagging_addresses) {
-    make_unreachable(address, lag);
+  // Sometimes the backup records the intact replicas as absent, and predates their return.
+  const Duration rebuild_delay = scenario_.cluster.rebuild_delay;
+  const bool has_absence = rebuild_delay < kMaxOutage && random_.draw_chance(50);
+  const Duration absence = has_absence ? rebuild_delay : Duration(0);
+  if (has_absence) {
+    make_unreachable(majority.intact_addresses, absence);
   }
-  world_.schedule_task(lag, [this, restored_address, intact_addresses] {
-    if (is_stopped_) {
-      return;
-    }
+  schedule_step(absence, [this, majority, has_absence] {
+    backups_[majority.restored_address] = hosts_.at(majority.restored_address)->back_up_disk();
+    const Duration delay =
+        has_absence ? random_.draw_duration(Duration(0), kMaxReplicaLag) : Duration(0);
+    schedule_step(delay, [this, majority] { restore_behind_lag(majority); });
+  });
+}
+
+void FaultInjector::restore_behind_lag(const StaleMajority& majority) {
+  const Duration lag = random_.draw_duration(milliseconds(100), kMaxReplicaLag);
+  make_unreachable(majority.lagging_addresses, lag);
+  schedule_step(lag, [this, majority] {
     PROBE("simulation.stale_majority");
     const Duration outage = random_.draw_chance(50)
                                 ? draw_fault_duration()
                                 : random_.draw_duration(kMaxOutage / 2, kMaxOutage);
-    end_time_ =
-        std::clamp(world_.get_elapsed_time() + outage, end_time_, scenario_.duration + kMaxOutage);
-    for (const std::string& address : intact_addresses) {
-      make_unreachable(address, outage);
-    }
-    lose_disk(restored_address, random_.draw_duration(Duration(0), kMaxRestartDelay));
+    make_unreachable(majority.intact_addresses, outage);
+    lose_disk(majority.restored_address, random_.draw_duration(Duration(0), kMaxRestartDelay));
+    postpone_end(outage);
   });
 }
 
@@ -166,13 +173,29 @@ void FaultInjector::schedule_short_isolation() {
       });
 }
 
-void FaultInjector::make_unreachable(const std::string& address, Duration duration) {
-  if (random_.draw_chance(50)) {
-    crash_node(address, CrashKind::kPowerLoss, duration);
-  } else {
-    TRACE_SIMULATION(spdlog::level::debug, world_, "{} is isolated", address);
-    cut_network([this, address] { cluster_.isolate_host(address); }, duration);
+void FaultInjector::make_unreachable(const std::vector<std::string>& addresses, Duration duration) {
+  for (const std::string& address : addresses) {
+    if (random_.draw_chance(50)) {
+      crash_node(address, CrashKind::kPowerLoss, duration);
+    } else {
+      TRACE_SIMULATION(spdlog::level::debug, world_, "{} is isolated", address);
+      cut_network([this, address] { cluster_.isolate_host(address); }, duration);
+    }
   }
+}
+
+void FaultInjector::schedule_step(Duration delay, Task step) {
+  postpone_end(delay + Duration(1));
+  world_.schedule_task(delay, [this, step = std::move(step)] {
+    if (!is_stopped_) {
+      step();
+    }
+  });
+}
+
+void FaultInjector::postpone_end(Duration remaining_duration) {
+  end_time_ = std::clamp(world_.get_elapsed_time() + remaining_duration, end_time_,
+                         scenario_.duration + kMaxOutage);
 }
 
 }  // namespace epochfs

@@ -125,13 +125,17 @@ Result<void> check_no_defects(const client::CheckReport& report) {
   return {};
 }
 
+Result<void> check_file_system(TestClient& client) {
+  ASSIGN_OR_RETURN(const client::CheckReport report, client.check_file_system());
+  return check_no_defects(report);
+}
+
 Result<void> read_and_delete_tree(RecordingClient& client) {
   TreeWalk walk(client);
   RETURN_IF_ERROR(run_call(client, {.inode_id = kRootInodeId}));
   RETURN_IF_ERROR(walk.read_directory(kRootInodeId));
   RETURN_IF_ERROR(walk.check_link_counts());
-  ASSIGN_OR_RETURN(const client::CheckReport report, client.get_test_client().check_file_system());
-  RETURN_IF_ERROR(check_no_defects(report));
+  RETURN_IF_ERROR(check_file_system(client.get_test_client()));
   return walk.delete_entries();
 }
 
@@ -146,6 +150,19 @@ Result<void> check_usable_capacity(TestClient& client, uint64_t capacity_bytes) 
   }
   RETURN_IF_ERROR(client.flush_mutations());
   return client.unlink_file("/filler");
+}
+
+Result<proto::SessionState> wait_until_session_ends(SimulatedCluster& cluster, SessionId session_id,
+                                                    Duration timeout) {
+  proto::SessionState state;
+  RETURN_IF_ERROR(poll_until_success(cluster, timeout, [&]() -> Result<void> {
+    ASSIGN_OR_RETURN(state, cluster.query_session(session_id));
+    if (state.phase() != proto::SESSION_PHASE_ENDED) {
+      return make_violation("a session does not end: {}", state.ShortDebugString());
+    }
+    return {};
+  }));
+  return state;
 }
 
 Result<void> wait_until_space_is_free(SimulatedCluster& cluster, Space root_cost,

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <algorithm>
 #include <cstdlib>
 #include <filesystem>
 #include <initializer_list>
@@ -172,35 +171,42 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.faulty_message_type_percent =
       scenario.faults.empty() ? 0 : draw_one_of(random, {0, 10, 30});
   scenario.has_short_isolations = scenario.faults.empty() && random.draw_chance(35);
-  scenario.may_restore_servers = random.draw_chance(50);
   if (random.draw_chance(20)) {
     scenario.credential = make_restricted_credential();
   }
+  scenario.cluster.rebuild_delay = seconds(draw_one_of(random, {3, 10, 600}));
   if (random.draw_chance(40)) {
     scenario.membership_change_count = draw_one_of(random, {1, 3, 8});
     scenario.cluster.spare_server_count = random.draw_between(1, 4);
     scenario.cluster.spare_edge_count = 3;
-    scenario.cluster.rebuild_delay = seconds(draw_one_of(random, {3, 10, 600}));
     scenario.cluster.replica_options.learner_bytes_per_second =
         draw_one_of(random, {256 * kKiB, 64 * kMiB});
   }
-  if (!is_draw_enabled("settings")) {
-    std::ranges::replace(scenario.faults, FaultKind::kSettingChange, FaultKind::kClusterRestart);
+  if (random.draw_chance(50)) {
+    scenario.cluster.format_version = 0;
+    scenario.upgrade_time =
+        random.draw_chance(50) ? Duration(0) : random.draw_duration(Duration(0), scenario.duration);
   }
   scenario.has_short_isolations &= is_draw_enabled("isolation");
   return scenario;
 }
 
-std::string describe_scenario(const Scenario& scenario) {
-  const SimulatedClusterOptions& cluster = scenario.cluster;
+std::string describe_cluster_options(const SimulatedClusterOptions& options) {
   return fmt::format(
       "server_count={} replica_count={} shard_count={} site_count={} edge_count={} lease_s={} "
-      "capacity_bytes={} memory_limit_bytes={} client_count={} thread_count={} fault_count={} "
+      "capacity_bytes={} max_clock_drift_ppm={} read_cost_us={}",
+      options.server_count, options.replica_count, options.shard_count, options.site_count,
+      options.edge_count, options.lease_duration / seconds(1), options.capacity_bytes,
+      options.max_clock_drift_ppm, options.work_costs.read / microseconds(1));
+}
+
+std::string describe_scenario(const Scenario& scenario) {
+  return fmt::format(
+      "{} memory_limit_bytes={} client_count={} thread_count={} fault_count={} "
       "membership_change_count={}",
-      cluster.server_count, cluster.replica_count, cluster.shard_count, cluster.site_count,
-      cluster.edge_count, cluster.lease_duration / seconds(1), cluster.capacity_bytes,
-      scenario.client.memory_limit_bytes, scenario.workload.client_count,
-      scenario.workload.thread_count, scenario.fault_count, scenario.membership_change_count);
+      describe_cluster_options(scenario.cluster), scenario.client.memory_limit_bytes,
+      scenario.workload.client_count, scenario.workload.thread_count, scenario.fault_count,
+      scenario.membership_change_count);
 }
 
 }  // namespace epochfs

@@ -79,9 +79,8 @@ struct Scenario {
   // Only without `faults`. Clients and sites are cut off for less than the lease.
   bool has_short_isolations = false;
   uint32_t membership_change_count = 0;
-  // An old disk is safe only while no server is absent for longer than the replicas wait for it.
-  // So a scenario either restores the disks of servers, or loses servers for good.
-  bool may_restore_servers = false;
+  // Until then the servers report only the first format version, as in a rolling upgrade.
+  Duration upgrade_time{0};
   Duration duration{0};
 };
 
@@ -89,6 +88,7 @@ struct Scenario {
 [[nodiscard]] bool is_draw_enabled(std::string_view name);
 [[nodiscard]] SimulatedClusterOptions draw_cluster_options(SeededRandom& random);
 [[nodiscard]] Scenario draw_scenario(uint64_t seed);
+[[nodiscard]] std::string describe_cluster_options(const SimulatedClusterOptions& options);
 [[nodiscard]] std::string describe_scenario(const Scenario& scenario);
 
 }  // namespace epochfs

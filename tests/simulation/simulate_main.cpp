@@ -25,6 +25,7 @@ constexpr std::string_view kProbePrefix = "probe ";
 struct SimulateOptions {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
+  uint64_t seed_step = 1;
   unsigned job_count = std::thread::hardware_concurrency();
   unsigned timeout_s = 300;
   int verbosity = 0;
@@ -54,7 +55,7 @@ class SeedRunner {
       if (children_.size() == options_.job_count) {
         collect_child();
       }
-      start_child(options_.first_seed + index);
+      start_child(options_.first_seed + (index * options_.seed_step));
     }
     while (!children_.empty()) {
       collect_child();
@@ -133,7 +134,8 @@ int main(int argument_count, char** arguments) {
   epochfs::SimulateOptions options;
   CLI::App app("Runs random workloads and faults on a simulated cluster and checks the promises.");
   app.add_option("first_seed", options.first_seed, "The first seed")->required();
-  app.add_option("seed_count", options.seed_count, "The number of consecutive seeds");
+  app.add_option("seed_count", options.seed_count, "The number of seeds");
+  app.add_option("--step", options.seed_step, "The difference between two consecutive seeds");
   app.add_option("-j,--jobs", options.job_count, "Seeds to run at once")
       ->check(CLI::PositiveNumber);
   app.add_option("--timeout", options.timeout_s, "Wall-clock seconds after which a seed fails");

@@ -12,12 +12,15 @@
 #include "simulation/history_checker.h"
 #include "simulation/invariants/invariant_monitor.h"
 #include "simulation/membership_changer.h"
+#include "simulation/stress/stress_scenarios.h"
 #include "simulation/trace.h"
 #include "simulation/violation.h"
 
 namespace epochfs {
 namespace {
 
+// One seed in this many runs a stress scenario instead of the random workload.
+constexpr uint64_t kStressSeedInterval = 10;
 // No operation may wait longer in a run without faults, however contended.
 constexpr Duration kMaxWaitWithoutFaults = std::chrono::seconds(20);
 // From the seal of an epoch, in a run without faults.
@@ -44,6 +47,13 @@ class Simulation {
                                           previous_session_id);
                   }) {
     TRACE_SIMULATION(spdlog::level::debug, world_, "{}", describe_scenario(scenario_));
+    cluster_.get_network().set_message_filter(
+        [this](const auto&, const auto&, proto::Message& message) {
+          if (message.has_server_report() && world_.get_elapsed_time() < scenario_.upgrade_time) {
+            message.mutable_server_report()->clear_max_format_version();
+          }
+          return true;
+        });
     recording_.on_edge_save = std::bind_front(&FaultInjector::observe_edge_save, &injector_);
     for (uint32_t home_index = 0; home_index < scenario_.workload.client_count; ++home_index) {
       clients_.emplace_back(cluster_, recording_, scenario_, home_index, 0);
@@ -202,17 +212,12 @@ class Simulation {
                        .is_credential_restricted = scenario_.credential.has_value(),
                        .is_loss_permitted = !scenario_.has_short_isolations};
     for (const SessionId session_id : recording_.session_ids) {
-      RETURN_IF_ERROR(poll_until_success(cluster_, liveness_timeout_, [&]() -> Result<void> {
-        ASSIGN_OR_RETURN(const proto::SessionState state, cluster_.query_session(session_id));
-        if (state.phase() != proto::SESSION_PHASE_ENDED) {
-          return make_violation("a session does not end: {}", state.ShortDebugString());
-        }
-        facts.committed_sequences[session_id] = state.committed_sequence();
-        if (state.has_expiry_sequence()) {
-          facts.expiry_sequences[session_id] = state.expiry_sequence();
-        }
-        return {};
-      }));
+      ASSIGN_OR_RETURN(const proto::SessionState state,
+                       wait_until_session_ends(cluster_, session_id, liveness_timeout_));
+      facts.committed_sequences[session_id] = state.committed_sequence();
+      if (state.has_expiry_sequence()) {
+        facts.expiry_sequences[session_id] = state.expiry_sequence();
+      }
     }
     for (const proto::SessionState& state : reported_outcomes_) {
       if (state.committed_sequence() != facts.committed_sequences.at(state.session_id())) {
@@ -241,6 +246,9 @@ class Simulation {
 }  // namespace
 
 Result<SimulationSummary> run_simulation(uint64_t seed) {
+  if (seed % kStressSeedInterval == kStressSeedInterval - 1) {
+    return run_stress_scenario(seed / kStressSeedInterval, seed);
+  }
   return Simulation(seed).run_all_phases();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "support/allocation_counter.h"
 
 namespace epochfs {
 namespace {
@@ -43,6 +44,7 @@ void TaskGroup::charge_work(const Work& work) {
 Duration TaskGroup::run_background_work(const Task& work) {
   const Duration start_time = get_thread_time();
   const Work foreground_work = task_work_;
+  const UncountedAllocationScope uncounted;
   work();
   const Duration duration = get_thread_time() - start_time;
   task_work_ = foreground_work;
@@ -109,6 +111,7 @@ void TaskGroup::run_task(uint64_t task_id) {
     return;  // It was cancelled while it was ready.
   }
   task_work_ = {};
+  thread_allocations = {};
   is_running_task_ = true;
   node.mapped()();
   is_running_task_ = false;

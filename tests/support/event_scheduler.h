@@ -25,6 +25,7 @@ class EventScheduler {
   // Applies to the work that is charged from now on.
   void set_work_costs(const WorkCosts& costs) { work_costs_ = costs; }
   // `observer` receives the total work of each task after it has run, without background work.
+  // thread_allocations then holds its allocations.
   void set_task_observer(TaskObserver observer) { task_observer_ = std::move(observer); }
 
   // The true time since the start of the simulation.

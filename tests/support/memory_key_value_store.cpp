@@ -3,6 +3,8 @@
 #include <random>
 #include <utility>
 
+#include "support/allocation_counter.h"
+
 namespace epochfs {
 namespace {
 
@@ -94,9 +96,13 @@ void MemoryKeyValueStore::apply_batch(const proto::WriteBatch& batch) {
   record_change(std::move(change));
 }
 
-void MemoryKeyValueStore::flush_batches() { disk_.flush_changes(); }
+void MemoryKeyValueStore::flush_batches() {
+  const UncountedAllocationScope uncounted;
+  disk_.flush_changes();
+}
 
 std::shared_ptr<const storage::KeyValueReader> MemoryKeyValueStore::create_snapshot() {
+  const UncountedAllocationScope uncounted;  // The real store copies nothing.
   return std::make_shared<MemorySnapshot>(records_, meter_);
 }
 

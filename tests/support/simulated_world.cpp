@@ -5,7 +5,9 @@
 namespace epochfs {
 
 SimulatedWorld::SimulatedWorld(uint64_t seed)
-    : random_(seed), network_(scheduler_, random_.draw_number()), tasks_(scheduler_, "world") {}
+    : random_(seed),
+      network_(scheduler_, random_.draw_number()),
+      tasks_(scheduler_, std::string(kWorldTaskGroupName)) {}
 
 SimulatedWorld::~SimulatedWorld() {
   // Tasks may own connections, whose destructors need the network and the processes.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <string_view>
 
 #include "support/event_scheduler.h"
 #include "support/seeded_random.h"
@@ -10,6 +11,8 @@
 #include "support/simulated_process.h"
 
 namespace epochfs {
+
+inline constexpr std::string_view kWorldTaskGroupName = "world";
 
 // Processes and a network on one thread, in simulated time. Equal seeds and equal calls give equal
 // runs. The world must outlive every object that uses one of its processes.

@@ -10,6 +10,9 @@ namespace epochfs {
 namespace {
 
 constexpr size_t kMaxTracedMessageLength = 2000;
+// Estimates, including the processing that typically goes with an allocation.
+constexpr Duration kAllocationCost = std::chrono::nanoseconds(200);
+constexpr Duration kAllocatedKibibyteCost = std::chrono::nanoseconds(250);
 
 std::string describe_process(const SimulatedProcess* process) {
   return process == nullptr ? "?"
@@ -89,6 +92,7 @@ void InvariantMonitor::record_result(const Result<void>& result) {
 }
 
 void InvariantMonitor::check_send(const Transmission& transmission) {
+  const UncountedAllocationScope uncounted;
   for (MessageChecker* checker : checkers_) {
     if (const Result<void> result = checker->check_send(transmission); !result && result_) {
       record_result(
@@ -98,6 +102,7 @@ void InvariantMonitor::check_send(const Transmission& transmission) {
 }
 
 void InvariantMonitor::observe_delivery(const Transmission& transmission) {
+  const UncountedAllocationScope uncounted;
   TRACE_SIMULATION(spdlog::level::trace, cluster_.get_world(), "{}",
                    describe_transmission(transmission));
   for (MessageChecker* checker : checkers_) {
@@ -115,13 +120,30 @@ void InvariantMonitor::observe_delivery(const Transmission& transmission) {
 }
 
 void InvariantMonitor::check_task(const TaskGroup& group, const Work& work) {
-  if (kNominalWorkCosts.get_duration(work) > options_.max_task_duration) {
-    record_result(make_violation(
-        "a task of {} exceeds max_task_duration_us={}: read_count={} scanned_count={} "
-        "written_count={} message_count={} attempt_count={} size_bytes={}",
-        group.get_name(), options_.max_task_duration / std::chrono::microseconds(1),
-        work.read_count, work.scanned_count, work.written_count, work.message_count,
-        work.attempt_count, work.size_bytes));
+  const Allocations allocations = thread_allocations;
+  const Duration duration = kNominalWorkCosts.get_duration(work) +
+                            Duration(kAllocationCost * allocations.count) +
+                            Duration(kAllocatedKibibyteCost * allocations.size_bytes / kKiB);
+  // The tasks of the world restart hosts and copy their disks.
+  if (group.get_name() == kWorldTaskGroupName) {
+    return;
+  }
+  total_task_duration_ += duration;
+  if (duration <= longest_task_duration_) {
+    return;
+  }
+  longest_task_duration_ = duration;
+  const std::string description = fmt::format(
+      "a task of {} costs duration_us={}: read_count={} scanned_count={} written_count={} "
+      "message_count={} attempt_count={} size_bytes={} allocation_count={} allocated_bytes={}",
+      group.get_name(), duration / std::chrono::microseconds(1), work.read_count,
+      work.scanned_count, work.written_count, work.message_count, work.attempt_count,
+      work.size_bytes, allocations.count, allocations.size_bytes);
+  TRACE_SIMULATION(spdlog::level::debug, cluster_.get_world(), "longest so far: {}", description);
+  if (duration > options_.max_task_duration) {
+    record_result(make_violation("max_task_duration_ms={} is exceeded: {}",
+                                 options_.max_task_duration / std::chrono::milliseconds(1),
+                                 description));
   }
 }
 

@@ -16,7 +16,8 @@
 namespace epochfs {
 
 struct InvariantOptions {
-  // At kNominalWorkCosts, whatever the costs of the run. It applies to every process.
+  // For every process. A task costs its work at kNominalWorkCosts, whatever the costs of the run,
+  // and its allocations.
   Duration max_task_duration = std::chrono::milliseconds(50);
   uint64_t max_raft_batch_bytes = 16 * kMiB;
   // A shard may deny the lease request of a restricted credential for an object that was unlinked
@@ -43,6 +44,8 @@ class InvariantMonitor {
   void record_result(const Result<void>& result);
 
   [[nodiscard]] const Result<void>& get_result() const { return result_; }
+  // The cost of all tasks so far, as InvariantOptions defines it.
+  [[nodiscard]] Duration get_total_task_duration() const { return total_task_duration_; }
   [[nodiscard]] const RaftChecker& get_raft_checker() const { return raft_checker_; }
 
  private:
@@ -58,6 +61,8 @@ class InvariantMonitor {
   EdgeChecker edge_checker_;
   PeerChecker peer_checker_;
   std::vector<MessageChecker*> checkers_;
+  Duration longest_task_duration_{0};
+  Duration total_task_duration_{0};
   Result<void> result_;
 };
 

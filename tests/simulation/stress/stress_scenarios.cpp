@@ -1,0 +1,45 @@
+#include "simulation/stress/stress_scenarios.h"
+
+#include <array>
+#include <string_view>
+
+#include "base/probe.h"
+#include "simulation/scenario.h"
+#include "simulation/violation.h"
+
+namespace epochfs {
+namespace {
+
+struct StressScenario {
+  std::string_view name;
+  Result<void> (*run)(StressRun&);
+};
+
+constexpr std::array<StressScenario, 7> kScenarios = {{
+    {"scattered_writes", run_scattered_writes},
+    {"long_batch", run_long_batch},
+    {"many_leases", run_many_leases},
+    {"blocked_operations", run_blocked_operations},
+    {"cut_during_recovery", run_cut_during_recovery},
+    {"cluster_restore", run_cluster_restore},
+    {"unequal_capacities", run_unequal_capacities},
+}};
+
+}  // namespace
+
+Result<SimulationSummary> run_stress_scenario(uint64_t scenario_number, uint64_t seed) {
+  const StressScenario& scenario = kScenarios.at(scenario_number % kScenarios.size());
+  if (scenario.name != "many_leases" && scenario.name != "unequal_capacities" &&
+      scenario.name != "cut_during_recovery" && !is_draw_enabled(scenario.name)) {
+    return SimulationSummary{seed};
+  }
+  ++get_probe_counter(fmt::format("simulation.stress.{}", scenario.name));
+  StressRun run(seed);
+  Result<SimulationSummary> summary = run.finish_run(scenario.run(run));
+  if (!summary) {
+    return make_violation("{}: {}", scenario.name, summary.error().message);
+  }
+  return summary;
+}
+
+}  // namespace epochfs
