@@ -16,7 +16,7 @@ using proto::Message;
 using std::chrono::milliseconds;
 
 constexpr Duration kMaxTriggerDelay = milliseconds(4);
-// A cut must outlast the lease by this much for the servers to revoke leases without the edges.
+// A cut must outlast the session by this much for the servers to revoke leases without the edges.
 constexpr Duration kEdgeRecoveryDelay = std::chrono::seconds(2);
 constexpr std::array kTriggers = {
     Message::kOpenSession,       Message::kCommitRequest,      Message::kCommitRequest,
@@ -244,7 +244,7 @@ void FaultInjector::strike_site(const std::string& client_address) {
   if (random_.draw_chance(40)) {
     TRACE_SIMULATION(spdlog::level::debug, world_, "site_index={} is cut", site_index);
     cut_network([this, site_index] { cluster_.cut_site(site_index); },
-                kEdgeRecoveryDelay + scenario_.cluster.lease_duration + draw_fault_duration());
+                kEdgeRecoveryDelay + scenario_.get_session_timeout() + draw_fault_duration());
     if (random_.draw_chance(50)) {
       return;
     }
@@ -284,8 +284,8 @@ std::string FaultInjector::draw_address() {
 }
 
 Duration FaultInjector::draw_fault_duration() {
-  const Duration lease_duration = scenario_.cluster.lease_duration;
-  const std::array<Duration, 3> limits = {milliseconds(300), lease_duration, 3 * lease_duration};
+  const std::array<Duration, 3> limits = {milliseconds(300), scenario_.cluster.lease_duration,
+                                          3 * scenario_.get_session_timeout()};
   return random_.draw_duration(milliseconds(1), random_.draw_element(limits));
 }
 

@@ -77,9 +77,9 @@ void FaultInjector::fail_over_without_client() {
   if (!client.is_running()) {
     return;
   }
-  const Duration lease_duration = scenario_.cluster.lease_duration;
+  const Duration timeout = scenario_.get_session_timeout();
   cut_network([this, &client] { cluster_.isolate_host(client.get_address()); },
-              random_.draw_duration(lease_duration, 2 * lease_duration));
+              random_.draw_duration(timeout, 2 * timeout));
   if (const auto leader_id = cluster_.find_leader(get_shard_id(client.get_status().session_id))) {
     crash_node(cluster_.get_server(*leader_id).get_address(), CrashKind::kKill,
                draw_fault_duration());
@@ -95,7 +95,7 @@ void FaultInjector::start_interrupted_recovery() {
   }
   const std::string address = client.get_test_client().get_address();
   cut_network([=, this] { cluster_.get_network().cut_between({address}, server_addresses); },
-              (2 * scenario_.cluster.lease_duration) + draw_fault_duration());
+              (2 * scenario_.get_session_timeout()) + draw_fault_duration());
   recovering_clients_.push_back(&client);
 }
 
@@ -136,7 +136,8 @@ void FaultInjector::change_settings() {
   }
   if (random_.draw_chance(50)) {
     const std::string address = random_.draw_element(clients_).get_test_client().get_address();
-    cut_network([this, address] { cluster_.isolate_host(address); }, 2 * initial_duration);
+    cut_network([this, address] { cluster_.isolate_host(address); },
+                2 * scenario_.get_session_timeout());
   }
 }
 

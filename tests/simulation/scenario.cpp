@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <initializer_list>
 #include <utility>
@@ -113,11 +112,6 @@ proto::Credential make_restricted_credential() {
 
 }  // namespace
 
-bool is_draw_enabled(std::string_view name) {
-  const char* names = std::getenv("SIMULATE_DRAWS");
-  return names != nullptr && std::string_view(names).find(name) != std::string_view::npos;
-}
-
 SimulatedClusterOptions draw_cluster_options(SeededRandom& random) {
   SimulatedClusterOptions options;
   options.seed = random.draw_number();
@@ -164,7 +158,7 @@ Scenario draw_scenario(uint64_t seed) {
   Scenario scenario;
   scenario.cluster = draw_cluster_options(random);
   scenario.client = draw_client_options(random);
-  scenario.duration = seconds(5) + scenario.cluster.lease_duration * random.draw_between(2, 4);
+  scenario.duration = seconds(5) + scenario.get_session_timeout() * random.draw_between(2, 3);
   scenario.workload = draw_workload_options(random, scenario.duration);
   scenario.faults = draw_faults(random);
   scenario.fault_count = scenario.faults.empty() ? 0 : draw_one_of(random, {2, 5, 5, 10, 20, 40});
@@ -187,7 +181,6 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.upgrade_time =
         random.draw_chance(50) ? Duration(0) : random.draw_duration(Duration(0), scenario.duration);
   }
-  scenario.has_short_isolations &= is_draw_enabled("isolation");
   return scenario;
 }
 

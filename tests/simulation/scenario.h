@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/session_timing.h"
 #include "simulated_cluster/simulated_cluster.h"
 #include "support/seeded_random.h"
 
@@ -82,10 +83,13 @@ struct Scenario {
   // Until then the servers report only the first format version, as in a rolling upgrade.
   Duration upgrade_time{0};
   Duration duration{0};
+
+  // How long a client must be unreachable for its session to expire.
+  [[nodiscard]] Duration get_session_timeout() const {
+    return epochfs::get_session_timeout(cluster.lease_duration);
+  }
 };
 
-// Draws that find an open fault run only if the environment variable SIMULATE_DRAWS names them.
-[[nodiscard]] bool is_draw_enabled(std::string_view name);
 [[nodiscard]] SimulatedClusterOptions draw_cluster_options(SeededRandom& random);
 [[nodiscard]] Scenario draw_scenario(uint64_t seed);
 [[nodiscard]] std::string describe_cluster_options(const SimulatedClusterOptions& options);

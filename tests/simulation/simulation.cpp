@@ -112,7 +112,8 @@ class Simulation {
       if (const auto state = test_client.get_status().previous_session) {
         reported_outcomes_.push_back(*state);
       }
-      if (world_.get_random().draw_chance(20)) {
+      // A crash may lose mutations, which would hide those that an isolation has lost.
+      if (!scenario_.has_short_isolations && world_.get_random().draw_chance(20)) {
         TRACE_SIMULATION(spdlog::level::debug, world_, "{} crashes", test_client.get_address());
         test_client.crash_client();
       } else {

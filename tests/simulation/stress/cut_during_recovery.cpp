@@ -1,5 +1,6 @@
 #include <string>
 
+#include "model/session_timing.h"
 #include "simulation/stress/stress_scenarios.h"
 #include "simulation/violation.h"
 
@@ -8,7 +9,8 @@ namespace {
 
 using std::chrono::seconds;
 
-// Beyond the lease: the time in which a coordinator gives up on the edges, and then revokes.
+// Beyond the session timeout: the time in which a coordinator gives up on the edges, and then
+// revokes.
 constexpr Duration kMaxRevocationDelay = seconds(10);
 
 // Runs the world until `reply_count` replies of the edges have reached a recovery, or it has ended.
@@ -18,8 +20,9 @@ void wait_for_recovery_replies(SimulatedCluster& cluster, uint64_t reply_count) 
         reply_count -= reply_count > 0 && message.has_edge_recover_reply() ? 1 : 0;
         return true;
       });
-  std::ignore = cluster.get_world().run_until([&] { return reply_count == 0; },
-                                              2 * cluster.get_options().lease_duration);
+  std::ignore =
+      cluster.get_world().run_until([&] { return reply_count == 0; },
+                                    2 * get_session_timeout(cluster.get_options().lease_duration));
   cluster.get_network().set_message_filter({});
 }
 
@@ -55,7 +58,7 @@ Result<void> run_cut_during_recovery(StressRun& run) {
     cluster.run_for(random.draw_duration(Duration(0), seconds(1)));
     run.crash_leader(random.draw_below(options.shard_count), seconds(1));
   }
-  editor->set_timeout(options.lease_duration + kMaxRevocationDelay);
+  editor->set_timeout(get_session_timeout(options.lease_duration) + kMaxRevocationDelay);
   if (const Result<void> result = editor->write_file("/source/header", 0, "new"); !result) {
     return make_violation("a file that the cut site has only read is blocked: {}",
                           result.error().message);

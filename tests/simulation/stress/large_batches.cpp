@@ -23,7 +23,7 @@ constexpr uint64_t kTemporaryFileLifetime = 100;
 
 TestClientOptions draw_writer_options(SeededRandom& random) {
   return {.client = {.fold_duration = seconds(600),
-                     .epoch_mutation_count = draw_one_of<uint64_t>(random, {64, 4096})}};
+                     .epoch_mutation_count = draw_one_of<uint64_t>(random, {64, 256})}};
 }
 
 // Call it before each mutation. Each temporary file spans a boundary between epochs now and then.
@@ -81,6 +81,7 @@ Result<void> run_scattered_writes(StressRun& run) {
   SeededRandom& random = run.get_random();
   const bool is_sparse = random.draw_chance(60);
   const uint64_t block_count = is_sparse ? random.draw_between(300, 3000) : 128;
+  run.get_cluster_options().slice_record_count = draw_one_of(random, {256, 1024});
   run.get_invariant_options().max_task_duration = milliseconds(10);
   SimulatedCluster& cluster = run.start_cluster();
   ASSIGN_OR_RETURN(TestClient* const writer, run.add_writer("/work", draw_writer_options(random)));
@@ -113,8 +114,10 @@ Result<void> run_scattered_writes(StressRun& run) {
 Result<void> run_long_batch(StressRun& run) {
   SeededRandom& random = run.get_random();
   const uint64_t file_count = random.draw_between(2000, 8000);
-  // Short slices and slow servers stand for a batch that is much longer.
+  // Short slices, short replies of the edges and slow servers stand for a batch that is much
+  // longer.
   run.get_cluster_options().slice_record_count = draw_one_of(random, {64, 256});
+  run.get_cluster_options().edge_options.recover_reply_bytes = 32 * kKiB;
   run.get_cluster_options().work_costs = kNominalWorkCosts.scale_by(draw_one_of(random, {1, 50}));
   run.get_invariant_options().max_task_duration = milliseconds(10);
   SimulatedCluster& cluster = run.start_cluster();
