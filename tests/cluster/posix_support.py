@@ -7,7 +7,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import TIMEOUT_SECONDS
+from harness import EPOCHFS, TIMEOUT_SECONDS
 
 KERNEL_RELEASE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 USER_ID = 4321
@@ -21,6 +21,15 @@ def expect_errno(error_number):
     with pytest.raises(OSError) as caught:
         yield
     assert caught.value.errno == error_number
+
+
+def make_mount_command(cluster, path):
+    """Returns the command for one more mount of `cluster`, whose state is beside `path`."""
+    return [
+        *(EPOCHFS, "mount", path, "--server", cluster.get_address("server-0")),
+        *("--credential", cluster.directory / "credentials" / "admin.pem", "--metrics", "none"),
+        *("--state-directory", path.with_name("state")),
+    ]
 
 
 def make_user_command(*arguments):

@@ -1,0 +1,95 @@
+#include "mount/watchdog.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <sstream>
+#include <string_view>
+
+#include "base/file_descriptor.h"
+#include "system/detached_mount.h"
+
+namespace epochfs::mount {
+namespace {
+
+constexpr int kParentDeathSignal = SIGUSR1;
+constexpr timespec kCoreDumpPollInterval{.tv_sec = 1};
+
+// A connection is named after the kernel's encoding of its device number. The file stays bound to
+// this connection, even if a later mount gets the same number.
+Result<FileDescriptor> open_abort_file(const system::MountEntry& mount) {
+  constexpr uint32_t kMinorBitCount = 20;
+  uint32_t major_number = 0;
+  uint32_t minor_number = 0;
+  char separator = 0;
+  std::istringstream(mount.device_number) >> major_number >> separator >> minor_number;
+  const std::string name = fmt::format("{}/abort", major_number << kMinorBitCount | minor_number);
+  Result<FileDescriptor> own_mount = system::make_detached_mount("fusectl", {});
+  const FileDescriptor directory =
+      own_mount ? std::move(*own_mount)
+                : FileDescriptor(open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
+  FileDescriptor file(openat(directory.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file.is_valid()) {
+    return make_system_error(fmt::format("cannot open /sys/fs/fuse/connections/{}", name));
+  }
+  return file;
+}
+
+// A core dump waits for all threads to stop before any of them exits.
+bool is_dumping_core(int status_descriptor) {
+  std::array<char, 16384> text{};
+  const ssize_t size_bytes = pread(status_descriptor, text.data(), text.size(), 0);
+  return size_bytes > 0 && std::string_view(text.data(), size_bytes).find("CoreDumping:\t1") !=
+                               std::string_view::npos;
+}
+
+// Follows the fork of a process with threads, so it makes only async-signal-safe calls. The kernel
+// sends the parent death signal when the forking thread exits, even if other threads cannot.
+[[noreturn]] void watch_daemon(pid_t daemon_id, int abort_descriptor, int status_descriptor) {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
+  // A kill of the daemon's process group, or of all processes with its name, must miss this one.
+  setsid();
+  prctl(PR_SET_NAME, "fuse-watchdog");
+  std::ignore = chdir("/");
+  dup2(status_descriptor, STDIN_FILENO);
+  dup2(abort_descriptor, STDOUT_FILENO);
+  close_range(STDERR_FILENO, UINT32_MAX, 0);
+  while (getppid() == daemon_id && !is_dumping_core(STDIN_FILENO)) {
+    siginfo_t info{};
+    if (sigtimedwait(&signals, &info, &kCoreDumpPollInterval) == kParentDeathSignal &&
+        info.si_pid == daemon_id) {
+      break;
+    }
+  }
+  _exit(write(STDOUT_FILENO, "1", 1) == 1 ? 0 : 1);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& mount) {
+  ASSIGN_OR_RETURN(const FileDescriptor abort_file, open_abort_file(mount));
+  const FileDescriptor status_file(open("/proc/self/status", O_RDONLY | O_CLOEXEC));
+  const pid_t daemon_id = getpid();
+  const pid_t process_id = fork();
+  if (process_id < 0) {
+    return make_system_error("cannot start the watchdog");
+  }
+  if (process_id == 0) {
+    watch_daemon(daemon_id, abort_file.get(), status_file.get());
+  }
+  return std::unique_ptr<Watchdog>(new Watchdog(process_id));
+}
+
+Watchdog::~Watchdog() {
+  kill(process_id_, SIGKILL);
+  waitpid(process_id_, nullptr, 0);
+}
+
+}  // namespace epochfs::mount

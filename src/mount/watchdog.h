@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+
+#include "base/result.h"
+#include "system/mount_table.h"
+
+namespace epochfs::mount {
+
+// A child process that aborts the FUSE connection as soon as this process starts to die.
+//
+// A thread that sends an invalidation can wait for a kernel lock whose holder waits for a reply. No
+// signal ends that wait, so the process would keep the FUSE device open, and the kernel would never
+// fail the request. The abort fails it, which frees the thread and every caller.
+class Watchdog {
+ public:
+  // Must be called from the main thread. Needs root, or fusectl at /sys/fs/fuse/connections.
+  [[nodiscard]] static Result<std::unique_ptr<Watchdog>> start(const system::MountEntry& mount);
+  Watchdog(const Watchdog&) = delete;
+  Watchdog& operator=(const Watchdog&) = delete;
+  // Ends the child without an abort.
+  ~Watchdog();
+
+ private:
+  explicit Watchdog(pid_t process_id) : process_id_(process_id) {}
+
+  pid_t process_id_;
+};
+
+}  // namespace epochfs::mount

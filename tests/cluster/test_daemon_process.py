@@ -1,0 +1,103 @@
+"""The daemon as a process: its death, and its start by an automounter."""
+
+import fcntl
+import os
+import resource
+import signal
+import struct
+import subprocess
+from multiprocessing import Process
+from pathlib import Path
+
+import pytest
+from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
+from posix_support import make_mount_command, needs_root
+from system_calls import call_libc
+
+AUTOFS_IOC_READY = 0x9360
+AUTOFS_IOC_CATATONIC = 0x9362
+MNT_DETACH = 2
+SYS_PIDFD_GETFD = 438
+
+
+def list_child_ids(process_id):
+    return Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()
+
+
+def is_running(process_id):
+    try:
+        return "State:\tZ" not in Path(f"/proc/{process_id}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@needs_root
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGABRT])
+def test_the_daemon_dies_while_an_invalidation_waits_behind_its_callers(
+    start_cluster, signal_number
+):
+    cluster = start_cluster(servers=1, edges=0, rtt="10ms", lease="3s")
+    (cluster.mounts[0] / "directory").mkdir()
+    (cluster.mounts[0] / "directory" / "file").touch()
+    (cluster.mounts[1] / "directory" / "file").stat()
+    daemon_id = cluster.get_pid("mount-1")
+    child_ids = list_child_ids(daemon_id)
+    resource.prlimit(daemon_id, resource.RLIMIT_CORE, (0, 0))
+    cluster.partition("mount-1")
+    callers = [subprocess.Popen(["mkdir", cluster.mounts[1] / f"directory/{i}"]) for i in range(3)]
+    (cluster.mounts[0] / "directory" / "file").unlink()  # Waits for the expiry of mount 1.
+    cluster.kill_node("mount-1", signal_number)
+    assert [caller.wait(TIMEOUT_SECONDS) for caller in callers] == [1, 1, 1]
+    wait_until(lambda: not any(map(is_running, child_ids)))
+
+
+@needs_root
+def test_the_watchdog_aborts_a_connection_that_outlives_the_daemon(start_cluster):
+    """Another holder of the FUSE device stands in for a thread that cannot exit."""
+    cluster = start_cluster(servers=1, edges=0, mounts=1)
+    daemon_id = cluster.get_pid("mount-0")
+    links = Path(f"/proc/{daemon_id}/fd").iterdir()
+    numbers = [int(link.name) for link in links if link.resolve() == Path("/dev/fuse")]
+    with open(os.pidfd_open(daemon_id)) as daemon:
+        devices = [call_libc("syscall", SYS_PIDFD_GETFD, daemon.fileno(), n, 0) for n in numbers]
+    try:
+        cluster.kill_node("mount-0")
+        command = ["stat", cluster.mounts[0] / "absent"]
+        result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_SECONDS)
+        assert b"connect" in result.stderr
+    finally:
+        for device in devices:
+            os.close(device)
+
+
+def run_automounter(target, mount_command):
+    """Serves one request, as automount(8) does: the helper runs in its process group."""
+    os.setpgid(0, 0)
+    read_end, write_end = os.pipe()
+    options = f"fd={write_end},pgrp={os.getpgrp()},minproto=5,maxproto=5,direct"
+    call_libc("mount", b"test", bytes(target), b"autofs", 0, options.encode())
+    control = os.open(target, os.O_RDONLY)
+    try:
+        reader = subprocess.Popen(["grep", "text", target / "file"], start_new_session=True)
+        _, _, token = struct.unpack_from("iiI", os.read(read_end, 4096))
+        subprocess.run(mount_command, check=True, timeout=TIMEOUT_SECONDS)
+        fcntl.ioctl(control, AUTOFS_IOC_READY, token)
+        assert reader.wait(TIMEOUT_SECONDS) == 0
+    finally:
+        fcntl.ioctl(control, AUTOFS_IOC_CATATONIC, 0)
+
+
+@needs_root
+@pytest.mark.skipif("autofs" not in Path("/proc/filesystems").read_text(), reason="needs autofs")
+def test_an_automounter_can_run_the_mount_command(shared_cluster, tmp_path):
+    (shared_cluster.mounts[0] / "file").write_text("text")
+    target = tmp_path / "mount"
+    target.mkdir()
+    automounter = Process(
+        target=run_automounter, args=(target, make_mount_command(shared_cluster, target))
+    )
+    automounter.start()
+    automounter.join()
+    for _ in list_mount_points(target):
+        call_libc("umount2", bytes(target), MNT_DETACH)
+    assert automounter.exitcode == 0
