@@ -46,11 +46,15 @@ struct PendingMutation {
   uint64_t write_offset = 0;
 };
 
+// A listing treats the positions in buckets of this size, of which there are just under 2^31.
+inline constexpr uint64_t kListingBucketSize = (uint64_t{1} << 31U) + 64;
+
 struct EntryView {
   std::string_view name;
   InodeId child_id = 0;
   proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
   uint64_t position = 0;  // At least kFirstEntryPosition, and a function of the name alone.
+  bool is_last_in_bucket = false;
 };
 
 struct CreateOptions {

@@ -59,6 +59,15 @@ def test_flush_recall_and_restart_keep_times_and_inode_numbers(start_cluster):
     assert [describe_identities(path) for path in [second, first]] == 2 * [expected]
 
 
+def test_readdir_offsets_of_a_small_directory_fit_32_bit_programs(directories):
+    for index in range(500):
+        os.mknod(directories[0] / f"entry-{index}")
+    with open_directory(directories[1]) as descriptor:
+        offsets = [offset for _, offset in read_remaining_entries(descriptor)]
+    assert len(offsets) == 502
+    assert max(offsets) < 2**31
+
+
 def test_readdir_offsets_of_a_large_directory_survive_changes_and_recalls(directories):
     first, second = directories
     names = {f"entry-{index}" for index in range(ENTRY_COUNT)}

@@ -124,6 +124,7 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
       readable_end = range.end;
     }
   });
+  readable_end.position -= readable_end.position % kListingBucketSize;
   Inode* const cached = session_->cache.find_inode(directory_id);
   const auto is_listable = [&](const EntryTable::Entry& entry) {
     return Key{directory_id, entry.position} < readable_end;
@@ -150,10 +151,23 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
   }
   session_->activity.record_read(*cached);
   session_->acquirer.get_prefetcher().record_listing(*cached, remainder.begin.position);
+  // Each entry is visited once the position of its successor is known.
+  std::optional<EntryView> previous;
+  const auto visit_previous = [&](uint64_t next_position) {
+    previous->is_last_in_bucket =
+        previous->position / kListingBucketSize < next_position / kListingBucketSize;
+    return visitor(*std::exchange(previous, std::nullopt));
+  };
   cached->entries.visit_entries(remainder.begin.position, [&](const EntryTable::Entry& entry) {
-    return is_listable(entry) &&
-           visitor({entry.name, entry.target.child_id, entry.target.child_type, entry.position});
+    if (!is_listable(entry) || (previous && !visit_previous(entry.position))) {
+      return false;
+    }
+    previous = {entry.name, entry.target.child_id, entry.target.child_type, entry.position};
+    return true;
   });
+  if (previous) {
+    visit_previous(UINT64_MAX);
+  }
   return {};
 }
 

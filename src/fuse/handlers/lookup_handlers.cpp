@@ -8,6 +8,7 @@
 
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/listing_offsets.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -101,11 +102,10 @@ void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_byte
         }
         ListingBuilder builder(request, operation, directory_id, size_bytes, HasAttributes);
         RETURN_IF_ERROR(add_dot_entries(builder, operation, directory_id, position));
-        RETURN_IF_ERROR(
-            operation.list_entries(directory_id, std::max(position, kFirstEntryPosition),
-                                   [&](const client::EntryView& entry) {
-                                     return builder.add_entry(entry, entry.position + 1);
-                                   }));
+        RETURN_IF_ERROR(operation.list_entries(
+            directory_id, get_first_position(position), [&](const client::EntryView& entry) {
+              return builder.add_entry(entry, get_next_offset(entry));
+            }));
         builder.send_reply();
         return {};
       });
