@@ -73,6 +73,11 @@ class SessionClient final : public Client {
     return sessions_.get_lost_lock_handles();
   }
 
+  [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const override {
+    const Session* session = sessions_.get_session();
+    return session != nullptr ? session->locks.find_local_conflict(lock) : std::nullopt;
+  }
+
   [[nodiscard]] bool is_lock_target(const LockTarget& target) const override {
     const Session* session = sessions_.get_session();
     return session != nullptr && session->locks.has_target(target);

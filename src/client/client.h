@@ -105,6 +105,8 @@ class Client {
   [[nodiscard]] bool has_lost_lock(uint64_t file_handle) const {
     return get_lost_lock_handles().contains(file_handle);
   }
+  // Returns a lock of another owner on this client that conflicts with `lock`.
+  [[nodiscard]] virtual std::optional<FileLock> find_local_conflict(const FileLock& lock) const = 0;
   // Whether this client has recently used locks on `target`.
   [[nodiscard]] virtual bool is_lock_target(const LockTarget& target) const = 0;
 
@@ -139,6 +141,9 @@ struct ClientCallbacks {
   std::function<void(const Error&)> on_session_refused;
   // While this holds, the session stays on its home shard. By default each reference counts.
   std::function<bool()> has_open_files;
+  // Runs its argument, as a later task, once each unlock that has completed for its program has
+  // reached the client. close(2) does not wait for that. By default no unlock is under way.
+  std::function<void(Task)> run_after_pending_unlocks;
 };
 
 // `runtime` must outlive the result. Fails if the disk cache cannot be created.

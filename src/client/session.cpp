@@ -33,7 +33,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       read_ahead(context, pipeline, cache, fetcher),
       memory(context, pipeline, cache, blocks, acquirer),
       usage(context),
-      locks(context, requester, acquirer, cache, environment.references),
+      locks(context, requester, acquirer, cache, environment.references,
+            environment.run_after_pending_unlocks),
       references(environment.references) {
   link->set_handlers({
       .on_notification =

@@ -153,6 +153,7 @@ SessionEnvironment SessionLifeCycle::make_environment() {
               mover_->update_shard_count(count_open_shards(map));
             }
           },
+      .run_after_pending_unlocks = callbacks_.run_after_pending_unlocks,
   };
 }
 

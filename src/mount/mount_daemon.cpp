@@ -18,6 +18,7 @@
 #include "mount/memory_budget.h"
 #include "mount/mount_metrics.h"
 #include "mount/state_directory.h"
+#include "mount/watchdog.h"
 #include "system/loop_device.h"
 #include "system/mount_point.h"
 
@@ -81,6 +82,7 @@ class MountDaemon {
   EventWaiter waiter_;
   bool uses_sync_relay_ = false;
   system::LoopDevice source_device_;
+  std::unique_ptr<Watchdog> watchdog_;
   std::unique_ptr<net::NetworkNode> network_;
   net::ThreadedRuntime* runtime_ = nullptr;
   std::unique_ptr<fuse::FuseChannel> channel_;
@@ -183,6 +185,12 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
   }
   RETURN_IF_ERROR(channel_->mount_at(mount_path, adapter_.get()));
   ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(mount_path));
+  if (Result<std::unique_ptr<Watchdog>> watchdog = Watchdog::start(mount)) {
+    watchdog_ = std::move(*watchdog);
+  } else {
+    spdlog::warn("if this daemon is killed, its callers may hang until `umount -f`: {}",
+                 watchdog.error().message);
+  }
   ASSIGN_OR_RETURN(control_server_,
                    ControlServer::start(mount, options_.mount.admits_all_users,
                                         make_control_handlers(*runtime_, *adapter_)));
@@ -282,7 +290,9 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
                 report_session(
                     make_error(error.code, "the servers refused a session: {}", error.message));
               },
-          .has_open_files = [this] { return adapter_->has_open_files(); }};
+          .has_open_files = [this] { return adapter_->has_open_files(); },
+          .run_after_pending_unlocks =
+              std::bind_front(&fuse::KernelNotifier::run_after_queued_requests, notifier_.get())};
 }
 
 Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>& start) {

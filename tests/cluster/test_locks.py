@@ -8,11 +8,11 @@ import sqlite3
 import struct
 import subprocess
 import sys
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager
 
 import pytest
-from harness import TIMEOUT_SECONDS, wait_until
+from harness import TIMEOUT_SECONDS, run_epochfs, wait_until
 from posix_support import expect_errno
 
 FLOCK_FORMAT = "hhqqi4x"
@@ -202,6 +202,125 @@ def test_a_descriptor_whose_lock_expired_fails_with_eio(start_cluster):
         with expect_errno(errno.EIO):
             os.close(locked_descriptor)
         assert unlocked_file.read() == "new"
+
+
+def expire_mount(cluster, lock_path):
+    """Pauses mount 0 until mount 1 has taken its lock."""
+    cluster.signal_node("mount-0", signal.SIGSTOP)
+    try:
+        with open(lock_path, "r+") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            fcntl.lockf(file, fcntl.LOCK_EX)
+    finally:
+        cluster.signal_node("mount-0", signal.SIGCONT)
+
+
+LOCK_HOLDER = """
+import errno, fcntl, os, subprocess, sys
+lock_file = open("lock", "r+")
+getattr(fcntl, sys.argv[1])(lock_file, fcntl.LOCK_EX)
+descriptor = os.open("protected", os.O_WRONLY)
+if sys.argv[2] == "daemon" and os.fork() != 0:
+    os._exit(0)
+print(flush=True)
+input()
+for change_file in (
+    lambda: os.write(descriptor, b"bad"),
+    lambda: os.posix_fallocate(descriptor, 0, 100),
+    lambda: os.open("protected", os.O_WRONLY | os.O_TRUNC),
+    lambda: os.chmod("protected", 0),
+    lambda: os.setxattr("protected", "user.name", b""),
+    lambda: os.rename("protected", "renamed"),
+    lambda: os.unlink("protected"),
+    lambda: os.mkdir("created"),
+):
+    try:
+        change_file()
+        sys.exit("a change succeeded")
+    except OSError as error:
+        assert error.errno == errno.EIO, error
+assert subprocess.run(["rm", "protected"]).returncode != 0
+assert open("protected").read() == "old"
+print(flush=True)
+input()
+try:
+    lock_file.close()
+except OSError:
+    os.mkdir("after_close")
+"""
+
+
+@pytest.mark.parametrize(
+    ("function_name", "kind"), [("flock", "direct"), ("lockf", "direct"), ("flock", "daemon")]
+)
+def test_a_process_that_lost_its_lock_changes_no_file(start_cluster, function_name, kind):
+    cluster = start_cluster(servers=1, rtt="10ms", lease="3s")
+    mount = cluster.mounts[0]
+    (mount / "lock").touch()
+    (mount / "protected").write_text("old")
+    cluster.flush(0)
+    command = [sys.executable, "-c", LOCK_HOLDER, function_name, kind]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with subprocess.Popen(command, cwd=mount, **pipes) as holder:
+        assert holder.stdout.readline() == b"\n"
+        expire_mount(cluster, cluster.mounts[1] / "lock")
+        holder.stdin.write(b"\n")
+        assert holder.stdout.readline() == b"\n"
+        (mount / "unrelated").write_text("Other processes continue.")
+        holder.communicate(b"\n", TIMEOUT_SECONDS)
+    assert sorted(os.listdir(mount)) == ["after_close", "lock", "protected", "unrelated"]
+    assert (cluster.mounts[1] / "protected").read_text() == "old"
+
+
+@pytest.mark.parametrize(
+    "create_lock",
+    [os.mknod, os.mkdir, lambda path: os.link(path.with_name("seed"), path)],
+    ids=["exclusive_create", "mkdir", "link"],
+)
+def test_no_change_follows_a_discarded_lock_file(start_cluster, create_lock):
+    cluster = start_cluster(servers=1, edges=0, rtt="10ms", lease="4s")
+    first, second = (mount / "directory" for mount in cluster.mounts)
+    first.mkdir()
+    (first / "seed").touch()
+    (first / "protected").write_text("old")
+    cluster.flush(0)
+    cluster.partition("mount-0")
+    create_lock(first / "lock")
+    create_lock(second / "lock")
+    cluster.heal()
+    with expect_errno(errno.EIO):
+        (first / "protected").write_text("bad")
+    with expect_errno(errno.EIO):
+        (first / "lock").rename(first / "released")
+    assert (second / "protected").read_text() == "old"
+    run_epochfs("recover", cluster.mounts[0])
+
+
+def test_a_cycle_of_waits_on_one_mount_fails_with_edeadlk(shared_cluster, paths):
+    statement = "for start in 1, 0: fcntl.lockf(file, fcntl.LOCK_EX, 1, start); print()"
+    with open(paths[0], "r+") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, 0)
+        with run_holder(paths[0], statement) as holder:
+            wait_until(lambda: shared_cluster.get_status(0)["blocked_operation_count"] == 1)
+            with expect_errno(errno.EDEADLK):
+                fcntl.lockf(file, fcntl.LOCK_EX, 1, 1)
+            fcntl.lockf(file, fcntl.LOCK_UN)
+            assert holder.stdout.readline() == b"\n"
+
+
+def test_a_cycle_of_open_file_description_locks_is_no_deadlock(paths):
+    with ThreadPoolExecutor() as pool, open(paths[0], "r+") as one, open(paths[0], "r+") as two:
+        call_fcntl(one, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 0, 1)
+        call_fcntl(two, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 1, 1)
+        waiters = [
+            pool.submit(call_fcntl, file, fcntl.F_OFD_SETLKW, fcntl.F_WRLCK, start, 1)
+            for file, start in [(one, 1), (two, 0)]
+        ]
+        assert not wait(waiters, timeout=0.5).done
+        call_fcntl(one, fcntl.F_OFD_SETLK, fcntl.F_UNLCK, 0, 1)
+        waiters[1].result(TIMEOUT_SECONDS)
+        call_fcntl(two, fcntl.F_OFD_SETLK, fcntl.F_UNLCK)
+        waiters[0].result(TIMEOUT_SECONDS)
 
 
 def relock_repeatedly(path):

@@ -103,7 +103,10 @@ void ReferenceModel::set_attributes(const FileSystemCall& call) {
   const client::AttributeChanges& changes = call.changes;
   Object& object = objects_.at(call.inode_id);
   proto::Access& access = object.access;
+  const bool had_execute_bit = access.was_executable() || (access.mode() & 0111) != 0;
   access.set_mode(changes.mode.value_or(access.mode()));
+  access.set_was_executable(access.type() == proto::FILE_TYPE_REGULAR && had_execute_bit &&
+                            (access.mode() & 0111) == 0);
   access.set_user_id(changes.user_id.value_or(access.user_id()));
   access.set_group_id(changes.group_id.value_or(access.group_id()));
   if (changes.extended_attribute) {

@@ -34,21 +34,21 @@ void remove_finished_claims(std::vector<std::weak_ptr<LockClaim>>& claims) {
 
 LockTable::LockTable(SessionContext& context, ShardRequester& requester,
                      const LeaseAcquirer& acquirer, ObjectCache& cache,
-                     const ReferenceTable& references)
+                     const ReferenceTable& references,
+                     std::function<void(Task)> run_after_pending_unlocks)
     : context_(context),
       requester_(requester),
       acquirer_(acquirer),
       cache_(cache),
       references_(references),
+      run_after_pending_unlocks_(std::move(run_after_pending_unlocks)),
       request_timer_(context.runtime),
       retry_timer_(context.runtime) {}
 
 Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, LockAction action,
                                                       std::shared_ptr<LockClaim>& claim) {
   File& file = get_or_add_file(lock.target);
-  std::optional<FileLock> conflict = lock.target.family == proto::LOCK_FAMILY_EXECUTION
-                                         ? std::nullopt
-                                         : file.locks.find_conflict(lock);
+  std::optional<FileLock> conflict = find_local_conflict(lock);
   if (!conflict && file.delegation.covers_range(lock.range)) {
     if (action != LockAction::kTest) {
       RETURN_IF_ERROR(assign_lock(file, lock));
@@ -92,13 +92,32 @@ void LockTable::release_object(InodeId inode_id) {
   }
 }
 
+// The answer can make the shard refuse a claim, so it must not list a lock whose file is closed.
 void LockTable::receive_recall(const proto::LockRecall& recall) {
   const LockTarget target = decode_lock_target(recall.target());
+  const File& file = get_or_add_file(target);
+  if (run_after_pending_unlocks_ && !file.locks.get_locks().empty() &&
+      recall.generation() > file.recall_generation) {
+    run_after_pending_unlocks_(lifetime_.guard_callback(
+        [this, target, generation = recall.generation()] { answer_recall(target, generation); }));
+  } else {
+    answer_recall(target, recall.generation());
+  }
+}
+
+void LockTable::answer_recall(const LockTarget& target, uint64_t generation) {
   File& file = get_or_add_file(target);
-  if (recall.generation() > file.recall_generation) {
-    file.recall_generation = recall.generation();
+  if (generation > file.recall_generation) {
+    file.recall_generation = generation;
     return_unused_ranges(target, file);
   }
+}
+
+std::optional<FileLock> LockTable::find_local_conflict(const FileLock& lock) const {
+  const auto file = files_.find(lock.target);
+  return file == files_.end() || lock.target.family == proto::LOCK_FAMILY_EXECUTION
+             ? std::nullopt
+             : file->second.locks.find_conflict(lock);
 }
 
 std::vector<uint64_t> LockTable::list_file_handles() const {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "client/cache/object_cache.h"
 #include "client/lease/lease_acquirer.h"
 #include "client/lease/reference_table.h"
@@ -28,7 +30,8 @@ struct LockClaim {
 class LockTable {
  public:
   LockTable(SessionContext& context, ShardRequester& requester, const LeaseAcquirer& acquirer,
-            ObjectCache& cache, const ReferenceTable& references);
+            ObjectCache& cache, const ReferenceTable& references,
+            std::function<void(Task)> run_after_pending_unlocks);
 
   // One attempt of Operation::lock_range, which keeps `claim` between attempts. The session's lease
   // must be valid. Fails with kWouldBlock if the operation must wait.
@@ -45,6 +48,7 @@ class LockTable {
   [[nodiscard]] WaitQueue& get_wait_queue(const LockTarget& target) {
     return files_.at(target).waiters;
   }
+  [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const;
   // Returns the handle of each flock and fcntl lock.
   [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
 
@@ -60,6 +64,7 @@ class LockTable {
     WaitQueue waiters;
   };
 
+  void answer_recall(const LockTarget& target, uint64_t generation);
   File& get_or_add_file(const LockTarget& target);
   Result<void> assign_lock(File& file, const FileLock& lock);
   Result<std::optional<FileLock>> wait_for_claim(File& file, const FileLock& lock,
@@ -78,12 +83,14 @@ class LockTable {
   const LeaseAcquirer& acquirer_;
   ObjectCache& cache_;
   const ReferenceTable& references_;
+  std::function<void(Task)> run_after_pending_unlocks_;  // Optional. See ClientCallbacks.
   std::map<LockTarget, File> files_;
   std::set<LockTarget> changed_targets_;  // Their latest request is outdated.
   uint64_t last_claim_id_ = 0;
   uint64_t last_request_number_ = 0;
   Timer request_timer_;
   Timer retry_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace epochfs::client

@@ -6,13 +6,16 @@
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
 #include "client/operation/privileges.h"
+#include "model/executable.h"
 #include "model/limits.h"
 
 namespace epochfs::client {
 namespace {
 
 Result<proto::Access> apply_access_changes(proto::Access access, const AttributeChanges& changes) {
+  const bool may_be_running = may_be_executed(access);
   access.set_mode(changes.mode.value_or(access.mode()) & kModeMask);
+  access.set_was_executable(may_be_running && (access.mode() & kExecuteBits) == 0);
   access.set_user_id(changes.user_id.value_or(access.user_id()));
   access.set_group_id(changes.group_id.value_or(access.group_id()));
   if (changes.size_bytes) {

@@ -82,14 +82,12 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   }
   const Caller& caller = request.caller;
   // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.
-  const bool needs_check =
-      !file_handle && (!caller.is_root() || may_be_outdated(request, operation, inode_id));
+  const bool needs_check = !file_handle;
   const bool has_clear_flag = (field_mask & FUSE_SET_ATTR_KILL_SUID) != 0;
   std::string acl_value;
   if (needs_check || has_clear_flag || field_mask == 0 || changes.mode) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-    if (needs_check && (has_access_changed(request, inode_id, *access) ||
-                        (access->user_id() != caller.get_user_id() && !changes.size_bytes))) {
+    if (needs_check && has_access_changed(request, inode_id, *access)) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
     }
     // An empty request stands for chown(-1, -1), or precedes a write that clears the bits itself,

@@ -66,12 +66,13 @@ struct DataWriter {
   // A write-back names any handle that has mapped the file.
   Result<void> write_data(FuseAdapter& adapter, FuseRequest& request,
                           client::Operation& operation) const {
-    const bool is_write_back = request.kind == RequestKind::kWriteBack;
-    if (!is_write_back) {
+    if (request.kind == RequestKind::kWriteBack) {
+      RETURN_IF_ERROR(adapter.get_process_checks().check_write_back(file_handle));
+    } else {
       RETURN_IF_ERROR(adapter.find_open_file(file_handle));
+      RETURN_IF_ERROR(
+          adapter.get_process_checks().check_write(request, operation, request.file_id));
     }
-    RETURN_IF_ERROR(adapter.get_process_checks().check_mutation(
-        request, is_write_back ? std::optional(file_handle) : std::nullopt));
     client::WriteOptions options{.is_append = (flags & O_APPEND) != 0};
     if (clears_set_id_bits) {
       ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(request.file_id));
@@ -111,7 +112,7 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t of
       [=, &adapter, file_handle = info->fh](FuseRequest& request,
                                             client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(adapter.find_open_file(file_handle));
-        RETURN_IF_ERROR(adapter.get_process_checks().check_mutation(request));
+        RETURN_IF_ERROR(adapter.get_process_checks().check_write(request, operation, inode_id));
         // The kernel has no flag for this in FALLOCATE.
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
         const uint32_t set_id_bits = request.caller.get_set_id_bits_to_clear(*access);

@@ -1,16 +1,11 @@
 #include "fuse/handlers/descriptor_changes.h"
 
-#include <chrono>
-
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/attribute_calls.h"
 
 namespace epochfs::fuse {
 namespace {
-
-// The caller falls asleep as soon as it runs, because it waits for the reply.
-constexpr Duration kSleepPollInterval = std::chrono::microseconds(20);
 
 // Runs as a task, because the body that it replaces must have returned.
 void continue_request(FuseAdapter& adapter, const FuseRequestPointer& request,

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "fuse/handlers/handlers.h"
+#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -42,12 +43,39 @@ void reply_with_conflict(fuse_req_t handle, const std::optional<client::FileLock
   fuse_reply_lock(handle, &lock);
 }
 
+// Adds the request to the waiters, unless its wait would close a cycle.
+Result<void> check_no_deadlock(FuseRequest& request, const client::FileLock& lock) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  LockWaiters& waiters = adapter.get_process_checks().get_lock_waiters();
+  const pid_t thread_id = request.caller.get_thread_id();
+  switch (waiters.detect_deadlock(adapter.get_client(), lock, thread_id)) {
+    case LockWaiters::Deadlock::kCertain:
+      return make_error(std::errc::resource_deadlock_would_occur,
+                        "thread_id={} would wait for itself on inode_id={}", thread_id,
+                        lock.target.inode_id);
+    case LockWaiters::Deadlock::kPending:
+      adapter.get_runtime().start_timer(
+          kSleepPollInterval,
+          [&adapter, held = request.get_pointer()] { adapter.get_runner().run_request(held); });
+      return tl::unexpected(Error{kPostponed});
+    case LockWaiters::Deadlock::kNone:
+      break;
+  }
+  if (!request.on_finished) {
+    request.on_finished = waiters.add_waiter(lock, thread_id);
+  }
+  return {};
+}
+
 void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::LockAction action) {
   FuseAdapter& adapter = get_adapter(handle);
   const FuseRequestPointer lock_request = adapter.make_request(
       handle,
       [&adapter, lock, action](FuseRequest& request, client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(adapter.find_open_file(lock.file_handle));
+        if (action == client::LockAction::kWait && lock.target.family == proto::LOCK_FAMILY_FCNTL) {
+          RETURN_IF_ERROR(check_no_deadlock(request, lock));
+        }
         ASSIGN_OR_RETURN(const auto conflict, operation.lock_range(lock, action));
         if (action == client::LockAction::kTest) {
           reply_with_conflict(request.handle, conflict);

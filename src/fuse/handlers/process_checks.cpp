@@ -1,16 +1,11 @@
 #include "fuse/handlers/process_checks.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include "fuse/process/lost_locks.h"
+#include "model/executable.h"
 
 namespace epochfs::fuse {
-namespace {
-
-constexpr uint32_t kExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
-
-}  // namespace
 
 void ProcessChecks::add_handle(fuse_req_t request, InodeId inode_id, const fuse_file_info& info) {
   handles_.add_handle(info.fh, {.inode_id = inode_id,
@@ -43,7 +38,7 @@ Result<void> ProcessChecks::check_open(FuseRequest& request, client::Operation& 
     return execution_locks_.lock_file(operation, inode_id, FileUse::kExecute, request.on_finished);
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  if ((access->mode() & kExecuteBits) == 0) {
+  if (!may_be_executed(*access)) {
     return {};
   }
   return execution_locks_.lock_file(operation, inode_id, FileUse::kWrite, request.on_finished);
@@ -66,12 +61,19 @@ Result<void> ProcessChecks::check_changes(FuseRequest& request, client::Operatio
   return !result && result.error().code == std::errc::text_file_busy ? Result<void>() : result;
 }
 
-Result<void> ProcessChecks::check_mutation(const FuseRequest& request,
-                                           std::optional<uint64_t> write_back_handle) const {
-  const FileHandle* handle = write_back_handle ? handles_.find_handle(*write_back_handle) : nullptr;
-  return check_no_lost_lock(
-      client_, handles_,
-      handle != nullptr ? handle->opener_thread_id : request.caller.get_thread_id());
+Result<void> ProcessChecks::check_write(FuseRequest& request, client::Operation& operation,
+                                        InodeId inode_id) {
+  RETURN_IF_ERROR(check_mutation(request));
+  return check_open(request, operation, inode_id, O_WRONLY);
+}
+
+Result<void> ProcessChecks::check_mutation(const FuseRequest& request) const {
+  return check_no_lost_lock(client_, handles_, request.caller.get_thread_id());
+}
+
+Result<void> ProcessChecks::check_write_back(uint64_t file_handle) const {
+  const FileHandle* handle = handles_.find_handle(file_handle);
+  return check_no_lost_lock(client_, handles_, handle != nullptr ? handle->opener_thread_id : 0);
 }
 
 // The kernel sends FLUSH only for regular files. A symlink has no descriptor that can change it.

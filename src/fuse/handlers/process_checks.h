@@ -1,12 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "client/client.h"
 #include "fuse/handlers/request_runner.h"
 #include "fuse/process/execution_locks.h"
 #include "fuse/process/handle_table.h"
+#include "fuse/process/lock_waiters.h"
 #include "fuse/transport/libfuse.h"
 
 namespace epochfs::fuse {
@@ -35,18 +35,26 @@ class ProcessChecks {
                                            InodeId inode_id,
                                            const client::AttributeChanges& changes);
 
-  // Fails with EIO if the caller has lost a file lock; see check_no_lost_lock. The write-back of a
-  // mapping has no caller, so the process that opened `write_back_handle` counts instead.
-  [[nodiscard]] Result<void> check_mutation(
-      const FuseRequest& request, std::optional<uint64_t> write_back_handle = std::nullopt) const;
+  // For a write through an open handle, whose file another mount may have made executable since.
+  // Includes check_mutation.
+  [[nodiscard]] Result<void> check_write(FuseRequest& request, client::Operation& operation,
+                                         InodeId inode_id);
+
+  // Each fails with EIO if the caller has lost a file lock; see check_no_lost_lock. The write-back
+  // of a mapping has no caller, so the process that opened the handle counts instead.
+  [[nodiscard]] Result<void> check_mutation(const FuseRequest& request) const;
+  [[nodiscard]] Result<void> check_write_back(uint64_t file_handle) const;
 
   // Whether the object may have a descriptor whose close sends no request.
   [[nodiscard]] bool may_close_without_flush(const client::InodeView& inode) const;
+
+  [[nodiscard]] LockWaiters& get_lock_waiters() { return lock_waiters_; }
 
  private:
   client::Client& client_;
   HandleTable handles_;
   ExecutionLocks execution_locks_;
+  LockWaiters lock_waiters_;
 };
 
 }  // namespace epochfs::fuse

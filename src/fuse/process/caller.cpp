@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/executable.h"
 #include "model/posix_acl.h"
 
 namespace epochfs::fuse {
@@ -17,7 +18,7 @@ Result<void> Caller::check_access(const proto::Access& access, uint32_t mask) co
       access.type() == proto::FILE_TYPE_DIRECTORY ? (mask & W_OK) == 0 : mask == R_OK;
   // No capability executes a file that has no execute bit.
   const bool may_override = access.type() == proto::FILE_TYPE_DIRECTORY || (mask & X_OK) == 0 ||
-                            (access.mode() & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+                            (access.mode() & kExecuteBits) != 0;
   if (is_granted_by_ids(access, mask) ||
       (may_override && has_capability_for(access, CAP_DAC_OVERRIDE)) ||
       (is_search_or_read && has_capability_for(access, CAP_DAC_READ_SEARCH))) {

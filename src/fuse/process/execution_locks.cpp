@@ -19,11 +19,16 @@ ExecutionLocks::ExecutionLocks(Runtime& runtime, client::Client& client, const H
 Result<void> ExecutionLocks::lock_file(client::Operation& operation, InodeId inode_id, FileUse use,
                                        Task& release) {
   const LockKey key{inode_id, use};
-  ASSIGN_OR_RETURN(const auto conflict,
-                   operation.lock_range(make_lock(key), client::LockAction::kTry));
-  if (conflict) {
-    return make_error(std::errc::text_file_busy, "another mount {} inode_id={}",
-                      use == FileUse::kExecute ? "writes" : "executes", inode_id);
+  if (operation.get_pending_mutation() == nullptr) {
+    ASSIGN_OR_RETURN(const auto conflict,
+                     operation.lock_range(make_lock(key), client::LockAction::kTry));
+    if (conflict) {
+      return make_error(std::errc::text_file_busy, "another mount {} inode_id={}",
+                        use == FileUse::kExecute ? "writes" : "executes", inode_id);
+    }
+  } else if (!release) {
+    // The replay of a creation can take no lock. The creator's delegation makes this one local.
+    runtime_.post_task(lifetime_.guard_callback([this, key] { lock_in_background(key); }));
   }
   uint32_t& request_count = request_counts_[key];
   if (!release) {
@@ -49,17 +54,20 @@ void ExecutionLocks::unlock_if_unused(InodeId inode_id, FileUse use) {
 
 void ExecutionLocks::restore_locks() {
   for (const auto& element : request_counts_) {
-    client_.run_operation([this, key = element.first](client::Operation& operation) {
-      if (!request_counts_.contains(key)) {
-        return;
-      }
-      const auto conflict = operation.lock_range(make_lock(key), client::LockAction::kTry);
-      if (conflict && *conflict) {
-        spdlog::warn("inode_id={} is executed and written on different mounts after an expiry",
-                     key.first);
-      }
-    });
+    lock_in_background(element.first);
   }
+}
+
+void ExecutionLocks::lock_in_background(const LockKey& key) {
+  client_.run_operation([this, key](client::Operation& operation) {
+    if (!request_counts_.contains(key)) {
+      return;
+    }
+    const auto conflict = operation.lock_range(make_lock(key), client::LockAction::kTry);
+    if (conflict && *conflict) {
+      spdlog::warn("inode_id={} is executed and written on different mounts", key.first);
+    }
+  });
 }
 
 client::FileLock ExecutionLocks::make_lock(const LockKey& key) const {

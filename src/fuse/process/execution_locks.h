@@ -34,6 +34,7 @@ class ExecutionLocks {
  private:
   using LockKey = std::pair<InodeId, FileUse>;
 
+  void lock_in_background(const LockKey& key);
   [[nodiscard]] client::FileLock make_lock(const LockKey& key) const;
 
   Runtime& runtime_;

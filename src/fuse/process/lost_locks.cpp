@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/probe.h"
 #include "fuse/process/thread_status.h"
+#include "system/mount_table.h"
 #include "system/thread_files.h"
 
 namespace epochfs::fuse {
@@ -25,39 +27,49 @@ std::vector<pid_t> list_process_and_ancestors(pid_t thread_id) {
   return process_ids;
 }
 
-// Reads fdinfo, because a stat of the descriptor would send a request to this process. The same
-// inode number on another file system also counts, and so does a process that may not be inspected.
-bool may_have_descriptor(pid_t process_id, InodeId inode_id) {
-  const std::string expected_line = fmt::format("ino:\t{}", inode_id);
+bool is_epochfs_mount(pid_t process_id, std::string_view mount_id) {
+  std::ifstream table = system::open_thread_file(process_id, "mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    if (line.starts_with(fmt::format("{} ", mount_id))) {
+      return std::ranges::all_of(system::parse_mount_table(line), &system::MountEntry::is_epochfs);
+    }
+  }
+  return false;
+}
+
+// Reads fdinfo, because a stat of a descriptor could wait for its file system. Returns nothing
+// if the process may not be inspected.
+std::optional<bool> has_descriptor(pid_t process_id, InodeId inode_id) {
+  const std::string inode_number = std::to_string(inode_id);
   std::error_code error;
   for (std::filesystem::directory_iterator entry(system::get_thread_path(process_id, "fdinfo"),
                                                  error);
        entry != end(entry); entry.increment(error)) {
     std::ifstream file(entry->path());
-    for (std::string line; std::getline(file, line);) {
-      if (line == expected_line) {
+    std::string mount_id;
+    for (std::string field, value; file >> field >> value;) {
+      if (field == "mnt_id:") {
+        mount_id = value;
+      } else if (field == "ino:" && value == inode_number &&
+                 is_epochfs_mount(process_id, mount_id)) {
         return true;
       }
     }
   }
-  return error == std::errc::permission_denied;
+  return error == std::errc::permission_denied ? std::nullopt : std::optional(false);
 }
 
 bool may_rely_on_handle(const std::vector<pid_t>& process_ids, const FileHandle& handle) {
   if (process_ids.empty()) {
     return handle.opener_thread_id == 0;  // No process descends from one of an inner namespace.
   }
-  // If the opener has exited, as that of a daemon has, the descriptors alone identify the holders.
-  auto holders_end = process_ids.end();
-  if (const auto opener = read_thread_status(handle.opener_thread_id)) {
-    holders_end = std::ranges::find(process_ids, opener->process_id);
-    if (holders_end == process_ids.end()) {
-      return false;
-    }
-    ++holders_end;
+  const std::optional<ThreadStatus> opener = read_thread_status(handle.opener_thread_id);
+  if (opener && has_descriptor(opener->process_id, handle.inode_id).value_or(true)) {
+    return std::ranges::count(process_ids, opener->process_id) != 0;
   }
-  return std::any_of(process_ids.begin(), holders_end, [&](pid_t process_id) {
-    return may_have_descriptor(process_id, handle.inode_id);
+  // The opener has exited or closed the file, so only the descriptors identify the holders.
+  return std::ranges::any_of(process_ids, [&](pid_t process_id) {
+    return has_descriptor(process_id, handle.inode_id).value_or(process_id == process_ids.front());
   });
 }
 

@@ -2,12 +2,19 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <istream>
 #include <optional>
 #include <vector>
 
+#include "base/units.h"
+
 namespace epochfs::fuse {
+
+// /proc shows the system call of a thread only while it sleeps. One that has sent a request falls
+// asleep as soon as it runs.
+inline constexpr Duration kSleepPollInterval = std::chrono::microseconds(20);
 
 struct ThreadStatus {
   pid_t process_id = 0;

@@ -52,6 +52,13 @@ void KernelNotifier::stop_threads() {
   }
 }
 
+void KernelNotifier::run_after_queued_requests(Task task) {
+  submit_job([this, task = std::move(task)]() mutable {
+    channel_.wait_for_queued_requests();
+    return std::move(task);
+  });
+}
+
 void KernelNotifier::invalidate_attributes(InodeId inode_id) {
   send_inode_invalidation(get_device(), inode_id, std::nullopt);
 }

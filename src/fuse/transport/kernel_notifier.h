@@ -24,6 +24,8 @@ class KernelNotifier final : public Kernel {
   // Drops the queued jobs and waits for the running ones, so `channel` must still answer requests.
   // Afterwards no callback runs. Idempotent. Must not be called from a task.
   void stop_threads();
+  // Runs `task` in the runtime once the requests that the kernel has queued so far are dispatched.
+  void run_after_queued_requests(Task task);
 
   void invalidate_attributes(InodeId inode_id) override;
   void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,

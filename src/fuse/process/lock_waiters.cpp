@@ -1,0 +1,61 @@
+#include "fuse/process/lock_waiters.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "system/thread_files.h"
+
+namespace epochfs::fuse {
+namespace {
+
+using Deadlock = LockWaiters::Deadlock;
+
+// SETLKW does not distinguish the two kinds of lock, but the command of the fcntl call does.
+Deadlock classify_cycle(const std::vector<pid_t>& thread_ids) {
+  constexpr uint64_t kLargeFileCommand = 14;  // F_SETLKW64 of a 32-bit program.
+  for (const pid_t thread_id : thread_ids) {
+    std::string number;
+    uint64_t descriptor = 0;
+    uint64_t command = 0;
+    system::open_thread_file(thread_id, "syscall") >> number >> std::hex >> descriptor >> command;
+    if (number == "running") {
+      return Deadlock::kPending;
+    }
+    if (command != F_SETLKW && command != kLargeFileCommand) {
+      return Deadlock::kNone;
+    }
+  }
+  return Deadlock::kCertain;
+}
+
+}  // namespace
+
+Task LockWaiters::add_waiter(const client::FileLock& lock, pid_t thread_id) {
+  return [this, waiter = waiters_.insert(waiters_.end(), {lock, thread_id})] {
+    waiters_.erase(waiter);
+  };
+}
+
+// Like posix_locks_deadlock in Linux, it follows one conflict of each wait.
+Deadlock LockWaiters::detect_deadlock(const client::Client& client, const client::FileLock& lock,
+                                      pid_t thread_id) const {
+  std::vector<pid_t> thread_ids{thread_id};
+  for (auto conflict = client.find_local_conflict(lock); conflict;) {
+    if (conflict->owner_id == lock.owner_id) {
+      return classify_cycle(thread_ids);
+    }
+    const auto waiter = std::ranges::find(waiters_, conflict->owner_id,
+                                          [](const Waiter& other) { return other.lock.owner_id; });
+    if (waiter == waiters_.end() || thread_ids.size() > waiters_.size()) {
+      break;
+    }
+    thread_ids.push_back(waiter->thread_id);
+    conflict = client.find_local_conflict(waiter->lock);
+  }
+  return Deadlock::kNone;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,164 @@
+"""Callers with signals, other namespaces and descriptors whose close sends no request."""
+
+import errno
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+from uuid import uuid4
+
+import pytest
+from conftest import run_cluster
+from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
+from posix_support import USER_ID, make_mount_command, make_user_command, needs_root
+
+GROUP_ID = 4400
+
+
+@pytest.fixture(scope="module")
+def holding_cluster(tmp_path_factory):
+    """A cluster in which only a save sends an epoch."""
+    options = {"servers": 1, "edges": 0, "mounts": 1, "mount_options": "fold_time=1h"}
+    with run_cluster(tmp_path_factory.mktemp("holding_cluster"), rtt="10ms", **options) as cluster:
+        yield cluster
+
+
+def is_saved(cluster):
+    backlog = cluster.get_status(0)["backlog"]
+    return backlog["accepted_sequence"] == backlog["saved_sequence"]
+
+
+@pytest.mark.parametrize("create_object", [os.mknod, os.mkdir])
+@pytest.mark.parametrize(
+    "change_object",
+    [
+        lambda target: os.chmod(target, 0o700),
+        lambda target: os.chown(target, os.getuid(), -1),
+        lambda target: os.utime(target, (1, 1)),
+        lambda target: os.setxattr(target, "user.name", b"new"),
+        lambda target: os.removexattr(target, "user.name"),
+    ],
+    ids=["chmod", "chown", "utimens", "setxattr", "removexattr"],
+)
+def test_a_change_through_a_read_only_descriptor_is_saved_by_its_close(
+    holding_cluster, create_object, change_object
+):
+    path = holding_cluster.mounts[0] / uuid4().hex
+    create_object(path)
+    os.setxattr(path, "user.name", b"old")
+    descriptor = os.open(path, os.O_RDONLY)
+    change_object(descriptor)
+    os.close(descriptor)
+    assert is_saved(holding_cluster)
+
+
+@needs_root
+@pytest.mark.parametrize("create_object", [os.mknod, os.mkdir])
+def test_a_change_through_a_path_waits_for_no_save(holding_cluster, create_object):
+    path = holding_cluster.mounts[0] / uuid4().hex
+    create_object(path)
+    descriptor = os.open(path, os.O_RDONLY)
+    os.chmod(path, 0o700)
+    os.utime(path, (1, 1))
+    os.setxattr(path, "user.name", b"new")
+    os.close(descriptor)
+    assert not is_saved(holding_cluster)
+
+
+SIGNALED_WRITER = """
+import ctypes, os, signal, sys
+signal.signal(int(sys.argv[1]), lambda *_: None)
+print(flush=True)
+libc = ctypes.CDLL(None)  # Unlike the os module, it repeats no call after EINTR.
+for index, access_mode in enumerate([os.O_WRONLY, os.O_RDWR] * 3):
+    descriptor = libc.open(b"log", access_mode | os.O_CREAT | os.O_APPEND | os.O_DSYNC, 0o644)
+    assert libc.write(descriptor, b"%d" % index, 1) == 1
+    assert libc.fchmod(descriptor, 0o600) == 0
+    assert libc.close(descriptor) == 0
+signal.signal(int(sys.argv[1]), signal.SIG_IGN)
+"""
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGINT, signal.SIGTERM])
+def test_a_handled_signal_fails_no_call(holding_cluster, signal_number):
+    directory = holding_cluster.mounts[0] / uuid4().hex
+    directory.mkdir()
+    command = [sys.executable, "-c", SIGNALED_WRITER, str(signal_number.value)]
+    with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        while writer.poll() is None:
+            writer.send_signal(signal_number)
+            time.sleep(0.002)
+    assert writer.returncode == 0
+    assert (directory / "log").read_text() == "012345"
+
+
+PREVIOUS_OWNER = """
+import os, sys
+descriptor = os.open("file", os.O_RDONLY)
+print(flush=True)
+input()
+try:
+    os.fchmod(descriptor, 0o666)
+except OSError as error:
+    sys.exit(error.errno)
+"""
+
+
+@needs_root
+@pytest.mark.parametrize(
+    ("user_id", "prefix"),
+    [
+        (USER_ID, make_user_command("unshare", "--user", "--map-root-user")),
+        (0, ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]),
+    ],
+    ids=["user_namespace", "root_without_capabilities"],
+)
+def test_only_real_capabilities_override_a_new_owner(directories, user_id, prefix):
+    path = directories[0] / "file"
+    path.touch(0o600)
+    os.chown(path, user_id, user_id)
+    command = [*prefix, "/usr/bin/python3", "-c", PREVIOUS_OWNER]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, cwd=directories[1], **pipes) as process:
+        assert process.stdout.readline() == b"\n"
+        os.chown(path, USER_ID + 1, USER_ID + 1)
+        process.communicate(b"\n", TIMEOUT_SECONDS)
+    assert process.returncode == errno.EPERM
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
+@contextmanager
+def mount_in_pid_namespace(cluster, path):
+    command = ["unshare", "--pid", "--fork", "--kill-child", *make_mount_command(cluster, path)]
+    path.mkdir()
+    with subprocess.Popen([*command, "--foreground", "-o", "allow_other"]):
+        wait_until(lambda: list_mount_points(path))
+        try:
+            yield path
+        finally:
+            subprocess.run(["umount", "-i", path], check=True)
+
+
+@needs_root
+def test_a_caller_outside_the_pid_namespace_of_the_daemon_keeps_its_groups(
+    shared_cluster, directories, tmp_path
+):
+    for index in range(5):
+        (directories[0] / str(index)).mkdir()
+        os.chown(directories[0] / str(index), 0, GROUP_ID)
+        (directories[0] / str(index)).chmod(0o770)
+    script = (
+        "import os, signal\n"
+        "signal.signal(signal.SIGALRM, lambda *_: None)\n"
+        "signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)\n"
+        "for index in range(5): os.mkdir(f'{index}/child')\n"
+        "signal.setitimer(signal.ITIMER_REAL, 0)"
+    )
+    credentials = {"user": USER_ID, "group": USER_ID, "extra_groups": [GROUP_ID]}
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
+        command = ["/usr/bin/python3", "-c", script]
+        subprocess.run(command, cwd=mount / directories[0].name, check=True, **credentials)
+    assert len(list(directories[0].glob("*/child"))) == 5
