@@ -1,9 +1,11 @@
 #include "cli/disk_server_platform.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <boost/asio/steady_timer.hpp>
+#include <random>
 #include <utility>
 
 #include "config/stored_cluster_map.h"
@@ -17,16 +19,30 @@ namespace {
 
 constexpr Duration kGarbageCollectionInterval = std::chrono::seconds(1);
 constexpr uint64_t kMinCacheBytesPerReplica = 16 * kMiB;
-// A replica's directory gets this name before its files are deleted.
+// An erased replica moves into this directory. The collector deletes its files, because that takes
+// time in proportion to the shard's size.
 constexpr std::string_view kErasedName = "erased";
+
+// Deletes one file at a time, until a stop is requested. Returns the first error.
+std::error_code remove_tree(const std::filesystem::path& path, const std::stop_token& stop_token) {
+  std::error_code error;
+  if (std::filesystem::is_directory(std::filesystem::symlink_status(path, error))) {
+    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (error = remove_tree(entry->path(), stop_token); error || stop_token.stop_requested()) {
+        return error;
+      }
+    }
+  }
+  std::filesystem::remove(path, error);
+  return error;
+}
 
 }  // namespace
 
 DiskServerPlatform::DiskServerPlatform(const Daemon& daemon, Options options)
     : daemon_(daemon), options_(std::move(options)) {
-  if (const auto result = storage::remove_durably(options_.data_directory / kErasedName); !result) {
-    spdlog::error("cannot delete the files of an erased replica: {}", result.error().message);
-  }
+  start_collector();
 }
 
 void DiskServerPlatform::stop_threads() {
@@ -84,11 +100,12 @@ Result<void> DiskServerPlatform::erase_storage(ShardId shard_id) {
   collector_ = {};
   // The log's callbacks belong to the runtime.
   run_on_shard(shard_id, [&](Runtime&) { storages_.erase(shard_id); });
-  start_collector();
+  const absl::Cleanup restart_collector = [this] { start_collector(); };
   const std::filesystem::path erased_path = options_.data_directory / kErasedName;
-  RETURN_IF_ERROR(storage::remove_durably(erased_path));
-  RETURN_IF_ERROR(storage::rename_durably(get_storage_path(shard_id), erased_path));
-  return storage::remove_durably(erased_path);
+  RETURN_IF_ERROR(storage::create_directories_durably(erased_path));
+  return storage::rename_durably(
+      get_storage_path(shard_id),
+      erased_path / fmt::format("shard-{}-{}", shard_id, std::random_device()()));
 }
 
 net::ThreadedRuntime& DiskServerPlatform::get_runtime(ShardId shard_id) {
@@ -110,6 +127,10 @@ void DiskServerPlatform::start_collector() {
 
 // One replica at a time, so that only one compaction needs temporary space.
 void DiskServerPlatform::collect_garbage(const std::stop_token& stop_token) {
+  const std::error_code error = remove_tree(options_.data_directory / kErasedName, stop_token);
+  if (std::exchange(removal_error_, error) != error && error) {
+    spdlog::error("cannot delete the files of an erased replica: {}", error.message());
+  }
   const storage::DiskMonitor& disk = *daemon_.disk_monitor;
   for (const auto& [shard_id, directory] : storages_) {
     directory->get_store().collect_garbage({.temporary_bytes = disk.get_free_bytes() / 2,

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <stop_token>
+#include <system_error>
 #include <thread>
 
 #include "cli/daemon.h"
@@ -48,6 +49,7 @@ class DiskServerPlatform final : public server::ServerPlatform {
   // stopped.
   std::map<ShardId, net::ThreadedRuntime*> runtimes_;
   std::map<ShardId, std::unique_ptr<storage::StorageDirectory>> storages_;
+  std::error_code removal_error_;  // The latest, so that it is logged once. Used by `collector_`.
   std::jthread collector_;
   boost::asio::thread_pool task_thread_{1};
 };

@@ -6,6 +6,8 @@ namespace epochfs::raft {
 namespace {
 
 constexpr uint64_t kResponseTimeoutTicks = 20;
+// A copy takes time in proportion to the shard's size, so a short silence must not restart it.
+constexpr uint64_t kSnapshotTimeoutTicks = 600;
 
 }  // namespace
 
@@ -103,7 +105,7 @@ void FollowerProgress::send_requests(uint64_t round) {
 }
 
 std::optional<uint64_t> FollowerProgress::get_minimum_snapshot_index() const {
-  if (state_ != State::kAwaitingSnapshot || !is_responsive()) {
+  if (state_ != State::kAwaitingSnapshot || !needs_log()) {
     return std::nullopt;
   }
   return minimum_snapshot_index_;
@@ -120,6 +122,11 @@ uint64_t FollowerProgress::get_replicated_index() const {
 }
 
 bool FollowerProgress::is_responsive() const { return silent_tick_count_ < kResponseTimeoutTicks; }
+
+bool FollowerProgress::needs_log() const {
+  return is_responsive() ||
+         (state_ == State::kAwaitingSnapshot && silent_tick_count_ < kSnapshotTimeoutTicks);
+}
 
 bool FollowerProgress::has_caught_up_to(uint64_t index) const {
   return is_responsive() && is_verified_ && applied_index_ >= index;

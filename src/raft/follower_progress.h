@@ -43,6 +43,8 @@ class FollowerProgress {
   [[nodiscard]] uint64_t get_acknowledged_round() const { return acknowledged_round_; }
   [[nodiscard]] uint64_t get_silent_tick_count() const { return silent_tick_count_; }
   [[nodiscard]] bool is_responsive() const;
+  // Whether the leader keeps the entries after get_replicated_index(), within its limit.
+  [[nodiscard]] bool needs_log() const;
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
   // Whether the follower answers, is verified, and has applied the entry at `index`.
   [[nodiscard]] bool has_caught_up_to(uint64_t index) const;

@@ -128,7 +128,7 @@ std::vector<ServerId> Leadership::get_healthy_member_ids() const {
 uint64_t Leadership::get_replicated_index() const {
   uint64_t index = context_.get_log().get_last_index();
   for (const auto& [peer_id, follower] : followers_) {
-    if (follower.is_responsive()) {
+    if (follower.needs_log()) {
       index = std::min(index, follower.get_replicated_index());
     }
   }

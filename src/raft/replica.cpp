@@ -36,7 +36,7 @@ class RaftReplica final : public Replica {
         store_(runtime, context_, store),
         core_(context_),
         compactor_(context_, store_),
-        snapshot_sender_(context_, store_),
+        snapshot_sender_(context_, store_, [this] { schedule_processing(); }),
         snapshot_receiver_(context_, store_, [this] { schedule_processing(); }),
         tick_timer_(runtime) {
     schedule_tick();

@@ -46,6 +46,10 @@ class ReplicatedStore {
 
   // Requires a usable store.
   [[nodiscard]] Snapshot create_snapshot();
+  // Runs `work`, which may read a snapshot, without blocking the runtime.
+  void read_in_background(Task work, Task on_done) {
+    writer_.use_store_in_background(std::move(work), std::move(on_done));
+  }
   // The store is unusable from begin_snapshot until `on_installed` runs, also across a crash. The
   // log stays as it is until then, because it determines the member's votes.
   void begin_snapshot();

@@ -74,8 +74,8 @@ void SnapshotSender::update_transfer(ServerId follower_id, FollowerProgress& fol
   }
   if (found == transfers_.end()) {
     found = transfers_
-                .emplace(follower_id,
-                         Transfer{.transfer_id = ++transfer_count_, .stream = {context_, store_}})
+                .emplace(follower_id, Transfer{.transfer_id = ++transfer_count_,
+                                               .stream = {context_, store_, on_ready_}})
                 .first;
   }
   Transfer& transfer = found->second;
@@ -108,6 +108,9 @@ void SnapshotSender::send_chunk(ServerId follower_id, Transfer& transfer) {
     const ReplicaOptions& options = context_.get_options();
     const uint64_t large_bytes = is_log_long() ? options.window_bytes / kLargeChunksPerWindow : 0;
     transfer.batch = transfer.stream.read_chunk(std::max(options.fragment_bytes, large_bytes));
+    if (!transfer.batch) {
+      return;
+    }
     const uint64_t size_bytes = transfer.batch->ByteSizeLong();
     transfer.tick_bytes += size_bytes;
     transfer.sent_bytes += size_bytes;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "raft/leadership.h"
 #include "raft/raft_context.h"
@@ -15,7 +16,9 @@ namespace epochfs::raft {
 // transfer to a learner is throttled, because the group is complete without it.
 class SnapshotSender {
  public:
-  SnapshotSender(RaftContext& context, ReplicatedStore& store) : context_(context), store_(store) {}
+  // `on_ready` runs when update_transfers may have a further chunk to send.
+  SnapshotSender(RaftContext& context, ReplicatedStore& store, Task on_ready)
+      : context_(context), store_(store), on_ready_(std::move(on_ready)) {}
 
   void advance_tick();
   // Starts, repeats and cancels transfers as the followers need. `leadership` is null on a
@@ -45,6 +48,7 @@ class SnapshotSender {
 
   RaftContext& context_;
   ReplicatedStore& store_;
+  Task on_ready_;
   std::map<ServerId, Transfer> transfers_;
   uint64_t transfer_count_ = 0;
 };

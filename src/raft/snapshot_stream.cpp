@@ -14,25 +14,50 @@ uint64_t get_write_bytes(const proto::KeyValueWrite& write) {
   return write.key().size() + write.value().size() + kWriteOverheadBytes;
 }
 
+proto::WriteBatch scan_snapshot(const storage::KeyValueReader& snapshot, std::string_view first_key,
+                                uint64_t limit_bytes) {
+  proto::WriteBatch batch;
+  uint64_t size_bytes = 0;
+  snapshot.scan_range(first_key, {}, [&](std::string_view key, std::string_view value) {
+    proto::KeyValueWrite& write = *batch.add_writes();
+    write.set_key(std::string(key));
+    write.set_value(std::string(value));
+    size_bytes += get_write_bytes(write);
+    return size_bytes < limit_bytes;
+  });
+  return batch;
+}
+
 }  // namespace
 
-SnapshotStream::SnapshotStream(RaftContext& context, ReplicatedStore& store)
-    : context_(context), store_(store) {
+SnapshotStream::SnapshotStream(RaftContext& context, ReplicatedStore& store, Task on_scanned)
+    : context_(context), store_(store), on_scanned_(std::move(on_scanned)) {
   position_ = take_snapshot();
 }
 
-proto::WriteBatch SnapshotStream::read_chunk(uint64_t limit_bytes) {
+std::optional<proto::WriteBatch> SnapshotStream::read_chunk(uint64_t limit_bytes) {
   if (is_replaying()) {
     return replay_writes(limit_bytes);
   }
-  proto::WriteBatch batch = scan_snapshot(limit_bytes);
+  if (scan_ == nullptr) {
+    start_scan(limit_bytes);
+  }
+  if (!scan_->is_finished) {
+    return std::nullopt;
+  }
+  proto::WriteBatch batch = std::move(std::exchange(scan_, nullptr)->batch);
+  if (batch.writes().empty()) {
+    return batch;
+  }
+  next_key_ = batch.writes().rbegin()->key() + '\0';
   const uint64_t lag_bytes =
       context_.get_log().get_range_bytes(position_.index, context_.get_applied_position().index);
   // Each snapshot yields at least one chunk, so the scan advances under any load.
-  if (!batch.writes().empty() && lag_bytes > context_.get_options().max_log_bytes / 2) {
+  if (lag_bytes > context_.get_options().max_log_bytes / 2) {
     PROBE("raft.snapshot_renewed");
     take_snapshot();
   }
+  start_scan(limit_bytes);
   return batch;
 }
 
@@ -92,20 +117,19 @@ proto::WriteBatch SnapshotStream::replay_writes(uint64_t limit_bytes) {
   return batch;
 }
 
-proto::WriteBatch SnapshotStream::scan_snapshot(uint64_t limit_bytes) {
-  proto::WriteBatch batch;
-  uint64_t size_bytes = 0;
-  snapshot_->scan_range(next_key_, {}, [&](std::string_view key, std::string_view value) {
-    proto::KeyValueWrite& write = *batch.add_writes();
-    write.set_key(std::string(key));
-    write.set_value(std::string(value));
-    size_bytes += get_write_bytes(write);
-    return size_bytes < limit_bytes;
-  });
-  if (!batch.writes().empty()) {
-    next_key_ = batch.writes().rbegin()->key() + '\0';
-  }
-  return batch;
+// A scan that has not started holds no snapshot, because that must not outlive the store.
+void SnapshotStream::start_scan(uint64_t limit_bytes) {
+  scan_ = std::make_shared<Scan>();
+  store_.read_in_background(
+      [scan = scan_, weak_snapshot = std::weak_ptr(snapshot_), key = next_key_, limit_bytes] {
+        if (const auto snapshot = weak_snapshot.lock()) {
+          scan->batch = scan_snapshot(*snapshot, key, limit_bytes);
+        }
+      },
+      [scan = scan_, on_scanned = on_scanned_] {
+        scan->is_finished = true;
+        on_scanned();
+      });
 }
 
 }  // namespace epochfs::raft

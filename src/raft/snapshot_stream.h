@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "raft/raft_context.h"
@@ -16,27 +17,38 @@ namespace epochfs::raft {
 // it takes a newer snapshot, replays the logged writes between the two for the keys that it has
 // already scanned, and resumes the scan. A copy of any size therefore needs a bounded log, as long
 // as the copy is faster than the log grows.
+//
+// The scan runs in the background, one chunk ahead. Its time is not bounded by the size of a chunk,
+// because the store steps over any number of deleted keys.
 class SnapshotStream {
  public:
-  SnapshotStream(RaftContext& context, ReplicatedStore& store);
+  // `on_scanned` runs when read_chunk may have a result, possibly after this object is destroyed.
+  SnapshotStream(RaftContext& context, ReplicatedStore& store, Task on_scanned);
 
-  // Returns about `limit_bytes` of writes, or none once the copy is complete. The log must hold
-  // every entry after get_position().
-  [[nodiscard]] proto::WriteBatch read_chunk(uint64_t limit_bytes);
+  // Returns about `limit_bytes` of writes, an empty batch once the copy is complete, or
+  // std::nullopt while the scan is running. The log must hold every entry after get_position().
+  [[nodiscard]] std::optional<proto::WriteBatch> read_chunk(uint64_t limit_bytes);
   // Once the copy is complete, the position of its contents. It never decreases.
   [[nodiscard]] LogPosition get_position() const { return position_; }
 
  private:
+  struct Scan {
+    proto::WriteBatch batch;  // Written in the background until `is_finished`.
+    bool is_finished = false;
+  };
+
   [[nodiscard]] bool is_replaying() const;
   // Returns the position of the new snapshot.
   LogPosition take_snapshot();
   void collect_logged_writes(uint64_t limit_bytes);
   [[nodiscard]] proto::WriteBatch replay_writes(uint64_t limit_bytes);
-  [[nodiscard]] proto::WriteBatch scan_snapshot(uint64_t limit_bytes);
+  void start_scan(uint64_t limit_bytes);
 
   RaftContext& context_;
   ReplicatedStore& store_;
   std::shared_ptr<const storage::KeyValueReader> snapshot_;
+  Task on_scanned_;
+  std::shared_ptr<Scan> scan_;  // Of `snapshot_`, from `next_key_` on.
   uint64_t snapshot_index_ = 0;
   // With `pending_writes_` applied, the copy holds the keys below `next_key_` as of `position_`.
   LogPosition position_;

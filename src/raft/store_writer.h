@@ -29,6 +29,9 @@ class StoreWriter {
   // Makes the finished writes durable.
   void flush_in_background(Task on_flushed);
 
+  // Runs `work` in any order with the writes. Neither task starts once this object is destroyed.
+  void use_store_in_background(Task work, Task on_done);
+
   void advance_tick() { busy_tick_count_ += is_writing_ ? 1 : 0; }
   // The number of ticks since the running group of writes began, or 0.
   [[nodiscard]] uint64_t get_busy_tick_count() const { return busy_tick_count_; }
@@ -41,7 +44,6 @@ class StoreWriter {
   };
 
   void start_queued_writes();
-  void use_store_in_background(Task work, Task on_done);
 
   Runtime& runtime_;
   storage::KeyValueStore& store_;

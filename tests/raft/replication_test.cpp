@@ -184,6 +184,30 @@ TEST(RaftReplication, FollowerThatCrashesDuringSnapshotCatchesUpWithoutOldLeader
   }
 }
 
+TEST(RaftReplication, SnapshotResumesAfterFollowerWasSilentForSeconds) {
+  ReplicaGroup group({.replica = make_small_replica_options()});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(2);
+  ASSERT_TRUE(group.commit_batches(300, 200));
+  std::set<uint64_t> transfer_ids;
+  uint64_t sequence = 0;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    if (message.has_snapshot_chunk()) {
+      transfer_ids.insert(message.snapshot_chunk().transfer_id());
+      sequence = message.snapshot_chunk().sequence();
+    }
+    return true;
+  });
+  group.start_member(2);
+  ASSERT_TRUE(group.get_world().run_until([&] { return sequence == 5; }));
+  group.get_process(2).pause_process();
+  group.get_world().run_for(10s);
+  ASSERT_TRUE(group.commit_batches(50, 200));
+  group.get_process(2).resume_process();
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(transfer_ids.size(), 1);
+}
+
 TEST(RaftReplication, InvalidMessagesAreIgnored) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.commit_batches(1));
