@@ -39,6 +39,13 @@ groups:
           summary: Mount {{ $labels.instance }} has lost unsaved changes
           description: Its changes fail until `epochfs recover`. See "Discarded epochs".
 
+      - alert: EpochfsHistoryLost
+        expr: epochfs_mount_history_lost == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The servers have lost a state that mount {{ $labels.instance }} had used
+          description: Its calls fail until it is mounted again. See "Back up and restore".
+
       # An unreachable holder normally delays a request for one lease period, by default 20 s.
       - alert: EpochfsRecallStuck
         expr: epochfs_shard_longest_lease_wait_seconds > 60

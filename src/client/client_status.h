@@ -67,6 +67,8 @@ struct ClientStatus {
   uint64_t wan_sent_bytes = 0;
   uint64_t wan_received_bytes = 0;
 
+  // Set once the servers have lost a state that this client had used. Every call then fails.
+  std::optional<std::string> history_loss;
   std::optional<DiscardedEpochs> discarded;
   // The outcome of ClientOptions::previous_session_id, once it has ended.
   std::optional<proto::SessionState> previous_session;

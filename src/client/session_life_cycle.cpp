@@ -34,7 +34,9 @@ SessionLifeCycle::SessionLifeCycle(Runtime& runtime, ClientOptions options,
 }
 
 std::optional<DiscardedEpochs> SessionLifeCycle::acknowledge_discarded_epochs() {
-  gate_.discarded_changes.reset();
+  if (!history_loss_) {
+    gate_.discarded_changes.reset();
+  }
   return std::exchange(discarded_, std::nullopt);
 }
 
@@ -51,6 +53,7 @@ ClientStatus SessionLifeCycle::get_status() const {
   status.prefetch.wait_duration = operations_.get_miss_duration();
   status.wan_sent_bytes = counters_.ended_sent_bytes;
   status.wan_received_bytes = counters_.ended_received_bytes;
+  status.history_loss = history_loss_;
   status.discarded = discarded_;
   if (previous_session_) {
     status.previous_session = previous_session_->get_outcome();
@@ -111,6 +114,8 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   cluster_map_ = opened.cluster_map;
   end_reason_.reset();
   is_epoch_rejected_ = false;
+  opened.link->check_history(std::bind_front(&SessionLifeCycle::handle_history_loss, this));
+  verifier_.verify_sessions();
   if (opened.server_time_ns) {
     clock_.record_sample(opened.request_time, *opened.server_time_ns);
   }
@@ -214,6 +219,34 @@ void SessionLifeCycle::end_session(const proto::SessionState& state) {
                 "session_id={} ended with nothing lost: {}", session_->context.session_id,
                 end_reason_.value_or("its lease expired"));
   }
+  verifier_.add_session(session_->context.session_id, *session_->link, cluster_map_);
+  release_session();
+}
+
+void SessionLifeCycle::handle_history_loss(const std::string& reason) {
+  if (history_loss_) {
+    return;
+  }
+  PROBE("client.history_lost");
+  history_loss_ = reason + ". Unmount the file system and mount it again";
+  spdlog::error("every call fails from now on: {}", *history_loss_);
+  gate_.call_error = {std::errc::io_error, *history_loss_};
+  gate_.discarded_changes.emplace(proto::ChangeSet(), *history_loss_);
+  ++discard_count_;
+  if (session_) {
+    session_->lease.invalidate_lease();
+  }
+  runtime_.post_task(lifetime_.guard_callback([this] {
+    opener_.reset();
+    if (session_) {
+      release_session();
+    } else {
+      operations_.retry_operations();
+    }
+  }));
+}
+
+void SessionLifeCycle::release_session() {
   record_lost_locks();
   counters_.ended_sent_bytes += session_->link->get_sent_bytes();
   counters_.ended_received_bytes += session_->link->get_received_bytes();
@@ -228,7 +261,7 @@ void SessionLifeCycle::end_session(const proto::SessionState& state) {
   }
   operations_.retry_operations();
   invalidate_upper_cache(lifetime_.guard_callback([this] {
-    if (!gate_.is_shutting_down) {
+    if (!gate_.is_shutting_down && !history_loss_) {
       open_session();
     }
   }));

@@ -11,6 +11,7 @@
 #include "base/lifetime.h"
 #include "client/client.h"
 #include "client/home_shard_mover.h"
+#include "client/link/history_verifier.h"
 #include "client/link/session_watcher.h"
 #include "client/operation/operation_queue.h"
 #include "client/session.h"
@@ -52,6 +53,11 @@ class SessionLifeCycle {
   void close_session(std::string reason);
   void handle_inactive_session(const proto::SessionState& state);
   void end_session(const proto::SessionState& state);
+  // Fails every call from now on, because the ids and versions that the client and its upper cache
+  // know may now denote other objects.
+  void handle_history_loss(const std::string& reason);
+  // Destroys the session, and opens another one unless the client has stopped.
+  void release_session();
   void record_discarded_epochs(Sequence committed_sequence);
   void record_lost_locks();
   void invalidate_upper_cache(Task on_done);
@@ -70,6 +76,9 @@ class SessionLifeCycle {
   std::unique_ptr<Session> session_;
   std::optional<HomeShardMover> mover_;
   std::unique_ptr<SessionWatcher> previous_session_;
+  HistoryVerifier verifier_{runtime_,
+                            std::bind_front(&SessionLifeCycle::handle_history_loss, this)};
+  std::optional<std::string> history_loss_;
   proto::ClusterMap cluster_map_;
   std::optional<std::string> end_reason_;  // Set once this client closes the session.
   bool is_epoch_rejected_ = false;

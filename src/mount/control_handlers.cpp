@@ -67,6 +67,10 @@ void handle_recover(fuse::FuseAdapter& adapter, const ControlRequest& request,
                         "only root and the user who mounted may recover"));
     return;
   }
+  if (const auto loss = adapter.get_client().get_status().history_loss) {
+    on_reply(make_error(std::errc::io_error, "{}", *loss));
+    return;
+  }
   json report = {{"discarded", nullptr}};
   if (const auto discarded = adapter.get_client().acknowledge_discarded_epochs()) {
     spdlog::info("acknowledged a discard of epoch_count={}", discarded->epoch_count);

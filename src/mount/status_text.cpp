@@ -32,6 +32,9 @@ std::string format_row(std::string_view label, std::string_view text) {
 }
 
 std::string describe_session(const json& session) {
+  if (const json loss = session.value("history_loss", json()); !loss.is_null()) {
+    return "none; every call fails with EIO: " + loss.get<std::string>();
+  }
   const uint64_t session_id = get_number(session, "session_id");
   std::string text = session_id == 0 ? "none; calls wait until one is open"
                      : session.at("is_lease_valid").get<bool>()

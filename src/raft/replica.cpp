@@ -94,9 +94,7 @@ class RaftReplica final : public Replica {
     schedule_processing();
   }
 
-  [[nodiscard]] uint64_t get_applied_index() const override {
-    return context_.get_applied_position().index;
-  }
+  [[nodiscard]] uint64_t get_commit_index() const override { return context_.get_commit_index(); }
 
   [[nodiscard]] uint64_t find_last_index(uint64_t term) const override {
     return log_.find_position_within({.term = term, .index = UINT64_MAX}).index;

@@ -73,7 +73,7 @@ class Replica {
   // Ends a leadership of an earlier term, which may run on_leadership_lost. The next leader's term
   // exceeds `term`.
   virtual void skip_terms(uint64_t term) = 0;
-  [[nodiscard]] virtual uint64_t get_applied_index() const = 0;
+  [[nodiscard]] virtual uint64_t get_commit_index() const = 0;
   // The index of the log's last entry of `term`, or a higher one if that entry is compacted.
   [[nodiscard]] virtual uint64_t find_last_index(uint64_t term) const = 0;
 

@@ -23,6 +23,11 @@ void Requester::send_failure(const Error& error) const {
 
 void Requester::send_notification(proto::Message notification) const {
   if (const auto inbound = connection_.lock()) {
+    if (inbound->get_history_position) {
+      if (std::optional<proto::HistoryPosition> position = inbound->get_history_position()) {
+        *notification.mutable_history_position() = *std::move(position);
+      }
+    }
     inbound->connection->send_message(std::move(notification));
   }
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -14,6 +16,8 @@ namespace epochfs::server {
 struct InboundConnection {
   std::unique_ptr<Connection> connection;
   Task close;  // Makes the node release this object.
+  // If set, every message carries its result. See ShardHistory.
+  std::function<std::optional<proto::HistoryPosition>()> get_history_position;
 };
 
 // The sender of one request. Messages to it are dropped once its connection is closed.

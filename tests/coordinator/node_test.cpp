@@ -106,6 +106,12 @@ TEST(ShardNode, FenceAgainstAnEarlierPeerTermSurvivesALeaderChange) {
   SingleConnection stale(peer, cluster.wait_for_leader(kRootShardId));
   stale.connection->send_message(make_hello(4, 9));
   cluster.run_for(seconds(1));
+  EXPECT_EQ(std::exchange(stale.reply, std::nullopt).value().peer_reply().hello().later_term(), 5);
+
+  proto::Message request;
+  request.mutable_peer_request()->mutable_status();
+  stale.connection->send_message(request);
+  cluster.run_for(seconds(1));
   EXPECT_TRUE(stale.is_closed);
   EXPECT_FALSE(stale.reply.has_value());
 }

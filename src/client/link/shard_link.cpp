@@ -70,6 +70,15 @@ uint64_t ShardLink::send_request(proto::Message message, Channel channel, ReplyH
   return request_id;
 }
 
+void ShardLink::check_history(std::function<void(const std::string&)> on_history_lost,
+                              std::optional<proto::HistoryPosition> position) {
+  on_history_lost_ = std::move(on_history_lost);
+  if (position) {
+    history_position_ = std::move(position);
+    send_history_check();
+  }
+}
+
 void ShardLink::abandon_request(uint64_t request_id) { remove_request(request_id); }
 
 void ShardLink::reset_connections() {
@@ -109,8 +118,25 @@ void ShardLink::connect_to_candidate() {
         .on_closed = [this](const Error& error) { handle_failure(error.message, std::nullopt); },
     });
   }
+  send_history_check();
   for (auto& [request_id, request] : requests_) {
     transmit_request(request);
+  }
+}
+
+// The bulk connections need no check, because they wait for a reply on the control connection.
+void ShardLink::send_history_check() {
+  if (on_history_lost_ && history_position_ && !lanes_.empty()) {
+    proto::Message message;
+    *message.mutable_history_check()->mutable_position() = *history_position_;
+    lanes_.front().connection->send_message(std::move(message));
+  }
+}
+
+void ShardLink::record_history_position(const proto::HistoryPosition& position) {
+  if (!history_position_ || std::pair(position.term(), position.index()) >
+                                std::pair(history_position_->term(), history_position_->index())) {
+    history_position_ = position;
   }
 }
 
@@ -139,6 +165,15 @@ void ShardLink::receive_message(proto::Message message) {
         "the server does not lead the shard",
         hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt);
     return;
+  }
+  if (message.has_history_loss()) {
+    if (on_history_lost_) {
+      on_history_lost_(message.history_loss().reason());
+    }
+    return;
+  }
+  if (message.has_history_position()) {
+    record_history_position(message.history_position());
   }
   confirm_leader();
   if (message.has_shard_notification()) {

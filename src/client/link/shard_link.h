@@ -52,6 +52,14 @@ class ShardLink {
   ShardLink(Runtime& runtime, ShardLinkOptions options);
 
   void set_handlers(Handlers handlers) { handlers_ = std::move(handlers); }
+  // From now on, each leader must confirm that its state follows from the latest position that this
+  // link has received, or from `position` if that is set. Otherwise the link gets no further reply,
+  // and `on_history_lost` receives the reason. Only a link without requests may set `position`.
+  void check_history(std::function<void(const std::string&)> on_history_lost,
+                     std::optional<proto::HistoryPosition> position = std::nullopt);
+  [[nodiscard]] const std::optional<proto::HistoryPosition>& get_history_position() const {
+    return history_position_;
+  }
 
   // Returns the request id. `expected_reply_bytes` only balances the bulk connections.
   uint64_t send_request(proto::Message message, Channel channel, ReplyHandler on_reply,
@@ -83,6 +91,8 @@ class ShardLink {
   };
 
   void connect_to_candidate();
+  void send_history_check();
+  void record_history_position(const proto::HistoryPosition& position);
   void transmit_request(Request& request);
   void receive_message(proto::Message message);
   void confirm_leader();
@@ -95,6 +105,8 @@ class ShardLink {
   Runtime& runtime_;
   ShardLinkOptions options_;
   Handlers handlers_;
+  std::function<void(const std::string&)> on_history_lost_;
+  std::optional<proto::HistoryPosition> history_position_;
   Timer reconnect_timer_;
   LeaderWatch watch_;
   std::vector<Lane> lanes_;  // Empty between connection attempts.

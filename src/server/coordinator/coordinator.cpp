@@ -12,11 +12,24 @@ namespace epochfs::server {
 namespace {
 
 constexpr uint64_t kFirstSessionNumberLimit = uint64_t{1} << (kShardIdShift - 1);
+constexpr uint64_t kSkippedSessionNumberLimit = kFirstSessionNumberLimit / 8 * 15;
+constexpr uint64_t kMaxSkippedCount = uint64_t{1} << 30;
 // An outcome is erased once it is old by both measures, so a step of the wall clock erases none of
 // a recent session.
 constexpr Duration kOutcomeRetention = std::chrono::days(30);
 constexpr uint64_t kRetainedOutcomeCount = 4096;
 constexpr size_t kMaxErasedOutcomeCount = 4;
+
+// Edges and other shards may know sessions that this shard does not: those of an earlier file
+// system with the same credentials, and those after the copy from which it was restored. Each term
+// therefore skips a random count of numbers.
+uint64_t skip_session_numbers(uint64_t last_number, uint64_t random_number) {
+  if (last_number == 0) {
+    return random_number % kFirstSessionNumberLimit;
+  }
+  return last_number +
+         (last_number < kSkippedSessionNumberLimit ? random_number % kMaxSkippedCount : 0);
+}
 
 std::optional<SessionId> get_session_id(const proto::Message& message) {
   switch (message.body_case()) {
@@ -179,10 +192,9 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
     return make_error(std::errc::invalid_argument, "client_name or site_name exceeds {} bytes",
                       kMaxNameBytes);
   }
-  if (record_.last_session_number() == 0) {
-    // Edges may still hold the logs of an earlier file system with the same credentials.
-    record_.set_last_session_number(context_.get_runtime().generate_random_number() %
-                                    kFirstSessionNumberLimit);
+  if (!std::exchange(has_opened_session_, true)) {
+    record_.set_last_session_number(skip_session_numbers(
+        record_.last_session_number(), context_.get_runtime().generate_random_number()));
   }
   record_.set_last_session_number(record_.last_session_number() + 1);
   context_.get_records().put_record(encode_record_key(RecordPrefix::kCoordinator),

@@ -57,6 +57,7 @@ class Coordinator {
   LeaderContext& context_;
   Participant& participant_;
   proto::CoordinatorRecord record_;
+  bool has_opened_session_ = false;  // In this term.
   EdgeDiscarder edge_discarder_;
   RevocationList revocations_;
   FlowControl flow_control_;

@@ -41,14 +41,17 @@ std::optional<SessionId> find_ordering_session_id(const proto::PeerRequest& requ
 
 LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
                        const storage::KeyValueReader& store, const ShardNodeOptions& options,
-                       uint64_t term)
+                       uint64_t term, Task on_peer_loss)
     : runtime_(runtime),
       replica_(replica),
       options_(options),
       term_(term),
       group_commit_(runtime, replica, storage::make_record_store(store, options.cache_bytes)),
       cluster_map_(load_cluster_map(group_commit_, options.file_map)),
-      peer_caller_(*this, group_commit_, std::bind_front(&LeaderTerm::handle_peer_request, this)),
+      peer_caller_(*this, group_commit_, history_,
+                   std::bind_front(&LeaderTerm::handle_peer_request, this),
+                   std::bind_front(&LeaderTerm::skip_terms, this)),
+      history_(*this, replica, std::move(on_peer_loss)),
       peer_fence_(group_commit_),
       space_pool_(options.shard_id == kRootShardId
                       ? std::make_unique<SpacePool>(group_commit_, cluster_map_)
@@ -58,6 +61,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
       participant_queue_(*this, *participant_, make_slice_limits(options.slice_record_count)),
       coordinator_(std::make_unique<Coordinator>(
           *this, *participant_, FlowControlOptions{.memory_bytes = options.cache_bytes / 2})) {
+  history_.start_term();
   offer_cluster_map(options_, cluster_map_);
   if (space_pool_ != nullptr) {
     controller_ = std::make_unique<PlacementController>(PlacementController::Dependencies{
@@ -129,7 +133,7 @@ Result<void> LeaderTerm::call_controller(const proto::Message& message,
 
 void LeaderTerm::handle_peer_message(proto::PeerRequest request, const Requester& requester) {
   if (request.has_hello()) {
-    peer_fence_.handle_hello(request.hello(), requester);
+    handle_peer_hello(request.hello(), requester);
     return;
   }
   if (!peer_fence_.is_admitted(requester)) {
@@ -144,6 +148,25 @@ void LeaderTerm::handle_peer_message(proto::PeerRequest request, const Requester
       requester.send_reply(std::move(message));
     });
   });
+}
+
+void LeaderTerm::handle_peer_hello(const proto::PeerHello& hello, const Requester& requester) {
+  if (!peer_fence_.admit_connection(hello, requester)) {
+    return;
+  }
+  proto::Message message;
+  proto::PeerReply& reply = *message.mutable_peer_reply();
+  if (hello.has_observed_position() && !history_.contains_position(hello.observed_position())) {
+    reply.mutable_hello()->set_is_history_lost(true);
+    send_reply_after_commit(*this, requester, std::move(message));
+  } else {
+    requester.send_reply(std::move(message));
+  }
+}
+
+void LeaderTerm::skip_terms(uint64_t term) {
+  runtime_.post_task(
+      lifetime_.guard_callback([&replica = replica_, term] { replica.skip_terms(term); }));
 }
 
 void LeaderTerm::report_server_limits(const std::vector<uint64_t>& capacity_bytes,
@@ -194,6 +217,11 @@ void LeaderTerm::dispatch_peer_request(proto::PeerRequest request, PeerResponder
     participant_->handle_relayed_request(request.relayed(), std::move(responder));
   } else if (request.has_search_check()) {
     participant_->handle_search_check(request.search_check(), std::move(responder));
+  } else if (request.has_notify()) {
+    peer_caller_.run_after_grants(
+        [this, request = std::move(request), responder = std::move(responder)] {
+          responder(execute_peer_request(request));
+        });
   } else if (request.has_reclaim()) {
     ledger_->handle_reclaim_request(request.reclaim(), std::move(responder));
   } else {
@@ -218,6 +246,8 @@ proto::PeerReply LeaderTerm::execute_peer_request(const proto::PeerRequest& requ
   } else if (request.has_shard_probe()) {
     adopt_cluster_map(request.shard_probe().cluster_map());
     *reply.mutable_shard_report() = make_report();
+  } else if (request.has_ping()) {
+    history_.handle_ping(request.ping());
   } else if (request.has_allowance() && space_pool_ != nullptr) {
     reply = space_pool_->handle_request(request.allowance());
   } else {

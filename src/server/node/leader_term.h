@@ -4,12 +4,14 @@
 #include <memory>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "raft/replica.h"
 #include "server/coordinator/coordinator.h"
 #include "server/leader_context.h"
 #include "server/node/group_commit.h"
 #include "server/node/peer_caller.h"
 #include "server/node/peer_fence.h"
+#include "server/node/shard_history.h"
 #include "server/participant.h"
 #include "server/placement/placement_controller.h"
 #include "server/requester.h"
@@ -22,9 +24,9 @@ namespace epochfs::server {
 // The services of a shard's leader and their context, for one term.
 class LeaderTerm final : public LeaderContext {
  public:
-  // All references must outlive this object.
+  // All references must outlive this object. `on_peer_loss` is that of ShardHistory.
   LeaderTerm(Runtime& runtime, raft::Replica& replica, const storage::KeyValueReader& store,
-             const ShardNodeOptions& options, uint64_t term);
+             const ShardNodeOptions& options, uint64_t term, Task on_peer_loss);
 
   void handle_client_message(proto::Message message, const proto::Credential& credential,
                              const Requester& requester);
@@ -38,6 +40,8 @@ class LeaderTerm final : public LeaderContext {
   void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
                             uint64_t disk_headroom_bytes);
   [[nodiscard]] proto::ShardStatus get_status(const proto::ClusterStatusRequest& request) const;
+
+  [[nodiscard]] const ShardHistory& get_history() const { return history_; }
 
   [[nodiscard]] Runtime& get_runtime() override { return runtime_; }
   [[nodiscard]] storage::RecordStore& get_records() override { return group_commit_; }
@@ -59,6 +63,9 @@ class LeaderTerm final : public LeaderContext {
   Result<void> call_controller(const proto::Message& message, const proto::Credential& credential,
                                const Requester& requester);
   [[nodiscard]] proto::ShardReport make_report() const;
+  void handle_peer_hello(const proto::PeerHello& hello, const Requester& requester);
+  // Ends the term in a later task.
+  void skip_terms(uint64_t term);
   void handle_peer_request(proto::PeerRequest request, PeerResponder responder);
   void dispatch_peer_request(proto::PeerRequest request, PeerResponder responder);
   // Handles a request that never waits.
@@ -72,6 +79,7 @@ class LeaderTerm final : public LeaderContext {
   GroupCommit group_commit_;
   proto::ClusterMap cluster_map_;
   PeerCaller peer_caller_;
+  ShardHistory history_;
   PeerFence peer_fence_;
   std::unique_ptr<SpacePool> space_pool_;  // Only on the root shard.
   std::unique_ptr<ShardLedger> ledger_;
@@ -79,6 +87,7 @@ class LeaderTerm final : public LeaderContext {
   ParticipantQueue participant_queue_;
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<PlacementController> controller_;  // Only on the root shard.
+  Lifetime lifetime_;
 };
 
 }  // namespace epochfs::server

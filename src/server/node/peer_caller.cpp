@@ -47,6 +47,60 @@ void PeerCaller::send_request(ShardId shard_id, uint64_t call_id, proto::PeerReq
   });
 }
 
+proto::PeerHello PeerCaller::make_hello(ShardId shard_id) const {
+  proto::PeerHello hello;
+  hello.set_shard_id(context_.get_shard_id());
+  hello.set_term(context_.get_term());
+  if (std::optional<proto::HistoryPosition> position = history_.find_peer_position(shard_id)) {
+    *hello.mutable_observed_position() = *std::move(position);
+  }
+  return hello;
+}
+
+void PeerCaller::receive_hello_reply(ShardId shard_id, const proto::PeerHelloReply& reply) {
+  if (reply.later_term() != 0) {
+    on_later_term_(reply.later_term());
+  } else if (reply.is_history_lost()) {
+    history_.record_peer_loss(shard_id);
+  }
+}
+
+// A session relies on another shard for its leases, its locks and its applied parts. Everything
+// else that it reads there is covered by a lease. A client sees a grant only once its position is
+// stored.
+void PeerCaller::receive_reply(ShardId shard_id, const proto::PeerRequest& request,
+                               proto::Message reply) {
+  const proto::ShardRequest& relayed = request.relayed().request();
+  const bool is_grant =
+      reply.has_history_position() && (relayed.has_acquire() || relayed.has_lock());
+  if (is_grant || (reply.has_history_position() && request.has_apply())) {
+    history_.store_peer_position(shard_id, reply.history_position());
+  }
+  if (!is_grant) {
+    complete_call(reply.request_id(), std::move(*reply.mutable_peer_reply()));
+    return;
+  }
+  defer_task([this, reply = std::move(reply)]() mutable {
+    complete_call(reply.request_id(), std::move(*reply.mutable_peer_reply()));
+  });
+}
+
+void PeerCaller::run_after_grants(Task task) {
+  if (deferred_task_count_ == 0) {
+    task();
+  } else {
+    defer_task(std::move(task));
+  }
+}
+
+void PeerCaller::defer_task(Task task) {
+  ++deferred_task_count_;
+  group_commit_.run_after_writes([this, task = std::move(task)] {
+    --deferred_task_count_;
+    task();
+  });
+}
+
 void PeerCaller::complete_call(uint64_t call_id, proto::PeerReply reply) {
   if (auto callback = callbacks_.extract(call_id)) {
     callback.mapped()(std::move(reply));
@@ -64,15 +118,13 @@ ShardChannel& PeerCaller::get_channel(ShardId shard_id) {
   if (const auto channel = channels_.find(shard_id); channel != channels_.end()) {
     return channel->second;
   }
-  proto::PeerHello hello;
-  hello.set_shard_id(context_.get_shard_id());
-  hello.set_term(context_.get_term());
-  const auto on_reply = [this](uint64_t call_id, proto::PeerReply reply) {
-    complete_call(call_id, std::move(reply));
-  };
+  ShardChannel::Handlers handlers{
+      .make_hello = std::bind_front(&PeerCaller::make_hello, this, shard_id),
+      .on_hello_reply = std::bind_front(&PeerCaller::receive_hello_reply, this, shard_id),
+      .on_reply = std::bind_front(&PeerCaller::receive_reply, this, shard_id)};
   return channels_
       .try_emplace(shard_id, context_.get_runtime(), context_.get_cluster_map(), shard_id,
-                   std::move(hello), on_reply)
+                   std::move(handlers))
       .first->second;
 }
 

@@ -11,7 +11,7 @@
 
 namespace epochfs::server {
 
-void PeerFence::handle_hello(const proto::PeerHello& hello, const Requester& requester) {
+bool PeerFence::admit_connection(const proto::PeerHello& hello, const Requester& requester) {
   const std::string key = encode_record_key(RecordPrefix::kPeerTerm, {hello.shard_id()});
   proto::PeerTermRecord record =
       load_message_record<proto::PeerTermRecord>(records_, key).value_or(proto::PeerTermRecord());
@@ -19,8 +19,15 @@ void PeerFence::handle_hello(const proto::PeerHello& hello, const Requester& req
   if (std::pair(hello.term(), hello.connection_number()) <=
       std::pair(record.term(), peer.connection_number)) {
     PROBE("node.stale_peer_fenced");
-    requester.close_connection();
-    return;
+    if (hello.term() == record.term()) {
+      requester.close_connection();
+    } else {
+      // A shard that was restored from a copy must learn which terms it has already used.
+      proto::Message reply;
+      reply.mutable_peer_reply()->mutable_hello()->set_later_term(record.term());
+      requester.send_reply(std::move(reply));
+    }
+    return false;
   }
   if (hello.term() > record.term()) {
     record.set_term(hello.term());
@@ -28,9 +35,7 @@ void PeerFence::handle_hello(const proto::PeerHello& hello, const Requester& req
   }
   peer.requester.close_connection();
   peer = {hello.connection_number(), requester};
-  proto::Message reply;
-  reply.mutable_peer_reply();
-  requester.send_reply(std::move(reply));
+  return true;
 }
 
 bool PeerFence::is_admitted(const Requester& requester) const {

@@ -16,9 +16,9 @@ class PeerFence {
  public:
   explicit PeerFence(storage::RecordStore& records) : records_(records) {}
 
-  // Answers `hello` and closes the shard's previous connection, or closes the connection of
+  // Closes the shard's previous connection and returns true, or refuses the connection of
   // `requester` if it is the older one.
-  void handle_hello(const proto::PeerHello& hello, const Requester& requester);
+  [[nodiscard]] bool admit_connection(const proto::PeerHello& hello, const Requester& requester);
   [[nodiscard]] bool is_admitted(const Requester& requester) const;
 
  private:

@@ -52,9 +52,7 @@ void RaftTransport::send_hello(Connection& connection) const {
   proto::ReplicaHello& hello = *message.mutable_replica_hello();
   hello.set_server_id(options_.server_id);
   hello.set_server_capacity_bytes(options_.server_capacity_bytes);
-  if (options_.cluster_map.version() != 0) {
-    *hello.mutable_cluster_map() = options_.cluster_map;
-  }
+  *hello.mutable_cluster_map() = options_.cluster_map;
   if (disk_headroom_bytes_) {
     hello.set_disk_headroom_bytes(*disk_headroom_bytes_);
   }

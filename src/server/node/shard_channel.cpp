@@ -17,12 +17,11 @@ constexpr int kMaxRetryDelayStepCount = 30;
 }  // namespace
 
 ShardChannel::ShardChannel(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
-                           proto::PeerHello hello, ReplyHandler on_reply)
+                           Handlers handlers)
     : runtime_(runtime),
       cluster_map_(cluster_map),
       shard_id_(shard_id),
-      hello_(std::move(hello)),
-      on_reply_(std::move(on_reply)),
+      handlers_(std::move(handlers)),
       server_id_(get_placement(cluster_map, shard_id).server_ids(0)),
       timer_(runtime),
       watch_(runtime, shard_id, make_watch_handlers()) {}
@@ -76,9 +75,10 @@ void ShardChannel::open_connection() {
   connection_->set_handlers(
       {.on_message = [this](proto::Message message) { handle_message(std::move(message)); },
        .on_closed = [this](const Error&) { schedule_reconnection(std::nullopt); }});
-  hello_.set_connection_number(hello_.connection_number() + 1);
   proto::Message message;
-  *message.mutable_peer_request()->mutable_hello() = hello_;
+  proto::PeerHello& hello = *message.mutable_peer_request()->mutable_hello() =
+      handlers_.make_hello();
+  hello.set_connection_number(++connection_count_);
   connection_->send_message(std::move(message));
   timer_.start_once(kHelloTimeout, [this] { schedule_reconnection(std::nullopt); });
 }
@@ -89,14 +89,19 @@ void ShardChannel::handle_message(proto::Message message) {
     schedule_reconnection(hint.has_leader_server_id() ? std::optional(hint.leader_server_id())
                                                       : std::nullopt);
   } else if (!is_leader_confirmed_) {
+    handlers_.on_hello_reply(message.peer_reply().hello());
+    if (message.peer_reply().hello().later_term() != 0) {
+      schedule_reconnection(server_id_);
+      return;
+    }
     is_leader_confirmed_ = true;
     timer_.cancel();
     for (const auto& [request_id, request] : requests_) {
       connection_->send_shared_message(request);
     }
-  } else if (requests_.erase(message.request_id()) != 0) {
+  } else if (const auto request = requests_.extract(message.request_id())) {
     failure_count_ = 0;
-    on_reply_(message.request_id(), std::move(*message.mutable_peer_reply()));
+    handlers_.on_reply(request.mapped()->peer_request(), std::move(message));
   }
 }
 

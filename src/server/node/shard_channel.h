@@ -21,11 +21,16 @@ namespace epochfs::server {
 // leader that loses its term closes the connection.
 class ShardChannel {
  public:
-  using ReplyHandler = std::function<void(uint64_t request_id, proto::PeerReply)>;
+  struct Handlers {
+    std::function<proto::PeerHello()> make_hello;  // Without the connection number.
+    // Runs before any other reply of the connection. It must not destroy the channel.
+    std::function<void(const proto::PeerHelloReply&)> on_hello_reply;
+    std::function<void(const proto::PeerRequest&, proto::Message reply)> on_reply;
+  };
 
-  // `cluster_map` must outlive this object. `hello` identifies the sender.
+  // `cluster_map` must outlive this object.
   ShardChannel(Runtime& runtime, const proto::ClusterMap& cluster_map, ShardId shard_id,
-               proto::PeerHello hello, ReplyHandler on_reply);
+               Handlers handlers);
 
   // Each `request_id` exceeds 0 and all earlier ones.
   void send_request(uint64_t request_id, proto::PeerRequest request);
@@ -41,8 +46,8 @@ class ShardChannel {
   Runtime& runtime_;
   const proto::ClusterMap& cluster_map_;
   const ShardId shard_id_;
-  proto::PeerHello hello_;
-  ReplyHandler on_reply_;
+  Handlers handlers_;
+  uint64_t connection_count_ = 0;
   std::map<uint64_t, std::shared_ptr<const proto::Message>> requests_;  // Unanswered, by id.
   std::unique_ptr<Connection> connection_;
   bool is_leader_confirmed_ = false;

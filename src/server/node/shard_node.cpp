@@ -1,8 +1,11 @@
 #include "server/shard_node.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -135,12 +138,15 @@ class RoutingShardNode final : public ShardNode {
  private:
   struct Inbound : InboundConnection {
     bool has_used_term = false;
+    std::optional<proto::HistoryPosition> client_position;  // From its HistoryCheck.
+    bool is_history_lost = false;
     std::optional<ServerId> replica_server_id;  // From its ReplicaHello.
     std::optional<uint64_t> disk_headroom_bytes;
   };
 
   void start_term(uint64_t term) {
-    term_ = std::make_unique<LeaderTerm>(runtime_, *replica_, store_, options_, term);
+    term_ = std::make_unique<LeaderTerm>(runtime_, *replica_, store_, options_, term,
+                                         [this] { close_client_connections(); });
     term_->adopt_cluster_map(options_.cluster_map);
     report_server_limits();
   }
@@ -170,6 +176,41 @@ class RoutingShardNode final : public ShardNode {
     PROBE("node.term_ended");
     term_.reset();
     std::erase_if(connections_, [](const auto& element) { return element.second->has_used_term; });
+  }
+
+  // The clients then present their positions again.
+  void close_client_connections() {
+    std::erase_if(connections_, [](const auto& element) {
+      return element.second->has_used_term &&
+             element.second->connection->get_peer_credential().role() == proto::ROLE_CLIENT;
+    });
+  }
+
+  // Returns false if the connection's client has used a state that the shard has lost.
+  bool admit_to_term(Inbound& inbound, const Requester& requester) {
+    if (std::exchange(inbound.has_used_term, true)) {
+      return !inbound.is_history_lost;
+    }
+    const Result<void> result =
+        inbound.client_position
+            ? term_->get_history().check_client_position(*inbound.client_position)
+            : Result<void>();
+    if (result) {
+      inbound.get_history_position = [this] {
+        return term_ != nullptr ? term_->get_history().get_position() : std::nullopt;
+      };
+      return true;
+    }
+    inbound.is_history_lost = true;
+    term_->run_after_commit([requester, reason = result.error().message,
+                             name = inbound.connection->get_peer_credential().name()] {
+      PROBE("node.history_lost");
+      spdlog::warn("refusing a client with credential name={:?}: {}", name, reason);
+      proto::Message message;
+      message.mutable_history_loss()->set_reason(reason);
+      requester.send_notification(std::move(message));
+    });
+    return false;
   }
 
   void accept_connection(std::unique_ptr<Connection> connection) {
@@ -222,6 +263,8 @@ class RoutingShardNode final : public ShardNode {
       }
     } else if (message.has_replica_hello()) {
       handle_replica_hello(*inbound, message.replica_hello());
+    } else if (message.has_history_check()) {
+      inbound->client_position = message.history_check().position();
     } else if (message.has_lost_server_declaration()) {
       if (const Result<void> result =
               handle_declaration(message.lost_server_declaration(), credential, requester);
@@ -236,8 +279,7 @@ class RoutingShardNode final : public ShardNode {
       store_.handle_check_request(message.replica_check_request(), requester);
     } else if (term_ == nullptr || (message.has_open_session() && !term_->is_open())) {
       send_not_leader(options_, make_leader_hint(), requester);
-    } else {
-      inbound->has_used_term = true;
+    } else if (admit_to_term(*inbound, requester)) {
       if (message.has_peer_request()) {
         term_->handle_peer_message(std::move(*message.mutable_peer_request()), requester);
       } else if (message.has_start_check()) {
@@ -275,8 +317,28 @@ class RoutingShardNode final : public ShardNode {
     return {};
   }
 
+  // A server with another cluster file belongs to other groups, whatever its shard ids are.
+  bool check_bootstrap(ServerId peer_id, const proto::ClusterMap& map) {
+    if (is_valid_cluster_map(map) && have_same_founding(map, options_.file_map)) {
+      ignored_peer_ids_.erase(peer_id);
+      return true;
+    }
+    if (ignored_peer_ids_.insert(peer_id).second) {
+      PROBE("node.foreign_peer_ignored");
+      spdlog::error(
+          "shard_id={}: ignoring server_id={}, whose cluster file differs from this server's in "
+          "the "
+          "number of servers, shard_count or replica_count",
+          options_.shard_id, peer_id);
+    }
+    return false;
+  }
+
   void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello) {
     if (hello.server_id() >= kMaxServerCount) {
+      return;
+    }
+    if (hello.has_cluster_map() && !check_bootstrap(hello.server_id(), hello.cluster_map())) {
       return;
     }
     if (hello.server_id() < server_capacity_bytes_.size()) {
@@ -298,6 +360,7 @@ class RoutingShardNode final : public ShardNode {
   Timer disk_timer_;
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
   uint64_t last_connection_id_ = 0;
+  std::set<ServerId> ignored_peer_ids_;
   std::unique_ptr<raft::Replica> replica_;
   std::unique_ptr<LeaderTerm> term_;
   Lifetime lifetime_;
