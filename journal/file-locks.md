@@ -42,8 +42,26 @@ saved data, and a cut-off office does not block locks on files that it was not c
 descriptor. FLUSH is turned on for files that have seen an `fcntl` call, and RELEASE removes whatever
 was set through the descriptor. docs/architecture.md lists the remaining difference.
 
-**No `EDEADLK`.** FUSE does not say whether a lock is a POSIX or an open file description lock, and
-Linux detects deadlocks only among the former.
+**`EDEADLK` on one mount.** FUSE does not say whether a lock is a POSIX or an open file description
+lock, and Linux detects deadlocks only among the former. The first release therefore detected none. The
+daemon now follows the local waits, and only when they form a cycle reads the `fcntl` command of each
+thread from `/proc`. A cycle across mounts would need the owners and waits on the shards, and is not built.
+
+**A recall waits for queued RELEASE requests.** `close` on one mount and `LOCK_NB` on another race like
+the case below, if the holder's workers get no CPU. This followed from the source and was not observed.
+
+**A lost lock stops its holder, not the mount.** The first release failed only the locked descriptor,
+so the holder went on changing the files that the lock protected. The promise checker saw a `pwrite` that
+had waited through an expiry overwrite the next holder's data.
+
+| Option | Outcome |
+|---|---|
+| Treat it as a discard, and fail the mount until `recover` | Not built. One `cargo` lock would stop every build of the machine after a cut that lost nothing. |
+| Take the lock again if nobody else did | Not built. The shard frees the locks at the expiry, and keeps no history. |
+| Fail the changes of the opener of the file and of its descendants | Chosen. The process that locks is no use: in `exec 9>lock; flock 9` it has exited at once. |
+
+For a daemon, whose opener has exited, the descriptors in `/proc/PID/fdinfo` decide. The first version
+counted an ancestor that it could not inspect as a holder, and so failed unrelated processes.
 
 ## Bugs that the tests found
 
