@@ -184,7 +184,7 @@ def fill_file_system(path):
 
 
 def test_full_file_system_refuses_a_store_up_front_and_allows_reads(start_cluster):
-    cluster = start_cluster(servers=1, edges=0, capacity="32MiB")
+    cluster = start_cluster(servers=1, edges=0, capacity="12MiB")
     writer, reader = cluster.mounts
     (writer / "dense").write_bytes(b"d" * MIB)
     with open(writer / "allocated", "wb") as file:

@@ -251,6 +251,7 @@ class Coherence final : public client::UpperCache {
   Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
                              const ByteRange& range);
   Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
+  [[nodiscard]] bool is_plain_read(Request& request, const OpenMode& mode);
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
   Result<void> prepare_cached_write(Request& request, client::Operation& operation);
   void finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset);

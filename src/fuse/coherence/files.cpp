@@ -89,6 +89,7 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
     return;  // A FORGET has overtaken this RELEASE.
   }
   if (mode.is_mappable && inode->mappable_count != 0 && --inode->mappable_count == 0) {
+    inode->has_refused_pages = false;
     end_reservation(inode_id);
   }
   if (--inode->open_count == 0 && std::exchange(inode->has_recalled_name, false)) {
@@ -145,31 +146,37 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
   if (is_draining(request.file_id, Drain::Phase::kPages)) {
     return postpone_request(request, drain_waiters_);
   }
-  if (!request.is_unreserved) {
+  // Each refusal takes round trips, so after the first one a read does not ask again.
+  KernelInode& inode = *inodes_.find_inode(request.file_id);
+  if (!request.is_unreserved && !(inode.has_refused_pages && is_plain_read(request, mode))) {
     const Result<void> result = reserve_pages(operation, request.file_id, request.range);
     if (result || result.error().code == client::kWouldBlock) {
       return result;
     }
     PROBE("fuse.page_reservation_refused");
-    request.is_unreserved = true;
   }
-  if (!mode.is_mappable || request.is_classified) {
-    return {};
-  }
-  // Through a direct handle, only page faults and the relatives of splice fill pages.
-  const SystemCall call = kernel_.read_system_call(request.thread_id);
-  request.is_classified =
-      call.is_read || (call.kind == SystemCallKind::kUnknown && !mode.is_direct);
-  if (request.is_classified) {
+  request.is_unreserved = inode.has_refused_pages = true;
+  if (is_plain_read(request, mode)) {
     return {};
   }
   // The kernel repeats a failed read-ahead page by page, and the caller then sleeps.
-  if (call.kind == SystemCallKind::kRunning &&
-      request.range.end - request.range.begin <= options_.page_bytes) {
+  if (request.range.end - request.range.begin <= options_.page_bytes && !request.is_classified) {
     return poll_request(request);
   }
   return make_error(std::errc::no_space_on_device, "cannot reserve offset={} of inode_id={}",
                     request.range.begin, request.file_id);
+}
+
+// Returns false for a fault in a mapping that may be writable, and while the caller is running.
+// Through a direct handle, only page faults and the relatives of splice fill pages.
+bool Coherence::is_plain_read(Request& request, const OpenMode& mode) {
+  if (mode.is_mappable && !request.is_classified) {
+    const SystemCall call = kernel_.read_system_call(request.thread_id);
+    request.is_classified = call.kind != SystemCallKind::kRunning;
+    request.is_plain_read =
+        call.is_read || (call.kind == SystemCallKind::kUnknown && !mode.is_direct);
+  }
+  return !mode.is_mappable || request.is_plain_read;
 }
 
 Result<void> Coherence::write_data(Request& request, client::Operation& operation,

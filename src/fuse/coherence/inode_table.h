@@ -45,7 +45,8 @@ struct KernelInode {
   bool has_attributes = false;    // A reply since the last invalidation let it cache them.
   bool has_long_timeout = false;  // Its attributes may outlast the lease.
   bool has_listing = false;
-  bool has_pages = false;  // It may have pages that no invalidation in progress covers.
+  bool has_pages = false;          // It may have pages that no invalidation in progress covers.
+  bool has_refused_pages = false;  // The client could not reserve some of its pages.
   bool has_recalled_name = false;
 };
 

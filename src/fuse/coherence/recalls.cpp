@@ -94,10 +94,11 @@ bool Coherence::is_draining(InodeId inode_id, Drain::Phase min_phase) const {
   });
 }
 
-// A recall has drained its files before, so a file that is still reserved has lost its session.
 void Coherence::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
-  for (const InodeId file_id : find_reserved_files(ranges)) {
-    lose_reservation(file_id);
+  if (ranges == std::vector{kAllKeys}) {  // The session has ended.
+    for (const InodeId file_id : find_reserved_files(ranges)) {
+      lose_reservation(file_id);
+    }
   }
   start_invalidation(ranges, std::move(on_done));
 }

@@ -39,6 +39,7 @@ struct Request : std::enable_shared_from_this<Request> {
   bool has_passed_fence = false;
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
+  bool is_plain_read = false;
   bool is_unreserved = false;      // Its pages could not be reserved.
   bool excludes_fills = false;     // No page of `file_id` is filled until it is answered.
   bool has_absent_page = false;    // The last page of this cached WRITE holds no valid data.
