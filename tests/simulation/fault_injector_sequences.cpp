@@ -73,7 +73,14 @@ void FaultInjector::restore_behind_lag(const StaleMajority& majority) {
 
 // The new leader knows nothing of the last renewal, and the client cannot repeat it.
 void FaultInjector::fail_over_without_client() {
-  TestClient& client = random_.draw_element(clients_).get_test_client();
+  // A client with unsaved mutations is preferred, because it has something to lose.
+  const auto unsaved = std::ranges::find_if(clients_, [](WorkloadClient& workload_client) {
+    const TestClient& candidate = workload_client.get_test_client();
+    return candidate.is_running() &&
+           candidate.get_status().accepted_sequence > candidate.get_status().saved_sequence;
+  });
+  TestClient& client =
+      (unsaved == clients_.end() ? random_.draw_element(clients_) : *unsaved).get_test_client();
   if (!client.is_running()) {
     return;
   }

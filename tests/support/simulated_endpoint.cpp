@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "support/allocation_counter.h"
 
 namespace epochfs {
 namespace {
@@ -216,6 +217,9 @@ void SimulatedNetwork::deliver_message(const EndpointPointer& receiver) {
   }
   proto::Message message;
   CHECK(message.ParseFromString(segment.payload), "a string field holds invalid UTF-8");
+  if (receiver->options.is_bulk) {
+    thread_allocations = {};  // Another thread decodes the message.
+  }
   const Transmission transmission{*receiver->peer_process, receiver->process,
                                   receiver->connection_id, segment.payload.size(), message};
   const DeliveryFault fault = hooks_.draw_fault ? hooks_.draw_fault(transmission) : DeliveryFault();

@@ -21,9 +21,12 @@ constexpr uint64_t kCheckedWriteCount = 24;
 // The length of a batch grows while its short-lived files cancel.
 constexpr uint64_t kTemporaryFileLifetime = 100;
 
-TestClientOptions draw_writer_options(SeededRandom& random) {
+// A recovery parses at least a whole epoch in one task, so its epochs are as short as the slices.
+TestClientOptions draw_writer_options(SeededRandom& random, bool is_recovered) {
   return {.client = {.fold_duration = seconds(600),
-                     .epoch_mutation_count = draw_one_of<uint64_t>(random, {64, 256})}};
+                     .epoch_mutation_count =
+                         draw_one_of<uint64_t>(random, {256, is_recovered ? 64U : 8192U}),
+                     .epoch_duration = seconds(600)}};
 }
 
 // Call it before each mutation. Each temporary file spans a boundary between epochs now and then.
@@ -40,12 +43,13 @@ Result<void> cycle_temporary_file(TestClient& writer, uint64_t mutation_index) {
 // Commits the writer's backlog, by a flush or by a recovery from the edges, and sometimes across a
 // failover. Checks what the `mutation_count` small mutations in it have cost.
 Result<void> commit_backlog(StressRun& run, SimulatedCluster& cluster, TestClient& writer,
-                            uint64_t initial_log_bytes, uint64_t mutation_count) {
+                            bool is_recovered, uint64_t initial_log_bytes,
+                            uint64_t mutation_count) {
   SeededRandom& random = run.get_random();
   const uint64_t initial_term_count = run.get_raft_checker().get_term_count();
   const SessionId session_id = writer.get_status().session_id;
   const bool has_failover = random.draw_chance(30);
-  if (random.draw_chance(50)) {
+  if (is_recovered) {
     RETURN_IF_ERROR(writer.save_mutations());
     writer.crash_client();
   } else {
@@ -79,12 +83,14 @@ Result<void> commit_backlog(StressRun& run, SimulatedCluster& cluster, TestClien
 
 Result<void> run_scattered_writes(StressRun& run) {
   SeededRandom& random = run.get_random();
+  const bool is_recovered = random.draw_chance(50);
   const bool is_sparse = random.draw_chance(60);
   const uint64_t block_count = is_sparse ? random.draw_between(300, 3000) : 128;
   run.get_cluster_options().slice_record_count = draw_one_of(random, {256, 1024});
   run.get_invariant_options().max_task_duration = milliseconds(10);
   SimulatedCluster& cluster = run.start_cluster();
-  ASSIGN_OR_RETURN(TestClient* const writer, run.add_writer("/work", draw_writer_options(random)));
+  ASSIGN_OR_RETURN(TestClient* const writer,
+                   run.add_writer("/work", draw_writer_options(random, is_recovered)));
   // The servers compress blocks, so the content must be incompressible.
   const std::string content =
       generate_data(random.draw_number(), is_sparse ? 0 : block_count * kBlockBytes);
@@ -99,7 +105,8 @@ Result<void> run_scattered_writes(StressRun& run) {
     offsets.push_back((index * kBlockBytes) + random.draw_between(8, kBlockBytes - 8));
     RETURN_IF_ERROR(writer->write_file("/work/image", offsets.back(), std::to_string(index)));
   }
-  RETURN_IF_ERROR(commit_backlog(run, cluster, *writer, initial_log_bytes, block_count));
+  RETURN_IF_ERROR(
+      commit_backlog(run, cluster, *writer, is_recovered, initial_log_bytes, block_count));
 
   TestClient& reader = cluster.add_client();
   for (uint64_t count = 0; count < kCheckedWriteCount; ++count) {
@@ -113,18 +120,22 @@ Result<void> run_scattered_writes(StressRun& run) {
 
 Result<void> run_long_batch(StressRun& run) {
   SeededRandom& random = run.get_random();
+  const bool is_recovered = random.draw_chance(30);
   const uint64_t file_count = random.draw_between(2000, 8000);
   // Short slices, short replies of the edges and slow servers stand for a batch that is much
   // longer.
   run.get_cluster_options().slice_record_count = draw_one_of(random, {64, 256});
   run.get_cluster_options().edge_options.recover_reply_bytes = 32 * kKiB;
-  run.get_cluster_options().work_costs = kNominalWorkCosts.scale_by(draw_one_of(random, {1, 50}));
+  run.get_cluster_options().work_costs.written_record *= draw_one_of(random, {1, 2000, 2000});
+  run.get_cluster_options().work_costs.kibibyte *= draw_one_of(random, {1, 2000});
+  run.get_cluster_options().lease_duration = seconds(20);
   run.get_invariant_options().max_task_duration = milliseconds(10);
   SimulatedCluster& cluster = run.start_cluster();
   // The directory may be on another shard than the writer's home shard.
   ASSIGN_OR_RETURN(TestClient* const owner, run.add_writer("/other"));
   RETURN_IF_ERROR(owner->shut_down());
-  ASSIGN_OR_RETURN(TestClient* const writer, run.add_writer("/work", draw_writer_options(random)));
+  ASSIGN_OR_RETURN(TestClient* const writer,
+                   run.add_writer("/work", draw_writer_options(random, is_recovered)));
   const std::string directory = random.draw_chance(50) ? "/work" : "/other";
 
   const uint64_t initial_log_bytes = run.get_raft_checker().get_log_bytes();
@@ -133,7 +144,8 @@ Result<void> run_long_batch(StressRun& run) {
     RETURN_IF_ERROR(
         writer->create_file(fmt::format("{}/{}", directory, index), std::to_string(index)));
   }
-  RETURN_IF_ERROR(commit_backlog(run, cluster, *writer, initial_log_bytes, file_count));
+  RETURN_IF_ERROR(
+      commit_backlog(run, cluster, *writer, is_recovered, initial_log_bytes, file_count));
 
   TestClient& reader = cluster.add_client({.client = {.prefetches_trees = false}});
   for (const uint64_t index : {random.draw_below(file_count), file_count - 1}) {
