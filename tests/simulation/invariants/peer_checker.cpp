@@ -20,7 +20,9 @@ Result<void> PeerChecker::check_send(const Transmission& transmission) {
       }
     }
   } else if (message.has_peer_reply()) {
-    if (const auto hello = unanswered_hellos_.extract(transmission.connection_id)) {
+    const bool is_refusal = message.peer_reply().hello().later_term() != 0;
+    if (const auto hello = unanswered_hellos_.extract(transmission.connection_id);
+        hello && !is_refusal) {
       return check_admission(transmission.sender, hello.mapped());
     }
   }

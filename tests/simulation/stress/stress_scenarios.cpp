@@ -28,10 +28,6 @@ constexpr std::array<StressScenario, 7> kScenarios = {{
 
 Result<SimulationSummary> run_stress_scenario(uint64_t scenario_number, uint64_t seed) {
   const StressScenario& scenario = kScenarios.at(scenario_number % kScenarios.size());
-  // It finds an open fault.
-  if (scenario.name == "cluster_restore" && std::getenv("SIMULATE_DRAWS") == nullptr) {
-    return SimulationSummary{seed};
-  }
   ++get_probe_counter(fmt::format("simulation.stress.{}", scenario.name));
   StressRun run(seed);
   Result<SimulationSummary> summary = run.finish_run(scenario.run(run));
