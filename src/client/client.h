@@ -67,6 +67,10 @@ class UpperCache {
   // the client keeps using its leases meanwhile. Returns false, without running `on_done`, if the
   // recall need not wait.
   virtual bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) = 0;
+
+  // Should drop the references to an object without a name, unless a program uses it. Called every
+  // few seconds while the servers keep such an object for this client.
+  virtual void release_orphan(InodeId /*inode_id*/) {}
 };
 
 // The file system client. It opens a session at once, and a new one whenever a session ends. All

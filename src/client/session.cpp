@@ -38,7 +38,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       references(environment.references) {
   link->set_handlers({
       .on_notification =
-          [this](const proto::ShardNotification& notification) {
+          [this,
+           upper_cache = environment.upper_cache](const proto::ShardNotification& notification) {
             if (notification.session_id() != context.session_id) {
               return;
             }
@@ -49,6 +50,10 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               recalls.recall_held_space(notification.shard_id());
             } else if (notification.has_lock_recall()) {
               locks.receive_recall(notification.lock_recall());
+            } else if (upper_cache != nullptr) {
+              for (const InodeId inode_id : notification.orphan_report().inode_ids()) {
+                upper_cache->release_orphan(inode_id);
+              }
             }
           },
       .on_reconnecting = [this] { lease.renew_session(); },

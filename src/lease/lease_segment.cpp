@@ -178,6 +178,13 @@ bool LeaseSegment::has_other_holder(SessionId session_id, Key key) const {
       proto::LEASE_MODE_REFERENCED, [&](size_t slot) { return session_ids_[slot] != session_id; });
 }
 
+void LeaseSegment::visit_holders(Key key, absl::FunctionRef<void(SessionId)> visitor) const {
+  holders_.get_value(key).find_holder(proto::LEASE_MODE_REFERENCED, [&](size_t slot) {
+    visitor(session_ids_[slot]);
+    return false;
+  });
+}
+
 bool LeaseSegment::clamp_modes(SessionId session_id, const KeyRange& range, LeaseMode minimum,
                                LeaseMode maximum) {
   CHECK(!has_conflict(session_id, range, minimum), "session_id={} inode_id={}", session_id,

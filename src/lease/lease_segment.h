@@ -55,6 +55,8 @@ class LeaseSegment {
                        HolderVisitor visitor) const;
   // Whether a session other than `session_id` holds `key` in any mode.
   [[nodiscard]] bool has_other_holder(SessionId session_id, Key key) const;
+  // Visits the sessions that hold `key` in any mode.
+  void visit_holders(Key key, absl::FunctionRef<void(SessionId)> visitor) const;
 
   // Clamps the session's mode on each key of `range` to [minimum, maximum], and returns whether any
   // changed. No other session may hold a lease that conflicts with `minimum`.

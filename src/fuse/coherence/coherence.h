@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -114,6 +115,7 @@ class Coherence final : public client::UpperCache {
   std::optional<EntryReply> make_listed_entry(const Request& request, client::Operation& operation,
                                               InodeId directory_id, const client::EntryView& entry);
   void record_listing(const Request& request, InodeId directory_id);
+  void release_orphan(InodeId inode_id) override;
   void record_removal(InodeId parent_id, std::string_view name);
   void record_rename(InodeId source_parent_id, std::string_view source_name,
                      InodeId target_parent_id, std::string_view target_name, bool is_exchange);
@@ -243,6 +245,7 @@ class Coherence final : public client::UpperCache {
   void lower_fence(InodeId directory_id);
   void fence_directory(InodeId directory_id, std::vector<std::string> names = {});
   void move_directory(InodeId parent_id, InodeId directory_id);
+  void look_up_next_orphan();
   void evict_unused_entries();
 
   // files.cpp
@@ -285,6 +288,7 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;
   // Until these times, the names of a directory that was fenced are not cached.
   absl::btree_map<InodeId, TimePoint> contention_end_times_;
+  std::deque<InodeId> orphan_ids_;  // Directories to look up. The lookup of the first is running.
   std::vector<RequestPointer> drain_waiters_;
   std::vector<RequestPointer> polled_requests_;
 

@@ -38,6 +38,7 @@ struct KernelInode {
   uint32_t open_count = 0;
   uint32_t mappable_count = 0;     // Handles that allow a shared writable mapping.
   uint32_t recent_open_count = 0;  // Since the last reply that found it closed.
+  uint32_t orphan_report_count = 0;
   bool is_directory = false;
   bool is_reported = false;
   bool is_size_confirmed = true;

@@ -211,6 +211,41 @@ void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
   });
 }
 
+// A directory stays in the kernel while any dentry beneath it does, even an expired one. A
+// notification that drops them names no inode, and could hit a new directory of the same name. A
+// lookup cannot: the kernel drops the old dentry with its subtree when the result differs. It needs
+// leases on the path, so it is made only if the cheaper request has had no effect.
+void Coherence::release_orphan(InodeId inode_id) {
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr) {
+    return;
+  }
+  if (!inode->is_directory) {
+    inodes_.release_file(inode_id);
+    post_task([this] { evict_unused_entries(); });
+  } else if (++inode->orphan_report_count == 1) {
+    kernel_.release_inodes({{.inode_id = inode_id}});
+  } else if (inode->orphan_report_count == 2) {
+    orphan_ids_.push_back(inode_id);
+    if (orphan_ids_.size() == 1) {
+      post_task([this] { look_up_next_orphan(); });
+    }
+  }
+}
+
+void Coherence::look_up_next_orphan() {
+  for (; !orphan_ids_.empty(); orphan_ids_.pop_front()) {
+    if (std::optional<std::string> path = inodes_.find_path(orphan_ids_.front())) {
+      PROBE("fuse.orphan_looked_up");
+      kernel_.look_up_path(std::move(*path), [this] {
+        orphan_ids_.pop_front();
+        look_up_next_orphan();
+      });
+      return;
+    }
+  }
+}
+
 // Nothing waits for these effects. They bound the memory, and let the servers free removed files.
 void Coherence::evict_unused_entries() {
   if (std::vector<UnusedInode> inodes = inodes_.take_unused_inodes(); !inodes.empty()) {

@@ -89,6 +89,14 @@ bool LeaseTable::has_other_holder(SessionId session_id, Key key) const {
   return boundaries_ && boundaries_->get_leases().has_other_holder(session_id, key);
 }
 
+void LeaseTable::visit_holders(Key key, absl::FunctionRef<void(SessionId)> visitor) const {
+  visit_segments(make_key_range(key.inode_id, key.position),
+                 [&](const LeaseSegment& segment, const KeyRange&) {
+                   segment.visit_holders(key, visitor);
+                   return true;
+                 });
+}
+
 void LeaseTable::raise_leases(SessionId session_id, std::span<const LeaseRange> leases) {
   for (const LeaseRange& lease : leases) {
     if (const KeyRange range = intersect_ranges(lease.range, {{}, segments_.get_end_key()});

@@ -37,6 +37,7 @@ class LeaseTable {
   void visit_conflicts(SessionId session_id, const KeyRange& range, LeaseMode mode,
                        lease::HolderVisitor visitor) const;
   [[nodiscard]] bool has_other_holder(SessionId session_id, Key key) const;
+  void visit_holders(Key key, absl::FunctionRef<void(SessionId)> visitor) const;
 
   // Raises the keys of each range to at least its mode. The ranges must be ascending and disjoint,
   // and no other session may hold a conflicting lease.

@@ -18,6 +18,7 @@ OrphanCollector::OrphanCollector(ShardContext& context, SpaceLedger& ledger, Sha
     : ledger_(ledger),
       tables_(tables),
       orphans_(context.get_records(), RecordPrefix::kOrphan),
+      notifier_(context, orphans_, tables.leases),
       steps_(context, [this] { run_step(); }) {
   recheck_orphans(kAllKeys);
 }

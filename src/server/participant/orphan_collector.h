@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "model/range_map.h"
+#include "server/participant/orphan_notifier.h"
 #include "server/participant/shard_tables.h"
 #include "server/shard_context.h"
 #include "server/space_ledger.h"
@@ -35,6 +36,7 @@ class OrphanCollector {
   SpaceLedger& ledger_;
   ShardTables& tables_;
   MarkerSet orphans_;
+  OrphanNotifier notifier_;
   RangeMap<bool> unchecked_keys_;  // An orphan among them may have lost its last lease.
   // The check continues here and wraps around, so that new ranges cannot starve the higher ones.
   Key next_key_;
