@@ -1,0 +1,9 @@
+# An object library, so that the definitions in substitutes/ precede those that they replace.
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "_(main|test)\\.cpp$")
+add_library(epochfs_kernel_model OBJECT ${sources})
+target_link_libraries(epochfs_kernel_model PUBLIC epochfs_fuse epochfs_simulated_cluster)
+epochfs_precompile_headers(epochfs_kernel_model "${sources}")
+
+add_executable(simulate_mounts simulate_mounts_main.cpp)
+target_link_libraries(simulate_mounts PRIVATE epochfs_kernel_model CLI11::CLI11)

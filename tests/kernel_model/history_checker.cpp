@@ -1,0 +1,315 @@
+#include "kernel_model/history_checker.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+using Kind = Register::Kind;
+
+struct Write {
+  const Call* call = nullptr;  // Null for the initial value.
+  Access access;
+  bool is_durable = false;
+  Instant remote_end = 0;  // From then on, other mounts than that of `call` must see it.
+  bool is_beyond_end = false;
+
+  [[nodiscard]] Instant get_start() const { return call == nullptr ? 0 : call->start; }
+  [[nodiscard]] Instant get_end(const Call& reader) const {
+    return call != nullptr && call->mount_index == reader.mount_index ? call->end : remote_end;
+  }
+  [[nodiscard]] bool is_replaced_by(const Write& other) const {
+    if (other.call == nullptr || is_beyond_end) {
+      return false;
+    }
+    const bool may_repeat = call != nullptr && call->kind == Call::Kind::kCachedWrite;
+    return (may_repeat ? call->end : get_end(*other.call)) < other.call->start;
+  }
+};
+
+template <typename... Arguments>
+tl::unexpected<Error> make_violation(fmt::format_string<Arguments...> format,
+                                     Arguments&&... arguments) {
+  return make_error(std::errc::io_error, format, std::forward<Arguments>(arguments)...);
+}
+
+std::string describe_register(const Register& target) {
+  constexpr std::array kNames{"entry", "content", "existence", "mode", "permission"};
+  return fmt::format("{} {:x}/{}", kNames.at(static_cast<size_t>(target.kind)), target.inode_id,
+                     target.kind == Kind::kEntry ? target.name : std::to_string(target.cell_index));
+}
+
+class HistoryChecker {
+ public:
+  explicit HistoryChecker(const History& history) : calls_(history.calls) {
+    for (const Call& call : calls_) {
+      if (call.kind == Call::Kind::kLoss) {
+        losses_.push_back(&call);
+      } else if (call.kind == Call::Kind::kSave) {
+        saves_.push_back(&call);
+      }
+    }
+  }
+
+  Result<void> check_calls() {
+    for (const Call& call : calls_) {
+      RETURN_IF_ERROR(add_writes(call));
+    }
+    add_failed_truncations();
+    exempt_stores_beyond_end();
+    apply_observations();
+    for (const Call& call : calls_) {
+      for (const Access& read : call.reads) {
+        RETURN_IF_ERROR(check_read(call, read));
+      }
+      RETURN_IF_ERROR(check_modification_time(call));
+      RETURN_IF_ERROR(check_locked_section(call));
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] bool has_loss(uint32_t mount_index, Instant start, Instant end) const {
+    return std::ranges::any_of(losses_, [&](const Call* loss) {
+      return loss->mount_index == mount_index && start < loss->end && loss->end < end;
+    });
+  }
+
+  // Whether `call` is durable if `later` is. An epoch is lost only with all its successors.
+  [[nodiscard]] bool is_covered_by(const Call& call, const Call& later) const {
+    return !call.has_failed && call.mount_index == later.mount_index && call.end < later.start &&
+           !has_loss(call.mount_index, call.start, later.end) &&
+           (call.kind != Call::Kind::kStore ||
+            (later.kind == Call::Kind::kSave && later.inode_id == call.inode_id));
+  }
+
+  [[nodiscard]] bool is_durable(const Call& call) const {
+    return (!call.has_failed && !has_loss(call.mount_index, call.start, kNever)) ||
+           std::ranges::any_of(saves_,
+                               [&](const Call* save) { return is_covered_by(call, *save); });
+  }
+
+  std::vector<Write>& get_writes(const Register& target) {
+    std::vector<Write>& writes = writes_[target];
+    if (writes.empty()) {
+      const uint64_t value =
+          target.kind == Kind::kMode ? DEFFILEMODE : (target.kind == Kind::kPermission ? 1 : 0);
+      writes.push_back({.access = {target, value}, .is_durable = true});
+    }
+    return writes;
+  }
+
+  void add_write(const Call& call, const Access& access, bool is_write_durable) {
+    get_writes(access.target).push_back({&call, access, is_write_durable, call.end});
+  }
+
+  [[nodiscard]] std::optional<uint64_t> find_final_cell(uint64_t value) const {
+    for (const Call& call : calls_) {
+      for (const Access& read : call.reads) {
+        if (call.kind == Call::Kind::kFinalRead && read.target.kind == Kind::kContent &&
+            read.value == value) {
+          return read.target.cell_index;
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  // An append that is not in the final file may have been in any cell until it was lost.
+  Result<void> add_writes(const Call& call) {
+    const bool is_call_durable = !call.writes.empty() && is_durable(call);
+    if (call.kind != Call::Kind::kAppend) {
+      for (const Access& access : call.writes) {
+        add_write(call, access, is_call_durable);
+      }
+      return {};
+    }
+    const uint64_t value = call.writes.at(0).value;
+    const std::optional<uint64_t> final_index = find_final_cell(value);
+    if (!final_index && is_call_durable) {
+      return make_violation("lost append: {}", call.description);
+    }
+    for (uint64_t index = 0; index <= final_index.value_or(kMaxCellCount); ++index) {
+      add_write(call, {{Kind::kExistence, call.inode_id, index}, 1}, final_index.has_value());
+      if (index == final_index.value_or(index)) {
+        add_write(call, {{Kind::kContent, call.inode_id, index}, value}, final_index.has_value());
+      }
+    }
+    return {};
+  }
+
+  void add_failed_truncations() {
+    for (const Call& call : calls_) {
+      for (auto& [target, writes] : writes_) {
+        if (call.truncated_entry &&
+            (target.kind == Kind::kContent || target.kind == Kind::kExistence) &&
+            !find_sources(call, {*call.truncated_entry, target.inode_id}).empty()) {
+          add_write(call, {target, 0}, /*is_write_durable=*/false);
+        }
+      }
+    }
+  }
+
+  // POSIX leaves open whether a store beyond the end of the file is kept, and for how long.
+  void exempt_stores_beyond_end() {
+    visit_writes([&](Write& write) {
+      const Register& cell = write.access.target;
+      if (write.call->kind == Call::Kind::kStore &&
+          !find_sources(*write.call, {{Kind::kExistence, cell.inode_id, cell.cell_index}, 0})
+               .empty()) {
+        write.is_durable = false;
+        write.is_beyond_end = true;
+      }
+    });
+  }
+
+  // A mount that has reported a loss must not see a lost write either.
+  void apply_observations() {
+    std::set<const Call*> observed_calls;
+    for (const Call& reader : calls_) {
+      for (const Access& read : reader.reads) {
+        const std::vector<Write*> sources = find_sources(reader, read);
+        const Call* writer = sources.size() == 1 ? sources[0]->call : nullptr;
+        if (writer == nullptr || writer->kind == Call::Kind::kOpenOrCreate) {
+          continue;
+        }
+        if (writer->mount_index != reader.mount_index) {
+          sources[0]->remote_end = std::min(sources[0]->remote_end, reader.end);
+        } else if (writer->has_failed || writer->kind == Call::Kind::kStore ||
+                   !has_loss(reader.mount_index, writer->end, reader.start) ||
+                   has_loss(reader.mount_index, reader.start, kNever)) {
+          continue;
+        }
+        sources[0]->is_durable = true;
+        observed_calls.insert(writer);
+      }
+    }
+    visit_writes([&](Write& write) {
+      write.is_durable = write.is_durable || std::ranges::any_of(observed_calls, [&](auto* call) {
+                           return is_covered_by(*write.call, *call);
+                         });
+    });
+  }
+
+  void visit_writes(const std::function<void(Write&)>& visitor) {
+    for (auto& entry : writes_) {
+      for (Write& write : entry.second) {
+        if (write.call != nullptr) {
+          visitor(write);
+        }
+      }
+    }
+  }
+
+  // Returns the durable write that started last among those that `reader` must see.
+  const Write& find_latest_write(const Call& reader, const Register& target) {
+    const std::vector<Write>& writes = get_writes(target);
+    const Write* latest = writes.data();
+    for (const Write& write : writes) {
+      if (write.is_durable && write.get_end(reader) < reader.start &&
+          write.get_start() > latest->get_start()) {
+        latest = &write;
+      }
+    }
+    return *latest;
+  }
+
+  // Returns the writes from which `reader` may have got the value of `read`.
+  std::vector<Write*> find_sources(const Call& reader, const Access& read) {
+    const Write& latest = find_latest_write(reader, read.target);
+    std::vector<Write*> sources;
+    for (Write& write : get_writes(read.target)) {
+      if (write.get_start() < reader.end && !write.is_replaced_by(latest) &&
+          may_write_value(write, read.value)) {
+        sources.push_back(&write);
+      }
+    }
+    return sources;
+  }
+
+  bool may_write_value(const Write& write, uint64_t value) {
+    const Access& access = write.access;
+    if (!access.source) {
+      return access.value == value ||
+             (value != 0 && access.value != 0 && std::max(value, access.value) == kAnyValue);
+    }
+    if (value == 0 || !visited_renames_.insert(write.call).second) {
+      return false;
+    }
+    const bool has_value = !find_sources(*write.call, {*access.source, value}).empty();
+    visited_renames_.erase(write.call);
+    return has_value;
+  }
+
+  Result<void> check_read(const Call& reader, const Access& read) {
+    PROBE("check.read");
+    if (!find_sources(reader, read).empty()) {
+      return {};
+    }
+    const Write& latest = find_latest_write(reader, read.target);
+    return make_violation("stale read: {} was {:x} in {}, after {}", describe_register(read.target),
+                          read.value, reader.description,
+                          latest.call == nullptr ? "no write" : latest.call->description);
+  }
+
+  Result<void> check_modification_time(const Call& reader) {
+    if (!reader.modification_time_ns) {
+      return {};
+    }
+    for (const Kind kind : {Kind::kEntry, Kind::kContent}) {
+      for (auto entry = writes_.lower_bound({kind, reader.inode_id});
+           entry != writes_.lower_bound({kind, reader.inode_id + 1}); ++entry) {
+        const Call* change = find_latest_write(reader, entry->first).call;
+        if (change == nullptr || change->kind == Call::Kind::kStore ||
+            change->kind == Call::Kind::kOpenOrCreate) {
+          continue;
+        }
+        const auto earlier = std::ranges::find_if(calls_, [&](const Call& call) {
+          return call.modification_time_ns == reader.modification_time_ns &&
+                 call.inode_id == reader.inode_id && call.end < change->start;
+        });
+        if (earlier != calls_.end()) {
+          return make_violation("stale time: {} returned the time of {}, after {}",
+                                reader.description, earlier->description, change->description);
+        }
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] Result<void> check_locked_section(const Call& section) const {
+    if (section.kind != Call::Kind::kLockedSection) {
+      return {};
+    }
+    PROBE("check.locked_section");
+    const auto other = std::ranges::find_if(calls_, [&](const Call& call) {
+      return call.kind == section.kind && call.inode_id == section.inode_id &&
+             section.start < call.start && call.start < section.end;
+    });
+    if (other != calls_.end()) {
+      return make_violation("lock: {} overlaps {}", section.description, other->description);
+    }
+    return {};
+  }
+
+  const std::vector<Call>& calls_;
+  std::vector<const Call*> losses_;
+  std::vector<const Call*> saves_;
+  std::map<Register, std::vector<Write>> writes_;
+  std::set<const Call*> visited_renames_;
+};
+
+}  // namespace
+
+Result<void> check_history(const History& history) { return HistoryChecker(history).check_calls(); }
+
+}  // namespace epochfs::kernel_model

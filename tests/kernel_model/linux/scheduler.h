@@ -1,0 +1,129 @@
+#pragma once
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "kernel_model/linux/fiber.h"
+#include "support/simulated_world.h"
+
+namespace epochfs::kernel_model {
+
+enum class Signal : uint8_t { kNone, kHandled, kFatal };
+
+struct Thread {
+  Thread(pid_t thread_id, std::string thread_name, Task body)
+      : id(thread_id), name(std::move(thread_name)), fiber(std::move(body)) {}
+
+  pid_t id;
+  std::string name;
+  bool is_daemon = false;  // A thread of the mount's process.
+  bool is_hidden = false;  // It is outside the PID namespace of the daemon.
+  uid_t user_id = 0;
+  Signal signal = Signal::kNone;
+
+  std::string system_call;              // In the format of /proc/PID/syscall.
+  bool is_in_path_walk = false;         // Its stack has a frame of link_path_walk.
+  bool is_checking_permission = false;  // Its stack has a frame of fuse_permission.
+  bool has_visible_stack = true;
+
+  // Owned by Scheduler.
+  bool is_runnable = false;
+  uint64_t sleep_count = 0;
+  std::string_view wait_reason;
+  std::function<bool()> wake_condition;
+  Fiber fiber;
+};
+
+// Returns a thread of any machine, or nullptr if it has exited.
+[[nodiscard]] Thread* find_thread(pid_t thread_id);
+
+struct SchedulerOptions {
+  uint64_t preemption_percent = 0;  // At each call of allow_preemption.
+  uint64_t starvation_percent = 0;  // Of the times that a thread becomes runnable.
+  Duration max_starvation{};
+};
+
+// The threads and the tick counter of one machine. A thread runs without interruption and in zero
+// time until it sleeps or allows preemption. It then stays runnable for a random duration.
+class Scheduler {
+ public:
+  Scheduler(SimulatedWorld& world, uint32_t machine_index, const SchedulerOptions& options);
+  ~Scheduler();
+
+  Thread& start_thread(std::string name, Task body);
+  // Must follow each change, made outside a thread, that can satisfy a wait_until.
+  void wake_threads();
+  // A suspended machine runs no thread, and its tick counter stops.
+  void set_suspended(bool is_suspended);
+
+  // These may be called only by a thread.
+  [[nodiscard]] Thread& get_current_thread() { return *current_thread_; }
+  void wait_until(std::string_view reason, std::function<bool()> condition);
+  void sleep_for(Duration duration);
+  void allow_preemption();
+
+  // The kernel's jiffies.
+  [[nodiscard]] uint64_t get_tick() const;
+  // time_to_jiffies: returns the last tick at which a reply that is applied now is valid.
+  [[nodiscard]] uint64_t get_expiry_tick(double timeout_s) const;
+
+  [[nodiscard]] bool has_threads() const { return !threads_.empty(); }
+  [[nodiscard]] std::string describe_threads() const;
+  [[nodiscard]] SeededRandom& get_random() { return random_; }
+
+  template <typename... Arguments>
+  void log_event(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    if (spdlog::should_log(spdlog::level::debug)) {
+      write_log(fmt::format(format, std::forward<Arguments>(arguments)...));
+    }
+  }
+
+ private:
+  void make_runnable(Thread& thread);
+  void write_log(std::string_view text) const;
+
+  SimulatedWorld& world_;
+  SchedulerOptions options_;
+  SeededRandom random_;
+  TaskGroup tasks_;
+  std::map<pid_t, Thread> threads_;
+  Thread* current_thread_ = nullptr;
+  pid_t last_thread_id_;
+  Duration suspend_time_{};
+  Duration suspended_duration_{};
+};
+
+// An rw_semaphore. It is granted in the order of arrival, so a waiting writer blocks new readers.
+class Semaphore {
+ public:
+  class [[nodiscard]] Guard {
+   public:
+    Guard(Scheduler& scheduler, Semaphore& semaphore, bool is_exclusive);
+    Guard(const Guard&) = delete;
+    Guard& operator=(const Guard&) = delete;
+    ~Guard() { semaphore_.guards_.remove(this); }
+
+   private:
+    friend class Semaphore;
+
+    Semaphore& semaphore_;
+    bool is_exclusive_;
+  };
+
+  // Whether an attempt to take it shared without waiting would fail.
+  [[nodiscard]] bool has_writer() const;
+
+ private:
+  std::list<const Guard*> guards_;  // The holders, followed by the waiters.
+};
+
+}  // namespace epochfs::kernel_model

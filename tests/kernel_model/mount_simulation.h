@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+
+namespace epochfs::kernel_model {
+
+// Runs random programs and faults on two or three mounts of a simulated cluster, and checks every
+// result. Returns a hash of all events, which depends only on `seed`, or the first violation.
+[[nodiscard]] Result<uint64_t> run_mount_simulation(uint64_t seed);
+
+}  // namespace epochfs::kernel_model

@@ -1,0 +1,196 @@
+#include "kernel_model/simulated_notifier.h"
+
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <chrono>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/transport/thread_state.h"
+#include "kernel_model/linux/attributes.h"
+#include "kernel_model/linux/notifications.h"
+#include "kernel_model/linux/path_calls.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 100us;
+constexpr Duration kLookupTimeout = 30s;
+
+fuse::KernelAttributes decode_attributes(const Inode& inode) {
+  return {inode.is_directory() ? 0 : inode.get_size_bytes(), inode.attributes.st_mode & ALLPERMS,
+          inode.attributes.st_uid, inode.attributes.st_gid};
+}
+
+}  // namespace
+
+void SimulatedNotifier::invalidate_attributes(InodeId inode_id) {
+  notify_inode(machine_, inode_id, std::nullopt);
+}
+
+void SimulatedNotifier::invalidate_inodes(std::vector<fuse::InodeNotification> inodes,
+                                          std::vector<pid_t> thread_ids,
+                                          InodeListCallback on_done) {
+  start_job("invalidate_inodes", [=, this]() -> Task {
+    wait_for_threads(thread_ids);
+    std::vector<InodeId> missing_ids;
+    for (const fuse::InodeNotification& inode : inodes) {
+      enter_kernel();
+      if (!notify_inode(machine_, inode.inode_id,
+                        inode.drops_listing ? std::optional(kAllPageIndexes) : std::nullopt)) {
+        missing_ids.push_back(inode.inode_id);
+      }
+    }
+    return std::bind_front(on_done, missing_ids);
+  });
+}
+
+void SimulatedNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges,
+                                         bool may_be_dirty, std::vector<pid_t> thread_ids,
+                                         Task on_done) {
+  start_job(fmt::format("invalidate_pages({:x})", inode_id), [=, this] {
+    wait_for_threads(thread_ids);
+    for (const ByteRange& range : ranges) {
+      enter_kernel();
+      notify_inode(machine_, inode_id, get_page_range(range.begin, range.end));
+    }
+    if (may_be_dirty) {
+      machine_.connection.wait_for_queued_requests();
+    }
+    return on_done;
+  });
+}
+
+void SimulatedNotifier::expire_names(InodeId parent_id, std::vector<std::string> names,
+                                     Task on_done) {
+  start_job(fmt::format("expire_names({:x}/{})", parent_id, fmt::join(names, ",")), [=, this] {
+    for (const std::string& name : names) {
+      enter_kernel();
+      notify_entry(machine_, parent_id, name, /*is_expire_only=*/true);
+    }
+    return on_done;
+  });
+}
+
+void SimulatedNotifier::release_inodes(std::vector<fuse::UnusedInode> inodes) {
+  start_job("release_inodes", [=, this]() -> Task {
+    for (const fuse::UnusedInode& inode : inodes) {
+      enter_kernel();
+      if (machine_.version >= kPruneVersion) {
+        notify_prune(machine_, inode.inode_id);
+      } else if (inode.parent_id != 0) {
+        notify_entry(machine_, inode.parent_id, inode.name, /*is_expire_only=*/false);
+      }
+    }
+    return nullptr;
+  });
+}
+
+void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t /*thread_id*/,
+                                           const fuse::KernelAttributes& expected,
+                                           AttributeCallback on_done) {
+  start_job(fmt::format("refresh_attributes({:x})", inode_id), [=, this]() -> Task {
+    return std::bind_front(on_done, read_after_refresh(inode_id, expected));
+  });
+}
+
+// open_by_handle_at needs a descriptor of the root, and finds only an instantiated inode.
+std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
+    InodeId inode_id, const fuse::KernelAttributes& expected) {
+  std::ignore = check_access(machine_, "", R_OK);
+  enter_kernel();
+  const InodePointer inode = find_inode(machine_, inode_id);
+  if (!inode) {
+    return std::nullopt;
+  }
+  if (decode_attributes(*inode) == expected) {
+    return expected;
+  }
+  const struct stat initial = inode->attributes;
+  const auto has_returned = std::make_shared<bool>(false);
+  start_job("force_sync", [inode, has_returned]() -> Task {
+    std::ignore = fetch_attributes(*inode);
+    *has_returned = true;
+    return nullptr;
+  });
+  machine_.scheduler.wait_until("forced GETATTR", [&] {
+    return *has_returned || inode->attributes.st_size != initial.st_size ||
+           !are_equal(inode->attributes.st_mtim, initial.st_mtim);
+  });
+  enter_kernel();
+  return decode_attributes(*inode);
+}
+
+void SimulatedNotifier::look_up_path(std::string path, Task on_done) {
+  start_job(fmt::format("look_up_path({})", path), [=, this] {
+    const TimePoint deadline = process_->get_time() + kLookupTimeout;
+    for (Duration interval = kPollInterval; process_->get_time() < deadline; interval += 10us) {
+      enter_kernel();
+      if (const auto result = stat_path(machine_, path);
+          result || result.error().code != std::errc{ESTALE}) {
+        break;
+      }
+      machine_.scheduler.sleep_for(interval);
+    }
+    return on_done;
+  });
+}
+
+bool SimulatedNotifier::has_direct_mappings() const {
+  return machine_.version >= kDirectMappingsVersion;
+}
+
+bool SimulatedNotifier::is_own_thread(pid_t thread_id) const {
+  const Thread* thread = find_thread(thread_id);
+  return thread != nullptr && thread->is_daemon;
+}
+
+bool SimulatedNotifier::is_checking_permission(pid_t thread_id) const {
+  const Thread* thread = find_thread(thread_id);
+  return thread != nullptr && !thread->is_runnable && thread->is_checking_permission;
+}
+
+fuse::SystemCall SimulatedNotifier::read_system_call(pid_t thread_id) const {
+  return fuse::read_system_call(thread_id);
+}
+
+void SimulatedNotifier::start_job(std::string name, std::function<Task()> job) {
+  ++job_count_;
+  Thread& thread = machine_.scheduler.start_thread(std::move(name), [this, job = std::move(job)] {
+    enter_kernel();
+    Task on_done = job();
+    machine_.scheduler.log_event("done");
+    machine_.scheduler.allow_preemption();
+    --job_count_;
+    if (on_done && !machine_.connection.is_aborted()) {
+      process_->post_task(std::move(on_done));
+    }
+  });
+  thread.is_daemon = true;
+}
+
+void SimulatedNotifier::enter_kernel() {
+  machine_.scheduler.allow_preemption();
+  machine_.scheduler.wait_until("resumption of the daemon", [this] {
+    return !process_->is_paused() || machine_.connection.is_aborted();
+  });
+}
+
+void SimulatedNotifier::wait_for_threads(const std::vector<pid_t>& thread_ids) {
+  machine_.connection.wait_for_replies();
+  for (const pid_t thread_id : thread_ids) {
+    if (const Thread* thread = find_thread(thread_id); thread != nullptr && thread->is_runnable) {
+      PROBE("kernel.daemon_waited_for_thread");
+      machine_.scheduler.wait_until("runnable thread", [thread_id, count = thread->sleep_count] {
+        const Thread* current = find_thread(thread_id);
+        return current == nullptr || current->sleep_count != count;
+      });
+    }
+  }
+}
+
+}  // namespace epochfs::kernel_model

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "fuse/coherence/kernel.h"
+#include "kernel_model/linux/machine.h"
+#include "support/simulated_process.h"
+
+namespace epochfs::kernel_model {
+
+// Makes the system calls of fuse::KernelNotifier, in the same order, on a modeled kernel. Each
+// effect has its own thread. The daemon runs as root.
+class SimulatedNotifier final : public fuse::Kernel {
+ public:
+  explicit SimulatedNotifier(Machine& machine) : machine_(machine) {}
+
+  // Must precede the first effect.
+  void attach_process(SimulatedProcess& process) { process_ = &process; }
+  [[nodiscard]] bool has_jobs() const { return job_count_ != 0; }
+
+  void invalidate_attributes(InodeId inode_id) override;
+  void invalidate_inodes(std::vector<fuse::InodeNotification> inodes, std::vector<pid_t> thread_ids,
+                         InodeListCallback on_done) override;
+  void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
+                        std::vector<pid_t> thread_ids, Task on_done) override;
+  void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
+  void release_inodes(std::vector<fuse::UnusedInode> inodes) override;
+  void refresh_attributes(InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
+                          AttributeCallback on_done) override;
+  void look_up_path(std::string path, Task on_done) override;
+
+  [[nodiscard]] bool has_direct_mappings() const override;
+  [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
+  [[nodiscard]] bool is_checking_permission(pid_t thread_id) const override;
+  [[nodiscard]] fuse::SystemCall read_system_call(pid_t thread_id) const override;
+
+ private:
+  // The result of `job`, if any, runs as a task of the daemon.
+  void start_job(std::string name, std::function<Task()> job);
+  // Precedes each system call of a job. A paused daemon makes none.
+  void enter_kernel();
+  void wait_for_threads(const std::vector<pid_t>& thread_ids);
+  std::optional<fuse::KernelAttributes> read_after_refresh(InodeId inode_id,
+                                                           const fuse::KernelAttributes& expected);
+
+  Machine& machine_;
+  SimulatedProcess* process_ = nullptr;
+  uint64_t job_count_ = 0;
+};
+
+}  // namespace epochfs::kernel_model

@@ -1,0 +1,56 @@
+// The files in /proc of the modeled threads, which the production code parses. These definitions
+// replace src/system/thread_files.cpp at link time.
+
+#include "system/thread_files.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+#include "base/file_descriptor.h"
+#include "kernel_model/linux/scheduler.h"
+
+namespace epochfs::system {
+namespace {
+
+using kernel_model::Signal;
+using kernel_model::Thread;
+
+std::optional<std::string> make_thread_file(const Thread& thread, std::string_view name) {
+  if (name == "syscall") {
+    return thread.is_runnable ? "running" : thread.system_call;
+  }
+  if (name == "stack" && thread.has_visible_stack) {
+    return thread.is_in_path_walk ? "fuse_permission\nlink_path_walk" : "fuse_simple_request";
+  }
+  if (name == "status") {
+    return fmt::format("State: {}\nTgid: {}\nUid: {}\nSigPnd: {:x}\nCapEff: {:x}\n",
+                       thread.is_runnable ? 'R' : 'S', thread.id, thread.user_id,
+                       thread.signal == Signal::kFatal ? 1U << (SIGKILL - 1) : 0,
+                       thread.user_id == 0 ? UINT32_MAX : 0);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// Returns a path that is absent, because only open_thread_file is modeled.
+std::string get_thread_path(pid_t /*thread_id*/, std::string_view /*name*/) { return {}; }
+
+std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
+  const Thread* thread = kernel_model::find_thread(thread_id);
+  const std::optional<std::string> text = thread ? make_thread_file(*thread, name) : std::nullopt;
+  if (!text) {
+    return std::ifstream(get_thread_path(thread_id, name));
+  }
+  const FileDescriptor file(memfd_create("thread_file", MFD_CLOEXEC));
+  CHECK(std::cmp_equal(write(file.get(), text->data(), text->size()), text->size()),
+        "cannot write name={:?} of thread_id={}", name, thread_id);
+  return std::ifstream(fmt::format("/proc/self/fd/{}", file.get()));
+}
+
+}  // namespace epochfs::system
