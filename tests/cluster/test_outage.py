@@ -3,7 +3,6 @@
 import errno
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -182,7 +181,7 @@ def test_server_with_another_cluster_file_joins_no_group(start_cluster, tmp_path
         cluster.delete_node_state(name)
     original = cluster.directory / "cluster.toml"
     other = tmp_path / "cluster.toml"
-    other.write_text(re.sub(r"shard_count = \d+", "shard_count = 7", original.read_text()))
+    other.write_text("shard_count = 7\n" + original.read_text())
     launcher.commands["server-2"] = [
         argument.replace(str(original), str(other)) for argument in launcher.commands["server-2"]
     ]

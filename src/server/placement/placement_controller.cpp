@@ -40,7 +40,8 @@ bool have_preferred_leaders(const proto::MembershipStatus& status) {
 PlacementController::PlacementController(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
       map_(dependencies_.context.get_cluster_map()),
-      servers_(dependencies_.context.get_runtime(), dependencies_.options.cluster_map),
+      servers_(dependencies_.context.get_runtime(), dependencies_.options.cluster_map,
+               [this] { raise_format_version_early(); }),
       shards_(dependencies_.context),
       timer_(dependencies_.context.get_runtime()) {
   schedule_round(Duration::zero());
@@ -81,6 +82,18 @@ void PlacementController::assign_home_shard(const proto::HomeShardRequest& reque
 
 void PlacementController::schedule_round(Duration interval) {
   timer_.start_once(interval, [this, interval] { run_round(interval); });
+}
+
+// A server that dies before the version is raised cannot be recorded as absent, so a new cluster
+// does not wait for the next round.
+void PlacementController::raise_format_version_early() {
+  if (has_format_version(map_, kLatestFormatVersion)) {
+    return;
+  }
+  std::optional<proto::ClusterMap> map = plan_step(collect_status());
+  if (map && map->format_version() > map_.format_version()) {
+    dependencies_.set_map(*std::move(map));
+  }
 }
 
 void PlacementController::run_round(Duration interval) {

@@ -36,6 +36,7 @@ class PlacementController {
 
  private:
   void schedule_round(Duration interval);
+  void raise_format_version_early();
   void run_round(Duration interval);
   // Without `is_settled`.
   [[nodiscard]] proto::MembershipStatus collect_status() const;

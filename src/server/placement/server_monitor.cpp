@@ -60,10 +60,11 @@ void ServerMonitor::connect_to_server(ServerId server_id) {
       {.address = map_.server_addresses(static_cast<int>(server_id)), .service_id = kRootShardId});
   server.connection->set_handlers(
       {.on_message =
-           [&server, server_id](const proto::Message& message) {
+           [this, &server, server_id](const proto::Message& message) {
              if (message.has_server_report() && message.server_report().server_id() == server_id) {
                server.report = message.server_report();
                server.silence = {};
+               on_report_();
              }
            },
        .on_closed = [&server](const Error&) { server.connection.reset(); }});

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "model/identifiers.h"
 #include "proto/placement.pb.h"
@@ -15,7 +16,8 @@ namespace epochfs::server {
 class ServerMonitor {
  public:
   // `map` is committed at all times, and must outlive this object.
-  ServerMonitor(Runtime& runtime, const proto::ClusterMap& map) : runtime_(runtime), map_(map) {}
+  ServerMonitor(Runtime& runtime, const proto::ClusterMap& map, Task on_report)
+      : runtime_(runtime), map_(map), on_report_(std::move(on_report)) {}
 
   // `interval` is the nominal time since the previous call, so that a pause of this process does
   // not count as the silence of others.
@@ -34,6 +36,7 @@ class ServerMonitor {
 
   Runtime& runtime_;
   const proto::ClusterMap& map_;
+  Task on_report_;
   std::deque<MonitoredServer> servers_;  // By server_id.
 };
 
