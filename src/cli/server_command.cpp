@@ -61,17 +61,18 @@ Result<void> run_server(const ServerOptions& options) {
                    config::load_cluster_config(options.daemon.config_path));
   const proto::ClusterMap& map = config.cluster_map;
   const ServerId server_id = options.daemon.id;
-  const bool is_founder = std::cmp_less(server_id, map.server_addresses_size());
+  const bool is_bootstrap_server = std::cmp_less(server_id, map.server_addresses_size());
   if (server_id >= kMaxServerCount ||
-      (!is_founder && options.daemon.network.listen_address.empty())) {
+      (!is_bootstrap_server && options.daemon.network.listen_address.empty())) {
     return make_error(std::errc::invalid_argument,
                       "--id {} is out of range: {} lists {} servers. A server from `epochfs admin "
                       "add-server` needs --listen",
                       server_id, options.daemon.config_path.string(), map.server_addresses_size());
   }
-  ASSIGN_OR_RETURN(const Daemon daemon,
-                   start_daemon(options.daemon, is_founder ? map.server_addresses(server_id) : "",
-                                proto::ROLE_SERVER, make_identity(config, server_id)));
+  ASSIGN_OR_RETURN(
+      const Daemon daemon,
+      start_daemon(options.daemon, is_bootstrap_server ? map.server_addresses(server_id) : "",
+                   proto::ROLE_SERVER, make_identity(config, server_id)));
   ASSIGN_OR_RETURN(const std::optional<proto::ClusterMap> stored_map,
                    config::load_stored_cluster_map(options.daemon.data_directory));
 

@@ -81,8 +81,8 @@ Result<void> place_shards(const ConfigTable& table, proto::ClusterMap& map) {
   ASSIGN_OR_RETURN(const uint64_t replica_count,
                    table.get_integer("replica_count", 1, server_count,
                                      std::min(kDefaultReplicaCount, server_count)));
-  map.set_founding_server_count(server_count);
-  map.set_founding_shard_count(shard_count);
+  map.set_bootstrap_server_count(server_count);
+  map.set_bootstrap_shard_count(shard_count);
   for (uint64_t shard_id = 0; shard_id < shard_count; ++shard_id) {
     proto::ShardPlacement& placement = *map.add_shards();
     for (uint64_t index = 0; index < replica_count; ++index) {

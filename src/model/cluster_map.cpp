@@ -55,7 +55,7 @@ bool is_valid_address(std::string_view address) {
 
 bool is_valid_cluster_map(const proto::ClusterMap& map) {
   const auto is_valid = [&](const auto& placement) { return is_valid_placement(placement, map); };
-  return map.lease_duration_ms() > 0 && map.founding_server_count() > 0 &&
+  return map.lease_duration_ms() > 0 && map.bootstrap_server_count() > 0 &&
          std::cmp_less(map.unopened_shard_count(), map.shards_size()) &&
          count_placements(map) <= kMaxShardCount && std::ranges::all_of(map.shards(), is_valid) &&
          std::ranges::all_of(map.forming_shards(), is_valid);
@@ -138,9 +138,9 @@ std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map) {
   return addresses;
 }
 
-bool have_same_founding(const proto::ClusterMap& map, const proto::ClusterMap& other) {
-  return map.founding_server_count() == other.founding_server_count() &&
-         map.founding_shard_count() == other.founding_shard_count() &&
+bool have_same_bootstrap(const proto::ClusterMap& map, const proto::ClusterMap& other) {
+  return map.bootstrap_server_count() == other.bootstrap_server_count() &&
+         map.bootstrap_shard_count() == other.bootstrap_shard_count() &&
          map.shards(0).server_ids_size() == other.shards(0).server_ids_size();
 }
 

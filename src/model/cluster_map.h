@@ -76,9 +76,10 @@ inline constexpr uint32_t kLatestFormatVersion = 2;
 [[nodiscard]] std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map);
 
 // Whether both stem from cluster files with the same placement.
-[[nodiscard]] bool have_same_founding(const proto::ClusterMap& map, const proto::ClusterMap& other);
+[[nodiscard]] bool have_same_bootstrap(const proto::ClusterMap& map,
+                                       const proto::ClusterMap& other);
 // Returns `map` with everything that the cluster file still decides taken from `file_map`: the
-// settings, the addresses of the founding servers, and the sites that were never administered.
+// settings, the addresses of the bootstrap servers, and the sites that were never administered.
 [[nodiscard]] proto::ClusterMap apply_cluster_file(proto::ClusterMap map,
                                                    const proto::ClusterMap& file_map);
 

@@ -99,7 +99,7 @@ def test_server_with_an_extended_cluster_file_gets_no_replica(start_cluster):
     with subprocess.Popen([EPOCHFS, *arguments], stderr=subprocess.PIPE, text=True) as server:
         try:
             cluster.run_admin("add-server", new_address)
-            assert any("was founded with server_count=1" in line for line in server.stderr)
+            assert any("was bootstrapped with server_count=1" in line for line in server.stderr)
             added = get_membership(cluster, "--wait", "1min")["servers"][1]
         finally:
             server.kill()

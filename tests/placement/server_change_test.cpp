@@ -127,7 +127,7 @@ TEST(ServerChange, ReplicasOfLostServerAreRebuiltOnlyAfterRebuildDelay) {
   EXPECT_THAT(count_replicas(cluster, wait_for_settled_map(cluster)), Each(3));
 }
 
-TEST(ServerChange, WipedFounderDoesNotRecreateShardsThatMovedAway) {
+TEST(ServerChange, WipedBootstrapServerDoesNotRecreateShardsThatMovedAway) {
   SimulatedCluster cluster({.spare_server_count = 1});
   change_servers(cluster, {3}, {0});
   const proto::ClusterMap map = wait_for_settled_map(cluster);

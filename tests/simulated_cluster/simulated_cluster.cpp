@@ -41,8 +41,8 @@ proto::ClusterMap make_cluster_map(const SimulatedClusterOptions& options) {
   map.set_lease_duration_ms(options.lease_duration / std::chrono::milliseconds(1));
   map.set_format_version(options.format_version);
   map.set_rebuild_delay_ms(options.rebuild_delay / std::chrono::milliseconds(1));
-  map.set_founding_server_count(options.server_count);
-  map.set_founding_shard_count(options.shard_count);
+  map.set_bootstrap_server_count(options.server_count);
+  map.set_bootstrap_shard_count(options.shard_count);
   map.set_capacity_bytes(options.capacity_bytes);
   return map;
 }

@@ -25,7 +25,7 @@ struct SimulatedClusterOptions {
   uint32_t replica_count = 5;
   uint32_t site_count = 1;
   uint32_t edge_count = 3;  // Per site. May be 0.
-  // These run, but the founding map does not list them. They have the next ids and indexes.
+  // These run, but the bootstrap map does not list them. They have the next ids and indexes.
   uint32_t spare_server_count = 0;
   uint32_t spare_edge_count = 0;  // Per site.
   Duration lease_duration = std::chrono::seconds(20);
@@ -116,7 +116,7 @@ class SimulatedCluster {
   [[nodiscard]] SimulatedWorld& get_world() { return world_; }
   [[nodiscard]] SimulatedNetwork& get_network() { return world_.get_network(); }
   [[nodiscard]] const SimulatedClusterOptions& get_options() const { return options_; }
-  // The founding one.
+  // The bootstrap one.
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
 
  private:

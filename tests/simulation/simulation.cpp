@@ -123,7 +123,8 @@ class Simulation {
     return wait_until_clients_are_idle();
   }
 
-  // A lost server can leave a drain without a destination, and a new shard without a founder.
+  // A lost server can leave a drain without a destination, and a new shard without an initial
+  // voter.
   Result<void> finish_membership_changes() {
     if (!world_.run_until([&] { return !changer_.has_pending_request(); }, liveness_timeout_)) {
       return make_violation("a membership request is stuck");

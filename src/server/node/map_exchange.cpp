@@ -12,7 +12,7 @@ bool offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap&
   if (map.version() <= options.cluster_map.version()) {
     return true;
   }
-  if (!is_valid_cluster_map(map) || !have_same_founding(map, options.file_map)) {
+  if (!is_valid_cluster_map(map) || !have_same_bootstrap(map, options.file_map)) {
     return false;
   }
   options.on_newer_map(map);
@@ -35,12 +35,12 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
   if (message.has_cluster_map_request()) {
     *reply.mutable_cluster_map() = options.cluster_map;
   } else if (is_from_server && message.has_server_probe()) {
-    // Such a server has founded groups of its own, so it must stay down and get no replica.
+    // Such a server has bootstrapped groups of its own, so it must stay down and get no replica.
     if (const auto& map = message.server_probe().cluster_map(); !offer_cluster_map(options, map)) {
       spdlog::error(
-          "the cluster was founded with server_count={} shard_count={}, but the cluster file here "
-          "has another placement. Restore the founding file, and empty the data directory",
-          map.founding_server_count(), map.founding_shard_count());
+          "the cluster was bootstrapped with server_count={} shard_count={}, but the cluster file "
+          "here has another placement. Restore the original file, and empty the data directory",
+          map.bootstrap_server_count(), map.bootstrap_shard_count());
       return true;
     }
     proto::ServerReport& report = *reply.mutable_server_report();

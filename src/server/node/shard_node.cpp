@@ -319,7 +319,7 @@ class RoutingShardNode final : public ShardNode {
 
   // A server with another cluster file belongs to other groups, whatever its shard ids are.
   bool check_bootstrap(ServerId peer_id, const proto::ClusterMap& map) {
-    if (is_valid_cluster_map(map) && have_same_founding(map, options_.file_map)) {
+    if (is_valid_cluster_map(map) && have_same_bootstrap(map, options_.file_map)) {
       ignored_peer_ids_.erase(peer_id);
       return true;
     }

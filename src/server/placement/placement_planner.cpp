@@ -57,7 +57,7 @@ class PlacementPlanner {
 
   // The placement of the cluster file stays as it is until the set of servers changes.
   [[nodiscard]] bool has_membership_changed() const {
-    return std::cmp_not_equal(map_.server_addresses_size(), map_.founding_server_count()) ||
+    return std::cmp_not_equal(map_.server_addresses_size(), map_.bootstrap_server_count()) ||
            std::ranges::any_of(map_.shards(), &proto::ShardPlacement::version);
   }
 
@@ -82,7 +82,7 @@ class PlacementPlanner {
                                              status_.shards(shard_id).membership());
     }
     advance_new_shards();
-    demote_lost_founders();
+    demote_lost_initial_voters();
     auto& draining_ids = *map_.mutable_draining_server_ids();
     for (const ServerId server_id : status_.cluster_map().draining_server_ids()) {
       if (count_hosted_replicas(map_, server_id) == 0) {
@@ -115,10 +115,11 @@ class PlacementPlanner {
     }
   }
 
-  // A group is founded only once all its voters have answered, so a lost one becomes a learner. The
-  // map may decide that for one founder: the group has logged no membership yet, and every majority
-  // of the other founders intersects every majority of all, in case the group already has a leader.
-  void demote_lost_founders() {
+  // A group is bootstrapped only once all its voters have answered, so a lost one becomes a
+  // learner. The map may decide that for one initial voter: the group has logged no membership yet,
+  // and every majority of the other initial voters intersects every majority of all, in case the
+  // group already has a leader.
+  void demote_lost_initial_voters() {
     for (proto::ShardPlacement& placement : *map_.mutable_forming_shards()) {
       std::vector<ServerId> silent_ids = list_host_ids(placement);
       std::erase_if(silent_ids, [this](ServerId server_id) { return is_reachable(server_id); });
@@ -126,7 +127,7 @@ class PlacementPlanner {
           silent_ids.size() != 1 || is_eligible(silent_ids.front())) {
         continue;
       }
-      PROBE("placement.founder_demoted");
+      PROBE("placement.initial_voter_demoted");
       proto::ShardMembership membership = raft::get_known_membership(placement);
       membership.set_version(1);
       auto& voter_ids = *membership.mutable_voter_ids();
@@ -199,8 +200,8 @@ class PlacementPlanner {
 
   void add_shards() {
     const uint64_t shard_count =
-        std::min<uint64_t>(kMaxShardCount, available_ids_.size() * map_.founding_shard_count() /
-                                               map_.founding_server_count());
+        std::min<uint64_t>(kMaxShardCount, available_ids_.size() * map_.bootstrap_shard_count() /
+                                               map_.bootstrap_server_count());
     const int replica_count = map_.shards(0).server_ids_size();
     std::vector<ServerId> server_ids = available_ids_;
     while (count_placements(map_) < shard_count && std::ssize(server_ids) >= replica_count) {

@@ -22,7 +22,7 @@ struct PlacementLimits {
 //  4. adds shards for added servers;
 //  5. evens out the preferred leaders.
 // A shard moves one replica at a time, and a server receives one at a time. Steps 4 and 5 wait
-// until nothing moves, and steps 3 to 5 leave the founding map alone.
+// until nothing moves, and steps 3 to 5 leave the bootstrap map alone.
 [[nodiscard]] std::optional<proto::ClusterMap> plan_next_map(const proto::MembershipStatus& status,
                                                              const PlacementLimits& limits);
 
