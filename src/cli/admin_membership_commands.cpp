@@ -19,6 +19,8 @@ namespace epochfs::cli {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kElectionPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kElectionTimeout = std::chrono::seconds(10);
 // Servers are probed, and sessions are counted, once a second.
 constexpr int kSettledPollCount = 4;
 
@@ -51,11 +53,26 @@ Result<proto::MembershipStatus> send_request(admin::AdminConnection& connection,
   return status;
 }
 
+bool is_root_shard_waiting(const std::vector<client::AwaitedServer>& servers) {
+  return std::ranges::any_of(servers, [](const client::AwaitedServer& server) {
+    return server.shard_ids.front() == kRootShardId;
+  });
+}
+
+// Replicas name the servers that they wait for only after some seconds without a leader.
 std::vector<client::AwaitedServer> find_awaited_servers(admin::AdminConnection& connection) {
   proto::Message request;
   request.mutable_leader_request();
-  return client::list_awaited_servers(connection.get_cluster_map(),
-                                      connection.survey_replicas(request));
+  const auto deadline = std::chrono::steady_clock::now() + kElectionTimeout;
+  for (;; std::this_thread::sleep_for(kElectionPollInterval)) {
+    const std::vector<client::ReplicaReply> replies = connection.survey_replicas(request);
+    std::vector<client::AwaitedServer> servers =
+        client::list_awaited_servers(connection.get_cluster_map(), replies);
+    if (client::has_leader_replied(replies, kRootShardId) || is_root_shard_waiting(servers) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return servers;
+    }
+  }
 }
 
 Result<void> print_status(admin::AdminConnection& connection, const MembershipOptions& options) {
@@ -64,9 +81,7 @@ Result<void> print_status(admin::AdminConnection& connection, const MembershipOp
   for (int settled_count = 0;; std::this_thread::sleep_for(kPollInterval)) {
     const std::vector<client::AwaitedServer> awaited = find_awaited_servers(connection);
     std::optional<proto::MembershipStatus> status;
-    if (std::ranges::none_of(awaited, [](const client::AwaitedServer& server) {
-          return server.shard_ids.front() == kRootShardId;
-        })) {
+    if (!is_root_shard_waiting(awaited)) {
       ASSIGN_OR_RETURN(status, send_request(connection, {}));
     }
     report = admin::make_membership_report(status, awaited);

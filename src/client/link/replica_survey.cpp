@@ -13,12 +13,6 @@ namespace {
 
 constexpr Duration kSurveyTimeout = std::chrono::seconds(2);
 
-bool has_leader_replied(const std::vector<ReplicaReply>& replies, ShardId shard_id) {
-  return std::ranges::any_of(replies, [shard_id](const ReplicaReply& reply) {
-    return reply.shard_id == shard_id && reply.is_from_leader();
-  });
-}
-
 }  // namespace
 
 ReplicaSurvey::ReplicaSurvey(Runtime& runtime, const proto::ClusterMap& cluster_map,
@@ -57,6 +51,12 @@ void ReplicaSurvey::finish_survey() {
   timer_.cancel();
   connections_.clear();
   std::exchange(on_done_, nullptr)(std::move(replies_));
+}
+
+bool has_leader_replied(const std::vector<ReplicaReply>& replies, ShardId shard_id) {
+  return std::ranges::any_of(replies, [shard_id](const ReplicaReply& reply) {
+    return reply.shard_id == shard_id && reply.is_from_leader();
+  });
 }
 
 std::vector<AwaitedServer> list_awaited_servers(const proto::ClusterMap& cluster_map,

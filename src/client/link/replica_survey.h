@@ -53,6 +53,8 @@ class ReplicaSurvey {
   Timer timer_;
 };
 
+[[nodiscard]] bool has_leader_replied(const std::vector<ReplicaReply>& replies, ShardId shard_id);
+
 // The servers that the replicas of shards without a leader wait for, in the order of their ids.
 [[nodiscard]] std::vector<AwaitedServer> list_awaited_servers(
     const proto::ClusterMap& cluster_map, const std::vector<ReplicaReply>& replies);
