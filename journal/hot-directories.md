@@ -17,7 +17,7 @@ These were compared by reasoning. Only the last was built.
 | Readers keep a shared lease and poll | The shard cannot tell readers from writers, so ending the hot state would block every path walk behind one dead reader. |
 | The shard pushes the status | No bound on the lag while a client is cut off. |
 | A flag in `Status`, set by a client | A restricted client could forge it, and 199 queued writers would still wait for the first. |
-| A replicated flag on the shard, shared status leases for writers only, and leaseless snapshots for readers | Chosen. |
+| A replicated flag on the shard, shared status leases for writers only, and leaseless snapshots for readers | Chosen. The snapshots were [replaced later](#making-the-status-exact). |
 
 The flag changes only while nobody holds the status, the requester included: the shard recalls it from
 the requester too. That costs nothing, because it runs beside the other recalls, and it removes the
@@ -26,7 +26,7 @@ needs no mark on the wire. The shard knows from the flag how to read it, so fold
 are unchanged.
 
 A first draft advanced the stored modification time when a listing was recalled. That would have
-changed a time without a mutation. The shard now keeps that time in memory, for snapshots only.
+changed a time without a mutation. The shard then kept that time in memory, for snapshots only.
 
 Two writers never make a directory hot, so two mounts that alternate see exact times and link counts.
 
@@ -38,7 +38,7 @@ change its entries.
 ## Measurements
 
 `epochfs bench` on one machine with 8 vCPUs: 5 servers, 200 client processes, sites at 30, 45 and
-60 ms. One run each. "Off" is the same code with `ContentionTracker::mark_hot` never called. It ran
+60 ms. One run each. "Off" is the same code with no directory ever hot. It ran
 before the change to the space grants below, which does not matter at 5 files per second but
 inflates both of its `shared-parent` times.
 
@@ -65,12 +65,50 @@ Each release made the waiting writer visit all remaining holders again, which is
 waits for the last holder that it recalled. This was not measured by itself. With 400 readers on the
 machine above, a write takes 2.3 to 2.4 round trips, of a possible 2.
 
+## Making the status exact
+
+The first design let readers use a snapshot for 1 s, and advanced its time when a listing was recalled.
+`tar` then reported "file changed as we read it" after all writers had finished: the snapshot caught up
+while it was reading. The snapshot, its refresh timer, the client's own deltas and the shard's
+in-memory time are deleted.
+
+| Side | Rule | Why less does not suffice |
+|---|---|---|
+| Writer | The call returns once the directory's shard has applied the change ([office-cut.md](office-cut.md)). | The commit is on the writer's home shard, and the outbox follows later. A status read takes no lease, so nothing would hold it behind the outbox. The confirmation travels beside the batch and costs no round trip. |
+| Reader | One request, sent after the call began. Zero kernel timeout. | A call that arrives while a request is in flight waits for it and then shares the next one, so each mount has one in flight. |
+
+With a zero timeout the kernel sends a `GETATTR` for every path walk through the directory
+(`fuse_permission`). These ways to avoid or recognize it were checked against `fs/fuse`:
+
+| Option | Result |
+|---|---|
+| A long timeout with only the times invalid. `fuse_permission` tests just the mode, uid and gid bits of `inval_mask`. | The daemon cannot set single bits. `FUSE_NOTIFY_INVAL_INODE` sets all, each reply clears all, and only a `READDIR` sets one (atime), which a `statx` mask can omit. |
+| `FUSE_STATX`, whose partial replies are not cached | Sent only when the caller asks for the birth time. |
+| A field of the request | None differs: for a directory, `getattr_flags` is 0 in both cases. |
+| No `default_permissions` | Cached names would be used without any permission check. |
+| The system call number in `/proc/TID/syscall` | Proves `open`, `access`, `unlink` and the like, but not the `stat` of a file beneath the directory. Used first. |
+| A `fuse_permission` frame in `/proc/TID/stack` | Proves the rest. Needs root. Read only after `syscall` shows that the thread sleeps, because the saved stack of a running thread belongs to its previous request. |
+
+Real mounts at 40 ms, three other mounts each making five directories per second in the parent. Medians
+of one run each, `-O1` builds, both at once on 32 shared CPUs with a load average of 37 to 50:
+
+| | Quiet parent | Hot, with the snapshot | Hot, exact |
+|---|---|---|---|
+| `open` and `close` of a file beneath it | 18–20 µs | 22 µs | 46 µs |
+| `stat` of that file | 3 µs | 3 µs | 39 µs |
+| Of these 6,000 calls, slower than 20 ms | 0 | 1 | 1 |
+| `stat` of the directory | 3 µs | 3 µs | 42 ms |
+| `mkdir` in it, with its lookup | | 87 ms | 131 ms |
+
+`epochfs bench shared-directory --clients 20 --operations 40`, alternately on that machine: 102, 99 and
+104 files/s before, and 101, 99 and 95 after. The commit's round trip moved from `close` to the create.
+
 ## Checks
 
 In 3,000 simulation seeds a directory became hot in 1,655 and cooled in 1,417, without a violation.
 One of 8,000 further seeds found a livelock: an operation on two shards counted the shared status of a
-hot directory as missing, so it never defended its other leases there against younger operations. The
-reference model does not compare the times and counts of an answer that the client marks as a snapshot.
-A model that did not write the change reviewed that, and noted that the simulation therefore cannot
-notice a directory that is wrongly hot. `tests/client/hot_directory_test.cpp` checks when a directory
-is hot and how long it lags.
+hot directory as missing, so it never defended its other leases there against younger operations.
+
+The reference model first skipped the status of a hot directory, and so could not notice a lag. It now
+permits a `stat` to miss only the changes that had not returned when it started, and compares counts
+and times exactly when there is none.

@@ -1,4 +1,4 @@
-# An office cut just after a mkdir
+# Office cuts and shared objects
 
 ## Problem
 
@@ -9,12 +9,12 @@ fixed it only for directories that the session itself created.
 
 ## Cause
 
-A `mkdir` in another session's directory does not ask for edge backing, and a contended or hot
-directory never gets it, so that a cut office cannot block a shared parent. Such a mutation is safe
+A `mkdir` in another session's directory did not ask for edge backing, and a contended or hot
+directory never got it, so that a cut office cannot block a shared parent. Such a mutation was safe
 only once it is committed, 10 ms and a round trip later. If the cut comes first and another office
 then needs the parent, the shard revokes the lease. Recovery rejects that epoch and all after it.
 
-A simulated cluster with two sites reproduces it every time:
+A simulated cluster with two sites reproduced it every time:
 
 | Steps | Result |
 |---|---|
@@ -22,14 +22,73 @@ A simulated cluster with two sites reproduces it every time:
 | The same, with 100 ms before the cut | Nothing lost |
 | The same, without the `stat` | Nothing lost |
 
-## Options
+The same held for every mutation that was not edge-backed: an append to a shared log, a `rename` into
+a shared cache, even the destruction of a closed orphan.
 
-None is built, and the check is unchanged, so `test_promises.py` can fail on this.
+## Options
 
 | Option | Cost |
 |---|---|
 | Edge-back the parent's status | A cut office blocks every path walk through the parent. |
-| Return from the `mkdir` only after its commit, and repeat it in the next session if it was rejected | A round trip more for each such call, and a discard of one epoch that must not raise `EIO`. It does not cover a mutation by another thread in between. |
-| Edge-back only the name, and let recovery merge the change into the parent as for a [hot directory](hot-directories.md) | Recovery has to recall the status first. Listings of the parent wait for the cut office, but path walks do not. |
+| Edge-back only the name, and let recovery merge it as for a [hot directory](hot-directories.md) | This looked best at first. But a `stat` of the parent must see the `mkdir` once it has returned, so it would wait for the cut office. It does not cover files. |
+| Return after the commit | Another thread's later mutations are still behind the rejected epoch. |
+| The same, and hold all other mutations meanwhile | Each contended call stalls the whole mount for a round trip. |
+| The same, and give the edges an empty epoch in its place | Chosen. Recovery needs no change. Calls on the changed keys wait, so that nothing depends on the dropped epoch. |
 
-The last looks right, because it blocks only what the office was changing.
+Only the last was built. It also removed a cost: a `close` no longer waits for another thread's contended
+mutation.
+
+**Exactly once.** The committed sequence passes the mutation whether the real epoch or the empty one was
+committed. The coordinator therefore records `expiry_sequence`, the watermark at which it stopped taking
+the client's batches. If the servers have forgotten the session, or rejected the epoch, the call fails
+with `EIO` like any discard.
+
+**Returning the result.** An operation is an attempt that restarts until it completes, and its
+permission checks and lookups precede the mutation. After the commit they would see the new state, or
+need leases that are gone. The leases that the attempt named are exactly the records that it read, so
+those are copied before the mutation, and the last attempt runs against the copies (`MutationReplay`).
+The ordinary path records nothing. A recall delays its kernel invalidation until after that reply,
+because the reply would otherwise cache a name whose lease is released.
+
+## Which directories are shared
+
+One flushed file in `/builds` gave its writer the parent edge-backed, and its cut then blocked every
+sibling tree for the whole cut.
+
+| Sign that another session writes beneath a directory | Result |
+|---|---|
+| It holds a pin | Rejected by reasoning. A prefetch pins directories that are never written, a pin lasts as long as its session is active anywhere, and the creator's own lease drops to shared at the first lookup. |
+| It holds a subdirectory exclusively | Rejected by reasoning. Subdirectories lie on other shards. |
+| It says so when it releases the directory | Chosen. Every path walk leases the status, so the writer is recalled before the other session's change anyway. |
+
+The first version made handovers slow. Real mounts at 40 ms, one run each, load average 36 to 50:
+
+| | Before | First version | Final |
+|---|---|---|---|
+| `rm -rf` of another mount's new tree, 300 of its 1,200 files at the top | 1.3 s | 16.7 s | 1.3 s |
+| 200 files beside an empty directory that another mount has just made | 0.6 s | 9.7 s | 0.6 s |
+| Read in a sibling tree during a cut, lease 5 s | blocked for the whole cut | 6.6 s | |
+
+For the first row, the writer withdraws its report once others recall its finished work, by the rule that
+the [prefetch](prefetch.md) uses, and the other session asks for edge backing again after 0.5 s instead
+of 3 s. For the second, creating an empty directory no longer counts as a change within it.
+
+## Checks
+
+`tests/client/office_cut_test.cpp` cuts the office at 14 instants of a `mkdir`, an append and a `rename`.
+`tests/simulation/office_cut_test.cpp` runs the random workload with office cuts as the only fault, and
+permits no loss. In its 104 seeds 18 pending calls were repeated, and 13 learned of their commit only
+from the ended session.
+
+## What remains
+
+- A directory that only the cut office has changed so far is edge-backed, and so is each file that it
+  created. A shared ccache directory has many of both. With six mounts and a cut of 45 s nothing was lost,
+  but the other office stalled for 26 to 49 s, as before (23 to 46 s). Its subdirectories cannot be told
+  from private trees beneath `/builds` until a second session uses them.
+- Those builds made 73 outputs against 97 before, in one run. Each contended change now waits for its
+  commit after its lease.
+- Two sessions that change one directory's entries make it shared only at their third conflict. Counting
+  the first would make the removal of a flat directory that another mount has just filled cost a round
+  trip per file.
+- The write-back of a shared mapping of a contended file can still be discarded.

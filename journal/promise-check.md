@@ -133,7 +133,7 @@ No full hour has passed on the final code. The simulation ran 81,000 seeds on 51
 | | Finding | Cause | State |
 |---|---|---|---|
 | 10 | `ESTALE` from `open` of a moved directory, without a fault | As finding 2, while a rename on the same mount waited for the lookup | Fixed, 73fd3d7: 0 of 12,000 opens in a directed run. If the directory is still open on that mount, 12 of 1,700 fail; documented. |
-| 11 | An office cut discarded 107 unsaved mutations of a new tree | Its `mkdir` used a lease on the parent that was not edge-backed | **Open**: [office-cut.md](office-cut.md) |
+| 11 | An office cut discarded 107 unsaved mutations of a new tree | Its `mkdir` used a lease on the parent that was not edge-backed | Pending mutations: [office-cut.md](office-cut.md) |
 | 12 | **A mount's daemon survived `SIGKILL`**, and its callers hung until `cluster down`; 2 of about 1,200 kills | Both kernel logs show a `fuse-invalidate` thread in `statx`, waiting for a page lock in `invalidate_inode_pages2_range`. That is `request_attributes`, from 9efc44d. Inferred: a queued READ holds the page, and the thread's own clone of `/dev/fuse` keeps the connection from being aborted. | The `statx` now runs on a thread that holds no FUSE descriptor. The hang was never reproduced on purpose, so **the fix is unconfirmed** and has no test. A page invalidation has to hold a descriptor, and could hang in the same way; that has not been seen. |
 | 13 | Seed 1301634: replicas disagree | A drained server had briefly been a target, and never erased that replica. The voters agreed. | Fixed, 320e9bf |
 | 14 | Two seeds: a shard could not be checked. Two others: an expiry without a fault. | Inferred: its replicas had moved. The check took a session's move for an expiry. | The first two pass since 7736943; the check is corrected in f861200. |
