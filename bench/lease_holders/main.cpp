@@ -45,12 +45,12 @@ class LeaseHolder {
           [&](client::OpenedSession session) {
             session_ = std::move(session);
             renew_session();
-            opener.reset();
             completion.set_value();
           },
           nullptr);
     });
     completion.get_future().wait();
+    runtime.run_serialized([&] { opener.reset(); });  // Also waits until the callback has returned.
   }
 
   // Allocates at least `id_count` consecutive inode ids, and ends the session to free their lease.
@@ -106,13 +106,13 @@ class LeaseHolder {
   }
 
   proto::Message call_server(const proto::Message& request) {
-    std::promise<proto::Message> reply;
+    const auto reply = std::make_shared<std::promise<proto::Message>>();
     runtime_.run_serialized([&] {
-      session_.link->send_request(request, client::Channel::kControl, [&](proto::Message message) {
-        reply.set_value(std::move(message));
-      });
+      session_.link->send_request(
+          request, client::Channel::kControl,
+          [reply](proto::Message message) { reply->set_value(std::move(message)); });
     });
-    return reply.get_future().get();
+    return reply->get_future().get();
   }
 
   proto::AcquireReply acquire_leases(const proto::AcquireRequest& request) {
