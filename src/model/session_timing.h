@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/units.h"
@@ -8,14 +9,20 @@ namespace epochfs {
 
 constexpr Duration get_renewal_interval(Duration lease_duration) { return lease_duration / 8; }
 
+// While a client's lease is running out, it sends a renewal over a new connection this often.
+constexpr Duration get_renewal_probe_interval(Duration lease_duration) {
+  return lease_duration / 32;
+}
+
 // Returns how long a coordinator keeps a session after its latest renewal. An isolation that is
 // shorter than `lease_duration` must not end the session, although it can begin a renewal interval
-// after that renewal, and although the client must reconnect afterwards.
+// after that renewal, and although the next probe must then connect.
 constexpr Duration get_session_timeout(Duration lease_duration) {
-  // A connection attempt that began during the isolation times out after 3 s. The remainder covers
-  // a redirection to the leader, and the round trips of both handshakes.
-  constexpr Duration kMaxReconnectDuration = std::chrono::seconds(4);
-  return get_renewal_interval(lease_duration) + lease_duration + kMaxReconnectDuration;
+  // An eighth of a short lease would not cover the round trips of a handshake.
+  const Duration min_connect_duration =
+      std::min<Duration>(lease_duration / 4, std::chrono::milliseconds(500));
+  return get_renewal_interval(lease_duration) + lease_duration +
+         std::max(lease_duration / 8, min_connect_duration);
 }
 
 }  // namespace epochfs

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "client/client_fixture.h"
-#include "model/session_timing.h"
 
 namespace epochfs {
 namespace {
@@ -105,7 +104,7 @@ TEST_P(OfficeCutDuringCall, AMkdirInASharedParentTakesEffectOnceAndLosesNothing)
   const Outcome<InodeId> mkdir = start_creation(builds_id_, "tree", proto::FILE_TYPE_DIRECTORY);
   cut_office();
   EXPECT_TRUE(save_own_file("second"));
-  other_.set_timeout(get_session_timeout(kLease) + kLease);
+  other_.set_timeout(2 * kLease);
   ASSERT_OK(other_.create_directory("/builds/later"));
   heal_after_expiry();
 
@@ -123,7 +122,7 @@ TEST_P(OfficeCutDuringCall, AnAppendToAContendedFileTakesEffectOnce) {
   });
   cut_office();
   EXPECT_TRUE(save_own_file("second"));
-  other_.set_timeout(get_session_timeout(kLease) + kLease);
+  other_.set_timeout(2 * kLease);
   ASSERT_OK(other_.write_file("/builds/log", 0, "+"));
   heal_after_expiry();
 
@@ -196,7 +195,7 @@ TEST_F(OfficeCut, AFileInASharedParentBlocksNoSiblingTree) {
   ASSERT_OK(builder_.create_file("/builds/job.log", "started"));
   ASSERT_OK(builder_.create_file("/builds/job.err"));
   cluster_.cut_site(0);
-  other_.set_timeout(get_session_timeout(kLease) + kLease);
+  other_.set_timeout(2 * kLease);
   EXPECT_EQ(other_.read_file("/builds/other/main.c"), "source");
   ASSERT_OK(other_.create_file("/builds/other.log"));
 }

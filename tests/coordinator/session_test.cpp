@@ -26,14 +26,14 @@ TEST_F(Session, StaysActiveWhileItIsRenewed) {
   EXPECT_EQ(get_phase(), proto::SESSION_PHASE_ACTIVE);
 }
 
-// The timeout is the lease, the renewal interval of 2.5 s, and 4 s to reconnect.
+// The timeout is the lease, the renewal interval of 2.5 s, and 2.5 s to reconnect.
 TEST_F(Session, ExpiresOneSessionTimeoutAfterItsLastRenewal) {
   cluster_.run_for(seconds(5));
   session_.stop_renewals();
   session_.get_link().wait_for_reply(session_.send_renewal());
-  cluster_.run_for(seconds(26));
+  cluster_.run_for(seconds(24));
   EXPECT_EQ(get_phase(), proto::SESSION_PHASE_ACTIVE);
-  cluster_.run_for(seconds(1));
+  cluster_.run_for(seconds(2));
   EXPECT_EQ(get_phase(), proto::SESSION_PHASE_ENDED);
 }
 

@@ -21,19 +21,40 @@ SessionLease::SessionLease(SessionContext& context, Duration lease_duration,
       lease_duration_(lease_duration),
       on_inactive_(std::move(on_inactive)),
       last_confirmed_time_(open_request_time),
-      timer_(context.runtime) {}
+      timer_(context.runtime),
+      probe_timer_(context.runtime) {}
 
 void SessionLease::renew_session() {
   timer_.cancel();
   context_.link.abandon_request(request_id_);
-  proto::Message request;
-  request.mutable_renew_session()->set_session_id(context_.session_id);
-  request.mutable_renew_session()->set_map_version(context_.link.get_map_version());
+  if (!probe_timer_.is_pending()) {
+    probe_timer_.start_once(
+        std::max(get_remaining_duration(), get_renewal_probe_interval(lease_duration_)),
+        [this] { probe_coordinator(); });
+  }
   request_id_ = context_.link.send_request(
-      std::move(request), Channel::kControl,
+      make_renewal(), Channel::kControl,
       [this, request_time = context_.runtime.get_time()](const proto::Message& reply) {
         receive_reply(reply, request_time);
       });
+}
+
+proto::Message SessionLease::make_renewal() const {
+  proto::Message request;
+  request.mutable_renew_session()->set_session_id(context_.session_id);
+  request.mutable_renew_session()->set_map_version(context_.link.get_map_version());
+  return request;
+}
+
+void SessionLease::probe_coordinator() {
+  // The coordinator may have received one more renewal than it has confirmed.
+  const TimePoint expiry_time = last_confirmed_time_ + get_renewal_interval(lease_duration_) +
+                                get_session_timeout(lease_duration_);
+  if (!is_invalidated_ && context_.runtime.get_time() < expiry_time) {
+    context_.link.send_probe(make_renewal());
+    probe_timer_.start_once(get_renewal_probe_interval(lease_duration_),
+                            [this] { probe_coordinator(); });
+  }
 }
 
 void SessionLease::invalidate_lease() {
@@ -54,6 +75,7 @@ TimePoint SessionLease::get_deadline() const {
 }
 
 void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_time) {
+  probe_timer_.cancel();
   if (reply.session_state().phase() == proto::SESSION_PHASE_ACTIVE) {
     const bool was_valid = is_valid();
     last_confirmed_time_ = request_time;

@@ -26,6 +26,9 @@ class SessionLease {
 
  private:
   [[nodiscard]] TimePoint get_deadline() const;
+  [[nodiscard]] proto::Message make_renewal() const;
+  // Keeps the session from expiring if an isolation ends shortly before its timeout.
+  void probe_coordinator();
   void receive_reply(const proto::Message& reply, TimePoint request_time);
 
   SessionContext& context_;
@@ -35,6 +38,7 @@ class SessionLease {
   bool is_invalidated_ = false;
   uint64_t request_id_ = 0;
   Timer timer_;
+  Timer probe_timer_;
 };
 
 }  // namespace epochfs::client

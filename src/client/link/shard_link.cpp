@@ -75,7 +75,9 @@ void ShardLink::check_history(std::function<void(const std::string&)> on_history
   on_history_lost_ = std::move(on_history_lost);
   if (position) {
     history_position_ = std::move(position);
-    send_history_check();
+    if (!lanes_.empty()) {
+      send_history_check(*lanes_.front().connection);
+    }
   }
 }
 
@@ -103,33 +105,66 @@ uint64_t ShardLink::get_received_bytes() const {
   return size_bytes;
 }
 
-void ShardLink::connect_to_candidate() {
-  lanes_.resize(1 + options_.bulk_connection_count);
-  for (Lane& lane : lanes_) {
-    lane.connection = runtime_.connect({
-        .address = options_.server_addresses[candidate_id_],
-        .service_id = options_.shard_id,
-        .peer_role = proto::ROLE_SERVER,
-        .is_bulk = &lane != lanes_.data(),
-        .is_compressed = true,
-    });
-    lane.connection->set_handlers({
-        .on_message = [this](proto::Message message) { receive_message(std::move(message)); },
-        .on_closed = [this](const Error& error) { handle_failure(error.message, std::nullopt); },
-    });
+void ShardLink::send_probe(proto::Message request) {
+  if (!last_leader_id_) {
+    return;
   }
-  send_history_check();
+  PROBE("client.leader_probed");
+  Connection& connection =
+      *probe_connections_.emplace_back(connect_to_server(*last_leader_id_, false));
+  connection.set_handlers({
+      .on_message =
+          [this, server_id = *last_leader_id_](const proto::Message& reply) {
+            const ServerId leader_id = reply.not_leader().has_leader_server_id()
+                                           ? reply.not_leader().leader_server_id()
+                                           : server_id;
+            failure_count_ = 0;
+            handle_failure("it answered only on a new connection", leader_id);
+            probe_connections_.clear();
+          },
+      .on_closed = [](const Error&) {},
+  });
+  send_history_check(connection);
+  request.set_request_id(next_request_id_++);
+  connection.send_message(std::move(request));
+}
+
+// After a failover all clients reconnect at once, and the handshakes limit how soon the leader
+// serves them. Only a bulk request then opens the bulk connections.
+void ShardLink::connect_to_candidate() {
+  open_lanes(last_leader_id_ ? 1 : 1 + options_.bulk_connection_count);
+  send_history_check(*lanes_.front().connection);
   for (auto& [request_id, request] : requests_) {
     transmit_request(request);
   }
 }
 
+void ShardLink::open_lanes(size_t lane_count) {
+  while (lanes_.size() < lane_count) {
+    lanes_.push_back({connect_to_server(candidate_id_, /*is_bulk=*/!lanes_.empty())});
+    lanes_.back().connection->set_handlers({
+        .on_message = [this](proto::Message message) { receive_message(std::move(message)); },
+        .on_closed = [this](const Error& error) { handle_failure(error.message, std::nullopt); },
+    });
+  }
+}
+
+std::unique_ptr<Connection> ShardLink::connect_to_server(ServerId server_id, bool is_bulk) {
+  return runtime_.connect({
+      .address = options_.server_addresses[server_id],
+      .service_id = options_.shard_id,
+      .peer_role = proto::ROLE_SERVER,
+      .is_bulk = is_bulk,
+      .is_compressed = true,
+  });
+}
+
 // The bulk connections need no check, because they wait for a reply on the control connection.
-void ShardLink::send_history_check() {
-  if (on_history_lost_ && history_position_ && !lanes_.empty()) {
+void ShardLink::send_history_check(Connection& connection) {
+  if (on_history_lost_ && history_position_) {
     proto::Message message;
     *message.mutable_history_check()->mutable_position() = *history_position_;
-    lanes_.front().connection->send_message(std::move(message));
+    connection.send_message(std::move(message));
   }
 }
 
@@ -142,6 +177,9 @@ void ShardLink::record_history_position(const proto::HistoryPosition& position) 
 
 void ShardLink::transmit_request(Request& request) {
   const bool is_bulk = request.channel == Channel::kBulk;
+  if (is_bulk && !lanes_.empty()) {
+    open_lanes(1 + options_.bulk_connection_count);
+  }
   if (lanes_.empty() || request.lane_index || (is_bulk && !is_leader_confirmed_)) {
     return;
   }
@@ -198,6 +236,8 @@ void ShardLink::receive_message(proto::Message message) {
 }
 
 void ShardLink::confirm_leader() {
+  probe_connections_.clear();
+  last_leader_id_ = candidate_id_;
   if (std::exchange(is_leader_confirmed_, true)) {
     return;
   }

@@ -68,6 +68,10 @@ class ShardLink {
   void abandon_request(uint64_t request_id);
   // Replaces the connections, which makes the leader drop the requests that it has buffered.
   void reset_connections();
+  // Sends `request` to the latest known leader over a new connection, so that it does not wait for
+  // a connection or an attempt that a partition has stalled. An answer makes the link reconnect.
+  // Any message from a leader ends all probes, and the caller bounds their number until then.
+  void send_probe(proto::Message request);
 
   [[nodiscard]] uint64_t get_map_version() const { return options_.map_version.value_or(0); }
   // Empty while the leader answers.
@@ -91,7 +95,9 @@ class ShardLink {
   };
 
   void connect_to_candidate();
-  void send_history_check();
+  void open_lanes(size_t lane_count);
+  [[nodiscard]] std::unique_ptr<Connection> connect_to_server(ServerId server_id, bool is_bulk);
+  void send_history_check(Connection& connection);
   void record_history_position(const proto::HistoryPosition& position);
   void transmit_request(Request& request);
   void receive_message(proto::Message message);
@@ -110,6 +116,8 @@ class ShardLink {
   Timer reconnect_timer_;
   LeaderWatch watch_;
   std::vector<Lane> lanes_;  // Empty between connection attempts.
+  std::vector<std::unique_ptr<Connection>> probe_connections_;
+  std::optional<ServerId> last_leader_id_;
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_id_ = 1;
   ServerId candidate_id_ = 0;
