@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "base/probe.h"
 #include "model/range_map.h"
 #include "participant/change_recorder.h"
 #include "server/participant/marker_set.h"
@@ -107,6 +108,23 @@ TEST_F(ScatteredVersion1Leases, AreMigratedOnlyOnceEveryServerReadsVersion2) {
   EXPECT_FALSE(*reply);
   shard.release_recalled_leases();
   EXPECT_TRUE(*reply);
+}
+
+TEST(AcquireScheduler, AReleaseEvaluatesOnlyTheWaitersForItsKeys) {
+  constexpr InodeId kWaiterCount = 500;
+  FakeShard shard;
+  const InodeId first_id = ChangeRecorder(shard, kWriter).create_object(kRootInodeId, "file");
+  const std::atomic<uint64_t>& evaluation_count = get_probe_counter("participant.waiter_evaluated");
+  const uint64_t initial_count = evaluation_count;
+  std::vector<PendingReply> replies;
+  for (InodeId index = 0; index < kWaiterCount; ++index) {
+    replies.push_back(shard.send_acquire(kReader, make_object_range(first_id + index), kShared));
+  }
+  shard.release_recalled_leases();
+  for (const PendingReply& reply : replies) {
+    ASSERT_TRUE(*reply);
+  }
+  EXPECT_EQ(evaluation_count - initial_count, 2 * kWaiterCount);
 }
 
 TEST(MarkerSet, MatchesASetThatExceedsItsCache) {

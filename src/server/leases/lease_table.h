@@ -18,6 +18,8 @@ namespace epochfs::server {
 struct LeaseRange {
   KeyRange range;
   LeaseMode mode = proto::LEASE_MODE_NONE;
+
+  friend bool operator==(const LeaseRange&, const LeaseRange&) = default;
 };
 
 // The replicated leases of all sessions on one shard. Neither its construction nor its memory use

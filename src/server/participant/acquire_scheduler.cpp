@@ -17,20 +17,7 @@ constexpr Duration kPrefetchRecallTimeout = std::chrono::seconds(1);
 // not stall the shard. Each may still have this many records.
 constexpr uint64_t kMinGrantRecordLimit = 512;
 constexpr size_t kManyHolderCount = 16;
-
-void claim_required_ranges(SessionId session_id, const proto::AcquireRequest& request,
-                           WaiterClaims& claims) {
-  for (const proto::Lease& lease : request.required()) {
-    claims.add_claim(session_id, get_range(lease), lease.mode());
-  }
-}
-
-bool conflicts_with_claims(SessionId session_id, const proto::AcquireRequest& request,
-                           const WaiterClaims& claims) {
-  return std::ranges::any_of(request.required(), [&](const proto::Lease& lease) {
-    return claims.has_conflict(session_id, get_range(lease), lease.mode());
-  });
-}
+constexpr size_t kMaxWaitersPerPass = 1024;
 
 }  // namespace
 
@@ -44,14 +31,14 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
     PROBE("participant.waiting_request_repeated");
     return;
   }
-  waiter.origin = origin;
+  waiter.id = element->first;
   waiter.request = request.request().acquire();
   waiter.credential = request.credential();
   const CredentialRights rights(waiter.credential);
   hot_directories_.record_request(origin.waiter_session_id, rights, waiter.request);
   hot_directories_.narrow_request(waiter.request);
   if (rights.is_restricted()) {
-    waiter.paths = start_path_check(make_path_query(request));
+    waiter.paths = start_path_check(waiter.id, make_path_query(request));
   }
   admit_waiter(element);
 }
@@ -61,50 +48,116 @@ void AcquireScheduler::check_paths(PathQuery query, ReplyBuilder build_reply,
   const RecallOrigin origin{query.priority, query.session_id};
   const auto element = waiters_.try_emplace({origin, 0, ++path_check_count_}).first;
   Waiter& waiter = element->second;
-  waiter.origin = origin;
+  waiter.id = element->first;
   waiter.responder = std::move(responder);
-  waiter.paths = start_path_check(std::move(query));
+  waiter.paths = start_path_check(waiter.id, std::move(query));
   waiter.build_reply = std::move(build_reply);
   admit_waiter(element);
 }
 
-std::unique_ptr<PathCheck> AcquireScheduler::start_path_check(PathQuery query) {
+std::unique_ptr<PathCheck> AcquireScheduler::start_path_check(const WaiterId& waiter_id,
+                                                              PathQuery query) {
   return std::make_unique<PathCheck>(context_, tables_, changes_, std::move(query),
-                                     [this] { schedule_pass(); });
+                                     [this, waiter_id] { wake_waiter(waiter_id); });
 }
 
 void AcquireScheduler::admit_waiter(Waiters::iterator element) {
   Waiter& waiter = element->second;
   waiter.start_time = context_.get_runtime().get_time();
   uint64_t record_budget = kMaxGrantRecordCount;
+  const auto is_claimed = [&](const proto::Lease& lease) {
+    return claims_.has_conflict(waiter.get_session_id(), get_range(lease), lease.mode());
+  };
   // A pass sends the recalls that operations wait for before it plans a speculative prefetch.
   if (!waiter.request.prefetch().has_speculation() &&
-      !conflicts_with_claims(waiter.get_session_id(), waiter.request, claims_) &&
-      prepare_grant(waiter) && serve_waiter(waiter, record_budget)) {
-    waiters_.erase(element);
+      std::ranges::none_of(waiter.request.required(), is_claimed) && prepare_grant(waiter) &&
+      serve_waiter(waiter, record_budget)) {
+    erase_waiter(element);
     return;
   }
-  claim_required_ranges(waiter.get_session_id(), waiter.request, claims_);
-  schedule_pass();
+  waiter_ids_by_session_.emplace(waiter.get_session_id(), waiter.id);
+  update_claims(waiter, true);
+  wake_waiter(waiter.id);
 }
 
-void AcquireScheduler::schedule_pass() {
-  if (!waiters_.empty() && !std::exchange(is_pass_scheduled_, true)) {
+void AcquireScheduler::handle_release(SessionId session_id, std::span<const KeyRange> ranges) {
+  for (const KeyRange& range : ranges) {
+    wake_claimants(range, proto::LEASE_MODE_EXCLUSIVE);
+  }
+  auto element = waiter_ids_by_holder_.lower_bound({session_id, {}});
+  while (element != waiter_ids_by_holder_.end() && element->first == session_id) {
+    wake_waiter(element->second);
+    element = waiter_ids_by_holder_.erase(element);
+  }
+}
+
+void AcquireScheduler::handle_session_end(SessionId session_id) {
+  remove_waiters(session_id);
+  handle_release(session_id, {&kAllKeys, 1});
+}
+
+void AcquireScheduler::remove_waiters(SessionId session_id) {
+  for (auto entry = waiter_ids_by_session_.lower_bound({session_id, {}});
+       entry != waiter_ids_by_session_.end() && entry->first == session_id;
+       entry = waiter_ids_by_session_.lower_bound({session_id, {}})) {
+    const auto element = waiters_.find(entry->second);
+    // A request on another shard may wait for this reply, and keep its ranges reserved.
+    if (element->second.build_reply) {
+      element->second.responder(make_shard_request_failure(
+          {std::errc::io_error, fmt::format("session_id={} has expired", session_id)}));
+    }
+    erase_waiter(element);
+  }
+}
+
+void AcquireScheduler::wake_waiter(const WaiterId& waiter_id) {
+  woken_ids_.insert(waiter_id);
+  if (!std::exchange(is_pass_scheduled_, true)) {
     context_.get_runtime().post_task(lifetime_.guard_callback([this] { run_pass(); }));
   }
 }
 
-void AcquireScheduler::remove_waiters(SessionId session_id) {
-  schedule_pass();
-  for (const auto& [key, waiter] : waiters_) {
-    // A request on another shard may wait for this reply, and keep its ranges reserved.
-    if (waiter.get_session_id() == session_id && waiter.build_reply) {
-      waiter.responder(make_shard_request_failure(
-          {std::errc::io_error, fmt::format("session_id={} has expired", session_id)}));
+void AcquireScheduler::wake_claimants(const KeyRange& range, LeaseMode mode) {
+  claims_.find_conflict(range, mode, [&](const WaiterId& waiter_id) {
+    wake_waiter(waiter_id);
+    return false;
+  });
+}
+
+void AcquireScheduler::update_claims(Waiter& waiter, bool is_claiming) {
+  std::vector<LeaseRange> claims;
+  if (is_claiming) {
+    for (const proto::Lease& lease : waiter.request.required()) {
+      claims.push_back({get_range(lease), lease.mode()});
     }
   }
-  std::erase_if(waiters_,
-                [&](const auto& element) { return element.second.get_session_id() == session_id; });
+  if (claims == waiter.claims) {
+    return;
+  }
+  for (const LeaseRange& claim : waiter.claims) {
+    claims_.remove_claim(waiter.id, claim);
+  }
+  for (const LeaseRange& claim : waiter.claims) {
+    wake_claimants(claim.range, claim.mode);
+  }
+  for (const LeaseRange& claim : claims) {
+    claims_.add_claim(waiter.id, claim);
+  }
+  waiter.claims = std::move(claims);
+}
+
+void AcquireScheduler::erase_waiter(Waiters::iterator element) {
+  update_claims(element->second, false);
+  waiter_ids_by_session_.erase({element->second.get_session_id(), element->first});
+  waiters_.erase(element);
+}
+
+bool AcquireScheduler::is_behind_other_waiter(const Waiter& waiter) const {
+  return std::ranges::any_of(waiter.request.required(), [&](const proto::Lease& lease) {
+    return claims_.find_conflict(get_range(lease), lease.mode(), [&](const WaiterId& other_id) {
+      return other_id < waiter.id && other_id.origin.waiter_session_id != waiter.get_session_id();
+    });
+  });
 }
 
 std::vector<proto::Blocker> AcquireScheduler::list_blockers() const {
@@ -128,41 +181,41 @@ std::vector<proto::Blocker> AcquireScheduler::list_blockers() const {
 }
 
 void AcquireScheduler::run_pass() {
-  is_pass_scheduled_ = false;
-  // Optional ranges avoid the claims of all waiters, and required ranges those of earlier waiters.
-  claims_ = {};
-  for (const auto& [key, waiter] : waiters_) {
-    if (!is_waiting_for_recovery(waiter)) {
-      claim_required_ranges(waiter.get_session_id(), waiter.request, claims_);
-    }
-  }
-  WaiterClaims earlier_claims;
   uint64_t record_budget = kMaxGrantRecordCount;
-  for (auto element = waiters_.begin(); element != waiters_.end();) {
-    Waiter& waiter = element->second;
-    if (is_waiting_for_recovery(waiter)) {
-      PROBE("participant.waiter_awaits_recovery");
-      ++element;
-      continue;
+  for (size_t count = 0; count < kMaxWaitersPerPass && !woken_ids_.empty(); ++count) {
+    const auto element = waiters_.find(woken_ids_.extract(woken_ids_.begin()).value());
+    if (element != waiters_.end() && evaluate_waiter(element->second, record_budget)) {
+      erase_waiter(element);
     }
-    hot_directories_.narrow_request(waiter.request);
-    // A waiter behind a conflicting one recalls nothing yet, because it could not use the result.
-    if (!conflicts_with_claims(waiter.get_session_id(), waiter.request, earlier_claims)) {
-      if (!prepare_grant(waiter)) {
-        recall_required_ranges(waiter);
-      } else if (!is_waiting_for_prefetch(waiter) && serve_waiter(waiter, record_budget)) {
-        element = waiters_.erase(element);
-        continue;
-      }
-    }
-    claim_required_ranges(waiter.get_session_id(), waiter.request, earlier_claims);
-    ++element;
   }
-  claims_ = std::move(earlier_claims);
+  is_pass_scheduled_ = false;
+  if (!woken_ids_.empty()) {
+    wake_waiter(WaiterId(*woken_ids_.begin()));
+  }
+}
+
+bool AcquireScheduler::evaluate_waiter(Waiter& waiter, uint64_t& record_budget) {
+  PROBE("participant.waiter_evaluated");
+  if (is_waiting_for_recovery(waiter)) {
+    PROBE("participant.waiter_awaits_recovery");
+    update_claims(waiter, false);
+    return false;
+  }
+  hot_directories_.narrow_request(waiter.request);
+  // A waiter behind a conflicting one recalls nothing yet, because it could not use the result.
+  if (!is_behind_other_waiter(waiter)) {
+    if (!prepare_grant(waiter)) {
+      recall_required_ranges(waiter);
+    } else if (!is_waiting_for_prefetch(waiter) && serve_waiter(waiter, record_budget)) {
+      return true;
+    }
+  }
+  update_claims(waiter, true);
+  return false;
 }
 
 bool AcquireScheduler::prepare_grant(Waiter& waiter) {
-  hot_directories_.switch_directories(waiter.origin, waiter.request);
+  hot_directories_.switch_directories(waiter.id.origin, waiter.request);
   const SessionId session_id = waiter.get_session_id();
   return std::ranges::none_of(waiter.request.required(), [&](const proto::Lease& lease) {
     const KeyRange range = get_range(lease);
@@ -171,9 +224,9 @@ bool AcquireScheduler::prepare_grant(Waiter& waiter) {
   });
 }
 
-bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) const {
-  bool is_waiting = false;
+bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) {
   for (const SessionId holder_id : recalls_.get_stalled_sessions()) {
+    bool is_waiting = false;
     for (const proto::Lease& lease : waiter.request.required()) {
       tables_.leases.visit_leases(
           holder_id, get_range(lease), [&](const KeyRange&, LeaseMode held_mode) {
@@ -181,22 +234,35 @@ bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) const {
                          (survives_expiry(held_mode) && are_conflicting(held_mode, lease.mode()));
           });
     }
+    if (is_waiting) {
+      waiter_ids_by_holder_.emplace(holder_id, waiter.id);
+      return true;
+    }
   }
-  return is_waiting;
+  return false;
 }
 
-bool AcquireScheduler::is_waiting_for_prefetch(const Waiter& waiter) const {
+bool AcquireScheduler::is_waiting_for_prefetch(const Waiter& waiter) {
   const auto& wait = waiter.prefetch_wait;
   return wait && wait->timeout.is_pending() &&
          std::ranges::any_of(wait->holder_ids, [&](SessionId holder_id) {
-           return recalls_.is_release_expected(holder_id, wait->last_generation);
+           return await_release(waiter.id, holder_id, wait->last_generation);
          });
+}
+
+bool AcquireScheduler::await_release(const WaiterId& waiter_id, SessionId holder_id,
+                                     uint64_t generation) {
+  const bool is_expected = recalls_.is_release_expected(holder_id, generation);
+  if (is_expected) {
+    waiter_ids_by_holder_.emplace(holder_id, waiter_id);
+  }
+  return is_expected;
 }
 
 void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   // Visiting 1,000 holders again after each of their releases would take quadratic time.
   if (waiter.last_recall &&
-      recalls_.is_release_expected(waiter.last_recall->first, waiter.last_recall->second)) {
+      await_release(waiter.id, waiter.last_recall->first, waiter.last_recall->second)) {
     return;
   }
   const TimePoint now = context_.get_runtime().get_time();
@@ -205,7 +271,7 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   add_desired_downgrades(waiter.request, conflicts);
   for (auto& [holder_id, limits] : conflicts) {
     hot_directories_.adapt_recall(holder_id, limits);
-    if (recalls_.share_or_start_recall(holder_id, limits, waiter.origin)) {
+    if (recalls_.share_or_start_recall(holder_id, limits, waiter.id.origin)) {
       limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
         // The ranges of neighboring objects may have coalesced.
         for (InodeId inode_id = range.begin.inode_id; Key{inode_id, 0} < range.end; ++inode_id) {
@@ -228,7 +294,7 @@ bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft
   PROBE("participant.prefetch_recall");
   PrefetchWait& wait = waiter.prefetch_wait.emplace(context_.get_runtime());
   for (const auto& [holder_id, limits] : conflicts) {
-    recalls_.share_or_start_recall(holder_id, limits, waiter.origin,
+    recalls_.share_or_start_recall(holder_id, limits, waiter.id.origin,
                                    &waiter.request.prefetch().speculation());
     wait.holder_ids.push_back(holder_id);
   }
@@ -236,8 +302,9 @@ bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft
     waiter.paths->forget_answers();
   }
   wait.last_generation = recalls_.get_last_generation();
-  wait.timeout.start_once(kPrefetchRecallTimeout, [this] { schedule_pass(); });
-  schedule_pass();  // All of the recalls may be stalled already.
+  wait.timeout.start_once(kPrefetchRecallTimeout,
+                          [this, waiter_id = waiter.id] { wake_waiter(waiter_id); });
+  wake_waiter(waiter.id);  // All of the recalls may be stalled already.
   return true;
 }
 
@@ -251,7 +318,7 @@ bool AcquireScheduler::advance_path_check(Waiter& waiter) {
   for (const InodeId inode_id : contested_ids) {
     required.Add(make_lease(make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_SHARED));
     ++waiter.ancestor_range_count;
-    schedule_pass();
+    wake_waiter(waiter.id);
   }
   return false;
 }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
-#include <tuple>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -25,6 +27,8 @@ namespace epochfs::server {
 // Answers AcquireRequests. One that cannot be granted waits, in order of priority, while the
 // conflicting leases are recalled. A waiter's required ranges are reserved against later requests,
 // unless it waits for the recovery of an expired session, which may take indefinitely long.
+//
+// A waiter is evaluated again only after an event that concerns it.
 //
 // A restricted session's request also waits for its PathCheck, and for the recalls that this needs.
 class AcquireScheduler {
@@ -51,8 +55,10 @@ class AcquireScheduler {
   void remove_subtree_writer(InodeId directory_id, SessionId writer_id) {
     contention_.remove_subtree_writer(directory_id, writer_id);
   }
-  // Re-evaluates the waiters in a later task. Call it after leases or recalls were removed.
-  void schedule_pass();
+  // Call it when a recall of the session is complete or stalled. `ranges` are those of the recall.
+  void handle_release(SessionId session_id, std::span<const KeyRange> ranges);
+  // Call it when all leases of the session were freed.
+  void handle_session_end(SessionId session_id);
   // Drops the session's acquire requests without a reply, and fails its path checks.
   void remove_waiters(SessionId session_id);
 
@@ -68,9 +74,9 @@ class AcquireScheduler {
     Timer timeout;
   };
   struct Waiter {
-    [[nodiscard]] SessionId get_session_id() const { return origin.waiter_session_id; }
+    [[nodiscard]] SessionId get_session_id() const { return id.origin.waiter_session_id; }
 
-    RecallOrigin origin;
+    WaiterId id;
     proto::AcquireRequest request;
     proto::Credential credential;
     PeerResponder responder;
@@ -81,19 +87,34 @@ class AcquireScheduler {
     std::unique_ptr<PathCheck> paths;  // Null for a credential that may act as root.
     // The last required ranges are contested ancestors, which are recalled but not granted.
     int ancestor_range_count = 0;
-    ReplyBuilder build_reply;  // Replaces the grant.
+    ReplyBuilder build_reply;        // Replaces the grant.
+    std::vector<LeaseRange> claims;  // As they are in `claims_`.
   };
-  // The origin, then the client's request id, or else the number of a path check.
-  using Waiters = std::map<std::tuple<RecallOrigin, uint64_t, uint64_t>, Waiter>;
+  using Waiters = std::map<WaiterId, Waiter>;
 
-  std::unique_ptr<PathCheck> start_path_check(PathQuery query);
+  std::unique_ptr<PathCheck> start_path_check(const WaiterId& waiter_id, PathQuery query);
   void admit_waiter(Waiters::iterator element);
+  // Evaluates the waiter in a later task.
+  void wake_waiter(const WaiterId& waiter_id);
+  // Wakes the waiters whose claims conflict with holding `range` in `mode`.
+  void wake_claimants(const KeyRange& range, LeaseMode mode);
+  // Claims the waiter's required ranges, or none. Wakes the waiters that its former claims blocked.
+  void update_claims(Waiter& waiter, bool is_claiming);
+  void erase_waiter(Waiters::iterator element);
+  [[nodiscard]] bool is_behind_other_waiter(const Waiter& waiter) const;
+  // Evaluates the woken waiters, oldest first.
   void run_pass();
+  // Returns whether the waiter was answered.
+  bool evaluate_waiter(Waiter& waiter, uint64_t& record_budget);
   // Returns whether no lease and no recall blocks the required ranges, after it has switched the
   // hot directories among them.
   bool prepare_grant(Waiter& waiter);
-  [[nodiscard]] bool is_waiting_for_recovery(const Waiter& waiter) const;
-  [[nodiscard]] bool is_waiting_for_prefetch(const Waiter& waiter) const;
+  // Each also makes the next release of the awaited holder wake the waiter.
+  [[nodiscard]] bool is_waiting_for_recovery(const Waiter& waiter);
+  [[nodiscard]] bool is_waiting_for_prefetch(const Waiter& waiter);
+  // Whether the holder is expected to release a recall up to `generation`. If so, its next release
+  // wakes the waiter.
+  bool await_release(const WaiterId& waiter_id, SessionId holder_id, uint64_t generation);
   void recall_required_ranges(Waiter& waiter);
   // Returns whether `draft` conflicts with leases, in which case the waiter awaits their recall.
   bool recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft);
@@ -113,7 +134,11 @@ class AcquireScheduler {
   ChangeLog changes_;
   Waiters waiters_;
   uint64_t path_check_count_ = 0;
-  WaiterClaims claims_;  // May include waiters that left since the last pass.
+  WaiterClaims claims_;
+  absl::btree_set<WaiterId> woken_ids_;
+  absl::btree_set<std::pair<SessionId, WaiterId>> waiter_ids_by_session_;
+  // These await the recalls or the recovery of a holder, rather than their required keys.
+  absl::btree_set<std::pair<SessionId, WaiterId>> waiter_ids_by_holder_;
   bool is_pass_scheduled_ = false;
   Lifetime lifetime_;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "model/lease_mode.h"
 #include "model/range_map.h"
@@ -24,6 +25,12 @@ class LeaseLimits {
         visitor(run, value.mode);
       }
     });
+  }
+
+  [[nodiscard]] std::vector<KeyRange> list_ranges() const {
+    std::vector<KeyRange> ranges;
+    visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) { ranges.push_back(range); });
+    return ranges;
   }
 
   [[nodiscard]] bool is_empty() const { return limits_.is_empty(); }

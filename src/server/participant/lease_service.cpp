@@ -111,8 +111,7 @@ void LeaseService::finish_release(SessionId session_id, uint64_t generation,
       orphans_.recheck_orphans(limit.range);
     }
   }
-  recalls_.complete_recall(session_id, generation);
-  scheduler_.schedule_pass();
+  scheduler_.handle_release(session_id, recalls_.complete_recall(session_id, generation));
 }
 
 void LeaseService::relinquish_leases(SessionId session_id,
@@ -138,10 +137,14 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
   }
   // A grant to the expired session could block others until its recovery.
   scheduler_.remove_waiters(session_id);
+  if (recalls_.is_stalled(session_id, request.generation())) {
+    return;
+  }
   if (recalls_.is_voluntary(session_id, request.generation())) {
     // It may cover the whole shard. Each waiter that shared it now recalls only its own keys.
     PROBE("participant.voluntary_recall_dropped");
-    recalls_.complete_recall(session_id, request.generation());
+    scheduler_.handle_release(session_id,
+                              recalls_.complete_recall(session_id, request.generation()));
     return;
   }
   PROBE("participant.revoke");
@@ -163,8 +166,10 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
   tables_.leases.lower_leases(session_id, revoked);
   if (is_stalled) {
     recalls_.mark_stalled(session_id, request.generation());
+    scheduler_.handle_release(session_id, limits->list_ranges());
   } else {
-    recalls_.complete_recall(session_id, request.generation());
+    scheduler_.handle_release(session_id,
+                              recalls_.complete_recall(session_id, request.generation()));
   }
 }
 
@@ -193,7 +198,7 @@ void LeaseService::end_session(SessionId session_id) {
   releases_.remove_session(session_id);
   tables_.leases.end_session(session_id);
   orphans_.recheck_orphans(kAllKeys);
-  scheduler_.remove_waiters(session_id);
+  scheduler_.handle_session_end(session_id);
   schedule_maintenance();
 }
 

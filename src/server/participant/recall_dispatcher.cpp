@@ -89,18 +89,19 @@ void RecallDispatcher::restore_answered_recall(SessionId holder_id, uint64_t gen
   add_recall(holder_id, generation, std::move(limits)).is_answered = true;
 }
 
-void RecallDispatcher::complete_recall(SessionId holder_id, uint64_t generation) {
+std::vector<KeyRange> RecallDispatcher::complete_recall(SessionId holder_id, uint64_t generation) {
   Holder& holder = holders_.at(holder_id);
-  holder.recalls.at(generation)
-      .limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
-        holder.coverage.update_runs(range, [&](const KeyRange&, Coverage& coverage) {
-          coverage.erase(std::ranges::find(coverage, generation, &Coverage::value_type::first));
-        });
-      });
+  std::vector<KeyRange> ranges = holder.recalls.at(generation).limits.list_ranges();
+  for (const KeyRange& range : ranges) {
+    holder.coverage.update_runs(range, [&](const KeyRange&, Coverage& coverage) {
+      coverage.erase(std::ranges::find(coverage, generation, &Coverage::value_type::first));
+    });
+  }
   holder.recalls.erase(generation);
   if (holder.recalls.empty()) {
     remove_session(holder_id);
   }
+  return ranges;
 }
 
 void RecallDispatcher::mark_stalled(SessionId holder_id, uint64_t generation) {

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "model/range_map.h"
 #include "runtime/timer.h"
@@ -56,12 +57,15 @@ class RecallDispatcher {
   [[nodiscard]] bool is_voluntary(SessionId holder_id, uint64_t generation) const {
     return holders_.at(holder_id).recalls.at(generation).is_voluntary;
   }
+  [[nodiscard]] bool is_stalled(SessionId holder_id, uint64_t generation) const {
+    return holders_.at(holder_id).recalls.at(generation).is_stalled;
+  }
   // Stops repeating the recall. It stays outstanding, so its keys are not granted to the holder.
   void mark_answered(SessionId holder_id, uint64_t generation);
   // Adds an answered recall of an earlier term.
   void restore_answered_recall(SessionId holder_id, uint64_t generation, LeaseLimits limits);
-  // The recall must be outstanding.
-  void complete_recall(SessionId holder_id, uint64_t generation);
+  // The recall must be outstanding. Returns its ranges.
+  [[nodiscard]] std::vector<KeyRange> complete_recall(SessionId holder_id, uint64_t generation);
   // Records that the outstanding recall cannot complete before the holder's edges are recovered.
   void mark_stalled(SessionId holder_id, uint64_t generation);
   void remove_session(SessionId holder_id);
