@@ -1,9 +1,9 @@
 # Keeping the kernel's caches coherent
 
-Speed is in [kernel-performance.md](kernel-performance.md). Kernel behavior below was read from the
-sources of Linux 6.1 and 6.12 and from `fs/fuse/dir.c` of a later release, and tested on 7.3 only.
-The machine was shared with other builds (load 50 to 100 on 32 CPUs), so counts are reliable and
-times are not.
+Speed is in [kernel-performance.md](kernel-performance.md), and mappings in
+[shared-mappings.md](shared-mappings.md). Kernel behavior was read from the sources of Linux 6.1, 6.12
+and parts of later releases, and tested on 7.3 and in an emulated 6.1 guest. The machine was shared
+with other builds (load 50 to 100 on 32 CPUs), so counts are reliable and times are not.
 
 ## Problem
 
@@ -19,7 +19,21 @@ The request that holds the lock may wait for a lease, and that lease for this no
 same client, or through a second client in the same state. Two `mkdir` calls for one name that both
 kernels cached as absent are enough.
 
-## Options
+The first design had six components, and decided from durations what the kernel had done. Each
+duration became a wrong answer on a loaded machine. One state machine replaced them:
+
+| Assumption | Failure | Replacement |
+|---|---|---|
+| A thread applies its reply within 500 ms | A `nice 19` caller cached an old size | Wait without a limit |
+| A request arrives within 100 ms of its start | The kernel may ignore a reply that counted as applied | Read the kernel's copy back |
+| A page job that stalls for 2 ms is blocked | Mappings saw old pages after the release | Skip the locked pages, and wait for the rest |
+| A name is gone 250 ms after its timeout | Old names after a suspend | Keep no expiry times |
+| A reader is done 20 ms after its last request | `lseek` returned the provisional size | No provisional size |
+| A moved dentry is dropped within 500 ms | `ESTALE` beside other renames | Move it for the caller |
+
+One bound remains: a thread that has used 500 µs of CPU time since its reply has applied it.
+
+## Names
 
 | Option | Outcome |
 |---|---|
@@ -27,25 +41,16 @@ kernels cached as absent are enough.
 | Zero timeouts in contended directories | Does nothing for the first conflict. Kept as a supplement. |
 | `INC_EPOCH` | Takes no lock, but every dentry of the mount then goes through `d_invalidate`, which breaks `getcwd`, detaches submounts and drops unused inodes with their pages. Rejected from the source. |
 | Fail the blocking request with `ESTALE` | The blocker is usually a LOOKUP. `mkdirat`, `mknodat`, `symlinkat` and `linkat` do not retry an error of that LOOKUP, and `getdents` retries nothing. Rejected from the source. |
-| Fence the inode, release the lease, invalidate later | Chosen. |
+| Fence the directory, release the lease, expire later | Chosen. |
 
-## The fence
+Invalidating attributes takes no lock, and with `default_permissions` each path walk checks the
+attributes of every directory. So while all replies carry a zero attribute timeout for a directory,
+every use of it sends a GETATTR, and postponing that GETATTR postpones the use.
 
-Invalidating attributes takes no lock. With `default_permissions` each path walk checks the
-attributes of every directory, and with `AUTO_INVAL_DATA` each `read` checks those of its file. So
-while all replies carry a zero attribute timeout for an inode, every use of it sends a GETATTR, and
-postponing that GETATTR postpones the use.
-
-A recall first invalidates attributes, then names and pages on pool threads. If those make no
-progress for 2 ms while a request is blocked, the lease is released behind a fence. No release
-therefore depends on a blocked request, and no cycle can span clients. A directory that was fenced
-has all its names expired, and gets zero entry timeouts for 10 s.
-
-For files this is complete, because nobody sends a GETATTR while holding a page lock. For
-directories the holder of the lock sends one too (`may_create`, `may_delete`, `getdents`,
-`setxattr`), and postponing it blocks the notification until the dentries time out. The request does
-not say who sent it. The test was eight processes on two mounts that each make four random calls on
-four names, in one new directory per round:
+The holder of the lock sends one too (`may_create`, `may_delete`, `getdents`, `setxattr`), and
+postponing it blocks the notification until the dentries time out. The request does not say who sent
+it. The test was eight processes on two mounts that each make four random calls on four names, in one
+new directory per round:
 
 | How the caller is classified | Result |
 |---|---|
@@ -55,128 +60,92 @@ four names, in one new directory per round:
 | Kernel stack from `/proc/TID/stack`: only a path walk waits | No stall, unexpected error or difference between the mounts in 220 rounds |
 
 The stack is exact, but needs root and the names of three functions of `fs/namei.c`. The third row
-remains as the fallback for other mounts.
+remains as the fallback for other mounts. A rename moves a dentry with its timeout, and so out of the
+reach of a pending expiry; its target is fenced in that case.
+
+Recalled names of idle files used to be dropped, so that the kernel would forget removed files. That
+detached bind mounts, and marked running programs `(deleted)`. They are now expired, and
+`FUSE_NOTIFY_PRUNE` releases the inode. Before Linux 6.18 the daemon still drops them, unless some
+mount table has a mount point of that name. A mount made between that check and the drop is detached.
+
+A LOOKUP that finds a moved directory makes the kernel move its old dentry, for which it only *tries*
+two locks, and then fails with `ESTALE`.
+
+| Option | Outcome |
+|---|---|
+| Drop the old dentry, and wait for the FORGET or for blocked renames | A dentry in use stays, and half of the calls failed beside a rename loop. |
+| A second node id for the directory | Two kernel inodes that local changes do not keep coherent. Not built. |
+| Fence the new parent, and repeat the lookup on the daemon's own thread | Chosen. The kernel's retry waits at the fence. 0 of 15 calls fail. |
+
+## Pages
+
+Pages used to be fenced like names, which stops `read` but not a load from a mapping. But a READ that
+waits for a lease has locked only pages without data. A job now skips the ranges of held requests, and
+is replaced when another one is held. The replaced job keeps a thread until that READ is answered, so
+the pool grows when all its threads are blocked.
+
+A WRITE through the page cache is harder: its last page is locked only if it has no valid data, which
+the daemon cannot see. Such writes now exist only before Linux 6.6, and only under an exclusive lease.
+So a WRITE whose last page may be cached is served during the recall, and any other waits.
 
 ## Replies in flight
 
 `write` of a reply returns before the requesting thread applies it. The kernel discards an overtaken
 GETATTR by its version, but not the reply to a SETATTR or a create, a LOOKUP of a new inode, or the
-new timeout of a revalidated dentry. An invalidation therefore waits until the replies are written,
-and until each thread with an affected reply from the last second has sent another request, sleeps,
-or has run for 200 µs. It gives up after 500 ms. Every run of the test above found threads that had
-not run yet (probe `fuse.reply_in_flight`).
+new timeout of a revalidated dentry. An invalidation therefore waits until each thread with an affected
+reply has sent another request, sleeps, or has run.
+
+A sleeping thread is no proof in two cases, and waiting longer would deadlock:
+
+- A READDIRPLUS can sleep in `d_alloc_parallel` halfway through its entries. `INVAL_INODE` then fails
+  with `ENOENT`, and is repeated after an expiry that waits for the directory's lock.
+- A revalidation can sleep on a page before it sets the timeout. It gets none if the file is open and
+  has changed.
+
+A caller in another PID namespace cannot be observed, so its revalidations and mutations get no
+timeouts. Its path walks then send a LOOKUP per expired name. Revalidating on the daemon's own thread
+would restore the speed, and is untried.
 
 ## Replies that the kernel ignores
 
-The design assumed that the kernel uses the attributes of the reply for which a call waited. It does
-not if an `INVAL_INODE` followed the start of the request: it drops them, and the call continues with
-the attributes that it had before. A fence makes exactly that happen. The promise check found two
-symptoms, and a third followed from the cause:
+The first design assumed that the kernel uses the attributes of the reply for which a call waited. It
+does not if an `INVAL_INODE` or a write followed the start of the request. With a busy writer on
+another mount, `open` succeeded after `chmod 600` for 14 to 17 of 267 files, and in 45 s there were 52
+reads of zeros and 222 missed appends.
 
-| Symptom, with a busy writer on another mount | Before | After |
-|---|---|---|
-| `open` succeeds after `chmod 600`, and reads the later secret | 14 to 17 of 267 files | 0 of 360 |
-| A read that races with a truncation returns zeros | 52 in 45 s | 0 |
-| A read misses an append that had completed | 222 in 45 s | 0 |
+| Option | Outcome |
+|---|---|
+| Fail the overtaken read-ahead, and defer the page invalidation | Left 27 reads of zeros and 167 missed appends. |
+| Call `statx` on the inode if the request may have been overtaken | No failures, but "may" was a duration. It also livelocked with page invalidations, and left 4,300 blocked threads after nine minutes. |
+| Call `statx` whenever the size, mode or owner differs from what the kernel was told, and read the result back with `AT_STATX_DONT_SYNC` | Chosen. It needs no knowledge of what overtook what. |
 
-- No `INVAL_INODE` is sent if no reply has left anything valid. Replies that may be ignored carry a
-  zero timeout.
-- After a recall of its access key, an inode counts as uncertain until a reply has surely been
-  applied. Meanwhile the adapter checks permissions itself, OPEN included. The names of an uncertain
-  directory are expired and not cached, so that each walk sends a LOOKUP.
-- No notification can set a size. When a read has waited across a recall, the daemon calls `statx` on
-  the reader's descriptor through `/proc/TID/fd`. That GETATTR begins after the invalidation, so the
-  kernel applies it, and the read continues afterwards.
-
-Tried first for the size: failing the overtaken read-ahead, which the kernel repeats, and deferring
-the page invalidation behind the repetition. That left 27 reads of zeros and 167 missed appends.
-
-The refresh costs a second lease acquisition when the writer recalls at once. In the append test the
-writer completed 25 to 60% fewer appends.
+The `statx` blocks on the page of the READ that waits for it, after it has stored the size. So a second
+thread polls the kernel's copy. A recall waits for a refresh for up to 100 ms, or a busy writer could
+outdate each one.
 
 ## Calls that send no GETATTR
 
 `splice`, `sendfile`, `copy_file_range` and page faults compare with `i_size` and stop there, even if
-the attributes are invalid. After another mount extended an open file, all four ended at the old size.
+the attributes are invalid.
 
 | Option | Outcome |
 |---|---|
 | Implement `COPY_FILE_RANGE` | `generic_copy_file_checks` shortens the length to `i_size` before FUSE sees the call. Rejected from the source. |
-| Direct I/O for readers | Fixes `splice` only, and gives up the page cache. |
+| Direct I/O | Expected to fix `splice`. On 7.3 it still goes through the page cache: 10 of 10 false ends of file. |
 | Refresh every open file after its recall | Stale for two round trips, and an idle reader takes the lease from the writer again and again. Not built. |
-| Raise the size with `NOTIFY_STORE` | Chosen. The call then sends a READ, and the refresh above sets the real size before the reply. |
+| Raise the size to 2^62 with `NOTIFY_STORE`, so that the call sends a READ | Built and deleted. `lseek`, `FIONREAD` and `statx` could see that size. |
+| Refresh the size before any READ or GETATTR is answered | Chosen. Only a call that starts past the old end is wrong. |
 
-The provisional size has three hazards:
-
-- A read takes a page and compares with `i_size` afterwards. If the last page is dropped and the size
-  raised in between, it returns that page's zeros. So the size is raised only after the file has been
-  idle for 20 ms without pages. Above a round trip of 25 ms the writer has no lease before that.
-- An append starts at `i_size`, and a write overtakes the refresh. So a file with a writable descriptor
-  keeps its size, and only its next READ refreshes it.
-- The store locks the last page under the runtime's mutex. Its offset is random, so that no READ can
-  hold that lock.
-
-The refresh now also reaches an inode through `open_by_handle_at`, which needs root but no descriptor.
-That covers mappings of closed files, other PID namespaces, and `access` and `chdir`: a GETATTR that may
-be ignored waits for a refresh if the mode or owner has changed.
-
-The test for `access` found a livelock that two readers could already cause. A READ waited for a
-refresh, a page invalidation for the READ, and each further recall sent another invalidation, which
-overtook the refresh. Each attempt left a thread blocked on the page, 4,300 after nine minutes. Delaying
-the retry was not enough. A recall now joins an invalidation in progress if no page was filled since.
-
-A `sendfile` loop passes no fence, so beside a busy writer its page invalidations overlapped for ever
-and an `access` call never got through. A GETATTR without a file handle now waits only for one
-invalidation of the pages that are cached when it arrives. In one run a single READ also stayed
-unanswered for a minute while others of the same file completed; the cause was not found. Optional
-refreshes now stop while four earlier ones wait for such a page.
+A second process could drop the mapped pages of a paused daemon. It would block at the first page
+fault that waits for that daemon, so it was not built.
 
 ## Other findings
 
-- A rename moves the dentry with its timeout, and so out of the reach of a pending invalidation. The
-  target is fenced in that case.
-- A LOOKUP that finds a moved directory makes the kernel move its old dentry, for which it only
-  *tries* two locks, and then fails with `ESTALE`. This was missed in the design and found by the
-  promise check. The old dentry is now dropped before the reply. That was not enough for a dentry that
-  is in use for a moment longer, if a rename holds the rename lock and waits for the LOOKUP's
-  directory: the kernel's retry overtakes the rename and fails too. The reply now waits up to 500 ms
-  for the FORGET. The test fails 4 of 4 times without that.
-- If that dentry is in use, the reply waits for the blocked renames. It still failed once with `ESTALE`
-  in a loaded test run, probably because the rename's caller had not run yet and kept its lock. The reply
-  now waits 200 ms longer. The failure did not recur in 48 runs with or without that change.
-- Dropping the dentry of an open file marks it `(deleted)` in `/proc/PID/exe`. It is expired, and
-  dropped after the last close.
 - `fchmod` trusts the cached owner even after an invalidation, so the adapter checks non-owners.
-- A pool thread that waits for `i_rwsem` cannot be killed, and would keep `/dev/fuse` open after
-  `SIGKILL`, so that the lock holder is never aborted. Pool threads have their own descriptor table.
-  In 8 kills during a blocked notification the daemon always exited.
-- The kernel sends `INTERRUPT` for any signal, `SIGCHLD` included. Only a pending termination signal
-  cancels a request, except for a wait for a file lock.
+- WRITE carries `O_APPEND` even for `RWF_NOAPPEND`. An append starts at `i_size`, so an offset below
+  every size that the kernel can have is no append. Comparing with the last reported size would turn
+  an append that races with `O_TRUNC` into an overwrite.
 - A mount by an unprivileged user through `fusermount3` passed a copy, `fsck`, a kill and a remount
   without a change.
-- Kernel timeouts count jiffies, which stop during suspend. A timer on `CLOCK_BOOTTIME` invalidates
-  everything when the lease lapses. That also unmaps mapped pages. Suspend itself is untested.
-- libfuse 3.14 reports `PARALLEL_DIROPS` as wanted, but does not send it. The adapter patches it and
-  `HANDLE_KILLPRIV_V2` into the INIT reply.
-
-## Limits
-
-- A load from a mapping passes no fence. It can see an old page while a blocked READ or WRITE of the
-  same file delays the invalidation, and for as long as the daemon is paused.
-- Without root, the refresh needs the reader in the daemon's PID namespace and the file in its
-  descriptor table. `access` and `chdir` may then answer by an old mode.
-- `fchmod` by a new owner fails in `setattr_prepare`, before any request, and no notification sets an
-  owner.
-- A lookup of a moved directory whose old dentry stays in use, such as a working directory, can still
-  fail with `ESTALE` if a rename into its new parent waits for that lookup (12 of 1,700 opens in a
-  stress test). Holding the retry at a GETATTR of the parent until the daemon has moved the dentry
-  might fix it, and is untried.
-- `open(O_CREAT)` fails with `ESTALE` if another mount creates a symlink at the name between the
-  LOOKUP and the CREATE, twice in one call.
-- After an append that raced with another mount's, the descriptor's offset is wrong, because
-  `generic_write_checks` takes it from `i_size`. The data is at the right offset, except with
-  `RWF_APPEND`, which `fuse_write_flags` does not pass on.
-- `..` in a working directory that another mount moved leads to the old parent until the new path is
-  looked up. `follow_dotdot` uses `d_parent` without revalidation.
-- The daemon cannot see `mmap`. A save writes back, and thereby drops, the pages of every file that
-  is open for reading and writing and has been read.
+- libfuse 3.14 reports `PARALLEL_DIROPS` as wanted, but does not send it. The adapter patches it,
+  `HANDLE_KILLPRIV_V2` and `DIRECT_IO_ALLOW_MMAP` into the INIT reply.

@@ -17,7 +17,7 @@ struct MemoryBudget {
   // Each blocked writer holds one request, and an epoch may exceed its size by one.
   uint32_t max_write_bytes = 0;
   uint64_t client_bytes = 0;
-  uint64_t kernel_name_count = 0;  // See KernelCache.
+  uint64_t kernel_name_count = 0;  // See InodeTable.
 };
 
 // `limit_bytes` must be at least kMinMemoryLimitBytes. `max_thread_count` applies to each pool.
