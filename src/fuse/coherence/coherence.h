@@ -160,6 +160,7 @@ class Coherence final : public client::UpperCache {
     bool has_wrong_pages = false;         // Reads must wait until no range is left to drop.
 
     uint32_t fence_count = 0;
+    uint32_t move_count = 0;    // The fences that only await the move of a dentry.
     Duration fence_end_time{};  // On `poll_clock_`, when the stale dentries have timed out.
     // Threads whose next GETATTR comes from a restarted call that trusts no dentry.
     std::vector<pid_t> revalidating_thread_ids;
@@ -283,6 +284,7 @@ class Coherence final : public client::UpperCache {
   absl::btree_set<InodeId> reserved_ids_;           // The files with reserved pages.
   std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
+  absl::btree_multiset<InodeId> moving_directory_ids_;
   absl::flat_hash_map<pid_t, Reply> replies_;
   // The kernel restarts a call only once, so a second ESTALE would reach the application.
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;

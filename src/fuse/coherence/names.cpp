@@ -21,6 +21,12 @@ constexpr Duration kContentionDuration = std::chrono::seconds(10);
 // Covers the rounding of the kernel's timeouts.
 constexpr Duration kFenceMargin = std::chrono::seconds(1);
 
+// Whether the call may be in its path walk, or may hold the lock of a directory.
+bool may_hold_lock(const SystemCall& call) {
+  return call.kind == SystemCallKind::kEntryMutation ||
+         call.kind == SystemCallKind::kAttributeMutation;
+}
+
 }  // namespace
 
 Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation& operation,
@@ -30,6 +36,16 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
     return tl::unexpected(std::move(child.error()));
   }
   const bool has_moved = child && inodes_.has_other_parent(child->inode_id, parent_id);
+  if (has_moved || (child && moving_directory_ids_.contains(child->inode_id))) {
+    // The kernel may use up the one restart of this call.
+    const SystemCall call = kernel_.read_system_call(request.thread_id);
+    if (call.kind == SystemCallKind::kRunning) {
+      return poll_request(request);
+    }
+    if (may_hold_lock(call)) {
+      restarted_calls_[request.thread_id] = call.registers;
+    }
+  }
   EntryReply reply =
       make_entry(request, parent_id, name, child ? std::optional(*child) : std::nullopt);
   if (has_moved) {
@@ -137,9 +153,12 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
     return poll_request(request);
   }
   const bool is_revalidating = std::erase(activity.revalidating_thread_ids, request.thread_id) != 0;
-  if (call.kind == SystemCallKind::kEntryMutation ||
-      call.kind == SystemCallKind::kAttributeMutation) {
-    if (std::exchange(restarted_calls_[request.thread_id], call.registers) != call.registers) {
+  if (may_hold_lock(call)) {
+    std::string& restarted_call = restarted_calls_[request.thread_id];
+    if (restarted_call != call.registers && activity.fence_count == activity.move_count) {
+      return {};  // No name is stale, and the call has its restart left.
+    }
+    if (std::exchange(restarted_call, call.registers) != call.registers) {
       PROBE("fuse.system_call_restart");
       if (call.kind == SystemCallKind::kAttributeMutation) {
         activity.revalidating_thread_ids.push_back(request.thread_id);
@@ -205,8 +224,12 @@ void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
   invalidate_attributes(parent_id);
   raise_fence(parent_id);
   ++own_call_count_;
-  kernel_.look_up_path(std::move(*path), [this, parent_id] {
+  ++activities_.at(parent_id).move_count;
+  moving_directory_ids_.insert(directory_id);
+  kernel_.look_up_path(std::move(*path), [this, parent_id, directory_id] {
     --own_call_count_;
+    --activities_.at(parent_id).move_count;
+    moving_directory_ids_.erase(moving_directory_ids_.find(directory_id));
     lower_fence(parent_id);
   });
 }
