@@ -19,7 +19,7 @@ constexpr uint64_t kMaxSuccessorSilentTicks = 5;
 
 Leadership::Leadership(RaftContext& context)
     : context_(context),
-      recent_applied_indexes_{context.get_applied_position().index},
+      recent_progress_{{context.get_commit_index(), context.get_applied_position().index}},
       transfer_(context) {
   update_followers();
   append_batch({});
@@ -29,9 +29,9 @@ void Leadership::advance_tick() {
   for (auto& [peer_id, follower] : followers_) {
     follower.advance_tick();
   }
-  recent_applied_indexes_.push_back(context_.get_applied_position().index);
-  if (recent_applied_indexes_.size() > kHealthyLagTicks) {
-    recent_applied_indexes_.pop_front();
+  recent_progress_.push_back({context_.get_commit_index(), context_.get_applied_position().index});
+  if (recent_progress_.size() > kHealthyLagTicks) {
+    recent_progress_.pop_front();
   }
   advance_transfer();
   change_membership();
@@ -122,7 +122,7 @@ bool Leadership::has_responsive_quorum() const {
 }
 
 std::vector<ServerId> Leadership::get_healthy_member_ids() const {
-  return list_caught_up_member_ids(recent_applied_indexes_.front());
+  return list_caught_up_member_ids(recent_progress_.front().applied_index);
 }
 
 uint64_t Leadership::get_replicated_index() const {
@@ -189,7 +189,11 @@ std::optional<ServerId> Leadership::find_successor() const {
   const proto::ShardMembership& membership = context_.get_membership();
   const bool is_surplus = !contains_server(membership.target_ids(), context_.get_server_id()) &&
                           membership.voter_ids_size() > membership.target_ids_size();
-  for (const ServerId member_id : get_healthy_member_ids()) {
+  // A new leader serves only once it has applied the whole log. While all stores lag, only a
+  // shutdown justifies that wait.
+  const Progress& progress = recent_progress_.front();
+  for (const ServerId member_id : list_caught_up_member_ids(
+           context_.is_shutting_down() ? progress.applied_index : progress.commit_index)) {
     const auto follower = followers_.find(member_id);
     const bool is_suitable = member_id == membership.target_ids(0) || context_.is_stopping() ||
                              (is_surplus && contains_server(membership.target_ids(), member_id));
@@ -212,7 +216,7 @@ void Leadership::change_membership() {
   RaftLog& log = context_.get_log();
   const auto& memberships = log.get_memberships();
   const uint64_t index =
-      std::max(recent_applied_indexes_.front(),
+      std::max(recent_progress_.front().applied_index,
                memberships.empty() ? log.get_base_position().index : memberships.rbegin()->first);
   const proto::ShardMembership& membership = context_.get_membership();
   const std::vector<ServerId> healthy_ids = list_caught_up_member_ids(index);

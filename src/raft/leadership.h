@@ -50,6 +50,11 @@ class Leadership {
   [[nodiscard]] FollowerProgress* find_follower(ServerId server_id);
 
  private:
+  struct Progress {
+    uint64_t commit_index = 0;
+    uint64_t applied_index = 0;
+  };
+
   // The highest value that a quorum has reached.
   [[nodiscard]] uint64_t get_quorum_value(uint64_t own_value,
                                           uint64_t (FollowerProgress::*get_value)() const) const;
@@ -68,7 +73,7 @@ class Leadership {
   uint64_t round_ = 0;
   uint64_t confirmation_round_ = 0;  // See advance_commit_index.
   bool is_round_requested_ = false;
-  std::deque<uint64_t> recent_applied_indexes_;  // One for each of the last ticks.
+  std::deque<Progress> recent_progress_;  // One for each of the last ticks.
   LeadershipTransfer transfer_;
 };
 

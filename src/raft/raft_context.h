@@ -87,6 +87,7 @@ class RaftContext {
 
   // A stopping member gives up its leadership and does not campaign.
   void begin_shutdown() { is_stopping_ = true; }
+  [[nodiscard]] bool is_shutting_down() const { return is_stopping_; }
   // A member whose store has stalled acts like a stopping one until the store continues.
   void set_store_stalled(bool is_stalled) { is_store_stalled_ = is_stalled; }
   [[nodiscard]] bool is_stopping() const { return is_stopping_ || is_store_stalled_; }

@@ -69,6 +69,20 @@ TEST(RaftSlowStore, FollowersWithStalledStoresAcknowledgeABoundedLog) {
   EXPECT_EQ(group.get_leader_term_count(), 1);
 }
 
+TEST(RaftSlowStore, LeaderDoesNotHandOverToAMemberWhoseStoreAlsoLags) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_process(0).stall_background_work(13s);
+  group.propose_batch(0, 10);
+  group.get_world().run_for(6s);
+  group.get_process(1).stall_background_work(9s);
+  group.get_process(2).stall_background_work(9s);
+  group.propose_batch(0, 10);
+  group.get_world().run_for(1min);
+  EXPECT_TRUE(group.is_serving(0));
+  EXPECT_EQ(group.get_leader_term_count(), 1);
+}
+
 TEST(RaftSlowStore, LeaderWhoseStoreHasFailedHandsOver) {
   ReplicaGroup group({});
   ASSERT_TRUE(group.wait_for_convergence());
