@@ -13,7 +13,14 @@ from threading import Barrier, Event
 
 import pytest
 from harness import TIMEOUT_SECONDS, wait_until
-from posix_support import KERNEL_RELEASE, USER_ID, expect_errno, make_user_command, needs_root, run_as_user
+from posix_support import (
+    KERNEL_RELEASE,
+    USER_ID,
+    expect_errno,
+    make_user_command,
+    needs_root,
+    run_as_user,
+)
 
 
 def run_concurrently(function, argument_lists):
