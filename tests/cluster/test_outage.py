@@ -15,18 +15,12 @@ from harness import run_epochfs, wait_until
 SERVERS = ["server-0", "server-1", "server-2"]
 
 
-def start_three_servers(start_cluster, **options):
-    cluster = start_cluster(servers=3, edges=1, rtt="0ms", lease="3s", **options)
-    (cluster.mounts[0] / "file").write_text("saved")
-    cluster.flush(0)
-    return cluster
-
-
 class ServerLauncher:
     """Starts single servers again. `cluster up` would start all of them."""
 
     def __init__(self, cluster):
         self.cluster = cluster
+        self.processes = []
         self.commands = {
             name: Path(f"/proc/{cluster.get_pid(name)}/cmdline").read_text().split("\0")[:-1]
             for name in SERVERS
@@ -40,7 +34,29 @@ class ServerLauncher:
         for name in names:
             with (self.cluster.directory / "log" / f"{name}.log").open("a") as log:
                 process = subprocess.Popen(self.commands[name], stdout=log, stderr=log)
+            self.processes.append(process)
             (self.cluster.directory / "run" / f"{name}.pid").write_text(f"{process.pid}\n")
+
+
+@pytest.fixture
+def start_three_servers(start_cluster):
+    """Returns a function that starts a cluster with one saved file, and returns its launcher."""
+    launchers = []
+
+    def start_launcher(**options):
+        cluster = start_cluster(servers=3, edges=1, rtt="0ms", lease="3s", **options)
+        (cluster.mounts[0] / "file").write_text("saved")
+        cluster.flush(0)
+        launchers.append(ServerLauncher(cluster))
+        return launchers[-1]
+
+    yield start_launcher
+    # `cluster down` does not know these processes, and its mounts need running servers.
+    for launcher in launchers:
+        for process in launcher.processes:
+            process.kill()
+            process.wait()
+        launcher.cluster.up()
 
 
 def get_admin_status(cluster):
@@ -65,9 +81,9 @@ def has_io_error(function):
     return False
 
 
-def test_old_disk_waits_for_the_server_that_has_the_data(start_cluster, tmp_path):
-    cluster = start_three_servers(start_cluster)
-    launcher = ServerLauncher(cluster)
+def test_old_disk_waits_for_the_server_that_has_the_data(start_three_servers, tmp_path):
+    launcher = start_three_servers()
+    cluster = launcher.cluster
     cluster.signal_node("server-1", signal.SIGSTOP)
     copy_directories(cluster.directory / "data", tmp_path, ["server-1"])
     cluster.signal_node("server-1", signal.SIGCONT)
@@ -86,9 +102,9 @@ def test_old_disk_waits_for_the_server_that_has_the_data(start_cluster, tmp_path
     cluster.check_file_system(0)
 
 
-def test_server_that_dies_during_an_outage_is_declared_lost(start_cluster):
-    cluster = start_three_servers(start_cluster)
-    launcher = ServerLauncher(cluster)
+def test_server_that_dies_during_an_outage_is_declared_lost(start_three_servers):
+    launcher = start_three_servers()
+    cluster = launcher.cluster
     launcher.kill_servers(*SERVERS)
     launcher.start_servers("server-1", "server-2")
     wait_until(lambda: list_awaited_ids(cluster) == [0])
@@ -108,9 +124,9 @@ def test_server_that_dies_during_an_outage_is_declared_lost(start_cluster):
     cluster.flush(1)
 
 
-def test_lost_server_blocks_no_restart_and_counts_again_after_its_return(start_cluster):
-    cluster = start_three_servers(start_cluster, **{"rebuild-delay": "6s"})
-    launcher = ServerLauncher(cluster)
+def test_lost_server_blocks_no_restart_and_counts_again_after_its_return(start_three_servers):
+    launcher = start_three_servers(**{"rebuild-delay": "6s"})
+    cluster = launcher.cluster
     launcher.kill_servers("server-2")
     wait_until(lambda: get_admin_status(cluster)["servers"][2]["state"] == "lost")
     launcher.kill_servers("server-0", "server-1")
@@ -130,9 +146,9 @@ def test_lost_server_blocks_no_restart_and_counts_again_after_its_return(start_c
 
 
 @pytest.mark.parametrize("is_copy_online", [False, True])
-def test_mounts_fail_after_a_restore_of_all_servers(start_cluster, tmp_path, is_copy_online):
-    cluster = start_three_servers(start_cluster)
-    launcher = ServerLauncher(cluster)
+def test_mounts_fail_after_a_restore_of_all_servers(start_three_servers, tmp_path, is_copy_online):
+    launcher = start_three_servers()
+    cluster = launcher.cluster
     mount = cluster.mounts[0]
     for name in SERVERS:
         (cluster.signal_node if is_copy_online else cluster.kill_node)(
@@ -173,10 +189,10 @@ def test_mounts_fail_after_a_restore_of_all_servers(start_cluster, tmp_path, is_
     cluster.check_file_system(0)
 
 
-def test_server_with_another_cluster_file_joins_no_group(start_cluster, tmp_path):
-    cluster = start_cluster(servers=3, mounts=0, edges=0)
-    launcher = ServerLauncher(cluster)
-    launcher.kill_servers(*SERVERS)
+def test_server_with_another_cluster_file_joins_no_group(start_three_servers, tmp_path):
+    launcher = start_three_servers()
+    cluster = launcher.cluster
+    cluster.down()
     for name in SERVERS:
         cluster.delete_node_state(name)
     original = cluster.directory / "cluster.toml"
@@ -188,3 +204,5 @@ def test_server_with_another_cluster_file_joins_no_group(start_cluster, tmp_path
     launcher.start_servers(*SERVERS)
     wait_until(lambda: 2 in list_awaited_ids(cluster))
     assert "ignoring server_id=2" in (cluster.directory / "log/server-0.log").read_text()
+    launcher.kill_servers("server-2")
+    cluster.delete_node_state("server-2")
