@@ -71,6 +71,12 @@ std::vector<client::ReplicaReply> AdminConnection::survey_replicas(const proto::
   });
   std::vector<client::ReplicaReply> replies = future.get();
   runtime_.run_serialized([&] { survey.reset(); });
+  for (const client::ReplicaReply& reply : replies) {
+    const proto::ClusterMap& map = reply.message.not_leader().cluster_map();
+    if (map.version() > cluster_map_.version() && is_valid_cluster_map(map)) {
+      cluster_map_ = map;
+    }
+  }
   return replies;
 }
 

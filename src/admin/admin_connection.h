@@ -25,7 +25,7 @@ class AdminConnection {
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
   // Sends an idempotent request to the shard's leader. Returns a Failure as an error.
   Result<proto::Message> call_shard(ShardId shard_id, proto::Message request);
-  // See ReplicaSurvey.
+  // See ReplicaSurvey. Adopts the newest cluster map of the replies.
   [[nodiscard]] std::vector<client::ReplicaReply> survey_replicas(const proto::Message& request);
   [[nodiscard]] bool is_server_answering(ServerId server_id);
   // Runs `attempt` until it returns anything but kWouldBlock. The first call opens a session.

@@ -124,8 +124,8 @@ TEST(RaftAbsence, AbsentMemberIsReplaced) {
   EXPECT_THAT(group.get_replica(0).get_committed_membership().voter_ids(), ElementsAre(0, 1, 3));
 }
 
-TEST(RaftAbsence, AbsentMemberWithLongestLogIsElected) {
-  ReplicaGroup group({.member_count = 5, .absence_delay = kAbsenceDelay});
+// Restarts five members, of which the absent member 4 has the longest log.
+void restart_with_longest_log_absent(ReplicaGroup& group) {
   make_members_absent(group, {4});
   group.set_message_filter([](ServerId, proto::RaftMessage& message) {
     if (message.sender_id() == 4 && message.has_append_reply()) {
@@ -142,6 +142,22 @@ TEST(RaftAbsence, AbsentMemberWithLongestLogIsElected) {
   group.isolate_members({});
   group.replace_disk(0, {});
   start_members(group, {4, 0, 1, 2, 3});
+}
+
+TEST(RaftAbsence, AbsentLeaderCommitsOnlyConfirmedAcknowledgements) {
+  ReplicaGroup group({.member_count = 5, .absence_delay = kAbsenceDelay});
+  restart_with_longest_log_absent(group);
+  // The followers acknowledge entries, but answer no later round.
+  group.set_message_filter([](ServerId, proto::RaftMessage& message) {
+    if (message.has_append_reply()) {
+      message.mutable_append_reply()->set_round(0);
+    }
+    return true;
+  });
+  group.get_world().run_for(10s);
+  EXPECT_EQ(group.get_replica(1).get_leader_id(), 4);
+  EXPECT_FALSE(group.is_serving(4));
+  group.isolate_members({});
   EXPECT_TRUE(group.commit_batches(1));
   EXPECT_TRUE(group.wait_for_absent_members({}));
 }
