@@ -42,8 +42,8 @@ struct ClientOptions {
   Duration fold_duration = std::chrono::seconds(5);
   // An epoch is sealed at this size, if no save, recall or timeout seals it earlier.
   uint64_t epoch_bytes = kMiB;
-  // Or at this length, which batches prefer too. A shard applies a batch in one task and
-  // replicates it as one entry, which delays the requests of other sessions.
+  // Or at this length, which batches prefer too. A shard applies such a batch in one task, and
+  // must store a much longer one in its log first.
   uint64_t epoch_mutation_count = 4096;
   Duration epoch_duration = std::chrono::milliseconds(500);
   // Exclusive leases are downgraded after this long without a mutation, and those on objects that

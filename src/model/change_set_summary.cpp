@@ -20,16 +20,15 @@ bool count_access_records(std::string_view access, uint64_t& record_count) {
 bool count_object_records(std::string_view change, uint64_t& record_count) {
   ++record_count;
   bool is_access_valid = true;
-  return visit_wire_fields(change,
-                           [&](const WireField& field) {
-                             if (field.is_bytes(proto::ObjectChange::kEntriesFieldNumber) ||
-                                 field.is_bytes(proto::ObjectChange::kWritesFieldNumber)) {
-                               ++record_count;
-                             } else if (field.is_bytes(proto::ObjectChange::kAccessFieldNumber)) {
-                               is_access_valid &= count_access_records(field.bytes, record_count);
-                             }
-                           }) &&
-         is_access_valid;
+  const bool is_valid = visit_wire_fields(change, [&](const WireField& field) {
+    if (field.is_bytes(proto::ObjectChange::kEntriesFieldNumber) ||
+        field.is_bytes(proto::ObjectChange::kWritesFieldNumber)) {
+      ++record_count;
+    } else if (field.is_bytes(proto::ObjectChange::kAccessFieldNumber)) {
+      is_access_valid &= count_access_records(field.bytes, record_count);
+    }
+  });
+  return is_valid && is_access_valid;
 }
 
 }  // namespace

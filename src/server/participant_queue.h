@@ -35,6 +35,10 @@ class ParticipantQueue {
 
   // Runs `task` after the session's earlier work, and at once if there is none.
   void run_in_order(SessionId session_id, Task task);
+  // Calls `run_slice` in later tasks until it returns true, and then `on_finished`.
+  void run_in_slices(SessionId session_id, std::function<bool()> run_slice, Task on_finished) {
+    add_job(session_id, {std::move(run_slice), std::move(on_finished)}, Start::kInLaterTask);
+  }
   // `part` must not change before `on_validated` runs.
   void validate_part(SessionId session_id, std::shared_ptr<const proto::ChangeSet> part,
                      const proto::Credential& credential, bool is_recovery, Start start,

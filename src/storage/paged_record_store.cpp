@@ -37,18 +37,15 @@ class PagedRecordStore final : public RecordStore {
 
   void scan_range(std::string_view begin, std::string_view end,
                   const KeyValueVisitor& visitor) const override {
-    std::string key = begin.empty() ? std::string(1, '\0') : std::string(begin);
-    size_t read_count = 1;
-    while (!key.empty() && (end.empty() || key < end)) {
-      CachedPage& page = cache_.get_page(key, read_count, end);
-      cache_.pin_page(page);  // The visitor may read, and thereby evict.
-      const absl::Cleanup unpin = [&] { cache_.unpin_page(page); };
-      if (!scan_page(page.records, key, end, visitor)) {
-        return;
-      }
-      key = page.upper_bound;
-      read_count = std::min(2 * read_count, kMaxReadAheadPageCount);
-    }
+    scan_pages(begin, end, [&](const auto& record) {
+      return record.inline_value ? visitor(record.key, *record.inline_value)
+                                 : visitor(record.key, read_external_value(record.key));
+    });
+  }
+
+  void scan_keys(std::string_view begin, std::string_view end,
+                 const std::function<bool(std::string_view key)>& visitor) const override {
+    scan_pages(begin, end, [&](const auto& record) { return visitor(record.key); });
   }
 
   void put_record(std::string_view key, std::string value) override {
@@ -139,16 +136,29 @@ class PagedRecordStore final : public RecordStore {
     std::vector<ExternalValues::iterator> external_values;
   };
 
+  template <typename Visitor>
+  void scan_pages(std::string_view begin, std::string_view end, const Visitor& visitor) const {
+    std::string key = begin.empty() ? std::string(1, '\0') : std::string(begin);
+    size_t read_count = 1;
+    while (!key.empty() && (end.empty() || key < end)) {
+      CachedPage& page = cache_.get_page(key, read_count, end);
+      cache_.pin_page(page);  // The visitor may read, and thereby evict.
+      const absl::Cleanup unpin = [&] { cache_.unpin_page(page); };
+      if (!scan_page(page.records, key, end, visitor)) {
+        return;
+      }
+      key = page.upper_bound;
+      read_count = std::min(2 * read_count, kMaxReadAheadPageCount);
+    }
+  }
+
   // Returns whether the scan continues in the next page.
-  [[nodiscard]] bool scan_page(const RecordPage& records, std::string_view begin,
-                               std::string_view end, const KeyValueVisitor& visitor) const {
+  template <typename Visitor>
+  [[nodiscard]] static bool scan_page(const RecordPage& records, std::string_view begin,
+                                      std::string_view end, const Visitor& visitor) {
     for (auto record = records.get_record(records.find_offset(begin)); record;
          record = records.get_record(record->end_offset)) {
-      if (!end.empty() && record->key >= end) {
-        return false;
-      }
-      if (!(record->inline_value ? visitor(record->key, *record->inline_value)
-                                 : visitor(record->key, read_external_value(record->key)))) {
+      if ((!end.empty() && record->key >= end) || !visitor(*record)) {
         return false;
       }
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -19,6 +20,9 @@ class RecordStore : public KeyValueReader {
  public:
   virtual void put_record(std::string_view key, std::string value) = 0;
   virtual void erase_record(std::string_view key) = 0;
+  // Like scan_range, but does not read the values, which may be large.
+  virtual void scan_keys(std::string_view begin, std::string_view end,
+                         const std::function<bool(std::string_view key)>& visitor) const = 0;
 
   // Approximate size of the batch that take_write_batch would return, before compression.
   [[nodiscard]] virtual uint64_t get_pending_bytes() const = 0;

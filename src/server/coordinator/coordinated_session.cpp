@@ -26,6 +26,13 @@ CoordinatedSession::CoordinatedSession(SessionContext session, Task on_freed)
 }
 
 void CoordinatedSession::handle_message(proto::Message message, const Requester& requester) {
+  if (outbox_.is_resuming() && (message.has_commit_request() || message.has_shard_request())) {
+    PROBE("coordinator.request_awaits_outbox");
+    outbox_.run_after_resumption([this, message = std::move(message), requester]() mutable {
+      handle_message(std::move(message), requester);
+    });
+    return;
+  }
   if (active_ != nullptr) {
     switch (message.body_case()) {
       case proto::Message::kRenewSession:

@@ -96,6 +96,10 @@ void EdgeRecovery::continue_recovery() {
   if (committer_.is_validating() || is_awaiting_commit_) {
     return;
   }
+  if (outbox_.is_resuming()) {
+    outbox_.run_after_resumption(lifetime_.guard_callback([this] { continue_after_commit(); }));
+    return;
+  }
   if (epochs_.is_empty() && has_quorum(&Edge::is_exhausted)) {
     finish_recovery();
     return;

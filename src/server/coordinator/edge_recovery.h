@@ -46,7 +46,7 @@ class EdgeRecovery {
   void revoke_recalled_leases(const RecallTracker::RecallId& recall_id);
 
   SessionContext& session_;
-  const Outbox& outbox_;
+  Outbox& outbox_;
   RecallTracker& recalls_;
   Task on_finished_;
   BatchCommitter committer_;

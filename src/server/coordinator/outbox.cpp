@@ -11,21 +11,59 @@ namespace epochfs::server {
 Outbox::Outbox(SessionContext& session, Task on_part_applied)
     : session_(session), on_part_applied_(std::move(on_part_applied)) {
   const storage::RecordStore& records = session.leader.get_records();
-  const auto scan_session_records = [&](RecordPrefix prefix, const auto& visitor) {
-    records.scan_range(encode_record_key(prefix, {session.get_session_id()}),
-                       encode_record_key(prefix, {session.get_session_id() + 1}),
-                       [&](std::string_view key, std::string_view value) {
-                         visitor(require_well_formed(decode_part_id(key)), value);
-                         return true;
-                       });
+  const auto scan_part_ids = [&](RecordPrefix prefix, const auto& visitor) {
+    records.scan_keys(encode_record_key(prefix, {session.get_session_id()}),
+                      encode_record_key(prefix, {session.get_session_id() + 1}),
+                      [&](std::string_view key) {
+                        visitor(require_well_formed(decode_part_id(key)));
+                        return true;
+                      });
   };
-  scan_session_records(RecordPrefix::kStagedChunk,
-                       [&](const PartId& id, std::string_view) { ++staged_chunk_counts_[id]; });
-  scan_session_records(RecordPrefix::kOutbox, [&](const PartId& id, std::string_view value) {
+  scan_part_ids(RecordPrefix::kStagedChunk, [&](const PartId& id) { ++staged_chunk_counts_[id]; });
+  scan_part_ids(RecordPrefix::kOutbox, [&](const PartId& id) {
     PROBE("coordinator.outbox_resumed");
-    send_part(id, require_well_formed(read_outbox_part(records, id, value)));
+    register_part(id);
+    unread_ids_.push_back(id);
   });
   discard_staged_chunks();
+  if (is_resuming()) {
+    read_next_part();
+  }
+}
+
+// Each slice reads one record. The session, and thereby this object, outlives its parts.
+void Outbox::read_next_part() {
+  const PartId id = unread_ids_.front();
+  const auto bytes = std::make_shared<std::string>();
+  session_.leader.get_participant_queue().run_in_slices(
+      id.session_id,
+      [this, id, bytes, chunk_index = uint64_t{0}]() mutable {
+        const uint64_t chunk_count = parts_.at(id).chunk_count;
+        const std::string key =
+            chunk_count == 0 ? encode_outbox_key(id) : encode_chunk_key(id, chunk_index);
+        *bytes += session_.leader.get_records().get_value(key).value_or("");
+        return ++chunk_index >= chunk_count;
+      },
+      [this, id, bytes] { parse_part(id, std::move(*bytes)); });
+}
+
+void Outbox::parse_part(const PartId& id, std::string bytes) {
+  const auto part = std::make_shared<proto::BatchPart>();
+  session_.leader.get_runtime().run_in_background(
+      [id, part, bytes = std::move(bytes)] {
+        *part = require_well_formed(parse_outbox_part(id, bytes));
+      },
+      lifetime_.guard_callback([this, id, part] {
+        send_part(id, std::move(*part));
+        unread_ids_.pop_front();
+        if (is_resuming()) {
+          read_next_part();
+          return;
+        }
+        for (const Task& task : std::exchange(deferred_tasks_, {})) {
+          task();
+        }
+      }));
 }
 
 void Outbox::stage_chunk(ShardId shard_id, Sequence last_sequence, std::string chunk) {
@@ -54,6 +92,7 @@ void Outbox::add_part(ShardId shard_id, proto::ChangeSet change_set) {
   *part.mutable_change_set() = std::move(change_set);
   session_.leader.get_records().put_record(encode_outbox_key(id),
                                            is_staged ? "" : serialize_message(part));
+  register_part(id);
   send_part(id, std::move(part));
 }
 
@@ -62,11 +101,12 @@ bool Outbox::has_parts(ShardId shard_id) const {
   return part != parts_.end() && part->first.shard_id == shard_id;
 }
 
+void Outbox::register_part(const PartId& id) {
+  const auto staged = staged_chunk_counts_.extract(id);
+  parts_[id].chunk_count = staged ? staged.mapped() : 0;
+}
+
 void Outbox::send_part(const PartId& id, proto::BatchPart part) {
-  StoredPart& stored = parts_[id];
-  if (const auto staged = staged_chunk_counts_.extract(id)) {
-    stored.chunk_count = staged.mapped();
-  }
   // A call to the home shard would start late, and the session's requests could overtake it.
   if (id.shard_id == session_.leader.get_shard_id()) {
     session_.leader.get_participant_queue().apply_part(
@@ -76,7 +116,7 @@ void Outbox::send_part(const PartId& id, proto::BatchPart part) {
   }
   proto::PeerRequest request;
   *request.mutable_apply() = std::move(part);
-  stored.call = session_.leader.call_shard(
+  parts_.at(id).call = session_.leader.call_shard(
       id.shard_id, std::move(request), [this, id](const proto::PeerReply&) { remove_part(id); });
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/lifetime.h"
 #include "server/coordinator/outbox_records.h"
@@ -18,8 +20,14 @@ namespace epochfs::server {
 // A large part is staged before its batch commits, as chunks that mean nothing until add_part.
 class Outbox {
  public:
-  // Resumes the stored parts. `on_part_applied` runs after each part is removed.
+  // Resumes the stored parts, which it reads in later tasks. `on_part_applied` runs after each part
+  // is removed.
   Outbox(SessionContext& session, Task on_part_applied);
+
+  // While this holds, the session must send no request to a shard, which could overtake a part.
+  [[nodiscard]] bool is_resuming() const { return !unread_ids_.empty(); }
+  // Requires is_resuming(). The tasks run in order, as soon as it no longer holds.
+  void run_after_resumption(Task task) { deferred_tasks_.push_back(std::move(task)); }
 
   // Appends `chunk` to the serialized BatchPart for `shard_id`.
   void stage_chunk(ShardId shard_id, Sequence last_sequence, std::string chunk);
@@ -37,6 +45,9 @@ class Outbox {
     std::unique_ptr<PeerCall> call;  // Null for the home shard.
   };
 
+  void read_next_part();
+  void parse_part(const PartId& id, std::string bytes);
+  void register_part(const PartId& id);
   void send_part(const PartId& id, proto::BatchPart part);
   void remove_part(const PartId& id);
   void erase_chunks(const PartId& id, uint64_t chunk_count);
@@ -45,6 +56,8 @@ class Outbox {
   Task on_part_applied_;
   std::map<PartId, uint64_t> staged_chunk_counts_;  // Of the uncommitted parts.
   std::map<PartId, StoredPart> parts_;
+  std::deque<PartId> unread_ids_;  // Of the stored parts that this term has not sent yet.
+  std::vector<Task> deferred_tasks_;
   Lifetime lifetime_;
 };
 

@@ -32,8 +32,12 @@ Result<proto::BatchPart> read_outbox_part(const storage::KeyValueReader& records
                        });
     value = chunks;
   }
+  return parse_outbox_part(id, value);
+}
+
+Result<proto::BatchPart> parse_outbox_part(const PartId& id, std::string_view bytes) {
   proto::BatchPart part;
-  if (!part.ParseFromArray(value.data(), static_cast<int>(value.size())) ||
+  if (!part.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       part.change_set().last_sequence() != id.last_sequence) {
     return make_error(
         std::errc::bad_message,

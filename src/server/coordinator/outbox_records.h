@@ -26,6 +26,7 @@ struct PartId {
 // Accepts both kinds of key.
 [[nodiscard]] Result<PartId> decode_part_id(std::string_view key);
 
+[[nodiscard]] Result<proto::BatchPart> parse_outbox_part(const PartId& id, std::string_view bytes);
 // `value` is that of the part's outbox record.
 [[nodiscard]] Result<proto::BatchPart> read_outbox_part(const storage::KeyValueReader& records,
                                                         const PartId& id, std::string_view value);

@@ -31,6 +31,10 @@ class GroupCommit final : public storage::RecordStore {
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override;
   void scan_range(std::string_view begin, std::string_view end,
                   const storage::KeyValueVisitor& visitor) const override;
+  void scan_keys(std::string_view begin, std::string_view end,
+                 const std::function<bool(std::string_view key)>& visitor) const override {
+    records_->scan_keys(begin, end, visitor);
+  }
   void put_record(std::string_view key, std::string value) override;
   void erase_record(std::string_view key) override;
   [[nodiscard]] uint64_t get_pending_bytes() const override;
