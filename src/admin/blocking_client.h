@@ -31,12 +31,13 @@ class BlockingClient {
     struct {
       const Attempt& attempt;
       std::invoke_result_t<Attempt, client::Operation&> result;
-    } call{attempt, {}};
+      bool is_repeated;
+    } call{attempt, {}, false};
     client::Client::OperationId operation_id = 0;
     runtime_.run_serialized([&] {
       operation_id = client_->run_operation([this, &call](client::Operation& operation) {
         call.result = call.attempt(operation);
-        if (operation.has_waited() &&
+        if (std::exchange(call.is_repeated, true) &&
             (call.result || call.result.error().code != client::kWouldBlock)) {
           completion_.release();
         }
