@@ -5,6 +5,10 @@ import mmap
 import os
 import select
 import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from posix_support import make_user_command, needs_root
@@ -129,3 +133,40 @@ def test_access_follows_a_chmod_while_the_object_keeps_changing(directories, is_
                 path.chmod(mode)
                 os.utime(path)
             assert checker.stdout.readline() == expected
+
+
+# Exceeds its share of the CPU, so that it runs again only long after the reply to its LOOKUP.
+STARVED_CALLER = """
+import os, sys, time
+print(flush=True)
+sys.stdin.readline()
+os.nice(19)
+end_time = time.thread_time() + 0.002
+while time.thread_time() < end_time:
+    pass
+os.stat(sys.argv[1])
+"""
+
+
+def test_reply_that_a_starved_caller_applies_late_does_not_stay_cached(directories):
+    pin_command = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+    for index in range(4):
+        writer, reader = (path / f"{index}/file" for path in directories)
+        writer.parent.mkdir()
+        writer.write_bytes(b"old")
+        reader.parent.stat()
+        command = [*pin_command, sys.executable, "-Ic", STARVED_CALLER, reader]
+        with ExitStack() as stack:
+            caller = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            stack.enter_context(caller).stdout.readline()
+            for _ in range(12):
+                busy = subprocess.Popen([*pin_command, "sh", "-c", "while :; do :; done"])
+                stack.enter_context(busy)
+                stack.callback(busy.kill)
+            caller.stdin.close()
+            wait_channel = Path(f"/proc/{caller.pid}/wchan")
+            while caller.poll() is None and wait_channel.read_text() != "request_wait_answer":
+                time.sleep(0.001)
+            time.sleep(0.2)
+            writer.write_bytes(b"old and new")
+        assert reader.stat().st_size == len(b"old and new")
