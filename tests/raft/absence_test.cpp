@@ -139,9 +139,13 @@ void restart_with_longest_log_absent(ReplicaGroup& group) {
   group.propose_batch(0, 10);
   group.get_world().run_for(100ms);
   group.crash_all_members();
-  group.isolate_members({});
   group.replace_disk(0, {});
+  // Nobody waits for member 4, so its reply must be the first.
+  group.set_message_filter([](ServerId, proto::RaftMessage& message) {
+    return message.sender_id() == 4 || !message.has_status_reply();
+  });
   start_members(group, {4, 0, 1, 2, 3});
+  group.get_world().run_for(300ms);
 }
 
 TEST(RaftAbsence, AbsentLeaderCommitsOnlyConfirmedAcknowledgements) {
@@ -154,8 +158,9 @@ TEST(RaftAbsence, AbsentLeaderCommitsOnlyConfirmedAcknowledgements) {
     }
     return true;
   });
-  group.get_world().run_for(10s);
-  EXPECT_EQ(group.get_replica(1).get_leader_id(), 4);
+  ASSERT_TRUE(
+      group.get_world().run_until([&] { return group.get_replica(1).get_leader_id() == 4; }));
+  group.get_world().run_for(1s);
   EXPECT_FALSE(group.is_serving(4));
   group.isolate_members({});
   EXPECT_TRUE(group.commit_batches(1));
