@@ -67,11 +67,15 @@ The first version made handovers slow. Real mounts at 40 ms, one run each, load 
 |---|---|---|---|
 | `rm -rf` of another mount's new tree, 300 of its 1,200 files at the top | 1.3 s | 16.7 s | 1.3 s |
 | 200 files beside an empty directory that another mount has just made | 0.6 s | 9.7 s | 0.6 s |
-| Read in a sibling tree during a cut, lease 5 s | blocked for the whole cut | 6.6 s | |
+| Read in a sibling tree during a cut, lease 5 s | blocked for the whole cut | 6.6 s | see below |
 
 For the first row, the writer withdraws its report once others recall its finished work, by the rule that
 the [prefetch](prefetch.md) uses, and the other session asks for edge backing again after 0.5 s instead
 of 3 s. For the second, creating an empty directory no longer counts as a change within it.
+
+The read in the third row waited for the expiry of the cut session, and took 11.1 s once sessions were
+given time to reconnect. A session now lowers an idle lease on a shared directory within 1 s, so only a cut
+within that second delays readers. Writers of the directory still wait for the expiry.
 
 ## Checks
 

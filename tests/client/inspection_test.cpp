@@ -31,7 +31,8 @@ TEST(Inspection, FindsTheWriterOfAPathAcrossShardsWithoutARecall) {
   ASSERT_OK(writer.create_file("/tree/file"));
   ASSERT_OK(writer.flush_mutations());
   TestClient& observer = cluster.add_client();
-  cluster.run_for(1s);
+  cluster.run_for(2s);  // The writer lowers its lease on the root, which counts as a recall.
+  const uint64_t recall_count = writer.get_status().recall_count;
 
   const auto whole = inspect_client(cluster, observer, {"tree", "file"}).path_holders;
   const auto partial = inspect_client(cluster, observer, {"tree", "absent", "x"}).path_holders;
@@ -42,7 +43,7 @@ TEST(Inspection, FindsTheWriterOfAPathAcrossShardsWithoutARecall) {
   EXPECT_EQ(whole->holders[0].session_id(), writer.get_status().session_id);
   EXPECT_TRUE(whole->holders[0].is_writer());
   EXPECT_EQ(partial->resolved_name_count, 1);
-  EXPECT_EQ(writer.get_status().recall_count, 0);
+  EXPECT_EQ(writer.get_status().recall_count, recall_count);
 }
 
 TEST(Inspection, NamesThePathThatACallWaitsFor) {

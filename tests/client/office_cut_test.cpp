@@ -200,6 +200,14 @@ TEST_F(OfficeCut, AFileInASharedParentBlocksNoSiblingTree) {
   ASSERT_OK(other_.create_file("/builds/other.log"));
 }
 
+TEST_F(OfficeCut, AnEarlierFileInASharedParentDelaysNoPathWalk) {
+  ASSERT_OK(builder_.create_file("/builds/job.log", "started"));
+  cluster_.run_for(2s);
+  cluster_.cut_site(0);
+  other_.set_timeout(1s);
+  EXPECT_EQ(other_.read_file("/builds/other/main.c"), "source");
+}
+
 TEST_F(OfficeCut, AListingByAnotherOfficeLeavesTheWriterItsEdges) {
   ASSERT_OK(builder_.create_directory("/builds/own/objects"));
   ASSERT_OK(builder_.create_file("/builds/own/objects/main.o"));

@@ -51,7 +51,9 @@ def test_builds_in_a_cut_office_pause_and_lose_nothing(start_cluster):
             pool.submit((other_builds / "later").mkdir).result(TIMEOUT_SECONDS)
             pool.submit((other_builds / "log").touch).result(TIMEOUT_SECONDS)
             cluster.heal()
-            wait_until(lambda: cluster.get_status(0)["session"]["session_id"] not in (None, 0, session_id))
+            wait_until(
+                lambda: cluster.get_status(0)["session"]["session_id"] not in (None, 0, session_id)
+            )
             time.sleep(0.5)
         finally:
             cluster.heal()

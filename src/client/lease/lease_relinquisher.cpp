@@ -9,6 +9,7 @@ namespace epochfs::client {
 namespace {
 
 constexpr Duration kReleaseDelay = std::chrono::milliseconds(20);
+constexpr Duration kSharedDirectoryIdleTimeout = std::chrono::milliseconds(500);
 constexpr int kIdleChecksPerTimeout = 4;
 // Objects that the session created, and that nobody else has asked for, stay exclusive this many
 // times longer. An incremental build would otherwise begin with dozens of round trips.
@@ -108,6 +109,28 @@ void LeaseRelinquisher::release_object(InodeId inode_id) {
       release_timer_.start_once(kReleaseDelay, [this] { relinquish_released_objects(); });
     }
   }
+}
+
+void LeaseRelinquisher::record_shared_directory_change(InodeId directory_id) {
+  shared_directories_[directory_id] = true;
+  if (!shared_directory_timer_.is_pending()) {
+    shared_directory_timer_.start_once(kSharedDirectoryIdleTimeout,
+                                       [this] { downgrade_shared_directories(); });
+  }
+}
+
+void LeaseRelinquisher::downgrade_shared_directories() {
+  std::vector<proto::Lease> limits;
+  for (const auto& [directory_id, has_changed] : std::exchange(shared_directories_, {})) {
+    if (has_changed) {
+      record_shared_directory_change(directory_id);
+      shared_directories_[directory_id] = false;
+    } else if (cache_.get_mode({directory_id, kStatusPosition}) == proto::LEASE_MODE_EXCLUSIVE) {
+      limits.push_back(
+          make_lease(make_object_range(directory_id, kStatusPosition), proto::LEASE_MODE_SHARED));
+    }
+  }
+  send_limits(limits);
 }
 
 void LeaseRelinquisher::relinquish_released_objects() {

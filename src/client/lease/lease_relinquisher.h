@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <vector>
@@ -26,8 +27,13 @@ class LeaseRelinquisher {
   std::vector<InodeId> retain_references(const KeyRange& range);
   // Call it when the last reference to the object is dropped.
   void release_object(InodeId inode_id);
+  // Reports an entry change that was not edge-backed. The directory's lease becomes shared once the
+  // changes stop, so that other sessions' path walks need no recall and do not wait for a cut
+  // office.
+  void record_shared_directory_change(InodeId directory_id);
 
  private:
+  void downgrade_shared_directories();
   void downgrade_idle_leases();
   void relinquish_vacant_ranges();
   void relinquish_released_objects();
@@ -45,6 +51,9 @@ class LeaseRelinquisher {
   Sequence last_seen_sequence_ = 0;
   int64_t idle_check_count_ = 0;
   size_t retained_boundary_count_ = 0;  // Of the leases, after the last search for vacant ranges.
+  // Whether each has changed since the last check.
+  absl::btree_map<InodeId, bool> shared_directories_;
+  Timer shared_directory_timer_{context_.runtime};
   Timer release_timer_;
   Timer idle_timer_;
 };

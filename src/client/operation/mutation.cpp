@@ -86,6 +86,9 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
     DirectoryDelta delta;
     delta.count_entry(child.access.type(), is_added ? 1 : -1);
     delta.add_counts_to(parent.status);
+    if (pending_changes_) {
+      session_.relinquisher.record_shared_directory_change(parent.inode_id);
+    }
   }
   change_content(parent);
   change_access(child);
