@@ -228,6 +228,28 @@ TEST_F(Locks, ACredentialLocksOnlyWhatItMayReadOrWrite) {
   EXPECT_TRUE(try_lock(restricted, get_flock(kWholeExclusive)));
 }
 
+FileLock make_execution_lock(InodeId inode_id, uint64_t owner_id, const LockRange& range) {
+  return make_lock(inode_id, owner_id, range, proto::LOCK_FAMILY_EXECUTION);
+}
+
+TEST_F(Locks, ExecutionLocksConflictOnlyBetweenClients) {
+  EXPECT_TRUE(try_lock(first_, make_execution_lock(file_id_, 1, kWholeShared)));
+  EXPECT_FALSE(try_lock(second_, make_execution_lock(file_id_, 2, {7, 8, kExclusive})));
+  EXPECT_TRUE(try_lock(first_, make_execution_lock(file_id_, 2, {5, 6, kExclusive})));
+}
+
+TEST_F(Locks, ACredentialThatMayOnlyReadCannotPreventAnExecution) {
+  const InodeId program_id = creator_.create_file("/d/program", {}, 0755).value();
+  ASSERT_OK(creator_.flush_mutations());
+  proto::Credential credential;
+  credential.set_role(proto::ROLE_CLIENT);
+  credential.add_user_ids(1000);
+  TestClient& restricted = cluster_.add_client({.credential = credential});
+  EXPECT_THAT(run_lock(restricted, make_execution_lock(program_id, 1, {5, 6, kExclusive})),
+              FailsWith(std::errc::permission_denied));
+  EXPECT_TRUE(try_lock(restricted, make_execution_lock(program_id, 2, kWholeShared)));
+}
+
 TEST_F(Locks, AShardRefusesInvalidRangesAndAbsentFiles) {
   for (const LockRange& range : {LockRange{1, kMaxLockOffset + 1, kShared},
                                  LockRange{0, 1, static_cast<proto::LockMode>(3)}}) {

@@ -63,10 +63,9 @@ void LockService::handle_request(const proto::RelayedRequest& relayed, PeerRespo
   }
   const SessionId session_id = relayed.request().session_id();
   const LockTarget target = decode_lock_target(request.target());
-  const Result<void> permission =
-      request.claims().empty()
-          ? Result<void>()
-          : check_permission(session_id, target.inode_id, relayed.credential());
+  const Result<void> permission = request.claims().empty()
+                                      ? Result<void>()
+                                      : check_permission(session_id, request, relayed.credential());
   LockArbiter& arbiter = get_or_add_arbiter(target);
   arbiter.handle_request(session_id, request, permission, std::move(responder));
   if (!arbiter.has_claims()) {
@@ -142,8 +141,9 @@ std::optional<SessionId> LockService::find_creator(InodeId inode_id) const {
                                                                              : std::nullopt;
 }
 
-Result<void> LockService::check_permission(SessionId session_id, InodeId inode_id,
+Result<void> LockService::check_permission(SessionId session_id, const proto::LockRequest& request,
                                            const proto::Credential& credential) const {
+  const InodeId inode_id = request.target().inode_id();
   proto::Object record;
   if (!tables_.objects.read_inode(inode_id, record)) {
     return make_error(static_cast<std::errc>(ESTALE), "inode_id={} does not exist", inode_id);
@@ -157,6 +157,17 @@ Result<void> LockService::check_permission(SessionId session_id, InodeId inode_i
     // Callers of fcntl take EACCES to mean that another owner holds the lock.
     return make_error(std::errc::no_lock_available,
                       "inode_id={} is not leased, or the credential may neither read nor write it",
+                      inode_id);
+  }
+  // This lock is not advisory: it keeps every other mount from executing the file.
+  const bool claims_write =
+      request.target().family() == proto::LOCK_FAMILY_EXECUTION &&
+      std::ranges::any_of(request.claims(), [](const proto::LockClaim& claim) {
+        return claim.range().mode() == proto::LOCK_MODE_EXCLUSIVE;
+      });
+  if (rights.is_restricted() && claims_write && !rights.may_write(record.access()) &&
+      !rights.is_owner(record.access())) {
+    return make_error(std::errc::permission_denied, "the credential may not write inode_id={}",
                       inode_id);
   }
   return {};

@@ -28,7 +28,8 @@ class LockService {
   LockArbiter& get_or_add_arbiter(const LockTarget& target);
   // Returns the session that received `inode_id` as a fresh id, unless it has ended.
   [[nodiscard]] std::optional<SessionId> find_creator(InodeId inode_id) const;
-  [[nodiscard]] Result<void> check_permission(SessionId session_id, InodeId inode_id,
+  [[nodiscard]] Result<void> check_permission(SessionId session_id,
+                                              const proto::LockRequest& request,
                                               const proto::Credential& credential) const;
 
   LockArbiterContext context_;
