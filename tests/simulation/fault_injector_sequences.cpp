@@ -17,6 +17,7 @@ constexpr Duration kMaxReplicaLag = seconds(4);
 constexpr Duration kMaxRestartDelay = milliseconds(500);
 // Longer than any timeout of the servers, except the default `rebuild_delay`.
 constexpr Duration kMaxOutage = seconds(40);
+constexpr Duration kPollInterval = milliseconds(20);
 constexpr Duration kMinLeaseDuration = seconds(1);
 
 }  // namespace
@@ -73,17 +74,21 @@ void FaultInjector::restore_behind_lag(const StaleMajority& majority) {
 
 // The new leader knows nothing of the last renewal, and the client cannot repeat it.
 void FaultInjector::fail_over_without_client() {
-  // A client with unsaved mutations is preferred, because it has something to lose.
+  // The fault waits for a client with unsaved mutations, because that one has something to lose.
   const auto unsaved = std::ranges::find_if(clients_, [](WorkloadClient& workload_client) {
     const TestClient& candidate = workload_client.get_test_client();
     return candidate.is_running() &&
            candidate.get_status().accepted_sequence > candidate.get_status().saved_sequence;
   });
-  TestClient& client =
-      (unsaved == clients_.end() ? random_.draw_element(clients_) : *unsaved).get_test_client();
-  if (!client.is_running()) {
+  if (unsaved == clients_.end()) {
+    world_.schedule_task(kPollInterval, [this] {
+      if (!is_stopped_) {
+        fail_over_without_client();
+      }
+    });
     return;
   }
+  TestClient& client = unsaved->get_test_client();
   const Duration timeout = scenario_.get_session_timeout();
   cut_network([this, &client] { cluster_.isolate_host(client.get_address()); },
               random_.draw_duration(timeout, 2 * timeout));

@@ -19,8 +19,6 @@
 namespace epochfs {
 namespace {
 
-// One seed in this many runs a stress scenario instead of the random workload.
-constexpr uint64_t kStressSeedInterval = 10;
 // No operation may wait longer in a run without faults, however contended.
 constexpr Duration kMaxWaitWithoutFaults = std::chrono::seconds(20);
 // From the seal of an epoch, in a run without faults.

@@ -67,6 +67,10 @@ Result<void> commit_backlog(StressRun& run, SimulatedCluster& cluster, TestClien
     RETURN_IF_ERROR(writer.shut_down());
   }
   RETURN_IF_ERROR(wait_until_session_ends(cluster, session_id, seconds(120)));
+  // A new leader serves only once its slow store has applied the log.
+  for (ShardId shard_id = 0; shard_id < cluster.get_options().shard_count; ++shard_id) {
+    cluster.wait_for_leader(shard_id);
+  }
 
   const uint64_t log_bytes = run.get_raft_checker().get_log_bytes() - initial_log_bytes;
   if (log_bytes > kMaxLogOverheadBytes + (mutation_count * kMaxLogBytesPerMutation)) {

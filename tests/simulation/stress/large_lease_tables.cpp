@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/probe.h"
 #include "simulation/final_audit.h"
 #include "simulation/stress/stress_scenarios.h"
 #include "simulation/violation.h"
@@ -20,6 +21,8 @@ constexpr Duration kMaxFailoverDuration = seconds(2);
 constexpr int kFailoverCount = 3;
 // An operation waits for a few leases on its path, for space and for its save.
 constexpr uint64_t kMaxAttemptsPerOperation = 20;
+// Of waiting lease requests. It is below the number of operations, so quadratic work exceeds it.
+constexpr uint64_t kMaxEvaluationsPerOperation = 100;
 
 std::string get_file_path(uint64_t index, uint64_t directory_count) {
   return fmt::format("/tree/{}/{}", index % directory_count, index);
@@ -124,6 +127,9 @@ Result<void> run_blocked_operations(StressRun& run) {
   ASSIGN_OR_RETURN(TestClient* const writer, run.add_writer("/work"));
   const SessionId session_id = writer->get_status().session_id;
 
+  const std::atomic<uint64_t>& waiter_evaluation_counter =
+      get_probe_counter("participant.waiter_evaluated");
+  const uint64_t initial_evaluation_count = waiter_evaluation_counter;
   // The attempts may outlive this function.
   const auto attempt_count = std::make_shared<uint64_t>(0);
   std::vector<std::shared_ptr<std::optional<Result<uint64_t>>>> outcomes;
@@ -145,6 +151,11 @@ Result<void> run_blocked_operations(StressRun& run) {
                             operation_count, *attempt_count);
     }
     RETURN_IF_ERROR(**outcome);
+  }
+  const uint64_t evaluation_count = waiter_evaluation_counter - initial_evaluation_count;
+  if (evaluation_count > operation_count * kMaxEvaluationsPerOperation) {
+    return make_violation("operation_count={} operations cost the shards evaluation_count={}",
+                          operation_count, evaluation_count);
   }
   if (writer->get_status().session_id != session_id) {
     return make_violation("session_id={} expired without a fault", session_id);

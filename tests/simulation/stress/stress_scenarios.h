@@ -16,7 +16,7 @@ Result<void> run_scattered_writes(StressRun& run);
 Result<void> run_long_batch(StressRun& run);
 // Neither a failover nor the end of a session takes a time that grows with the lease ranges.
 Result<void> run_many_leases(StressRun& run);
-// The attempts of blocked operations grow only linearly with their number.
+// The work for blocked operations grows only linearly with their number, also on the shards.
 Result<void> run_blocked_operations(StressRun& run);
 // Files that a dead client has only read are writable while a cut interrupts its recovery.
 Result<void> run_cut_during_recovery(StressRun& run);
