@@ -10,11 +10,11 @@ namespace epochfs::server {
 // The stored format does not depend on these values. journal/lease-storage.md compares them.
 struct LeaseTableOptions {
   // A segment with more runs is split. At least 4.
-  size_t segment_run_count = 128;
+  size_t segment_run_count = 64;
   // The limit on the decoded segments in memory.
   uint64_t cache_bytes = 32 * kMiB;
   // The segments that one task of a release or of a session's end may visit.
-  size_t step_segment_count = 128;
+  size_t step_segment_count = 256;
 };
 
 }  // namespace epochfs::server
