@@ -124,6 +124,22 @@ TEST_F(Session, ThatIgnoresARecallExpiresAfterItsLastGrantedRenewal) {
   EXPECT_THAT(waiter.wait_for_root_names(acquisition_id), ElementsAre());
 }
 
+TEST_F(Session, ThatWasUnreachableDuringARecallGetsThatTimeToAnswerIt) {
+  session_.acquire_write_leases();
+  session_.stop_renewals();
+  session_.get_link().wait_for_reply(session_.send_renewal());
+  WireSession waiter(cluster_, 0);
+  waiter.send_root_acquisition(proto::LEASE_MODE_SHARED);
+  const auto renew_after = [&](Duration delay) {
+    cluster_.run_for(delay);
+    return session_.get_link().wait_for_reply(session_.send_renewal()).session_state().phase();
+  };
+  EXPECT_EQ(renew_after(seconds(19)), proto::SESSION_PHASE_ACTIVE);
+  EXPECT_EQ(renew_after(seconds(19)), proto::SESSION_PHASE_ACTIVE);
+  // Further gaps do not extend the limit of 45 s.
+  EXPECT_EQ(renew_after(seconds(19)), proto::SESSION_PHASE_ENDED);
+}
+
 TEST_F(Session, WhoseReleaseAwaitsABatchExpiresAfterEightLeasePeriods) {
   session_.acquire_write_leases();
   WireSession waiter(cluster_, 0);

@@ -44,6 +44,7 @@ ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTrac
 void ActiveSession::renew_lease(const Requester& requester) {
   if (!is_renewal_refused_) {
     restart_lease_timer();
+    recalls_.record_renewal(get_time());
     proto::Message reply = make_state_reply(session_.record.state());
     reply.mutable_session_state()->set_standing_credit_bytes(
         session_.flow_control.credits.get_standing_credit_bytes());

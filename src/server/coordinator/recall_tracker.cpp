@@ -24,8 +24,17 @@ bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now,
   Recall& recall = recalls_.try_emplace(recall_id, Recall{now, now}).first->second;
   recall.latest_time = now;
   return now - std::max(recall.first_time, progress_time_) >=
-         std::max(get_session_timeout(lease_duration_),
+         std::max(get_session_timeout(lease_duration_) + recall.unreachable_duration,
                   lease_duration_ * (is_awaiting_batch ? kUploadLeasePeriodCount : 0));
+}
+
+void RecallTracker::record_renewal(TimePoint now) {
+  const Duration gap = now - std::exchange(renewal_time_, now).value_or(now);
+  if (gap > 2 * get_renewal_interval(lease_duration_)) {
+    for (auto& [recall_id, recall] : recalls_) {
+      recall.unreachable_duration = std::min(recall.unreachable_duration + gap, lease_duration_);
+    }
+  }
 }
 
 void RecallTracker::record_release(const RecallId& recall_id, TimePoint now) {

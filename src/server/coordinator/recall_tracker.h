@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -22,6 +23,9 @@ class RecallTracker {
   // progress until a whole batch has arrived.
   bool record_recall(const RecallId& recall_id, TimePoint now, bool is_awaiting_batch = false);
   void record_release(const RecallId& recall_id, TimePoint now);
+  // A long gap between two renewals means that the client was unreachable. That time does not count
+  // against its recalls, up to one lease period for each.
+  void record_renewal(TimePoint now);
   void record_progress(TimePoint now) { progress_time_ = now; }
 
   [[nodiscard]] std::vector<RecallId> list_recalls() const;
@@ -30,10 +34,12 @@ class RecallTracker {
   struct Recall {
     TimePoint first_time;
     TimePoint latest_time;
+    Duration unreachable_duration{};
   };
 
   Duration lease_duration_;
   std::map<RecallId, Recall> recalls_;
+  std::optional<TimePoint> renewal_time_;
   TimePoint progress_time_ = TimePoint::min();
   TimePoint next_pruning_time_ = TimePoint::min();
 };
