@@ -2,7 +2,8 @@
 
 ## Problem
 
-Raft assumes that a member remembers its votes and entries. Ours may return with an empty disk, or
+Raft assumes that a member remembers its votes and
+ entries. Ours may return with an empty disk, or
 with an old copy that looks healthy from inside. Committed data must survive a minority of such
 members while any number of others restart or are unreachable.
 
@@ -143,7 +144,7 @@ back:
 - Timeouts count ticks of 100 ms, so a paused process does not blame its peers.
 - Installing a snapshot leaves the log in place until the store is flushed. A member that crashes
   midway is not damaged and still votes, so a snapshot does not use up the tolerated minority.
-- Snapshots go one 1 MiB chunk per round trip and are read on the replica's thread. This is simple;
+- Snapshots go one 1 MiB chunk per round trip. This is simple;
   membership.md has its throughput, and how these rules apply while the members change.
 
 ## Measurements
@@ -157,12 +158,21 @@ of 0.1–2 ms.
 | Restart of all | 8, 10, 11 | 8, 10, 11 |
 | Leader crash | 1,015, 1,328, 2,568 | 948, 1,219, 1,306 |
 
-The random fault test passed 50,000 seeds of 60 faults each, with 1 to 5 members. They reached
-173,595 installed and 6,872 interrupted snapshots, 23,978 disks proved old, and 81,437 timeouts of
-absent members. Seeds that restore old disks use an unlimited timeout, so the third row of the
-guarantees has only scripted tests for old disks.
+The random fault test passed 12,000 seeds of 60 faults each, with 1 to 5 members, half of the seeds
+with moves. All seeds restore old disks. Three quarters record absence after 2 s, and their faults
+include backups during an absence, restores during an outage, and declarations.
 
-Planted bugs, against the scripted tests and 3,000 random seeds:
+Planted bugs in the handling of absence, against the scripted tests and 400 random seeds:
+
+| Bug | Scripted | Random |
+|---|---|---|
+| A recovery skips silent voters once a majority has answered, as in 0.1.0 | caught | caught at seed 1 |
+| An absent voter counts before its return is committed | caught | caught at seed 99 |
+| A recovery ignores a pending return | caught | caught at seed 166 |
+| The hard state lacks the committed membership | caught | missed |
+| An absent leader commits without confirmation | caught by a test added for it | missed |
+
+Earlier planted bugs, against the scripted tests and 3,000 random seeds:
 
 | Bug | Scripted | Random |
 |---|---|---|
@@ -176,9 +186,26 @@ Planted bugs, against the scripted tests and 3,000 random seeds:
 | Election without confirmation | caught | missed |
 | Recovery ignores the reported terms | caught by a test added for it | missed |
 | Rule 2 without the leader | caught by a test added for it | missed |
-| Rule 3 counts empty peers | missed | missed |
 | No marker in a partly installed store | missed | missed |
 
 The expectation that random faults would find the narrow races was wrong: they need scripts. The
-last two bugs appear to be masked by other rules. An empty member does not vote anyway, and
-replaying a whole log over part of a snapshot ends in the same contents.
+last bug appears to be masked: replaying a whole log over part of a snapshot ends in the same
+contents.
+
+## Work that grew with the shard
+
+An audit of snapshots, compaction, restarts and erasure, for tasks, messages and memory:
+
+| Part | Finding | Now |
+|---|---|---|
+| Sending | A chunk is 1 to 4 MiB, but its scan ran on the replica's thread and steps over any number of deleted keys. | The scan runs in the background, one chunk ahead. |
+| Sending | Two seconds of silence restarted a copy that can take hours. | It resumes within a minute, if the log still reaches back. A new leader still restarts it. |
+| Receiving | Erasing the old store seeks over deleted keys. | It runs in the background with the other writes, one chunk at a time. |
+| Erasing a replica | Its files were deleted under the host's mutex, which delayed maps and metrics, and at start-up. | A rename; the garbage collector's thread deletes them. |
+| Compaction | Bounded: the log is at most 512 MiB, and each background job removes one segment. | Unchanged |
+| Restart | Bounded by the log. It is read one 16 MiB segment at a time, and applied in slices. | Unchanged |
+
+On three local servers with two shards of 1 GiB each, an emptied server caught up in 12.3 s without
+an election on the shard that was watched. The two senders' peak memory did not rise, and the
+receiver's was 175 MiB. A restart of all three took 1.3 s. These are single runs of an `-O1` build on a
+machine with a load average near 1,000.

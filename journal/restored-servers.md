@@ -41,12 +41,14 @@ which sessions did would cost a record for each pair of a session and a shard, f
 which the file system needs a check anyway. A counter does the invalidation. Changing the term's id
 instead would look like a restore to the other shards, which would then fail their clients in turn.
 
-Three further faults appeared on the way:
+Further faults appeared on the way:
 
 | Fault | Fix |
 |---|---|
 | A restored shard has a lower term than the other shards have recorded, so they refused its requests for ever. | The refusal names the term, and the shard skips past it. |
 | An idle home shard never reconnects, so its readers stayed stale. | A new leader pings each shard, which pings back. An idle cluster sends nothing more. |
+| A mount between two sessions has no connection, and the next session may have another home. | It checks the last position of the old session once the new one has started. |
+| A home shard that was added after the copy never answers. | While its lease is not renewed, such a mount checks the root shard's position from when it was assigned. |
 | A restored shard reuses session ids, whose logs are fenced or filled on the edges. | Each term skips up to 2^30 session numbers. |
 
 With k sessions lost and k opened afterwards, the chance of any reused id is about 2k / 2^30.
@@ -55,6 +57,4 @@ With k sessions lost and k opened afterwards, the chance of any reused id is abo
 
 - Until it reaches the restored servers, a mount answers from its cache for the rest of its lease.
 - A mount of release 0.1.0 presents no position.
-- A mount whose home shard does not exist in the copy waits instead of failing. Its lease expires, so
-  it gives no stale answer.
 - Edges keep the uncommitted epochs of sessions that the copy does not know, until they are emptied.

@@ -115,7 +115,7 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   end_reason_.reset();
   is_epoch_rejected_ = false;
   opened.link->check_history(std::bind_front(&SessionLifeCycle::handle_history_loss, this));
-  verifier_.verify_sessions();
+  verifier_.start_session(opened, [this] { return session_->lease.is_valid(); });
   if (opened.server_time_ns) {
     clock_.record_sample(opened.request_time, *opened.server_time_ns);
   }
@@ -219,7 +219,6 @@ void SessionLifeCycle::end_session(const proto::SessionState& state) {
                 "session_id={} ended with nothing lost: {}", session_->context.session_id,
                 end_reason_.value_or("its lease expired"));
   }
-  verifier_.add_session(session_->context.session_id, *session_->link, cluster_map_);
   release_session();
 }
 
@@ -247,6 +246,7 @@ void SessionLifeCycle::handle_history_loss(const std::string& reason) {
 }
 
 void SessionLifeCycle::release_session() {
+  verifier_.end_session(*session_->link, cluster_map_);
   record_lost_locks();
   counters_.ended_sent_bytes += session_->link->get_sent_bytes();
   counters_.ended_received_bytes += session_->link->get_received_bytes();

@@ -27,7 +27,7 @@ class Restore : public ::testing::Test {
     cluster_.crash_all_servers();
     for (auto [server_id, disk] : copies_) {
       SimulatedHost& server = cluster_.get_server(server_id);
-      if (shard_id) {
+      if (shard_id && disk.services.contains(*shard_id)) {
         const SimulatedHost::ServiceDisk service = disk.services.at(*shard_id);
         disk = server.back_up_disk();
         disk.services[*shard_id] = service;
@@ -65,7 +65,8 @@ class Restore : public ::testing::Test {
     EXPECT_THAT(client.shut_down(), FailsWith(std::errc::io_error));
   }
 
-  SimulatedCluster cluster_{{.shard_count = 3, .lease_duration = kLeaseDuration}};
+  SimulatedCluster cluster_{
+      {.shard_count = 3, .spare_server_count = 1, .lease_duration = kLeaseDuration}};
   std::map<ServerId, SimulatedHost::Disk> copies_;
 };
 
@@ -178,6 +179,24 @@ TEST_F(Restore, WriterFailsIfOnlyShardOfItsLastBatchGoesBack) {
   cluster_.run_for(100ms);
   restore_servers(1);
   expect_failure(writer);
+}
+
+TEST_F(Restore, ClientFailsIfCopyLacksItsHomeShard) {
+  add_writer(cluster_, "/d");
+  copy_servers();
+  proto::MembershipRequest request;
+  request.add_added_server_addresses(cluster_.get_server(3).get_address());
+  ASSERT_OK(cluster_.change_membership(request));
+  ASSERT_EQ(cluster_.wait_until_settled().value().cluster_map().shards_size(), 4);
+  TestClient* client = nullptr;
+  for (int attempt = 0; client == nullptr || get_shard_id(client->get_status().session_id) != 3;
+       ++attempt) {
+    ASSERT_LT(attempt, 8);
+    client = &cluster_.add_client();
+    ASSERT_OK(client->list_directory("/"));
+  }
+  restore_servers();
+  expect_failure(*client);
 }
 
 TEST_F(Restore, ClientContinuesIfCopyHasEverythingThatItUsed) {

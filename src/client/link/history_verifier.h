@@ -2,38 +2,46 @@
 
 #include <functional>
 #include <list>
+#include <optional>
 #include <string>
-#include <vector>
+#include <utility>
 
+#include "client/link/session_opener.h"
 #include "client/link/shard_link.h"
+#include "runtime/timer.h"
 
 namespace epochfs::client {
 
-// Detects a restore of the servers between two sessions. A session's link covers the time from its
-// start, so the last position of each earlier session is checked once, after a later one has
-// started.
+// Detects the restores of the servers that the link of the current session cannot detect.
+//
+// That link covers the time from the session's start, so the last position of each earlier session
+// is checked once, after a later one has started. A home shard that was added after the copy no
+// longer answers at all, so the root shard is asked whether it still has the state in which it
+// assigned it.
 class HistoryVerifier {
  public:
   HistoryVerifier(Runtime& runtime, std::function<void(const std::string&)> on_history_lost)
-      : runtime_(runtime), on_history_lost_(std::move(on_history_lost)) {}
+      : runtime_(runtime), on_history_lost_(std::move(on_history_lost)), timer_(runtime) {}
 
-  // `link` belongs to `session_id`, which has ended, and whose home shard is in `cluster_map`.
-  void add_session(SessionId session_id, const ShardLink& link,
-                   const proto::ClusterMap& cluster_map);
-  // Call it when a session has started.
-  void verify_sessions();
+  // `is_answering` tells whether the session's home shard answers. It is used until end_session.
+  void start_session(const OpenedSession& opened, std::function<bool()> is_answering);
+  // The home shard of the session is in `cluster_map`.
+  void end_session(const ShardLink& link, const proto::ClusterMap& cluster_map);
 
  private:
-  struct EndedSession {
-    SessionId session_id = 0;
+  struct Check {
     proto::HistoryPosition position;
     ShardLinkOptions link_options;
   };
 
+  void start_check(const Check& check);
+
   Runtime& runtime_;
   std::function<void(const std::string&)> on_history_lost_;
-  std::vector<EndedSession> unverified_sessions_;
+  ShardId home_shard_id_ = 0;
+  std::optional<Check> previous_session_;
   std::list<ShardLink> links_;
+  Timer timer_;
 };
 
 }  // namespace epochfs::client

@@ -87,6 +87,7 @@ void SessionOpener::request_home_shard() {
   session_.link->send_request(std::move(request), Channel::kControl,
                               [this](const proto::Message& reply) {
                                 if (reply.has_home_shard_reply()) {
+                                  session_.root_position = session_.link->get_history_position();
                                   open_session(reply.home_shard_reply().shard_id());
                                 } else {
                                   handle_refusal(get_reply_error(reply));

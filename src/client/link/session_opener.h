@@ -17,6 +17,7 @@ struct OpenedSession {
   TimePoint request_time;  // The first lease period starts no earlier.
   Duration lease_duration{};
   std::optional<int64_t> server_time_ns;
+  std::optional<proto::HistoryPosition> root_position;  // At which the home shard was assigned.
   proto::Credential credential;
   proto::ClusterMap cluster_map;
   std::vector<std::string> edge_addresses;
