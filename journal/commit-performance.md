@@ -56,9 +56,9 @@ on the machines above, in ms:
 
 Unrelated commits had a p99 of 97 and 139 ms, against 62 and 94 ms before the recall.
 
-**The application is not sliced.** That needs the batch staged in the log first, which doubles its
-bytes. It also makes a half-applied part a state that `fsck`, prefetch walks and space accounting must
-understand. Default clients seal an epoch at 4,096 mutations, so the stall needs a changed option.
+These runs applied each part in one task. Slicing the application needs the batch staged in the log
+first, which doubles its bytes, and it was added only when one task proved unbounded: see
+[large batches](large-batches.md).
 
 **Wrong guess:** a hash table for the balance of entries and parent pointers (440965d) was expected to
 beat sorting. For 100,000 links its cache misses took about 70 ms in a profile, so the links are sorted

@@ -31,7 +31,8 @@ the last row, which ran afterwards.
   the longest log.
 - **A second connection** for votes, replies and keepalives, and keepalives from a leader whose
   timers are overdue. Neither variant had a spurious election at this load, so the gain is shown only
-  by the scripted tests, in which entries or timers stall for seconds.
+  by the scripted tests, in which entries or timers stall for seconds. The network threads now send
+  the overdue keepalives: see [slow tasks](slow-tasks.md).
 - **Asking another replica.** A shorter idle timeout was rejected without being built: a saturated
   link would make clients drop a healthy leader and send their backlog again.
 

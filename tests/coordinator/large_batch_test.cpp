@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "client/client_fixture.h"
+#include "coordinator/cluster_helpers.h"
 #include "model/limits.h"
 #include "server/record_key.h"
 #include "server/slice_limits.h"
@@ -178,6 +179,18 @@ TEST_F(LargeBatch, PartiallyAppliedPartIsNoDefect) {
   ASSERT_OK(report);
   EXPECT_THAT(report->defects, IsEmpty());
   expect_whole_batch();
+}
+
+TEST_F(LargeBatch, ReleasesWaitWhileANewLeaderReadsTheOutbox) {
+  drop_peer_requests(cluster,
+                     [](const proto::PeerRequest& request) { return request.has_apply(); });
+  ASSERT_OK(writer.flush_mutations());
+  const uint64_t deferred_count = get_probe_counter("coordinator.request_awaits_outbox");
+  cluster.wait_for_leader(1).crash_host();
+  cluster.wait_for_leader(1).stall_background_work(1, 5s);
+  deliver_all_messages(cluster);
+  expect_whole_batch();
+  EXPECT_GT(get_probe_counter("coordinator.request_awaits_outbox"), deferred_count);
 }
 
 TEST(LargeRecords, SmallChangesToThemAreValidatedInSlices) {

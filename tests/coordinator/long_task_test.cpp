@@ -41,5 +41,26 @@ TEST_F(LongTask, LeaderThatIsBlockedForGoodIsReplaced) {
   EXPECT_TRUE(wait_for_successor(kMaxStallDuration + 2s));
 }
 
+// A paused process sends no keepalive, so the election timeout must outgrow the pause.
+TEST(SlowStart, ShardServesAlthoughEachNewLeaderIsPaused) {
+  SimulatedCluster cluster({.server_count = 5, .shard_count = 1});
+  std::vector<bool> was_leader(cluster.get_server_count());
+  const auto outcome = cluster.add_client().start_attempt(
+      [](client::Operation& operation) { return resolve_path(operation, "/absent"); });
+  const auto pause_new_leaders = [&] {
+    for (ServerId server_id = 0; server_id < cluster.get_server_count(); ++server_id) {
+      SimulatedHost& server = cluster.get_server(server_id);
+      const bool is_leader = server.find_replica(kRootShardId)->is_leader();
+      if (is_leader && !was_leader[server_id]) {
+        server.pause_host();
+        cluster.get_world().schedule_task(2s, [&server] { server.resume_host(); });
+      }
+      was_leader[server_id] = is_leader;
+    }
+    return outcome->has_value();
+  };
+  EXPECT_TRUE(cluster.get_world().run_until(pause_new_leaders, 1min));
+}
+
 }  // namespace
 }  // namespace epochfs::server

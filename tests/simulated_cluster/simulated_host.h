@@ -51,6 +51,9 @@ class SimulatedHost final : private server::ServerPlatform {
   void step_wall_clock(Duration step);
   // See SimulatedProcess::occupy_thread.
   void occupy_threads(Duration duration);
+  void stall_background_work(ShardId shard_id, Duration duration) {
+    get_process(shard_id).stall_background_work(duration);
+  }
 
   // Returns what a power loss could leave now.
   [[nodiscard]] Disk back_up_disk();
