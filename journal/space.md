@@ -109,6 +109,12 @@ Clients first followed the list in any shard's reply. The root shard answered fr
 with a list from before the cluster had grown, and sessions left their new home shards. Only the
 shard on which a session creates is now followed.
 
+The simulator then found `ENOSPC` at 67% and 75% with four writers. Their idle grants on one shard
+made it look full, so they kept creating on another until a file failed there. The refusal recalled
+those grants, one file too late. The pool now has all grants recalled when half as much is available
+as is lent, and again at each halving. It skips this while all shards have the same available space,
+as they do when every server holds every shard.
+
 ### Results
 
 `FillCluster`, with files of 256 KiB. The figures are percent of `df` at the first `ENOSPC`, in the

@@ -103,6 +103,19 @@ TEST_P(FillCluster, ReachesMostOfTheReportedSizeAgainAfterDeletingEverything) {
   EXPECT_THAT(writers_[0]->check_file_system().value().defects, testing::IsEmpty());
 }
 
+TEST(UnequalServers, IdleGrantsDoNotHideAShardThatHasSpace) {
+  SimulatedCluster cluster(make_options({.server_capacities_mib = {24, 24}, .replica_count = 1}));
+  cluster.run_for(5s);
+  for (int index = 0; index < 40; ++index) {
+    add_writer(cluster, fmt::format("/idle{}", index), {.client = {.home_shard_id = 1}});
+  }
+  TestClient& writer = add_writer(cluster, "/d", {.client = {.home_shard_id = 0}});
+  const std::string content(512 * kKiB, 'x');
+  for (int index = 0; index < 90; ++index) {
+    ASSERT_OK(writer.create_file(fmt::format("/d/{}", index), content)) << index;
+  }
+}
+
 TEST(UnequalServers, SessionsAndTheirObjectsSpreadOverAllShards) {
   SimulatedCluster cluster(
       make_options({.server_capacities_mib = {4096, 4096, 4096, 16384, 16384, 16384}}));

@@ -73,4 +73,23 @@ std::vector<ShardId> select_creation_shards(std::span<const ShardFill> shards) {
   return shard_ids;
 }
 
+bool ReclaimSchedule::update_fill(std::span<const ShardFill> shards) {
+  uint64_t lent_bytes = 0;
+  uint64_t available_bytes = 0;
+  for (const ShardFill& shard : shards) {
+    lent_bytes += shard.allowance_bytes;
+    available_bytes += shard.available_bytes / shards.size();
+  }
+  // The grants that follow a recall take much less than seven eighths, so they cannot repeat it.
+  threshold_bytes_ = std::max(threshold_bytes_, available_bytes / 8);
+  // While the same limit applies to all shards, it does not matter where an object is created.
+  const auto [fullest, emptiest] = std::ranges::minmax(shards, {}, &ShardFill::available_bytes);
+  if (fullest.available_bytes == emptiest.available_bytes ||
+      available_bytes >= std::min(threshold_bytes_, lent_bytes / 2)) {
+    return false;
+  }
+  threshold_bytes_ = available_bytes / 2;
+  return true;
+}
+
 }  // namespace epochfs::server

@@ -33,4 +33,16 @@ struct ShardFill {
 // more of its share.
 [[nodiscard]] std::vector<ShardId> select_creation_shards(std::span<const ShardFill> shards);
 
+// Decides when a filling cluster recalls its idle grants. They count as used, so they would hide
+// the shards that have space, and files would fail on the others. The recall is due once half as
+// much is available as is lent, and again each time that the available space has halved.
+class ReclaimSchedule {
+ public:
+  // Returns whether a recall is due, and then regards it as started.
+  [[nodiscard]] bool update_fill(std::span<const ShardFill> shards);
+
+ private:
+  uint64_t threshold_bytes_ = UINT64_MAX;
+};
+
 }  // namespace epochfs::server

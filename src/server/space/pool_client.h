@@ -42,6 +42,7 @@ class PoolClient {
   void set_disk_headroom(uint64_t headroom_bytes);
   // What the pool could lend at the last exchange.
   [[nodiscard]] Space get_available_space() const { return decode_space(last_reply_.available()); }
+  [[nodiscard]] bool should_reclaim() const { return last_reply_.should_reclaim(); }
   [[nodiscard]] const auto& get_creation_shard_ids() const {
     return last_reply_.creation_shard_ids();
   }

@@ -16,12 +16,19 @@ constexpr Space kMaxSpeculativeSpace{kGiB, 1U << 20U};
 // Keeps sums of requested amounts from overflowing.
 constexpr Space kMaxRequiredSpace{uint64_t{1} << 47U, uint64_t{1} << 47U};
 
+proto::ReclaimRequest make_complete_reclaim_request() {
+  proto::ReclaimRequest request;
+  request.set_may_recall_grants(true);
+  *request.mutable_shortfall() = encode_space(kMaxRequiredSpace);
+  return request;
+}
+
 }  // namespace
 
 ShardLedger::ShardLedger(ShardContext& context)
     : context_(context),
       accounts_(context.get_records()),
-      pool_(context, accounts_, [this] { update_waiters(); }),
+      pool_(context, accounts_, [this] { handle_completed_exchange(); }),
       reclaimer_(context, accounts_, pool_, [this] { schedule_update(); }),
       disk_limit_(context.get_runtime(), [this] { update_waiters(); }),
       pool_timer_(context.get_runtime()) {
@@ -159,10 +166,16 @@ PoolClient::Demand ShardLedger::get_demand() const {
 
 void ShardLedger::recall_all_grants() {
   PROBE("space.disk_shortage");
-  proto::ReclaimRequest request;
-  request.set_may_recall_grants(true);
-  *request.mutable_shortfall() = encode_space(kMaxRequiredSpace);
-  handle_reclaim_request(request, [](const proto::PeerReply&) {});
+  handle_reclaim_request(make_complete_reclaim_request(), [](const proto::PeerReply&) {});
+}
+
+void ShardLedger::handle_completed_exchange() {
+  if (pool_.should_reclaim()) {
+    PROBE("space.early_reclaim_round");
+    early_round_ =
+        std::make_unique<ReclaimRound>(context_, pool_, make_complete_reclaim_request(), [] {});
+  }
+  update_waiters();
 }
 
 void ShardLedger::enforce_disk_limit() {

@@ -61,6 +61,7 @@ class ShardLedger final : public SpaceLedger {
   [[nodiscard]] PoolClient::Demand get_demand() const;
 
   void recall_all_grants();
+  void handle_completed_exchange();
   void enforce_disk_limit();
   void schedule_update();
   void update_waiters();
@@ -77,6 +78,7 @@ class ShardLedger final : public SpaceLedger {
   DiskLimit disk_limit_;
   std::list<Waiter> waiters_;  // In order of arrival.
   std::unique_ptr<ReclaimRound> round_;
+  std::unique_ptr<ReclaimRound> early_round_;  // No request waits for it.
   Reclaimed round_target_ = Reclaimed::kNothing;
   Timer pool_timer_;
   bool is_update_scheduled_ = false;

@@ -8,7 +8,6 @@
 #include "base/serialization.h"
 #include "model/cluster_map.h"
 #include "server/message_record.h"
-#include "server/space/capacity_plan.h"
 
 namespace epochfs::server {
 
@@ -80,13 +79,19 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
   for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
     *reply.mutable_allowance()->add_allowances() = encode_space(get_allowance(other_id));
   }
-  for (const ShardId creation_shard_id : list_creation_shards()) {
+  const std::vector<ShardFill> fills = list_shard_fills();
+  reply.mutable_allowance()->set_should_reclaim(reclaim_schedule_.update_fill(fills));
+  for (const ShardId creation_shard_id : select_creation_shards(fills)) {
     reply.mutable_allowance()->add_creation_shard_ids(creation_shard_id);
   }
   return reply;
 }
 
 std::vector<ShardId> SpacePool::list_creation_shards() const {
+  return select_creation_shards(list_shard_fills());
+}
+
+std::vector<ShardFill> SpacePool::list_shard_fills() const {
   const std::vector<Space> available = list_available_spaces();
   std::vector<ShardFill> shards;
   for (ShardId shard_id = 0; shard_id < count_open_shards(cluster_map_); ++shard_id) {
@@ -99,7 +104,7 @@ std::vector<ShardId> SpacePool::list_creation_shards() const {
              std::min({available[shard_id].bytes, available[shard_id].inodes * kBytesPerInode,
                        disk_headroom_bytes_[shard_id]})});
   }
-  return select_creation_shards(shards);
+  return shards;
 }
 
 Space SpacePool::get_capacity() const {

@@ -9,6 +9,7 @@
 #include "proto/cluster.pb.h"
 #include "proto/coordinator_records.pb.h"
 #include "proto/peer.pb.h"
+#include "server/space/capacity_plan.h"
 #include "storage/record_store.h"
 
 namespace epochfs::server {
@@ -48,6 +49,8 @@ class SpacePool {
  private:
   [[nodiscard]] uint64_t get_configured_capacity_bytes() const;
   [[nodiscard]] Space get_allowance(int shard_id) const;
+  // Of the open shards.
+  [[nodiscard]] std::vector<ShardFill> list_shard_fills() const;
   // Indexed by server_id.
   [[nodiscard]] std::vector<Space> list_unlent_spaces() const;
   // What the pool could still lend to each shard, if it lent nothing to the others.
@@ -56,6 +59,7 @@ class SpacePool {
   storage::RecordStore& records_;
   const proto::ClusterMap& cluster_map_;
   proto::SpacePoolRecord record_;
+  ReclaimSchedule reclaim_schedule_;
   // Both are indexed by shard_id.
   std::vector<uint64_t> share_bytes_;
   std::vector<uint64_t> disk_headroom_bytes_;
