@@ -27,6 +27,7 @@ class MutationReplay final : public Operation {
   void set_commit_wait(SessionId session_id, std::shared_ptr<CommitWait> wait);
   [[nodiscard]] CommitWait& get_commit_wait() { return *wait_; }
 
+  // Like every other answer, that of the attempt which applied the mutation.
   [[nodiscard]] bool has_waited() const override { return has_waited_; }
   [[nodiscard]] const PendingMutation* get_pending_mutation() const override { return &mutation_; }
   Result<InodeView> get_attributes(InodeId inode_id) override;

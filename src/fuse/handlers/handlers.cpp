@@ -16,6 +16,10 @@ FuseAdapter& get_adapter(fuse_req_t handle) {
 
 bool may_be_outdated(const FuseRequest& request, const client::Operation& operation,
                      InodeId inode_id) {
+  // A mutation that is already applied must not fail a check that it did not need.
+  if (operation.get_pending_mutation() != nullptr) {
+    return false;
+  }
   return operation.has_waited() || request.is_held ||
          get_adapter(request.handle).get_coherence().has_uncertain_access(inode_id);
 }
