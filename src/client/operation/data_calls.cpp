@@ -188,6 +188,27 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   return {};
 }
 
+// Only the block at the smaller size is affected. An extension lengthens its last page, and after a
+// truncation its stored length counts as 0.
+Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t size_bytes) {
+  const uint64_t file_bytes = inode.status.size_bytes();
+  const uint64_t offset = std::min(file_bytes, size_bytes);
+  if (!inode.page_reservation || size_bytes == file_bytes || offset % kBlockBytes == 0) {
+    return {};
+  }
+  const uint64_t index = offset / kBlockBytes;
+  const Space growth = size_bytes < file_bytes
+                           ? get_block_cost(offset % kBlockBytes)
+                           : get_block_growth(session_->blocks, inode, index, size_bytes);
+  ReservationChange change(inode);
+  change.set_block_bytes(index, growth.bytes);
+  const Space reservation = get_reservation_cost(inode.status);
+  const ShardCost need{get_shard_id(inode.inode_id), change.get_needed_space({}, reservation)};
+  RETURN_IF_ERROR(wait_for_space({&need, 1}));
+  change.apply_change(session_->grants, reservation);
+  return {};
+}
+
 Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
                                               std::string_view data, const WriteOptions& options) {
   if (data.size() > kMaxTransferBytes) {
@@ -234,6 +255,9 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
            .covers(get_write_cost(session_->blocks, *inode, {offset, end_offset}))) {
     const BlockRun run{first_block_index, last_block_index + 1};
     RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
+  }
+  if (file_bytes / kBlockBytes < first_block_index) {
+    RETURN_IF_ERROR(adjust_page_reservation(*inode, end_offset));
   }
   const Space cost = get_write_cost(session_->blocks, *inode, {offset, end_offset});
   const Space reservation = get_reservation_cost(inode->status);
@@ -295,6 +319,9 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   if (status.reserved_bytes() > kMaxReservedBytes) {
     return make_error(std::errc::no_space_on_device, "reserved_bytes={} exceeds {}",
                       status.reserved_bytes(), kMaxReservedBytes);
+  }
+  if (!options.keeps_size && range.end > status.size_bytes()) {
+    RETURN_IF_ERROR(adjust_page_reservation(*inode, range.end));
   }
   cost += get_reservation_cost(status) - get_reservation_cost(inode->status);
   const std::array<ShardCost, 1> costs = {{{get_shard_id(inode_id), cost}}};

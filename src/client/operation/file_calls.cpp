@@ -50,6 +50,9 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
        .after = is_access_changed ? access : inode->access,
        .changes_data = changes.size_bytes.has_value(),
        .changes_times = changes.access_time_ns || changes.modification_time_ns}));
+  if (changes.size_bytes) {
+    RETURN_IF_ERROR(adjust_page_reservation(*inode, *changes.size_bytes));
+  }
   if (is_access_changed) {
     costs[0].space = get_object_cost(access) - get_object_cost(inode->access);
     RETURN_IF_ERROR(wait_for_space(costs));

@@ -99,6 +99,9 @@ class OperationAttempt final : public Operation {
   Result<void> wait_for_leases(const LeaseCheck& check);
   // Succeeds once the grants cover `costs`, which must name distinct shards.
   Result<void> wait_for_space(std::span<const ShardCost> costs);
+  // Succeeds once the reserved pages of the file, if any, can still be written back after its size
+  // has changed to `size_bytes`.
+  Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes);
   // Succeeds once the blocks in `runs` are in memory. A call must name all its blocks at once, or
   // they could keep evicting each other.
   Result<void> wait_for_blocks(Inode& inode, std::span<const BlockRun> runs);
