@@ -147,6 +147,9 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     return {};
   }
   record_attributes(*inode, view);
+  if (inode->truncating_open_count != 0 && !std::exchange(request.has_doubted_size, true)) {
+    inode->is_size_confirmed &= inode->reported.size_bytes == 0;
+  }
   const bool is_fill = request.kind == RequestKind::kPageFill;
   if (is_fill ? inode->is_size_confirmed || request.ignored_refresh_count >= kMaxIgnoredRefreshCount
               : inode->is_size_confirmed && inode->are_permissions_confirmed) {
@@ -219,7 +222,7 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
   // No invalidation can wait for an unknown thread to apply a reply.
   if (lease_timeout == Duration::zero() || !view.is_status_leased || inode == nullptr ||
       !inode->are_permissions_confirmed || invalidations_.contains(inode->invalidation_id) ||
-      (is_mutation && request.thread_id == 0) ||
+      (is_mutation && request.thread_id == 0) || inode->truncating_open_count != 0 ||
       (activity != nullptr && (activity->fence_count != 0 || activity->blocks_reads()))) {
     return Duration::zero();
   }

@@ -39,6 +39,15 @@ void Coherence::attach_client(client::Client& client, ResumeCallback resume_requ
 void Coherence::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
   replies_.erase(request.thread_id);  // The thread has applied its previous reply.
+  if (const auto open = request.thread_id == 0 ? truncating_opens_.end()
+                                               : truncating_opens_.find(request.thread_id);
+      open != truncating_opens_.end()) {
+    if (KernelInode* inode = inodes_.find_inode(open->second);
+        inode && inode->truncating_open_count != 0) {
+      end_truncating_opens(*inode, 1);
+    }
+    truncating_opens_.erase(open);
+  }
 }
 
 void Coherence::hold_request(Request& request) {
@@ -70,8 +79,23 @@ void Coherence::finish_request(Request& request) {
     restarted_calls_.erase(request.thread_id);
   }
   held_request_count_ -= request.is_held ? 1 : 0;
-  if (std::exchange(request.is_tracked, false)) {
+  const bool was_tracked = std::exchange(request.is_tracked, false);
+  if (was_tracked) {
     std::erase(activities_.at(request.file_id).held_requests, request.shared_from_this());
+  }
+  if (request.kind == RequestKind::kCachedWrite &&
+      (!request.is_written || request.has_skipped_pages)) {
+    // A mapping keeps even the pages of a WRITE that has failed.
+    drop_pages(request.file_id, request.range, nullptr);
+    activities_.at(request.file_id).has_wrong_pages = true;
+  }
+  const Activity* activity =
+      was_tracked || request.is_truncation ? find_activity(request.file_id) : nullptr;
+  if (activity != nullptr) {
+    if (request.is_truncation && activity->job_id != 0 && reserved_ids_.contains(request.file_id)) {
+      PROBE("fuse.page_job_follows_truncation");
+      start_page_job(request.file_id);
+    }
     finish_page_job(request.file_id);
     update_activity(request.file_id);
   }
@@ -81,6 +105,14 @@ void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
   if (inodes_.drop_lookups(inode_id, lookup_count)) {
     end_reservation(inode_id);
     client_->drop_references(inode_id, 1);
+  } else if (KernelInode* inode = inodes_.find_inode(inode_id); inode && inode_id != kRootInodeId) {
+    // A reply that is not applied yet can instantiate the inode again, with attributes from before
+    // an invalidation or a write.
+    PROBE("fuse.inode_evicted_before_reply");
+    inode->min_size_bytes = 0;
+    inode->is_size_confirmed = inode->are_permissions_confirmed = false;
+    inode->has_attributes = true;
+    start_invalidation({{{inode_id, kAccessPosition}, {inode_id, kAccessPosition + 1}}}, [] {});
   }
 }
 
@@ -146,8 +178,13 @@ void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId 
   if (request.thread_id == 0) {
     return;
   }
-  replies_[request.thread_id] = {parent_id, child_id, ++last_sequence_,
-                                 request.is_held || request.kind == RequestKind::kPageFill};
+  replies_[request.thread_id] = {
+      parent_id,
+      child_id,
+      ++last_sequence_,
+      request.is_held || request.kind == RequestKind::kPageFill || request.is_truncation,
+      request.kind == RequestKind::kMutation,
+      request.kind == RequestKind::kListing};
   if (replies_.size() > kMaxReplyCount && !std::exchange(is_trimming_replies_, true)) {
     post_task([this] {
       invalidate_inodes({}, find_threads({kAllKeys}),
@@ -162,7 +199,8 @@ std::vector<pid_t> Coherence::find_threads(const std::vector<KeyRange>& ranges,
   for (const auto& entry : replies_) {
     const Reply& reply = entry.second;
     const auto is_affected = [&](const KeyRange& range) {
-      return (reply.child_id != 0 && range.overlaps(make_object_range(reply.child_id))) ||
+      return (reply.is_listing && !is_held_only) ||
+             (reply.child_id != 0 && range.overlaps(make_object_range(reply.child_id))) ||
              (reply.parent_id != 0 && range.overlaps(make_object_range(reply.parent_id)));
     };
     if ((reply.was_held || !is_held_only) && std::ranges::any_of(ranges, is_affected)) {

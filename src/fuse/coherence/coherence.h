@@ -9,6 +9,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -180,12 +181,13 @@ class Coherence final : public client::UpperCache {
 
   // The first step of a recall, during which the client still uses its leases.
   struct Drain {
-    enum class Phase : uint8_t { kRefreshes, kThreads, kPages };
+    enum class Phase : uint8_t { kRefreshes, kThreads, kPages, kLocks, kWriteBacks };
 
     std::vector<KeyRange> ranges;
     Task on_done;
     TimePoint start_time;
     Phase phase = Phase::kRefreshes;
+    std::shared_ptr<absl::btree_set<InodeId>> locked_ids;  // Files whose lock it waits for.
 
     [[nodiscard]] bool contains_inode(InodeId inode_id) const;
   };
@@ -195,7 +197,10 @@ class Coherence final : public client::UpperCache {
     InodeId parent_id = 0;
     InodeId child_id = 0;
     uint64_t sequence = 0;
-    bool was_held = false;  // Or it filled pages. Its thread gets the time to use the lease once.
+    // Or it filled or truncated pages. Its thread gets the time to use the lease once.
+    bool was_held = false;
+    bool is_mutation = false;
+    bool is_listing = false;  // It can have the attributes of any inode.
   };
 
   // coherence.cpp
@@ -226,6 +231,8 @@ class Coherence final : public client::UpperCache {
   void review_invalidations();
   void review_drains();
   [[nodiscard]] bool advance_drain(Drain& drain);
+  [[nodiscard]] bool drop_reserved_pages(const Drain& drain);
+  [[nodiscard]] bool pass_inode_locks(Drain& drain);
   [[nodiscard]] bool has_refresh(const Drain& drain) const;
   [[nodiscard]] bool is_draining(InodeId inode_id, Drain::Phase min_phase) const;
 
@@ -251,6 +258,8 @@ class Coherence final : public client::UpperCache {
 
   // files.cpp
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
+  Result<void> follow_mutation_replies(Request& request, InodeId inode_id);
+  static void end_truncating_opens(KernelInode& inode, uint32_t count);
   Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
   Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
                              const ByteRange& range);
@@ -288,6 +297,8 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<pid_t, Reply> replies_;
   // The kernel restarts a call only once, so a second ESTALE would reach the application.
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;
+  // The files of the opens with O_TRUNC that may not have returned, by thread.
+  std::multimap<pid_t, InodeId> truncating_opens_;
   // Until these times, the names of a directory that was fenced are not cached.
   absl::btree_map<InodeId, TimePoint> contention_end_times_;
   std::deque<InodeId> orphan_ids_;  // Directories to look up. The lookup of the first is running.

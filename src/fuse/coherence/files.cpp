@@ -29,11 +29,39 @@ OpenMode Coherence::choose_open_mode(int flags) const {
 Result<void> Coherence::prepare_open(Request& request, const client::Operation& operation,
                                      InodeId inode_id, int flags) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
-  if (kernel_.has_direct_mappings() || !choose_open_mode(flags).is_mappable || inode == nullptr ||
-      inode->mappable_count != 0 || operation.get_pending_mutation() != nullptr) {
+  if (inode == nullptr || operation.get_pending_mutation() != nullptr) {
     return {};
   }
-  return exclude_pages(request, inode_id, kAllPages);
+  const bool truncates = (flags & O_TRUNC) != 0;
+  if (truncates) {
+    RETURN_IF_ERROR(follow_mutation_replies(request, inode_id));
+  }
+  // After a truncation and an extension, the write-back of an old page would restore its data.
+  const bool needs_drop = inode->mappable_count != 0 ? truncates
+                                                     : !kernel_.has_direct_mappings() &&
+                                                           choose_open_mode(flags).is_mappable;
+  return needs_drop ? exclude_pages(request, inode_id, kAllPages) : Result<void>();
+}
+
+// An open with O_TRUNC holds no lock of the inode. So the reply to an earlier mutation could
+// restore the old attributes after it.
+Result<void> Coherence::follow_mutation_replies(Request& request, InodeId inode_id) {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, reply] : replies_) {
+    if (reply.is_mutation && reply.child_id == inode_id) {
+      thread_ids.push_back(thread_id);
+    }
+  }
+  if (thread_ids.empty()) {
+    return {};
+  }
+  std::ranges::sort(thread_ids);
+  hold_request(request);
+  invalidate_inodes({}, std::move(thread_ids),
+                    [this, held = request.shared_from_this()](const std::vector<InodeId>&) {
+                      resume_request_(held, {});
+                    });
+  return tl::unexpected(Error{kPostponed});
 }
 
 // Succeeds once the kernel has no page in `range`. None is filled until `request` is answered.
@@ -75,11 +103,22 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
     ++inode->open_count;
     ++inode->recent_open_count;
     inode->mappable_count += mode.is_mappable ? 1 : 0;
+    if ((flags & O_TRUNC) != 0) {
+      truncating_opens_.emplace(thread_id, inode_id);
+      ++inode->truncating_open_count;
+    }
     if (std::exchange(inode->has_long_timeout, false)) {
       invalidate_attributes(inode_id);
     }
   }
   return mode;
+}
+
+// After the reply to an open with O_TRUNC, the kernel waits for the lock of the inode. It then sets
+// its size to 0 without a request, even if the file has grown meanwhile.
+void Coherence::end_truncating_opens(KernelInode& inode, uint32_t count) {
+  inode.truncating_open_count -= count;
+  inode.is_size_confirmed &= inode.reported.size_bytes == 0;
 }
 
 // The kernel has written back the pages of a mapping before it releases the handle.
@@ -91,6 +130,10 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   if (mode.is_mappable && inode->mappable_count != 0 && --inode->mappable_count == 0) {
     inode->has_refused_pages = false;
     end_reservation(inode_id);
+  }
+  if (inode->open_count == 1 && inode->truncating_open_count != 0) {
+    std::erase_if(truncating_opens_, [&](const auto& entry) { return entry.second == inode_id; });
+    end_truncating_opens(*inode, inode->truncating_open_count);
   }
   if (--inode->open_count == 0 && std::exchange(inode->has_recalled_name, false)) {
     inodes_.release_file(inode_id);
@@ -193,13 +236,17 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   // The kernel passes O_APPEND even with RWF_NOAPPEND. But an append starts at the kernel's size.
   options.is_append = options.is_append && range.begin >= inode->min_size_bytes;
   if (operation.get_pending_mutation() == nullptr) {
+    request.is_pending = false;
     RETURN_IF_ERROR(request.kind == RequestKind::kCachedWrite
                         ? prepare_cached_write(request, operation)
                         : prepare_direct_write(request, *inode, options.is_append));
   }
   compare_attributes(operation, inode_id);
-  ASSIGN_OR_RETURN(const uint64_t offset,
-                   operation.write_data(inode_id, range.begin, data, options));
+  Result<uint64_t> result = operation.write_data(inode_id, range.begin, data, options);
+  request.is_pending =
+      request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
+  ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
+  request.is_written = true;
   ++inode->change_count;
   inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
   if (inode->open_count == 1) {  // No truncation by another open can take effect later.

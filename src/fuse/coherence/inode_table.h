@@ -39,6 +39,7 @@ struct KernelInode {
   uint32_t mappable_count = 0;     // Handles that allow a shared writable mapping.
   uint32_t recent_open_count = 0;  // Since the last reply that found it closed.
   uint32_t orphan_report_count = 0;
+  uint32_t truncating_open_count = 0;  // Each may still set the kernel's size to 0.
   bool is_directory = false;
   bool is_reported = false;
   bool is_size_confirmed = true;

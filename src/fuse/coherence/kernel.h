@@ -90,7 +90,7 @@ class Kernel {
                                 std::vector<pid_t> thread_ids, Task on_done) = 0;
 
   // Keeps the dentries, and makes their next use send a LOOKUP. Waits for each request that holds
-  // the lock of the directory.
+  // the lock of the directory. For a regular file it only waits for that lock.
   virtual void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) = 0;
 
   // Makes the kernel forget those of `inodes` that nothing uses. Mount points count as used.

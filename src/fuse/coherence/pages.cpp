@@ -133,11 +133,16 @@ void Coherence::start_page_job(InodeId inode_id) {
 }
 
 // Before Linux 6.16, an invalidation does not wait for a write-back that the kernel has started by
-// itself. So a job also waits for the write-back requests that have arrived.
+// itself. So a job also waits for the write-back requests that have arrived, and for a truncation,
+// behind which the kernel queues them.
 void Coherence::finish_page_job(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
-  if (!activity.is_job_complete || (reserved_ids_.contains(inode_id) &&
-                                    std::ranges::any_of(activity.held_requests, is_write_back))) {
+  const auto delays_write_back = [](const RequestPointer& request) {
+    return is_write_back(request) || request->is_truncation;
+  };
+  if (!activity.is_job_complete ||
+      (reserved_ids_.contains(inode_id) &&
+       std::ranges::any_of(activity.held_requests, delays_write_back))) {
     return;
   }
   activity.job_id = 0;

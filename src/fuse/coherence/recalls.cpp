@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kStallTimeout = std::chrono::milliseconds(2);
 // A drain waits this long for a refresh, so that its requests are answered under the current lease.
 constexpr Duration kRefreshTimeout = std::chrono::milliseconds(100);
+// After this long, a drain assumes that the holder of a file's lock is waiting for another lease.
+constexpr Duration kLockTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -68,16 +70,67 @@ bool Coherence::advance_drain(Drain& drain) {
                         });
     });
   }
-  if (drain.phase != Drain::Phase::kPages) {
+  if (drain.phase < Drain::Phase::kPages || !drop_reserved_pages(drain)) {
     return false;
   }
+  return drain.phase == Drain::Phase::kWriteBacks ||
+         (pass_inode_locks(drain) && drop_reserved_pages(drain));
+}
+
+// Before Linux 6.16, a page counts as clean while its write-back is queued behind a close, an fsync
+// or a truncation. Those hold the lock of the inode, for which the expiry of any name in a regular
+// file also waits. Another page job then waits for the write-back.
+bool Coherence::pass_inode_locks(Drain& drain) {
+  if (std::exchange(drain.phase, Drain::Phase::kLocks) == Drain::Phase::kPages) {
+    drain.start_time = runtime_.get_time();
+    drain.locked_ids = std::make_shared<absl::btree_set<InodeId>>();
+    for (const InodeId file_id : find_reserved_files(drain.ranges)) {
+      if (const KernelInode* inode = inodes_.find_inode(file_id);
+          inode && inode->mappable_count != 0) {
+        drain.locked_ids->insert(file_id);
+        kernel_.expire_names(file_id, {"."}, [this, file_id, locked_ids = drain.locked_ids] {
+          locked_ids->erase(file_id);
+          review_drains();
+        });
+      }
+    }
+  }
+  // The caller of a WRITE holds the lock itself.
+  const auto is_unsettled = [this](InodeId file_id) {
+    const Activity* activity = find_activity(file_id);
+    return activity == nullptr ||
+           std::ranges::none_of(activity->held_requests, [](const RequestPointer& request) {
+             return request->kind == RequestKind::kCachedWrite ||
+                    request->kind == RequestKind::kDirectWrite;
+           });
+  };
+  if (std::ranges::any_of(*drain.locked_ids, is_unsettled) &&
+      (held_request_count_ == 0 || runtime_.get_time() < drain.start_time + kLockTimeout)) {
+    schedule_poll();
+    return false;
+  }
+  drain.phase = Drain::Phase::kWriteBacks;
+  for (const InodeId file_id : find_reserved_files(drain.ranges)) {
+    if (KernelInode* inode = inodes_.find_inode(file_id); inode && inode->mappable_count != 0) {
+      inode->has_pages = true;
+    }
+  }
+  return true;
+}
+
+// Returns whether the reserved files of the drain have no page left.
+bool Coherence::drop_reserved_pages(const Drain& drain) {
   bool is_complete = true;
   for (const InodeId file_id : find_reserved_files(drain.ranges)) {
     if (const KernelInode* inode = inodes_.find_inode(file_id); inode && inode->has_pages) {
       PROBE("fuse.reserved_pages_recalled");
       drop_pages(file_id, kAllPages, nullptr);
     }
-    is_complete = is_complete && !may_have_pages(file_id);
+    // The pages of a pending WRITE are valid, so a mapping can change them.
+    const Activity* activity = find_activity(file_id);
+    is_complete = is_complete && !may_have_pages(file_id) &&
+                  (activity == nullptr ||
+                   std::ranges::none_of(activity->held_requests, &Request::is_pending));
   }
   return is_complete;
 }

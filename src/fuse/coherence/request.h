@@ -28,8 +28,10 @@ enum class RequestKind : uint8_t {
 struct Request : std::enable_shared_from_this<Request> {
   pid_t thread_id = 0;  // 0 for a kernel thread and for a caller in another PID namespace.
   RequestKind kind = RequestKind::kOther;
-  InodeId file_id = 0;  // Of a READ or WRITE.
+  InodeId file_id = 0;  // Of a READ, a WRITE or a truncation.
   ByteRange range;      // Of a READ or WRITE.
+  // A SETATTR with a size. The kernel sends no write-back until it has applied the reply.
+  bool is_truncation = false;
 
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
@@ -39,7 +41,10 @@ struct Request : std::enable_shared_from_this<Request> {
   bool has_passed_fence = false;
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
+  bool has_doubted_size = false;
   bool is_plain_read = false;
+  bool is_pending = false;  // This WRITE is applied, and waits for its commit.
+  bool is_written = false;
   bool is_unreserved = false;      // Its pages could not be reserved.
   bool excludes_fills = false;     // No page of `file_id` is filled until it is answered.
   bool has_absent_page = false;    // The last page of this cached WRITE holds no valid data.

@@ -132,6 +132,8 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* attribu
       });
   // A truncation suspends the write-back of the file, so it must not wait for one.
   if (changes.size_bytes) {
+    request->file_id = inode_id;
+    request->is_truncation = true;
     adapter.get_runner().run_request(request);
     return;
   }

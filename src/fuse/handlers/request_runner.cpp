@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <chrono>
-#include <vector>
 
 #include "base/probe.h"
 #include "fuse/process/thread_status.h"
@@ -40,7 +39,7 @@ void RequestRunner::fail_request(const FuseRequestPointer& request, std::errc co
 }
 
 void RequestRunner::hold_request(const FuseRequestPointer& request) {
-  if (!held_requests_.insert(request).second) {
+  if (!held_requests_.emplace(request->arrival_sequence, request).second) {
     return;
   }
   coherence_.hold_request(*request);
@@ -50,8 +49,8 @@ void RequestRunner::hold_request(const FuseRequestPointer& request) {
 }
 
 void RequestRunner::fail_all_requests(std::errc code) {
-  for (const FuseRequestPointer& request : std::exchange(held_requests_, {})) {
-    fail_request(request, code);
+  for (const auto& entry : std::exchange(held_requests_, {})) {
+    fail_request(entry.second, code);
   }
 }
 
@@ -86,7 +85,7 @@ void RequestRunner::finish_request(const FuseRequestPointer& request) {
     std::exchange(request->on_finished, nullptr)();
   }
   if (request->is_held) {
-    held_requests_.erase(request);
+    held_requests_.erase(request->arrival_sequence);
   }
 }
 
@@ -94,8 +93,8 @@ void RequestRunner::finish_request(const FuseRequestPointer& request) {
 // program would repeat any other call, although some or all of its requests may have been applied.
 // The kernel does not say which signal arrived, so a thread that cannot be inspected keeps waiting.
 void RequestRunner::cancel_terminated_requests() {
-  const std::vector<FuseRequestPointer> requests(held_requests_.begin(), held_requests_.end());
-  for (const FuseRequestPointer& request : requests) {
+  for (const auto& entry : absl::btree_map<uint64_t, FuseRequestPointer>(held_requests_)) {
+    const FuseRequestPointer& request = entry.second;
     if (request->handle == nullptr || fuse_req_interrupted(request->handle) == 0) {
       continue;
     }

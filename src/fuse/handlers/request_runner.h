@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_map.h>
 
 #include <functional>
 #include <memory>
@@ -69,7 +69,7 @@ class RequestRunner {
 
   client::Client& client_;
   Coherence& coherence_;
-  absl::flat_hash_set<FuseRequestPointer> held_requests_;
+  absl::btree_map<uint64_t, FuseRequestPointer> held_requests_;  // By arrival_sequence.
   Timer interrupt_timer_;
 };
 
