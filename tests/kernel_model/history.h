@@ -68,6 +68,8 @@ struct Call {
   std::string description;
   InodeId inode_id = 0;
   bool has_failed = false;  // Each of its writes may or may not have taken effect.
+  // The kernel may discard this store, or write it back at any later time.
+  bool is_unordered = false;
   std::vector<Access> reads;
   std::vector<Access> writes;
   // For a failed open with O_TRUNC: it may have truncated the file that this entry named.

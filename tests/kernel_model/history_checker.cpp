@@ -21,14 +21,20 @@ struct Write {
   Access access;
   bool is_durable = false;
   Instant remote_end = 0;  // From then on, other mounts than that of `call` must see it.
-  bool is_beyond_end = false;
+  bool is_unordered = false;
 
   [[nodiscard]] Instant get_start() const { return call == nullptr ? 0 : call->start; }
+  // A call that has failed can take effect on its own mount after it has returned.
   [[nodiscard]] Instant get_end(const Call& reader) const {
-    return call != nullptr && call->mount_index == reader.mount_index ? call->end : remote_end;
+    if (call == nullptr || call->mount_index != reader.mount_index) {
+      return remote_end;
+    }
+    return call->has_failed && reader.writes.empty() && reader.kind != Call::Kind::kFinalRead
+               ? kNever
+               : call->end;
   }
   [[nodiscard]] bool is_replaced_by(const Write& other) const {
-    if (other.call == nullptr || is_beyond_end) {
+    if (other.call == nullptr || is_unordered) {
       return false;
     }
     const bool may_repeat = call != nullptr && call->kind == Call::Kind::kCachedWrite;
@@ -65,7 +71,7 @@ class HistoryChecker {
       RETURN_IF_ERROR(add_writes(call));
     }
     add_failed_truncations();
-    exempt_stores_beyond_end();
+    exempt_unordered_stores();
     apply_observations();
     for (const Call& call : calls_) {
       for (const Access& read : call.reads) {
@@ -160,14 +166,15 @@ class HistoryChecker {
   }
 
   // POSIX leaves open whether a store beyond the end of the file is kept, and for how long.
-  void exempt_stores_beyond_end() {
+  void exempt_unordered_stores() {
     visit_writes([&](Write& write) {
       const Register& cell = write.access.target;
       if (write.call->kind == Call::Kind::kStore &&
-          !find_sources(*write.call, {{Kind::kExistence, cell.inode_id, cell.cell_index}, 0})
-               .empty()) {
+          (write.call->is_unordered ||
+           !find_sources(*write.call, {{Kind::kExistence, cell.inode_id, cell.cell_index}, 0})
+                .empty())) {
         write.is_durable = false;
-        write.is_beyond_end = true;
+        write.is_unordered = true;
       }
     });
   }
@@ -195,7 +202,7 @@ class HistoryChecker {
     }
     visit_writes([&](Write& write) {
       write.is_durable = write.is_durable || std::ranges::any_of(observed_calls, [&](auto* call) {
-                           return is_covered_by(*write.call, *call);
+                           return !write.is_unordered && is_covered_by(*write.call, *call);
                          });
     });
   }

@@ -221,7 +221,7 @@ class MountSimulation {
         std::ignore = mount.get_client().flush_mutations();
       }
     }
-    cluster_.run_for(fault_level_ == FaultLevel::kLong ? 10s : 0s);
+    cluster_.run_for(fault_level_ == FaultLevel::kLong ? 10s : 1s);
     for (SimulatedMount& mount : mounts_) {
       if (mount.is_running()) {
         start_thread(mount, "final", [&] { read_all_objects(mount, state_); });
@@ -239,7 +239,8 @@ class MountSimulation {
       });
     }));
     for (SimulatedMount& mount : mounts_) {
-      if (!mount.get_failure().empty() && fault_level_ != FaultLevel::kLong) {
+      if (!mount.get_failure().empty() && fault_level_ != FaultLevel::kLong &&
+          !mount.get_machine().has_unreserved_store) {
         return make_error(std::errc::io_error, "session: {} failed without a long fault: {}",
                           mount.get_client().get_address(), mount.get_failure());
       }

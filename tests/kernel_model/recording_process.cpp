@@ -13,6 +13,7 @@
 
 #include "base/probe.h"
 #include "client/attribute_conversion.h"
+#include "kernel_model/linux/dentry_cache.h"
 #include "kernel_model/linux/path_calls.h"
 
 namespace epochfs::kernel_model {
@@ -96,7 +97,7 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
   const Thread& thread = machine_.scheduler.get_current_thread();
   const int error = get_error(result);
   machine_.scheduler.log_event("end #{}: {}", call.start, std::strerror(error));
-  const bool is_mapping = thread.system_call.starts_with('-');
+  const bool is_mapping = thread.is_in_page_fault();
   if (mount_.may_have_stale_caches(call.start, is_mapping) && !call.reads.empty() && !is_final_) {
     PROBE("check.excluded_call");
     call.reads.clear();
@@ -239,7 +240,12 @@ void RecordingProcess::rename_path(const std::string& source_path, const std::st
   } else if (get_error(result) == EEXIST) {
     call.reads.push_back({target, kAnyValue});
   }
-  finish_call(std::move(call), result, {ENOENT, EEXIST});
+  if (!result && result.error().message == kRefusedMoveMessage) {
+    PROBE("check.excluded_rename");
+    finish_call(std::move(call), result, {ESTALE});
+  } else {
+    finish_call(std::move(call), result, {ENOENT, EEXIST});
+  }
 }
 
 std::optional<Descriptor> RecordingProcess::open_descriptor(const std::string& path, int flags) {
@@ -368,6 +374,12 @@ bool RecordingProcess::access_cell(Descriptor& descriptor, uint64_t cell_index, 
   if (page && is_store) {
     (*page)->data.replace(offset % kPageBytes, kCellBytes, encode_cell(value));
     call.kind = Call::Kind::kStore;
+    machine_.has_unreserved_store |= state_.may_lack_space && !(*page)->is_filled_by_fault;
+    const auto& truncations = descriptor.file.get_inode().pending_truncations;
+    if ((*page)->is_being_written || (!truncations.empty() && *truncations.begin() <= offset)) {
+      PROBE("check.excluded_store");
+      call.is_unordered = true;
+    }
     call.writes.push_back({{Kind::kContent, call.inode_id, cell_index}, value});
   } else if (page) {
     record_data(call, cell_index, (*page)->data.substr(offset % kPageBytes, kCellBytes));

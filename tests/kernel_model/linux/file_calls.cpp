@@ -160,7 +160,8 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
     const std::string_view part = data.substr(size_bytes, kPageBytes - page_offset);
     Page& page = *pages.emplace_back(grab_page(inode, (offset + size_bytes) / kPageBytes));
     page.data.replace(page_offset, part.size(), part);
-    page.is_valid = page.is_valid || part.size() == kPageBytes;
+    page.is_being_written = !page.is_valid && part.size() == kPageBytes;
+    page.is_valid = page.is_valid || page.is_being_written;
     is_last_page_locked = page.is_locked = !page.is_valid;
     size_bytes += part.size();
   }
@@ -170,6 +171,10 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
       make_write(inode.id, file.handle->info, offset, std::string(data.substr(0, size_bytes))));
   for (const PagePointer& page : pages) {
     page->is_valid = page->is_valid && reply;
+    if (std::exchange(page->is_being_written, false) && !reply &&
+        (page->is_dirty || has_write_back(inode, {page->index, page->index}))) {
+      inode.machine.has_unreserved_store = true;
+    }
   }
   if (is_last_page_locked) {
     pages.back()->is_locked = false;

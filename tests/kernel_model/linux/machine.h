@@ -50,6 +50,8 @@ struct Page {
   bool is_locked = false;
   bool is_dirty = false;
   bool is_removed = false;
+  bool is_filled_by_fault = false;  // Of a thread that the daemon can inspect.
+  bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   // The mappings that have a page table entry for it, and those whose entry is writable.
   std::set<uint64_t> reader_ids;
   std::set<uint64_t> writer_ids;
@@ -112,6 +114,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is_write_back_blocked = false;                // FUSE_NOWRITE.
   std::vector<std::weak_ptr<Handle>> write_handles;  // Those with a shared writable mapping.
   int write_back_error = 0;
+  // The sizes that apply_attributes has stored, and beyond which it has yet to remove the pages.
+  std::multiset<uint64_t> pending_truncations;
 
   std::weak_ptr<Dentry> directory_alias;
   ListingCache listing;
@@ -138,6 +142,8 @@ struct Machine {
   Scheduler scheduler;
   FuseConnection connection{scheduler};
 
+  // A store has changed a page that the daemon had no means to reserve; see README.md.
+  bool has_unreserved_store = false;
   uint64_t attribute_version = 1;  // fuse_conn::attr_version.
   uint64_t last_object_id = 0;     // Numbers dentries and mappings.
   std::map<InodeId, std::weak_ptr<Inode>> inodes;

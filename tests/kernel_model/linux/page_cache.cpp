@@ -29,7 +29,11 @@ std::vector<PagePointer> list_pages(const Inode& inode, const PageRange& range) 
 }
 
 PagePointer add_locked_page(Inode& inode, uint64_t index) {
-  return inode.pages[index] = std::make_shared<Page>(Page{.index = index, .is_locked = true});
+  const Thread& thread = inode.machine.scheduler.get_current_thread();
+  return inode.pages[index] = std::make_shared<Page>(
+             Page{.index = index,
+                  .is_locked = true,
+                  .is_filled_by_fault = thread.is_in_page_fault() && !thread.is_hidden});
 }
 
 void unmap_page(Page& page) {

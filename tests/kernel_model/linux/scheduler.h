@@ -23,6 +23,8 @@ struct Thread {
   Thread(pid_t thread_id, std::string thread_name, Task body)
       : id(thread_id), name(std::move(thread_name)), fiber(std::move(body)) {}
 
+  [[nodiscard]] bool is_in_page_fault() const { return system_call.starts_with('-'); }
+
   pid_t id;
   std::string name;
   bool is_daemon = false;  // A thread of the mount's process.
