@@ -6,4 +6,4 @@ cd "$(dirname "$0")/.."
 scripts/install_packages.sh build benchmark
 cmake -S . -B build -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=Release -DEPOCHFS_BUILD_TESTS=ON
 cmake --build build --parallel "$(scripts/count_jobs.sh)" \
-  --target epochfs delay_link fuse_floor mutation_benchmark
+  --target epochfs delay_link fuse_floor lease_holders mutation_benchmark

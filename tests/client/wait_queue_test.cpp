@@ -2,7 +2,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/client_fixture.h"
+#include "client/lock_fixture.h"
 
 namespace epochfs {
 namespace {
@@ -113,6 +113,25 @@ TEST_F(ManyBlockedOperations, WaitForPendingMutations) {
   start_operations(writer, 0s, [&](Operation& operation, int index) {
     return operation.get_attributes(directory_ids[index]).map([](const client::InodeView&) {});
   });
+  expect_success_after_few_attempts();
+}
+
+TEST_F(ManyBlockedOperations, WaitForOneFileLock) {
+  TestClient& locker = add_writer(cluster_, "/tree");
+  const InodeId inode_id = locker.create_file("/tree/file").value();
+  locker.get_client().add_reference(inode_id);
+  const auto make_owner_lock = [&](int index) {
+    return client::make_lock(inode_id, index + 1, {.mode = client::kExclusive});
+  };
+  start_operations(locker, 0s, [=](Operation& operation, int index) {
+    return operation.lock_range(make_owner_lock(index), client::LockAction::kWait)
+        .map([](const auto&) {});
+  });
+  for (int index = 0; index < kOperationCount; ++index) {
+    ASSERT_TRUE(outcomes_[index]->has_value());
+    ASSERT_OK(locker.get_client().unlock_range(make_owner_lock(index)));
+    cluster_.run_for(1ms);
+  }
   expect_success_after_few_attempts();
 }
 

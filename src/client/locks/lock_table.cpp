@@ -66,8 +66,18 @@ Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, Lock
   if (action != LockAction::kWait) {
     return conflict;
   }
-  file.has_local_waiter = true;
+
   return tl::unexpected(Error{kWouldBlock, {}});
+}
+
+WaitQueue& LockTable::get_wait_queue(const FileLock& lock, bool has_claim) {
+  File& file = files_.at(lock.target);
+  if (has_claim) {
+    return file.claim_waiters;
+  }
+  LocalWaiter& waiter = file.local_waiters.emplace_back();
+  waiter.lock = lock;
+  return waiter.queue;
 }
 
 Result<void> LockTable::unlock_range(FileLock lock) {
@@ -178,9 +188,32 @@ void LockTable::handle_unlock(const LockTarget& target, File& file) {
   if (file.recall_generation != 0) {
     return_unused_ranges(target, file);
   }
-  if (std::exchange(file.has_local_waiter, false)) {
-    file.waiters.wake_all_waiters();
-    retry_timer_.start_once(Duration::zero(), context_.retry_operations);
+  if (!file.local_waiters.empty()) {
+    unlocked_targets_.insert(target);
+    retry_timer_.start_once(Duration::zero(), [this] { wake_local_waiters(); });
+  }
+}
+
+// The woken operation usually takes its lock, and the others then need not run at all.
+void LockTable::wake_local_waiters() {
+  std::erase_if(unlocked_targets_, [&](const LockTarget& target) {
+    const auto file = files_.find(target);
+    if (file == files_.end()) {
+      return true;
+    }
+    std::list<LocalWaiter>& waiters = file->second.local_waiters;
+    const auto waiter = std::ranges::find_if(waiters, [&](const LocalWaiter& candidate) {
+      return !find_local_conflict(candidate.lock);
+    });
+    if (waiter == waiters.end()) {
+      return true;
+    }
+    waiters.erase(waiter);  // Destroying its queue wakes the operation.
+    return false;
+  });
+  if (!unlocked_targets_.empty()) {
+    retry_timer_.start_once(Duration::zero(), [this] { wake_local_waiters(); });
+    context_.retry_operations();
   }
 }
 
@@ -245,7 +278,7 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
     return;
   }
   File& file = element->second;
-  file.waiters.wake_all_waiters();
+  file.claim_waiters.wake_all_waiters();
   const proto::LockReply& body = reply ? reply->lock() : proto::LockReply::default_instance();
   for (const proto::LockClaimOutcome& outcome : body.outcomes()) {
     const std::shared_ptr<LockClaim> claim = find_undecided_claim(file.claims, outcome.claim_id());

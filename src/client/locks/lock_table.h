@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -44,15 +45,18 @@ class LockTable {
   void receive_recall(const proto::LockRecall& recall);
 
   [[nodiscard]] bool has_target(const LockTarget& target) const { return files_.contains(target); }
-  // Where an operation waits after lock_range has failed with kWouldBlock.
-  [[nodiscard]] WaitQueue& get_wait_queue(const LockTarget& target) {
-    return files_.at(target).waiters;
-  }
+  // Returns the queue in which an operation waits after lock_range has failed with kWouldBlock.
+  [[nodiscard]] WaitQueue& get_wait_queue(const FileLock& lock, bool has_claim);
   [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const;
   // Returns the handle of each flock and fcntl lock.
   [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
 
  private:
+  // An operation that waits for an unlock on this client.
+  struct LocalWaiter {
+    FileLock lock;
+    WaitQueue queue;
+  };
   struct File {
     LocalLocks locks;
     LockRanges delegation;  // Covers `locks`. The shard's copy covers this one.
@@ -60,8 +64,8 @@ class LockTable {
     uint64_t recall_generation = 0;                // See LockRequest.
     uint64_t request_number = 0;                   // Of the latest request, or 0.
     bool is_request_pending = false;
-    bool has_local_waiter = false;  // An operation waits for an unlock on this client.
-    WaitQueue waiters;
+    WaitQueue claim_waiters;
+    std::list<LocalWaiter> local_waiters;  // Oldest first.
   };
 
   void answer_recall(const LockTarget& target, uint64_t generation);
@@ -71,6 +75,8 @@ class LockTable {
                                                  LockAction action,
                                                  std::shared_ptr<LockClaim>& claim);
   void handle_unlock(const LockTarget& target, File& file);
+  // Runs the oldest local waiter of each unlocked file that no longer has a conflict.
+  void wake_local_waiters();
   void return_unused_ranges(const LockTarget& target, File& file);
   void schedule_request(const LockTarget& target);
   void send_request(const LockTarget& target, File& file);
@@ -85,7 +91,8 @@ class LockTable {
   const ReferenceTable& references_;
   std::function<void(Task)> run_after_pending_unlocks_;  // Optional. See ClientCallbacks.
   std::map<LockTarget, File> files_;
-  std::set<LockTarget> changed_targets_;  // Their latest request is outdated.
+  std::set<LockTarget> changed_targets_;   // Their latest request is outdated.
+  std::set<LockTarget> unlocked_targets_;  // A local waiter of theirs may have no conflict.
   uint64_t last_claim_id_ = 0;
   uint64_t last_request_number_ = 0;
   Timer request_timer_;

@@ -11,7 +11,7 @@ Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& loc
   }
   auto conflict = session_->locks.lock_range(lock, action, state_.lock_claim);
   if (!conflict && conflict.error().code == kWouldBlock) {
-    return wait_in_queue(session_->locks.get_wait_queue(lock.target));
+    return wait_in_queue(session_->locks.get_wait_queue(lock, state_.lock_claim != nullptr));
   }
   return conflict;
 }
