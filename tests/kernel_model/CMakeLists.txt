@@ -6,4 +6,12 @@ target_link_libraries(epochfs_kernel_model PUBLIC epochfs_fuse epochfs_simulated
 epochfs_precompile_headers(epochfs_kernel_model "${sources}")
 
 add_executable(simulate_mounts simulate_mounts_main.cpp)
-target_link_libraries(simulate_mounts PRIVATE epochfs_kernel_model CLI11::CLI11)
+target_link_libraries(simulate_mounts PRIVATE epochfs_kernel_model)
+
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
+add_executable(kernel_model_test ${test_sources})
+target_link_libraries(kernel_model_test PRIVATE epochfs_kernel_model GTest::gmock GTest::gtest_main)
+gtest_discover_tests(kernel_model_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+if(EPOCHFS_SANITIZERS)
+  target_compile_definitions(kernel_model_test PRIVATE EPOCHFS_HAS_SANITIZERS)
+endif()

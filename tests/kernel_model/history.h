@@ -68,7 +68,7 @@ struct Call {
   std::string description;
   InodeId inode_id = 0;
   bool has_failed = false;  // Each of its writes may or may not have taken effect.
-  // The kernel may discard this store, or write it back at any later time.
+  // The kernel may discard or undo its data, or write it back at any later time.
   bool is_unordered = false;
   std::vector<Access> reads;
   std::vector<Access> writes;

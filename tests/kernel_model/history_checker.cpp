@@ -71,7 +71,7 @@ class HistoryChecker {
       RETURN_IF_ERROR(add_writes(call));
     }
     add_failed_truncations();
-    exempt_unordered_stores();
+    exempt_unordered_writes();
     apply_observations();
     for (const Call& call : calls_) {
       for (const Access& read : call.reads) {
@@ -166,11 +166,11 @@ class HistoryChecker {
   }
 
   // POSIX leaves open whether a store beyond the end of the file is kept, and for how long.
-  void exempt_unordered_stores() {
+  void exempt_unordered_writes() {
     visit_writes([&](Write& write) {
       const Register& cell = write.access.target;
-      if (write.call->kind == Call::Kind::kStore &&
-          (write.call->is_unordered ||
+      if (write.call->is_unordered ||
+          (write.call->kind == Call::Kind::kStore &&
            !find_sources(*write.call, {{Kind::kExistence, cell.inode_id, cell.cell_index}, 0})
                 .empty())) {
         write.is_durable = false;
@@ -230,31 +230,38 @@ class HistoryChecker {
     return *latest;
   }
 
-  // Returns the writes from which `reader` may have got the value of `read`.
-  std::vector<Write*> find_sources(const Call& reader, const Access& read) {
-    const Write& latest = find_latest_write(reader, read.target);
-    std::vector<Write*> sources;
-    for (Write& write : get_writes(read.target)) {
-      if (write.get_start() < reader.end && !write.is_replaced_by(latest) &&
-          may_write_value(write, read.value)) {
-        sources.push_back(&write);
+  // Returns the writes that `reader` may have seen in `target`.
+  std::vector<Write*> find_candidates(const Call& reader, const Register& target) {
+    const Write& latest = find_latest_write(reader, target);
+    std::vector<Write*> candidates;
+    for (Write& write : get_writes(target)) {
+      if (write.get_start() < reader.end && !write.is_replaced_by(latest)) {
+        candidates.push_back(&write);
       }
     }
+    return candidates;
+  }
+
+  // Returns those that may have had the value of `read`.
+  std::vector<Write*> find_sources(const Call& reader, const Access& read) {
+    std::vector<Write*> sources = find_candidates(reader, read.target);
+    std::erase_if(sources, [&](const Write* write) {
+      std::set<const Write*> visited_writes;
+      return !may_write_value(*write, read.value, visited_writes);
+    });
     return sources;
   }
 
-  bool may_write_value(const Write& write, uint64_t value) {
+  bool may_write_value(const Write& write, uint64_t value, std::set<const Write*>& visited_writes) {
     const Access& access = write.access;
     if (!access.source) {
       return access.value == value ||
              (value != 0 && access.value != 0 && std::max(value, access.value) == kAnyValue);
     }
-    if (value == 0 || !visited_renames_.insert(write.call).second) {
-      return false;
-    }
-    const bool has_value = !find_sources(*write.call, {*access.source, value}).empty();
-    visited_renames_.erase(write.call);
-    return has_value;
+    return value != 0 && visited_writes.insert(&write).second &&
+           std::ranges::any_of(
+               find_candidates(*write.call, *access.source),
+               [&](const Write* other) { return may_write_value(*other, value, visited_writes); });
   }
 
   Result<void> check_read(const Call& reader, const Access& read) {
@@ -312,7 +319,6 @@ class HistoryChecker {
   std::vector<const Call*> losses_;
   std::vector<const Call*> saves_;
   std::map<Register, std::vector<Write>> writes_;
-  std::set<const Call*> visited_renames_;
 };
 
 }  // namespace

@@ -193,7 +193,8 @@ void SimulatedMount::reclaim_memory(Duration interval) {
     }
     const PagePointer page = random.draw_element(inode->pages).second;
     const PageRange range{page->index, page->index};
-    if (!page->is_dirty && !page->is_locked && !has_write_back(*inode, range)) {
+    if (page.use_count() == 2 && !page->is_dirty && !page->is_locked &&
+        !has_write_back(*inode, range)) {
       PROBE("kernel.page_reclaimed");
       invalidate_pages(*inode, range);
     }

@@ -4,7 +4,7 @@ add_library(epochfs_simulation STATIC ${sources})
 target_link_libraries(epochfs_simulation PUBLIC epochfs_simulated_cluster)
 
 add_executable(simulate simulate_main.cpp)
-target_link_libraries(simulate PRIVATE epochfs_simulation CLI11::CLI11)
+target_link_libraries(simulate PRIVATE epochfs_simulation)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_test ${test_sources})

@@ -4,15 +4,11 @@
 
 #include "base/units.h"
 
-// Each is null unless its sanitizer is linked.
+// Each is null unless AddressSanitizer is linked.
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
 [[gnu::weak]] void __sanitizer_start_switch_fiber(void** state, const void* stack, size_t size);
 [[gnu::weak]] void __sanitizer_finish_switch_fiber(void* state, const void** stack, size_t* size);
-[[gnu::weak]] void* __tsan_get_current_fiber();
-[[gnu::weak]] void* __tsan_create_fiber(unsigned flags);
-[[gnu::weak]] void __tsan_destroy_fiber(void* fiber);
-[[gnu::weak]] void __tsan_switch_to_fiber(void* fiber, unsigned flags);
 }
 // NOLINTEND(readability-identifier-naming)
 
@@ -22,7 +18,6 @@ namespace {
 constexpr size_t kStackBytes = 120 * kKiB;
 
 Fiber* starting_fiber = nullptr;
-void* main_sanitizer_fiber = nullptr;
 
 void start_switch(void** state, const void* stack, size_t stack_bytes) {
   if (__sanitizer_start_switch_fiber != nullptr) {
@@ -43,25 +38,12 @@ Fiber::Fiber(Task body)
   getcontext(&context_);
   context_.uc_stack = {.ss_sp = stack_.get(), .ss_size = kStackBytes};
   makecontext(&context_, run_body, 0);
-  if (__tsan_create_fiber != nullptr) {
-    main_sanitizer_fiber = main_sanitizer_fiber ? main_sanitizer_fiber : __tsan_get_current_fiber();
-    sanitizer_fiber_ = __tsan_create_fiber(0);
-  }
-}
-
-Fiber::~Fiber() {
-  if (sanitizer_fiber_ != nullptr) {
-    __tsan_destroy_fiber(sanitizer_fiber_);
-  }
 }
 
 void Fiber::resume_execution() {
   starting_fiber = this;
   void* state = nullptr;
   start_switch(&state, stack_.get(), kStackBytes);
-  if (sanitizer_fiber_ != nullptr) {
-    __tsan_switch_to_fiber(sanitizer_fiber_, 0);
-  }
   swapcontext(&caller_context_, &context_);
   finish_switch(state, nullptr, nullptr);
 }
@@ -69,9 +51,6 @@ void Fiber::resume_execution() {
 void Fiber::suspend_execution() {
   void* state = nullptr;
   start_switch(has_returned_ ? nullptr : &state, caller_stack_, caller_stack_bytes_);
-  if (sanitizer_fiber_ != nullptr) {
-    __tsan_switch_to_fiber(main_sanitizer_fiber, 0);
-  }
   swapcontext(&context_, &caller_context_);
   finish_switch(state, &caller_stack_, &caller_stack_bytes_);
 }

@@ -16,7 +16,7 @@ class Fiber {
   Fiber(const Fiber&) = delete;
   Fiber& operator=(const Fiber&) = delete;
   // Does not unwind the stack of a body that has not returned.
-  ~Fiber();
+  ~Fiber() = default;
 
   // Returns when the body calls suspend_execution or returns.
   void resume_execution();
@@ -32,10 +32,9 @@ class Fiber {
   ucontext_t caller_context_{};
   bool has_returned_ = false;
 
-  // For the sanitizers.
+  // For AddressSanitizer.
   const void* caller_stack_ = nullptr;
   size_t caller_stack_bytes_ = 0;
-  void* sanitizer_fiber_ = nullptr;
 };
 
 }  // namespace epochfs::kernel_model

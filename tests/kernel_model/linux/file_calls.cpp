@@ -168,7 +168,14 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
   wait_for_write_back(inode, get_page_range(offset, offset + size_bytes));
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("WRITE {:x} cached offset={} bytes={}", inode.id, offset, size_bytes),
-      make_write(inode.id, file.handle->info, offset, std::string(data.substr(0, size_bytes))));
+      [&, write = make_write(inode.id, file.handle->info, offset,
+                             std::string(data.substr(0, size_bytes)))](const auto& operations,
+                                                                       fuse_req_t request) {
+        inode.overtaken_write_count += std::ranges::count_if(pages, [&](const PagePointer& page) {
+          return page->is_removed && inode.pages.contains(page->index);
+        });
+        write(operations, request);
+      });
   for (const PagePointer& page : pages) {
     page->is_valid = page->is_valid && reply;
     if (std::exchange(page->is_being_written, false) && !reply &&

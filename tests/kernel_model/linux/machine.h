@@ -114,6 +114,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is_write_back_blocked = false;                // FUSE_NOWRITE.
   std::vector<std::weak_ptr<Handle>> write_handles;  // Those with a shared writable mapping.
   int write_back_error = 0;
+  // Counts the WRITEs before whose arrival another thread had replaced one of their pages.
+  uint64_t overtaken_write_count = 0;
   // The sizes that apply_attributes has stored, and beyond which it has yet to remove the pages.
   std::multiset<uint64_t> pending_truncations;
 

@@ -1,0 +1,73 @@
+#include "kernel_model/mount_simulation.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+#ifdef EPOCHFS_HAS_SANITIZERS
+constexpr uint64_t kSeedsPerGroup = 10;  // Sanitizers make each seed much slower.
+#else
+constexpr uint64_t kSeedsPerGroup = 250;
+#endif
+constexpr uint64_t kGroupCount = 8;
+
+class MountSimulation : public testing::TestWithParam<uint64_t> {
+ protected:
+  MountSimulation() { spdlog::set_level(spdlog::level::critical); }
+};
+
+TEST_P(MountSimulation, GivesOnlyRightAnswers) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerGroup; ++seed) {
+    const Result<uint64_t> result = run_mount_simulation(seed);
+    EXPECT_TRUE(result) << result.error().message << "\nReplay it with: simulate_mounts -v "
+                        << seed;
+  }
+#ifndef EPOCHFS_HAS_SANITIZERS
+  for (const std::string name : {"check.locked_section",
+                                 "error.ENOSPC",
+                                 "fault.daemon_pause",
+                                 "fault.isolation",
+                                 "fault.mount_crash",
+                                 "fault.server_crash",
+                                 "fault.suspend",
+                                 "fuse.attribute_refresh_ignored",
+                                 "fuse.create_found_existing",
+                                 "fuse.directory_moved",
+                                 "fuse.fence_passed",
+                                 "fuse.inode_missing",
+                                 "fuse.lease_lapsed",
+                                 "fuse.name_fence",
+                                 "fuse.page_job_replaced",
+                                 "fuse.page_reservation_refused",
+                                 "fuse.request_interrupted",
+                                 "fuse.reservation_lost",
+                                 "fuse.system_call_restart",
+                                 "kernel.attributes_ignored",
+                                 "kernel.cached_listing_used",
+                                 "kernel.daemon_waited_for_directory",
+                                 "kernel.daemon_waited_for_page",
+                                 "kernel.daemon_waited_for_thread",
+                                 "kernel.page_laundered",
+                                 "kernel.size_lowered_by_read",
+                                 "mount.loss_acknowledged"}) {
+    EXPECT_NE(get_probe_counter(name), 0) << "no seed has reached probe " << name;
+  }
+#endif
+}
+
+TEST_P(MountSimulation, ReplaysExactlyFromItsSeed) {
+  const uint64_t expected = run_mount_simulation(GetParam()).value();
+  // Another run in between changes the addresses that the allocator returns.
+  EXPECT_NE(run_mount_simulation(GetParam() + 1).value(), expected);
+  EXPECT_EQ(run_mount_simulation(GetParam()).value(), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeed, MountSimulation,
+                         testing::Range<uint64_t>(0, kGroupCount* kSeedsPerGroup, kSeedsPerGroup));
+
+}  // namespace
+}  // namespace epochfs::kernel_model
