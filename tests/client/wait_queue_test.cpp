@@ -102,6 +102,7 @@ TEST_F(ManyBlockedOperations, WaitForPendingMutations) {
   // A mkdir in another session's directory returns after its commit, and blocks the lookup.
   TestClient& writer = add_writer(cluster_, "/other");
   std::vector<InodeId> directory_ids;
+  directory_ids.reserve(file_ids.size());
   for (const InodeId file_id : file_ids) {
     directory_ids.push_back(file_id - 1);
   }

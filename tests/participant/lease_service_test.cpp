@@ -117,6 +117,7 @@ TEST(AcquireScheduler, AReleaseEvaluatesOnlyTheWaitersForItsKeys) {
   const std::atomic<uint64_t>& evaluation_count = get_probe_counter("participant.waiter_evaluated");
   const uint64_t initial_count = evaluation_count;
   std::vector<PendingReply> replies;
+  replies.reserve(kWaiterCount);
   for (InodeId index = 0; index < kWaiterCount; ++index) {
     replies.push_back(shard.send_acquire(kReader, make_object_range(first_id + index), kShared));
   }

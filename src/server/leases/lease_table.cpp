@@ -204,7 +204,8 @@ std::optional<Key> LeaseTable::update_leases(SessionId session_id,
     updates = {std::ranges::upper_bound(updates, key, {},
                                         [](const LeaseRange& update) { return update.range.end; }),
                updates.end()};
-    if (updates.empty() || (key = std::max(key, updates.front().range.begin)) >= kAllKeys.end) {
+    key = updates.empty() ? kAllKeys.end : std::max(key, updates.front().range.begin);
+    if (key >= kAllKeys.end) {
       return std::nullopt;
     }
     if (segment_count-- == 0) {
