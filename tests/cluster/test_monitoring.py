@@ -82,6 +82,8 @@ def check_lasting_state(directory, samples, expected_alerts):
             ["EpochsDiscarded"],
         ),
         ({"mount_discarded_epochs": "0x20", "mount_discards_total": "1x20"}, []),
+        ({'shard_awaited_server{shard="0",server="3"}': "1x20"}, ["ServerAwaited"]),
+        ({"mount_history_lost": "0x19 1"}, ["HistoryLost"]),
         ({"shard_longest_lease_wait_seconds": "25x20"}, []),
         ({"shard_longest_lease_wait_seconds": "0x18 10 70"}, ["RecallStuck"]),
         ({"shard_used_bytes": "79x20", "capacity_bytes": "100x20"}, []),
