@@ -23,7 +23,6 @@ struct Loss {
   Sequence last_sequence = 0;
   size_t first_event_index = 0;
   size_t acknowledgement_index = kNever;
-  CallTargets targets;
 };
 
 class HistoryChecker {
@@ -48,6 +47,8 @@ class HistoryChecker {
       if (*call.outcome.return_index != kNever) {
         return make_violation("P1: the call returned, but its mutation was not committed");
       }
+      // If the session also loses other mutations, this one is among its discarded epochs.
+      add_lost_targets(event.session_id, call.call);
       return {};
     }
     const Loss* loss = find_unacknowledged_loss(event);
@@ -55,7 +56,7 @@ class HistoryChecker {
         .is_stale_permitted = call.uses_expired_reference,
         .is_denial_permitted = facts_.is_credential_restricted,
         .is_no_space_permitted = facts_.capacity_bytes != 0,
-        .lost_targets = loss != nullptr ? &loss->targets : nullptr};
+        .lost_targets = loss != nullptr ? &lost_targets_[loss->session_id] : nullptr};
     if (call.sequence != 0 && loss != nullptr && loss->session_id != event.session_id) {
       return make_violation("P3: accepted although session_id={} lost sequence={}",
                             loss->session_id, loss->first_sequence);
@@ -115,14 +116,20 @@ class HistoryChecker {
 
   void record_lost_mutation(const HistoryEvent& event, const CallEvent& call) {
     std::deque<Loss>& losses = losses_[event.client_name];
-    const auto [view, is_first] = private_views_.try_emplace(event.session_id, model_);
-    if (is_first) {
+    if (private_views_.try_emplace(event.session_id, model_).second) {
       PROBE("simulation.session_lost_mutations");
       losses.push_back({event.session_id, call.sequence, call.sequence, event_index_});
     }
     losses.back().last_sequence = call.sequence;
-    if (view->second) {
-      view->second->add_targets(call.call, losses.back().targets);
+    add_lost_targets(event.session_id, call.call);
+  }
+
+  void add_lost_targets(SessionId session_id, const FileSystemCall& call) {
+    const auto view = private_views_.find(session_id);
+    if (view == private_views_.end()) {
+      model_.add_targets(call, lost_targets_[session_id]);
+    } else if (view->second) {
+      view->second->add_targets(call, lost_targets_[session_id]);
     }
   }
 
@@ -162,6 +169,7 @@ class HistoryChecker {
   // For each session from its first lost mutation on: the model with its lost mutations. It becomes
   // an error once another session makes a conflicting mutation.
   std::map<SessionId, Result<ReferenceModel>> private_views_;
+  std::map<SessionId, CallTargets> lost_targets_;
   std::map<std::string, std::deque<Loss>> losses_;  // By client name.
 };
 
