@@ -127,9 +127,13 @@ class MountSimulation {
     }
     for (SimulatedMount& mount : mounts_) {
       const bool has_visible_stacks = random_.draw_chance(75);
+      const uint64_t reader_percent =
+          &mount == &mounts_.front() ? 0 : draw_one_of(random_, {0, 30, 100});
       for (uint64_t count = random_.draw_between(1, 3); count != 0; --count) {
+        const WorkloadOptions options =
+            random_.draw_chance(reader_percent) ? make_reader_options(workload_) : workload_;
         Thread& thread = start_thread(mount, fmt::format("program{}", count),
-                                      [&] { run_program(mount, state_, workload_); });
+                                      [&, options] { run_program(mount, state_, options); });
         thread.is_hidden = random_.draw_chance(5);
         thread.has_visible_stack = has_visible_stacks;
         program_ids_.push_back(thread.id);

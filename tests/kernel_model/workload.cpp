@@ -211,13 +211,14 @@ struct Action {
   void (Program::*run)();
   ActionGroup group;
   int weight = 1;
+  bool is_cacheable = false;  // The kernel can answer it without a request.
 };
 
 constexpr auto kActions = std::to_array<Action>({
-    {"stat_name", &Program::stat_name, ActionGroup::kNames, 6},
-    {"stat_directory", &Program::stat_directory, ActionGroup::kNames},
-    {"stat_below_moving", &Program::stat_below_moving, ActionGroup::kNames},
-    {"list", &Program::list_directory, ActionGroup::kNames, 2},
+    {"stat_name", &Program::stat_name, ActionGroup::kNames, 6, true},
+    {"stat_directory", &Program::stat_directory, ActionGroup::kNames, 1, true},
+    {"stat_below_moving", &Program::stat_below_moving, ActionGroup::kNames, 1, true},
+    {"list", &Program::list_directory, ActionGroup::kNames, 2, true},
     {"mkdir", &Program::make_directory, ActionGroup::kNames},
     {"rmdir", &Program::remove_directory, ActionGroup::kNames},
     {"link", &Program::link_file, ActionGroup::kNames},
@@ -226,14 +227,14 @@ constexpr auto kActions = std::to_array<Action>({
     {"rename", &Program::rename_file, ActionGroup::kNames, 2},
     {"move_directory", &Program::move_directory, ActionGroup::kNames},
     {"chmod", &Program::change_mode, ActionGroup::kPermissions},
-    {"probe_permission", &Program::probe_permission, ActionGroup::kPermissions, 4},
-    {"stat_file", &Program::stat_file, ActionGroup::kData, 2},
-    {"read", &Program::read_file, ActionGroup::kData, 6},
+    {"probe_permission", &Program::probe_permission, ActionGroup::kPermissions, 4, true},
+    {"stat_file", &Program::stat_file, ActionGroup::kData, 2, true},
+    {"read", &Program::read_file, ActionGroup::kData, 6, true},
     {"write", &Program::write_file, ActionGroup::kData, 2},
     {"truncate", &Program::truncate_file, ActionGroup::kData},
-    {"query_size", &Program::query_size, ActionGroup::kData, 2},
+    {"query_size", &Program::query_size, ActionGroup::kData, 2, true},
     {"fsync", &Program::sync_file, ActionGroup::kData},
-    {"load", &Program::load_cell, ActionGroup::kData, 3},
+    {"load", &Program::load_cell, ActionGroup::kData, 3, true},
     {"store", &Program::store_cell, ActionGroup::kData, 2},
     {"update_under_lock", &Program::update_under_lock, ActionGroup::kData},
     {"rewrite", &Program::rewrite_file, ActionGroup::kData},
@@ -290,6 +291,17 @@ void create_initial_objects(SimulatedMount& mount, SharedState& state,
     }
     process.close_descriptor(std::move(descriptor));
   }
+}
+
+WorkloadOptions make_reader_options(WorkloadOptions options) {
+  std::vector<size_t> indexes = options.action_indexes;
+  std::erase_if(indexes, [](size_t index) { return !kActions.at(index).is_cacheable; });
+  if (!indexes.empty()) {
+    options.action_indexes = std::move(indexes);
+    options.call_count *= 3;
+    options.max_long_delay /= 2;
+  }
+  return options;
 }
 
 void run_program(SimulatedMount& mount, SharedState& state, const WorkloadOptions& options) {

@@ -21,6 +21,9 @@ struct WorkloadOptions {
 };
 
 [[nodiscard]] WorkloadOptions draw_workload_options(SeededRandom& random);
+// Keeps the actions that the kernel can answer from its caches, if there are any. Such a program
+// continues while the daemon does not answer.
+[[nodiscard]] WorkloadOptions make_reader_options(WorkloadOptions options);
 [[nodiscard]] std::string describe_workload(const WorkloadOptions& options);
 
 // Each function runs on a thread of `mount`.

@@ -55,7 +55,7 @@ void Scheduler::make_runnable(Thread& thread) {
   Duration delay = random_.draw_duration(1us, random_.draw_chance(90) ? 30us : 500us);
   if (random_.draw_chance(options_.starvation_percent)) {
     PROBE("kernel.thread_starved");
-    const Duration max_delay = options_.max_starvation / (thread.is_daemon ? 10 : 1);
+    const Duration max_delay = options_.max_starvation / (thread.is_daemon ? 4 : 1);
     delay += random_.draw_duration(0us, max_delay) / draw_one_of(random_, {1, 4, 16});
   }
   tasks_.schedule_task(delay, [this, &thread] {
