@@ -7,7 +7,7 @@ waits for another. Coroutines would keep stale pointers across each wait, and g+
 Callback chains would need a check of everything after every wait.
 
 An operation is instead a function that runs to completion or changes nothing. It names all that it
-lacks, and runs again after each reply. The fast path is a plain call, the FUSE adapter can compose a
+lacks, and runs again when one of them arrives (`wait-queues.md`). The fast path is a plain call, the FUSE adapter can compose a
 permission check and a mutation atomically, and the simulator can treat each attempt as one instant.
 
 The simulation found the cost of this design: an attempt that stops early forgets its later needs, and

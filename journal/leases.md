@@ -21,14 +21,10 @@ reasoning; only the section "Measurements" has numbers.
 
 ## Shard
 
-**Table.** Each session has a range map of its modes, and one more range map has the holders of
-each run. Splitting a run copies its holders, so they are bit sets over dense session slots: 128
-bytes for 1,000 sessions, against 8,000 for a vector of ids. A session's own map gives the runs to
-visit when it ends.
-
-**Records.** One record marks each key at which a session's mode changes. An update compares the
-boundaries around its range before and after, and writes the difference. Granting a range that
-joins two others therefore only deletes records.
+**Table.** A range map has the holders of each run. Splitting a run copies its holders, so they are bit
+sets over dense session slots: 128 bytes for 1,000 sessions, against 8,000 for a vector of ids.
+`lease-storage.md` describes how the table is stored. The measurements below are from its first form,
+which was wholly in memory and had one record for each key at which a session's mode changes.
 
 **Gaps.** A build deletes temporary files, which leaves unused ids between its objects. A prefetch
 adds such a gap when both neighbors have the same mode. A recalling prefetch takes a held gap only
