@@ -77,6 +77,6 @@ segment lists their ids.
 ## Failover
 
 `docs/performance.md` has the figures. With the new table, lease requests of 600 sessions still took 1.6
-to 3.1 s to resume, but as long with 6,000 ranges as with 20 million. A profile showed 74% of the CPU time
+to 3.1 s to resume, and 3 to 9 s in a control run with only 6,000 ranges. A profile showed 74% of the CPU time
 in TLS handshakes: each session opened four connections to each server that it tried. After a failure a
 link now opens its three bulk connections only for a bulk request, which pays their handshake once.
