@@ -56,6 +56,14 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     ASSIGN_OR_RETURN(view, operation.get_attributes(inode_id));
   }
   if (KernelInode* inode = inodes_.find_inode(inode_id); inode != nullptr && is_own) {
+    // After a wait, the fills may have lost their lease. They start another refresh.
+    if (would_truncate_fill(view, /*skips_ready=*/!request.is_held)) {
+      return make_error(std::errc::device_or_resource_busy, "inode_id={} has a held fill",
+                        inode_id);
+    }
+    if (Activity* activity = find_activity(inode_id)) {
+      activity->is_refresh_answered = activity->is_refreshing;
+    }
     record_attributes(*inode, view);
   } else {
     RETURN_IF_ERROR(confirm_attributes(request, view));
@@ -139,6 +147,23 @@ void Coherence::compare_attributes(client::Operation& operation, InodeId inode_i
   }
 }
 
+// When the kernel stores another size, it truncates the page cache to that size, and waits for the
+// page of a held fill. If the file grew before that fill is answered, the truncation would zero or
+// discard current data. So while such a fill is held, only its own refresh changes the size, at a
+// time when the fill can be answered right afterwards.
+bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_ready) {
+  const Activity* activity = find_activity(view.inode_id);
+  const KernelInode* inode = activity == nullptr ? nullptr : inodes_.find_inode(view.inode_id);
+  const uint64_t size_bytes = make_kernel_attributes(view).size_bytes;
+  if (inode == nullptr || (inode->is_size_confirmed && inode->reported.size_bytes == size_bytes)) {
+    return false;
+  }
+  return std::ranges::any_of(activity->held_requests, [&](const RequestPointer& request) {
+    return request->kind == RequestKind::kPageFill && request->range.end > size_bytes &&
+           !(skips_ready && request->is_ready);
+  });
+}
+
 // Succeeds once the kernel's copy of the attributes equals `view`.
 Result<void> Coherence::confirm_attributes(Request& request, const client::InodeView& view) {
   const InodeId inode_id = view.inode_id;
@@ -168,6 +193,9 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     if (is_draining(inode_id, Drain::Phase::kRefreshes)) {
       return postpone_request(request, drain_waiters_);
     }
+    if (would_truncate_fill(view, /*skips_ready=*/is_fill)) {
+      return postpone_request(request, activities_.at(inode_id).waiters);
+    }
     PROBE("fuse.attribute_refresh");
     activities_[inode_id].is_refreshing = true;
     ++own_call_count_;
@@ -183,6 +211,7 @@ void Coherence::finish_refresh(InodeId inode_id, uint32_t notification_count,
                                const std::optional<KernelAttributes>& attributes) {
   --own_call_count_;
   Activity& activity = activities_.at(inode_id);
+  const bool was_answered = std::exchange(activity.is_refresh_answered, false);
   activity.is_refreshing = false;
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode != nullptr && !attributes) {
@@ -202,8 +231,9 @@ void Coherence::finish_refresh(InodeId inode_id, uint32_t notification_count,
         notification_count == inode->notification_count) {
       PROBE("fuse.attribute_refresh_ignored");
       for (const RequestPointer& request : std::exchange(activity.refresh_waiters, {})) {
-        request->ignored_refresh_count =
-            std::min<uint8_t>(request->ignored_refresh_count + 1, kMaxIgnoredRefreshCount);
+        if (was_answered && request->ignored_refresh_count < kMaxIgnoredRefreshCount) {
+          ++request->ignored_refresh_count;
+        }
         std::ignore = poll_request(*request);
       }
     }

@@ -151,6 +151,7 @@ class Coherence final : public client::UpperCache {
     std::vector<RequestPointer> waiters;        // Resumed whenever this activity changes.
     std::vector<RequestPointer> refresh_waiters;
     bool is_refreshing = false;
+    bool is_refresh_answered = false;  // The refresh then waits for no lease.
 
     std::vector<ByteRange> stale_ranges;  // To be dropped by the next job.
     std::vector<ByteRange> job_ranges;    // Being dropped by the current job.
@@ -233,12 +234,13 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool advance_drain(Drain& drain);
   [[nodiscard]] bool drop_reserved_pages(const Drain& drain);
   [[nodiscard]] bool pass_inode_locks(Drain& drain);
-  [[nodiscard]] bool has_refresh(const Drain& drain) const;
+  [[nodiscard]] bool has_refresh(const Drain& drain, bool is_answered_only = false) const;
   [[nodiscard]] bool is_draining(InodeId inode_id, Drain::Phase min_phase) const;
 
   // attributes.cpp
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
+  [[nodiscard]] bool would_truncate_fill(const client::InodeView& view, bool skips_ready = false);
   Result<void> confirm_attributes(Request& request, const client::InodeView& view);
   void finish_refresh(InodeId inode_id, uint32_t notification_count,
                       const KernelAttributes& expected,

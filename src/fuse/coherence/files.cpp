@@ -5,6 +5,7 @@
 // filled, and stays reserved until it has been written back and dropped.
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
@@ -127,7 +128,8 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   if (inode == nullptr || inode->open_count == 0) {
     return;  // A FORGET has overtaken this RELEASE.
   }
-  if (mode.is_mappable && inode->mappable_count != 0 && --inode->mappable_count == 0) {
+  inode->mappable_count -= mode.is_mappable && inode->mappable_count != 0 ? 1 : 0;
+  if (mode.is_mappable && inode->mappable_count == 0) {
     inode->has_refused_pages = false;
     end_reservation(inode_id);
   }
@@ -135,7 +137,8 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
     std::erase_if(truncating_opens_, [&](const auto& entry) { return entry.second == inode_id; });
     end_truncating_opens(*inode, inode->truncating_open_count);
   }
-  if (--inode->open_count == 0 && std::exchange(inode->has_recalled_name, false)) {
+  --inode->open_count;
+  if (inode->open_count == 0 && std::exchange(inode->has_recalled_name, false)) {
     inodes_.release_file(inode_id);
     evict_unused_entries();
   }
@@ -156,6 +159,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   if (request.kind != RequestKind::kPageFill || inode == nullptr) {
     return operation.read_data(inode_id, range.begin, range.end - range.begin);
   }
+  request.is_ready = false;
   if (Activity* activity = find_activity(inode_id);
       activity != nullptr &&
       std::ranges::any_of(activity->held_requests, &Request::excludes_fills)) {
@@ -167,6 +171,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   ASSIGN_OR_RETURN(std::string data,
                    operation.read_data(inode_id, range.begin, range.end - range.begin));
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
+  request.is_ready = true;
   const int64_t reported_time_ns = inode->reported_time_ns;  // A READ carries no attributes.
   const Result<void> confirmation = confirm_attributes(request, view);
   inode->reported_time_ns = reported_time_ns;
@@ -197,6 +202,10 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
       return result;
     }
     PROBE("fuse.page_reservation_refused");
+    if (!inode.has_refused_pages) {
+      spdlog::warn("cannot reserve pages of inode_id={}, so its mappings receive SIGBUS: {}",
+                   request.file_id, result.error().message);
+    }
   }
   request.is_unreserved = inode.has_refused_pages = true;
   if (is_plain_read(request, mode)) {

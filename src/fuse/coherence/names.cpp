@@ -35,6 +35,9 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (!child && child.error().code != std::errc::no_such_file_or_directory) {
     return tl::unexpected(std::move(child.error()));
   }
+  if (child && would_truncate_fill(*child)) {
+    return postpone_request(request, activities_.at(child->inode_id).waiters);
+  }
   const bool has_moved = child && inodes_.has_other_parent(child->inode_id, parent_id);
   if (has_moved || (child && moving_directory_ids_.contains(child->inode_id))) {
     // The kernel may use up the one restart of this call.
@@ -99,7 +102,8 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
                                                        InodeId directory_id,
                                                        const client::EntryView& entry) {
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
-  if (!child || inodes_.has_other_parent(entry.child_id, directory_id)) {
+  if (!child || inodes_.has_other_parent(entry.child_id, directory_id) ||
+      would_truncate_fill(*child)) {
     return std::nullopt;
   }
   return make_entry(request, directory_id, entry.name, child);

@@ -56,7 +56,7 @@ void Coherence::review_drains() {
 // the lease use it once, so that two clients cannot take it from each other for ever.
 bool Coherence::advance_drain(Drain& drain) {
   if (drain.phase == Drain::Phase::kRefreshes) {
-    if (has_refresh(drain) && runtime_.get_time() < drain.start_time + kRefreshTimeout) {
+    if (has_refresh(drain, runtime_.get_time() >= drain.start_time + kRefreshTimeout)) {
       schedule_poll();
       return false;
     }
@@ -135,9 +135,11 @@ bool Coherence::drop_reserved_pages(const Drain& drain) {
   return is_complete;
 }
 
-bool Coherence::has_refresh(const Drain& drain) const {
+bool Coherence::has_refresh(const Drain& drain, bool is_answered_only) const {
   return own_call_count_ != 0 && std::ranges::any_of(activities_, [&](const auto& entry) {
-           return entry.second.is_refreshing && drain.contains_inode(entry.first);
+           return (is_answered_only ? entry.second.is_refresh_answered
+                                    : entry.second.is_refreshing) &&
+                  drain.contains_inode(entry.first);
          });
 }
 
