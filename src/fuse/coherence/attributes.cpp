@@ -171,6 +171,8 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
   if (inode == nullptr) {
     return {};
   }
+  // The root starts with mode 0, and no invalidation can wait for an unknown thread to replace it.
+  inode->are_permissions_confirmed &= inode->is_reported || request.thread_id != 0;
   record_attributes(*inode, view);
   if (inode->truncating_open_count != 0 && !std::exchange(request.has_doubted_size, true)) {
     inode->is_size_confirmed &= inode->reported.size_bytes == 0;
