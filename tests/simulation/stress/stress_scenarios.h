@@ -22,7 +22,8 @@ Result<void> run_blocked_operations(StressRun& run);
 Result<void> run_cut_during_recovery(StressRun& run);
 // After all servers are restored from a copy, no mount hangs or serves the lost state.
 Result<void> run_cluster_restore(StressRun& run);
-// One or many writers can fill 80% of the reported capacity of unequal servers.
+// One or many writers can fill 80% of the reported capacity of unequal servers, and sessions spread
+// over the shards of such servers.
 Result<void> run_unequal_capacities(StressRun& run);
 
 }  // namespace epochfs
