@@ -217,6 +217,24 @@ TEST_F(OfficeCut, AListingByAnotherOfficeLeavesTheWriterItsEdges) {
   EXPECT_GT(builder_.get_status().accepted_sequence, builder_.get_status().committed_sequence + 1);
 }
 
+TEST_F(OfficeCut, AFileThatAnotherOfficeOnlyPollsCostsNoRoundTripPerWrite) {
+  ASSERT_OK(builder_.create_file("/builds/own/log"));
+  const auto count_uncommitted_writes = [&] {
+    for (int index = 0; index < 10; ++index) {
+      EXPECT_THAT(builder_.write_file("/builds/own/log", index, "-"), Succeeds());
+    }
+    return builder_.get_status().accepted_sequence - builder_.get_status().committed_sequence;
+  };
+  for (int round = 0; round < 8; ++round) {
+    count_uncommitted_writes();
+    ASSERT_OK(other_.read_file("/builds/own/log"));
+  }
+  EXPECT_GE(count_uncommitted_writes(), 10);
+
+  ASSERT_OK(other_.write_file("/builds/own/log", 0, "+"));
+  EXPECT_LE(count_uncommitted_writes(), 1);
+}
+
 TEST_F(OfficeCut, ADirectoryIsNoLongerSharedOnceTheOtherWriterIsIdle) {
   cluster_.run_for(40s);
   for (int index = 0; index < 10; ++index) {

@@ -48,6 +48,9 @@ class AcquireScheduler {
   // Call it before a part is applied.
   void record_part(SessionId session_id, const proto::ChangeSet& part) {
     changes_.record_part(session_id, part);
+    for (const proto::ObjectChange& change : part.objects()) {
+      contention_.record_change(change.inode_id(), session_id);
+    }
   }
   void record_subtree_writer(InodeId directory_id, SessionId writer_id) {
     contention_.record_subtree_writer(directory_id, writer_id, context_.get_runtime().get_time());

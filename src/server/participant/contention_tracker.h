@@ -28,6 +28,11 @@ class ContentionTracker {
   // write beneath it. A lease of `session_id` on it must then not outlast an office cut.
   [[nodiscard]] bool is_shared(InodeId inode_id, SessionId session_id, TimePoint now) const;
 
+  // Reports that a change of `writer_id` to the object has committed.
+  void record_change(InodeId inode_id, SessionId writer_id);
+  // Whether `session_id` has made all of a long series of latest changes to a recalled object.
+  [[nodiscard]] bool is_sole_writer(InodeId inode_id, SessionId session_id) const;
+
   // Reports that `writer_id` has asked to change entries of a directory that is hot, or whose
   // status `holder_count` other sessions hold.
   void record_writer(InodeId directory_id, SessionId writer_id, size_t holder_count, TimePoint now);
@@ -51,6 +56,8 @@ class ContentionTracker {
     TimePoint last_conflict_time;
     SessionId last_waiter_id = 0;
     int conflict_count = 0;
+    SessionId last_changer_id = 0;
+    uint64_t change_count = 0;  // The consecutive commits of that session.
     RecentWriters entry_writers;
     RecentWriters subtree_writers;
     std::optional<TimePoint> last_hot_time;
