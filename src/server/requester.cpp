@@ -59,4 +59,10 @@ void RequesterGroup::send_reply(proto::Message reply) const {
   requesters_.back().send_reply(std::move(reply));
 }
 
+void RequesterGroup::close_connections() const {
+  for (const Requester& requester : requesters_) {
+    requester.close_connection();
+  }
+}
+
 }  // namespace epochfs::server

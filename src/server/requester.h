@@ -49,6 +49,7 @@ class RequesterGroup {
   void add_requester(const Requester& requester);
   [[nodiscard]] bool is_connected() const;
   void send_reply(proto::Message reply) const;
+  void close_connections() const;
 
  private:
   std::vector<Requester> requesters_;

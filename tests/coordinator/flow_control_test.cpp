@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "coordinator/cluster_helpers.h"
 #include "coordinator/wire_session.h"
 #include "server/coordinator/link_window.h"
@@ -148,6 +149,40 @@ TEST(CommitTurns, SmallBatchOvertakesTheBacklogOfAnotherSession) {
   EXPECT_FALSE(replayer.get_link().has_reply(last_request_id));
   EXPECT_EQ(replayer.get_link().wait_for_reply(last_request_id).commit_reply().committed_sequence(),
             49);
+}
+
+TEST(QueuedBatches, BeyondTheMemoryOfTheShardAreRepeatedUntilAllCommit) {
+  constexpr int kBatchCount = 5;
+  SimulatedCluster cluster({.server_count = 1, .shard_count = 1, .shard_cache_bytes = kMiB});
+  WireSession first(cluster, 0);
+  WireSession second(cluster, 0);
+  std::vector<std::pair<WireSession*, uint64_t>> requests;
+  const auto send_batches = [&](WireSession& session) {
+    const proto::ChangeSet missing = session.make_charge(0, {});
+    for (int index = 0; index < kBatchCount; ++index) {
+      proto::ChangeSet batch = session.make_charge(0, {});
+      batch.GetReflection()->MutableUnknownFields(&batch)->AddLengthDelimited(
+          1000, std::string(8 * kMiB, 'x'));
+      requests.emplace_back(&session, session.send_batch(batch));
+    }
+    cluster.run_for(seconds(2));
+    return missing;
+  };
+  const uint64_t dropped_count = get_probe_counter("coordinator.commit_queue_full");
+  const proto::ChangeSet first_missing = send_batches(first);
+  EXPECT_EQ(get_probe_counter("coordinator.commit_queue_full"), dropped_count);
+  const proto::ChangeSet second_missing = send_batches(second);
+  EXPECT_EQ(get_probe_counter("coordinator.commit_queue_full"), dropped_count + kBatchCount - 1);
+
+  // Each repetition sends the successors first, while the other session still fills the memory.
+  second.send_batch(second_missing);
+  EXPECT_EQ(
+      second.get_link().wait_for_reply(requests.back().second).commit_reply().committed_sequence(),
+      1 + kBatchCount);
+  first.send_batch(first_missing);
+  for (const auto& [session, request_id] : requests) {
+    EXPECT_FALSE(session->get_link().wait_for_reply(request_id).commit_reply().has_rejection());
+  }
 }
 
 TEST(Replay, BacklogsBeyondTheStandingCreditCommitAcrossResetsAndARestart) {

@@ -2,14 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "model/change_set_summary.h"
+#include "model/limits.h"
 #include "server/coordinator/flow_control.h"
 
 namespace epochfs::server {
 namespace {
 
-constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
+constexpr Duration kRepetitionCheckInterval = std::chrono::milliseconds(100);
 constexpr uint64_t kBatchOverheadBytes = kKiB;
 // A batch is parsed in the background if it exceeds a slice's records or this fraction of its size.
 constexpr uint64_t kInlineParseDivisor = 4;
@@ -21,7 +24,8 @@ CommitQueue::CommitQueue(SessionContext& session, BatchCommitter& committer,
     : session_(session),
       flow_control_(session.flow_control),
       committer_(committer),
-      on_batch_finished_(std::move(on_batch_finished)) {
+      on_batch_finished_(std::move(on_batch_finished)),
+      repetition_timer_(session.leader.get_runtime()) {
   flow_control_.credits.add_session(session.get_session_id(), session.record.site_name());
 }
 
@@ -41,10 +45,9 @@ void CommitQueue::handle_request(proto::CommitRequest request, const Requester& 
   const BatchKey key{summary->first_sequence, requester.get_request_id()};
   if (!batches_.contains(key)) {
     const uint64_t size_bytes = request.change_set().size() + kBatchOverheadBytes;
-    const bool unblocks_queue = is_ready(key.first) && !has_ready_batch();
-    if (queued_bytes_ + size_bytes > kMaxQueuedBytes && !unblocks_queue) {
-      PROBE("coordinator.commit_queue_full");
-      requester.close_connection();
+    const bool is_next = is_ready(key.first) && !has_queued_ready_batch();
+    if (!flow_control_.credits.can_queue_batch(size_bytes, is_next)) {
+      drop_batch(key.first, requester);
       return;
     }
     batches_[key] = {.change_set = std::move(*request.mutable_change_set()),
@@ -62,13 +65,37 @@ void CommitQueue::promote_backlog() {
   flow_control_.scheduler.make_turn_urgent(session_.get_session_id());
 }
 
-bool CommitQueue::has_ready_batch() const {
+void CommitQueue::drop_batch(Sequence first_sequence, const Requester& requester) {
+  PROBE("coordinator.commit_queue_full");
+  if (!dropped_) {
+    dropped_ = {.first_sequence = first_sequence};
+    repetition_timer_.start_periodic(kRepetitionCheckInterval,
+                                     [this] { request_dropped_batches(); });
+  }
+  dropped_->first_sequence = std::min(dropped_->first_sequence, first_sequence);
+  dropped_->requesters.add_requester(requester);
+}
+
+void CommitQueue::request_dropped_batches() {
+  if (!dropped_->requesters.is_connected() ||
+      (is_ready(dropped_->first_sequence) && !has_queued_ready_batch() &&
+       flow_control_.credits.can_queue_batch(kMaxChangeSetBytes + kBatchOverheadBytes,
+                                             /*is_next=*/true))) {
+    repetition_timer_.cancel();
+    std::exchange(dropped_, std::nullopt)->requesters.close_connections();
+  }
+}
+
+bool CommitQueue::has_queued_ready_batch() const {
   return !batches_.empty() && is_ready(batches_.begin()->first.first);
 }
 
 void CommitQueue::answer_all_requests(const proto::Message& reply) {
   for (auto& [key, batch] : batches_) {
     send_reply_after_commit(session_.leader, std::move(batch.requesters), reply);
+  }
+  if (dropped_) {
+    dropped_->requesters.close_connections();
   }
   flow_control_.credits.answer_all_requests(session_.get_session_id(), reply);
 }
@@ -99,8 +126,9 @@ void CommitQueue::commit_ready_batches() {
       parse_in_background(key);
     }
   }
-  flow_control_.credits.update_queue(session_.get_session_id(), queued_bytes_,
-                                     has_ready_batch() ? 0 : session_.get_committed_sequence() + 1);
+  flow_control_.credits.update_queue(
+      session_.get_session_id(), queued_bytes_,
+      has_queued_ready_batch() ? 0 : session_.get_committed_sequence() + 1);
 }
 
 void CommitQueue::parse_in_background(const BatchKey& key) {

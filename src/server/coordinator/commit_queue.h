@@ -4,10 +4,12 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
 #include "base/lifetime.h"
+#include "runtime/timer.h"
 #include "server/coordinator/batch_committer.h"
 #include "server/coordinator/session_context.h"
 #include "server/requester.h"
@@ -17,6 +19,10 @@ namespace epochfs::server {
 // Puts the CommitRequests of an active session in order, commits them and answers them. A small
 // batch commits at once, and a large one in a turn of the shard's CommitScheduler. The successors
 // of a rejected batch wait until the client replaces it or the session ends.
+//
+// A batch that exceeds the shard's memory is dropped. Once it is the next to commit and fits, its
+// connection is closed, which makes the client repeat it. Closing at once could lose a predecessor
+// that follows on the connection, in every repetition.
 class CommitQueue {
  public:
   // `on_batch_finished` runs between batches, with whether the watermark advanced.
@@ -30,7 +36,9 @@ class CommitQueue {
   // Moves the session's backlog ahead of those that nobody waits for.
   void promote_backlog();
   // Whether the next batch has arrived, so that the session waits only for servers.
-  [[nodiscard]] bool has_ready_batch() const;
+  [[nodiscard]] bool has_ready_batch() const {
+    return has_queued_ready_batch() || (dropped_ && is_ready(dropped_->first_sequence));
+  }
   // Sends `reply` for every batch and credit request. The queue must not be used afterwards.
   void answer_all_requests(const proto::Message& reply);
 
@@ -44,8 +52,15 @@ class CommitQueue {
     RequesterGroup requesters;
   };
   using BatchKey = std::pair<Sequence, uint64_t>;  // first_sequence and request_id.
+  struct DroppedBatches {
+    Sequence first_sequence = 0;  // Of the earliest one.
+    RequesterGroup requesters;
+  };
 
   [[nodiscard]] bool is_ready(Sequence first_sequence) const;
+  [[nodiscard]] bool has_queued_ready_batch() const;
+  void drop_batch(Sequence first_sequence, const Requester& requester);
+  void request_dropped_batches();
   void commit_ready_batches();
   void parse_in_background(const BatchKey& key);
   void commit_in_turn(const BatchKey& key);
@@ -61,6 +76,8 @@ class CommitQueue {
   std::map<BatchKey, Batch> batches_;
   uint64_t queued_bytes_ = 0;
   bool is_start_pending_ = false;  // The next batch is being parsed, or waits for its turn.
+  std::optional<DroppedBatches> dropped_;
+  Timer repetition_timer_;  // Runs while `dropped_` is set.
   Lifetime lifetime_;
 };
 

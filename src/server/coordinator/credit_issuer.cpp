@@ -95,6 +95,15 @@ void CreditIssuer::update_queue(SessionId session_id, uint64_t size_bytes,
   schedule_update();
 }
 
+bool CreditIssuer::can_queue_batch(uint64_t size_bytes, bool is_next) const {
+  // The credits and the standing credits sum to less than this.
+  const uint64_t limit_bytes = (3 * memory_bytes_) + kMaxChangeSetBytes;
+  if (!is_next) {
+    return queued_bytes_ + size_bytes <= limit_bytes;
+  }
+  return size_bytes <= kMinStandingCreditBytes || queued_bytes_ + size_bytes <= 2 * limit_bytes;
+}
+
 // A session that is alone on its shard can fill a link without asking. The sum falls as sessions
 // are added, because all of them may use theirs at the same moment.
 uint64_t CreditIssuer::get_standing_credit_bytes() const {

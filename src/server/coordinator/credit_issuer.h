@@ -42,6 +42,11 @@ class CreditIssuer {
   // `missing_sequence`, which is 0 if that batch is among them.
   void update_queue(SessionId session_id, uint64_t size_bytes, Sequence missing_sequence);
 
+  // Whether the shard may keep a further batch in memory. Credits keep clients far below this
+  // limit, unless a shard is down or they ignore them. A batch that `is_next` to commit in its
+  // session has a reserve, which the batches that wait for a predecessor cannot use up.
+  [[nodiscard]] bool can_queue_batch(uint64_t size_bytes, bool is_next) const;
+
   [[nodiscard]] uint64_t get_standing_credit_bytes() const;
   // Must be called when the scheduler becomes idle.
   void schedule_update();
