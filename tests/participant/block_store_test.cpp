@@ -47,6 +47,8 @@ TEST(BlockStore, GarbageReadsAsHolesAndIsAccountedOnce) {
       block.resize(std::max(block.size(), offset + data.size()));
       block.replace(offset, data.size(), data);
     } else if (random.draw_chance(60)) {
+      while (random.draw_chance(70) && store->join_garbage(inode_id, run)) {
+      }
       used = used - store->discard_blocks(inode_id, run);
       expected.erase(expected.lower_bound(run.begin), expected.lower_bound(run.end));
     } else {

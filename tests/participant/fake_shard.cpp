@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/lifetime.h"
@@ -199,6 +200,17 @@ size_t FakeShard::count_records(RecordPrefix prefix) const {
   size_t record_count = 0;
   scan_prefix(*records_, prefix, [&](std::string_view, std::string_view) { ++record_count; });
   return record_count;
+}
+
+size_t FakeShard::count_blocks_with_data() const {
+  std::set<std::pair<InodeId, uint64_t>> blocks;
+  for (const RecordPrefix prefix : {RecordPrefix::kBlock, RecordPrefix::kBlockPatch}) {
+    scan_prefix(*records_, prefix, [&](std::string_view key, std::string_view) {
+      blocks.emplace(require_well_formed(decode_record_key_field(key, 0)),
+                     require_well_formed(decode_record_key_field(key, 1)));
+    });
+  }
+  return blocks.size();
 }
 
 Space FakeShard::measure_stored_space() const {

@@ -98,6 +98,8 @@ class FakeShard final : public ShardContext {
   [[nodiscard]] std::string commit_part(SessionId session_id, const proto::ChangeSet& part);
 
   [[nodiscard]] size_t count_records(RecordPrefix prefix) const;
+  // Counts the blocks that have a content record or a patch.
+  [[nodiscard]] size_t count_blocks_with_data() const;
   // Counts the stored runs of keys that the session holds in one mode.
   [[nodiscard]] size_t count_lease_runs(SessionId session_id);
   // Sums the costs of the stored objects, entries and blocks.

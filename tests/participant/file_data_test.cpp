@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <string>
 
+#include "model/block_set.h"
 #include "model/limits.h"
 #include "participant/change_recorder.h"
 
@@ -66,8 +67,7 @@ TEST_F(FileData, RandomWritesAndTruncationsMatchAStringAndAreAccountedExactly) {
     }
     ASSERT_TRUE(read_content() == expected) << "step=" << step;
     ASSERT_EQ(shard.ledger.used, shard.measure_stored_space()) << "step=" << step;
-    ASSERT_LE(shard.count_records(RecordPrefix::kBlock),
-              shard.count_records(RecordPrefix::kBlockLength));
+    ASSERT_EQ(shard.count_blocks_with_data(), shard.count_records(RecordPrefix::kBlockLength));
   }
   writer.truncate_file(file_id, 0);
   writer.commit_changes();
@@ -83,6 +83,7 @@ TEST_F(FileData, SparseFileOfTheMaximumSizeStoresOneBlock) {
   EXPECT_EQ(reply.shard().read_blocks().blocks().at(0).data(),
             std::string(kBlockBytes - 2, '\0') + "x");
   EXPECT_EQ(shard.count_records(RecordPrefix::kBlockLength), 1);
+  EXPECT_EQ(count_data_records(), 2);
   writer.truncate_file(file_id, 0);
   writer.commit_changes();
   EXPECT_EQ(count_data_records(), 0);
@@ -156,6 +157,60 @@ TEST_F(FileData, LaterTermsContinueAPartWhoseGrantCoversItUntilTheLastSlice) {
   EXPECT_EQ(shard.ledger.consumed, decode_space(part.charges(0).space()));
   EXPECT_EQ(shard.count_records(RecordPrefix::kPartCursor), 0);
 }
+
+// The parameter says how the blocks are removed.
+class RemovalOfPunchedRuns : public FileData, public testing::WithParamInterface<std::string> {
+ protected:
+  static constexpr uint64_t kRunCount = 40;
+  static constexpr uint64_t kStride = 12;  // Blocks, of which all but the first are punched.
+
+  // Leaves the runs unerased, because no task of the shard runs afterwards.
+  RemovalOfPunchedRuns() {
+    for (uint64_t index = 0; index < kRunCount * kStride; ++index) {
+      writer.write_data(file_id, index * kBlockBytes, "ab");
+    }
+    writer.commit_changes();
+    writer.write_data(file_id, 0, "a");
+    proto::ChangeSet part = writer.take_part();
+    for (uint64_t index = 0; index < kRunCount * kStride; index += kStride) {
+      insert_blocks(*part.mutable_objects(0)->mutable_punched_blocks(),
+                    {index + 1, index + kStride});
+    }
+    EXPECT_TRUE(shard.get_participant().apply_slice(kWriter, part, {}));
+    EXPECT_EQ(shard.count_records(RecordPrefix::kGarbage), kRunCount);
+  }
+};
+
+TEST_P(RemovalOfPunchedRuns, AbsorbsFewOfThemInEachTask) {
+  if (GetParam() == "deletion") {
+    writer.unlink_object(kRootInodeId, "file", file_id);
+    writer.mark_unreferenced(file_id);
+  } else if (GetParam() == "truncation") {
+    writer.truncate_file(file_id, kBlockBytes);
+  } else {
+    writer.write_data(file_id, 0, "a");
+  }
+  proto::ChangeSet part = writer.take_part();
+  if (GetParam() == "punch") {
+    insert_blocks(*part.mutable_objects(0)->mutable_punched_blocks(), {1, kRunCount * kStride});
+  }
+  for (bool is_finished = false; !is_finished;) {
+    const size_t run_count = shard.count_records(RecordPrefix::kGarbage);
+    is_finished = shard.get_participant().apply_slice(kWriter, part, {.record_count = 4});
+    ASSERT_GE(shard.count_records(RecordPrefix::kGarbage) + 4, run_count);
+  }
+  if (GetParam() != "deletion") {
+    const std::string content = read_content();
+    EXPECT_TRUE(content == "ab" + std::string(content.size() - 2, '\0'));
+  }
+  shard.run_for();
+  EXPECT_EQ(count_data_records(), GetParam() == "deletion" ? 0 : 2);
+  EXPECT_EQ(shard.count_records(RecordPrefix::kGarbage), 0);
+  EXPECT_EQ(shard.ledger.used, shard.measure_stored_space());
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, RemovalOfPunchedRuns,
+                         testing::Values("deletion", "truncation", "punch"));
 
 TEST_F(FileData, ReadingRequiresALeaseOnTheStatusKey) {
   writer.write_data(file_id, 0, "secret");

@@ -147,7 +147,7 @@ class RecordChecker {
     ASSIGN_OR_RETURN(const BlockHeader header, decode_block_header(value));
     used_ += get_block_cost(header.length_bytes);
     RETURN_IF_ERROR(merge_block_records(*records_, inode_id, block_index, header));
-    if (garbage_.contains_block(inode_id, block_index)) {
+    if (garbage_.awaits_erasure(inode_id, block_index)) {
       return {};
     }
     ASSIGN_OR_RETURN(const proto::Object owner, read_object(inode_id));

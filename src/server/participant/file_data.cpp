@@ -82,6 +82,13 @@ Space truncate_and_move_data(ShardBlockStore& blocks, proto::Object& record, Ino
 
 }  // namespace
 
+BlockRun get_truncated_blocks(const proto::Object& record, const proto::ObjectChange& change) {
+  const uint64_t retained_bytes = get_retained_bytes(record, change);
+  return retained_bytes == record.status().size_bytes()
+             ? BlockRun{}
+             : BlockRun{get_block_count(retained_bytes), UINT64_MAX};
+}
+
 void measure_truncation(const ShardBlockStore& blocks, const proto::Object& record,
                         const proto::ObjectChange& change, UsageChange& usage) {
   // The inline data, or the block in which a truncation ends.

@@ -14,6 +14,10 @@ namespace epochfs::server {
   return record.status().size_bytes() > kMaxInlineDataBytes;
 }
 
+// Returns the blocks that the truncation of `change` removes whole. The run is empty without one.
+[[nodiscard]] BlockRun get_truncated_blocks(const proto::Object& record,
+                                            const proto::ObjectChange& change);
+
 // Adds the cost of the truncation of `change` to `usage`, apart from that of the blocks which it
 // removes whole.
 void measure_truncation(const ShardBlockStore& blocks, const proto::Object& record,

@@ -31,6 +31,25 @@ void GarbageRuns::remove_run(InodeId inode_id, const BlockRun& run) {
   }
 }
 
+bool GarbageRuns::join_first_runs(InodeId inode_id, const BlockRun& run) {
+  const std::optional<BlockRun> first = find_overlap(inode_id, run);
+  const std::optional<BlockRun> second =
+      first ? find_overlap(inode_id, {first->end, run.end}) : std::nullopt;
+  if (second) {
+    records_.erase_record(encode_run_key(inode_id, first->end));
+    write_run(inode_id, {first->begin, second->end});
+  }
+  return second.has_value();
+}
+
+bool GarbageRuns::awaits_erasure(InodeId inode_id, uint64_t block_index) const {
+  if (contains_block(inode_id, block_index)) {
+    return true;
+  }
+  const std::optional<BlockRun> last = find_overlap(inode_id, {UINT64_MAX - 1, UINT64_MAX});
+  return last && last->begin <= block_index;
+}
+
 std::optional<GarbageRuns::FileRun> GarbageRuns::find_first_run() {
   const std::optional<FileRun> first = read_run(encode_record_key(RecordPrefix::kGarbage),
                                                 encode_record_prefix_end(RecordPrefix::kGarbage));

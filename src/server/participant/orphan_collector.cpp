@@ -39,7 +39,7 @@ Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& rec
   tables_.objects.erase_inode(inode_id);
   Space cost = get_record_cost(record);
   if (record.status().size_bytes() > kMaxInlineDataBytes) {
-    cost += tables_.blocks.discard_blocks(inode_id, {0, UINT64_MAX});
+    cost += tables_.blocks.discard_file(inode_id);
   }
   return cost;
 }

@@ -43,7 +43,9 @@ class Slice {
       return true;
     }
     if (!cursor_.has_attributes) {
-      if (!apply_punches(change)) {
+      if (has_blocks(record_) &&
+          !(apply_punches(change) &&
+            join_garbage(change.inode_id(), get_truncated_blocks(record_, change)))) {
         return false;
       }
       apply_attributes(change);
@@ -84,10 +86,26 @@ class Slice {
 
   bool apply_punches(const proto::ObjectChange& change) {
     const BlockSet& punched = change.punched_blocks();
-    return apply_items(has_blocks(record_) ? get_run_count(punched) : 0, [&](int index) {
-      cursor_.freed_space +=
-          tables_.blocks.discard_blocks(change.inode_id(), get_run(punched, index));
-    });
+    for (; std::cmp_less(cursor_.item_index, get_run_count(punched));
+         ++cursor_.item_index, ++record_count_) {
+      const BlockRun run = get_run(punched, static_cast<int>(cursor_.item_index));
+      if (is_full() || !join_garbage(change.inode_id(), run)) {
+        return false;
+      }
+      cursor_.freed_space += tables_.blocks.discard_blocks(change.inode_id(), run);
+    }
+    return true;
+  }
+
+  // Prepares the discarding of `run`, and returns whether it has finished. It needs no cursor.
+  bool join_garbage(InodeId inode_id, const BlockRun& run) {
+    while (tables_.blocks.join_garbage(inode_id, run)) {
+      ++record_count_;
+      if (is_full()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void apply_attributes(proto::ObjectChange& change) {

@@ -46,7 +46,14 @@ class ShardBlockStore {
   [[nodiscard]] UsageChange write_range(InodeId inode_id, uint64_t file_offset, std::string data,
                                         bool may_patch);
   // Turns `run` into holes. Returns the cost of the blocks that it erases at once.
+  // It absorbs the garbage runs within `run`, so first repeat join_garbage until that is false.
   [[nodiscard]] Space discard_blocks(InodeId inode_id, const BlockRun& run);
+  // Discards the blocks between two garbage runs in `run`. Returns false if there are no two.
+  [[nodiscard]] bool join_garbage(InodeId inode_id, const BlockRun& run) {
+    return garbage_.join_first_runs(inode_id, run);
+  }
+  // Discards all blocks of a file that is never read or written again. Returns like discard_blocks.
+  [[nodiscard]] Space discard_file(InodeId inode_id);
 
   [[nodiscard]] bool may_have_garbage() const { return !garbage_.is_empty(); }
   // Erases blocks until they and their patches number `count_limit`, and returns their cost.
