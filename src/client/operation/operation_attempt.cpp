@@ -162,7 +162,8 @@ Result<LeaseCheck> OperationAttempt::begin_read() {
     return wait_in_queue(conditions_.session_lease);
   }
   const TimePoint now = session_->context.runtime.get_time();
-  if (!session_->lease.is_valid_at(now)) {
+  // A wait after the mutation would repeat it.
+  if (!has_mutated_ && !session_->lease.is_valid_at(now)) {
     return wait_in_queue(conditions_.session_lease);
   }
   return LeaseCheck(*session_, state_.lease_needs, now);
@@ -262,6 +263,7 @@ Result<void> OperationAttempt::flush_mutations() {
 
 Mutation OperationAttempt::begin_mutation(const LeaseCheck& check,
                                           std::span<const ShardCost> costs) {
+  has_mutated_ = true;
   if (check.must_wait_for_commit()) {
     state_.replay =
         std::make_unique<MutationReplay>(session_->cache, state_.lease_needs.needs, has_waited_);

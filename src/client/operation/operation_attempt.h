@@ -141,6 +141,7 @@ class OperationAttempt final : public Operation {
   absl::InlinedVector<WaitQueue*, 2> wait_queues_;
   bool has_waited_;
   bool is_waiting_ = false;
+  bool has_mutated_ = false;
 };
 
 // Fails with EFBIG if the range ends after kMaxFileBytes.

@@ -78,7 +78,7 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
                             std::optional<uint64_t> file_handle) {
   FuseAdapter& adapter = get_adapter(request.handle);
   if (file_handle) {
-    RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
+    RETURN_IF_ERROR(check_file_handle(request, *file_handle));
   }
   const Caller& caller = request.caller;
   // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.

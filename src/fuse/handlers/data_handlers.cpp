@@ -69,7 +69,7 @@ struct DataWriter {
     if (request.kind == RequestKind::kWriteBack) {
       RETURN_IF_ERROR(adapter.get_process_checks().check_write_back(file_handle));
     } else {
-      RETURN_IF_ERROR(adapter.find_open_file(file_handle));
+      RETURN_IF_ERROR(check_file_handle(request, file_handle));
       RETURN_IF_ERROR(
           adapter.get_process_checks().check_write(request, operation, request.file_id));
     }
@@ -111,7 +111,7 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t of
       handle,
       [=, &adapter, file_handle = info->fh](FuseRequest& request,
                                             client::Operation& operation) -> Result<void> {
-        RETURN_IF_ERROR(adapter.find_open_file(file_handle));
+        RETURN_IF_ERROR(check_file_handle(request, file_handle));
         RETURN_IF_ERROR(adapter.get_process_checks().check_write(request, operation, inode_id));
         // The kernel has no flag for this in FALLOCATE.
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));

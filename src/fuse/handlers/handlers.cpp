@@ -16,8 +16,7 @@ FuseAdapter& get_adapter(fuse_req_t handle) {
 
 bool may_be_outdated(const FuseRequest& request, const client::Operation& operation,
                      InodeId inode_id) {
-  // A mutation that is already applied must not fail a check that it did not need.
-  if (operation.get_pending_mutation() != nullptr) {
+  if (request.is_replayed) {
     return false;
   }
   return operation.has_waited() || request.is_held ||
@@ -25,7 +24,15 @@ bool may_be_outdated(const FuseRequest& request, const client::Operation& operat
 }
 
 bool has_access_changed(const FuseRequest& request, InodeId inode_id, const proto::Access& access) {
-  return get_adapter(request.handle).get_coherence().has_access_changed(request, inode_id, access);
+  return !request.is_replayed &&
+         get_adapter(request.handle).get_coherence().has_access_changed(request, inode_id, access);
+}
+
+Result<void> check_file_handle(const FuseRequest& request, uint64_t file_handle) {
+  if (!request.is_replayed) {
+    RETURN_IF_ERROR(get_adapter(request.handle).find_open_file(file_handle));
+  }
+  return {};
 }
 
 Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,

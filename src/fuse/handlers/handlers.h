@@ -26,6 +26,8 @@ void add_open_file_handlers(fuse_lowlevel_ops& operations);
                                    InodeId inode_id);
 [[nodiscard]] bool has_access_changed(const FuseRequest& request, InodeId inode_id,
                                       const proto::Access& access);
+// Precedes a mutation through `file_handle`; see FuseAdapter::find_open_file.
+[[nodiscard]] Result<void> check_file_handle(const FuseRequest& request, uint64_t file_handle);
 // Repeats the kernel's check of `mask`, which combines R_OK, W_OK and X_OK, if it may be outdated.
 [[nodiscard]] Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
                                           InodeId inode_id, uint32_t mask);

@@ -68,7 +68,9 @@ Result<void> ProcessChecks::check_write(FuseRequest& request, client::Operation&
 }
 
 Result<void> ProcessChecks::check_mutation(const FuseRequest& request) const {
-  return check_no_lost_lock(client_, handles_, request.caller.get_thread_id());
+  return request.is_replayed
+             ? Result<void>()
+             : check_no_lost_lock(client_, handles_, request.caller.get_thread_id());
 }
 
 Result<void> ProcessChecks::check_write_back(uint64_t file_handle) const {

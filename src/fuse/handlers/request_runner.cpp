@@ -65,6 +65,7 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
   if (request->handle == nullptr) {
     return;
   }
+  request->is_replayed = operation.get_pending_mutation() != nullptr;
   const Result<void> result = request->body(*request, operation);
   if (result) {
     finish_request(request);

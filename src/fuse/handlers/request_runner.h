@@ -41,6 +41,8 @@ struct FuseRequest : Request {
   // Owned by RequestRunner.
   std::string data_copy;
   client::Client::OperationId operation_id = 0;
+  // Whether this attempt returns the result of a committed mutation. No check may fail it.
+  bool is_replayed = false;
 };
 
 using FuseRequestPointer = std::shared_ptr<FuseRequest>;
