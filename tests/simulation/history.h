@@ -18,6 +18,8 @@ struct CallEvent {
   Sequence sequence = 0;  // 0 unless the call took a sequence number.
   // It takes effect only if its session commits it, and may return only then.
   bool is_pending = false;
+  // Not null if `is_pending`. It becomes true if the client starts the operation again.
+  std::shared_ptr<bool> is_repeated;
   bool is_from_upper_cache = false;
   bool uses_expired_reference = false;  // It names an object referenced in an earlier session.
 };

@@ -51,6 +51,9 @@ class HistoryChecker {
       add_lost_targets(event.session_id, call.call);
       return {};
     }
+    if (call.is_pending && *call.is_repeated) {
+      return make_violation("P4: the call was repeated, although its mutation was committed");
+    }
     const Loss* loss = find_unacknowledged_loss(event);
     const PermittedErrors permitted_errors = {
         .is_stale_permitted = call.uses_expired_reference,

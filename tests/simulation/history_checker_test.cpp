@@ -33,6 +33,14 @@ class CheckHistory : public testing::Test {
                         sequence});
   }
 
+  // Makes the last call a pending mutation. `return_index` is SIZE_MAX if it never returns.
+  void mark_pending(size_t return_index, bool is_repeated) {
+    auto& call = std::get<CallEvent>(history_.back().body);
+    call.is_pending = true;
+    call.is_repeated = std::make_shared<bool>(is_repeated);
+    call.outcome.return_index = std::make_shared<size_t>(return_index);
+  }
+
   void add_lookup(SessionId session_id, const std::string& name, CallOutcome outcome) {
     add_event(session_id,
               CallEvent{{.kind = CallKind::kLookUp, .inode_id = kRootInodeId, .name = name},
@@ -79,6 +87,31 @@ TEST_F(CheckHistory, LostMutationIsVisibleOnlyToItsSession) {
   EXPECT_EQ(find_violation(0), "");
 
   add_lookup(kReader, "a", {.inode_id = kFileId});
+  EXPECT_THAT(find_violation(0), HasSubstr("expected ENOENT"));
+}
+
+TEST_F(CheckHistory, PendingMutationMayReturnOnlyIfCommitted) {
+  add_create(kWriter, 1, "a", kFileId);
+  mark_pending(/*return_index=*/1, /*is_repeated=*/false);
+
+  EXPECT_EQ(find_violation(1), "");
+  EXPECT_THAT(find_violation(0), HasSubstr("P1"));
+}
+
+TEST_F(CheckHistory, PendingMutationMayBeRepeatedOnlyIfDropped) {
+  add_create(kWriter, 1, "a", kFileId);
+  mark_pending(SIZE_MAX, /*is_repeated=*/true);
+
+  EXPECT_EQ(find_violation(0), "");
+  EXPECT_THAT(find_violation(1), HasSubstr("repeated"));
+}
+
+TEST_F(CheckHistory, DroppedPendingMutationMustBeInvisibleEvenToItsSession) {
+  add_create(kWriter, 1, "a", kFileId);
+  mark_pending(SIZE_MAX, /*is_repeated=*/false);
+  add_lookup(kWriter, "a", {.inode_id = kFileId});
+
+  EXPECT_EQ(find_violation(1), "");
   EXPECT_THAT(find_violation(0), HasSubstr("expected ENOENT"));
 }
 

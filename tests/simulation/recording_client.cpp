@@ -22,6 +22,20 @@ RecordingClient::RecordingClient(SimulatedCluster& cluster, Recording& recording
   upper_cache_.set_process(client_.get_process());
 }
 
+RecordingClient::Attempt RecordingClient::track_operation(Attempt attempt) {
+  return [this, attempt = std::move(attempt), start_index = get_history_size(),
+          is_repeated = std::shared_ptr<bool>()](client::Operation& operation) mutable {
+    if (is_repeated != nullptr && operation.get_pending_mutation() == nullptr) {
+      *is_repeated = true;
+    }
+    operation_start_index_ = start_index;
+    is_repeated_.reset();
+    const bool is_finished = attempt(operation);
+    is_repeated = is_repeated_;
+    return is_finished;
+  };
+}
+
 CallOutcome RecordingClient::perform_call(client::Operation& operation, const FileSystemCall& call,
                                           SessionId reference_session_id) {
   if (operation.get_pending_mutation() != nullptr) {
@@ -49,6 +63,7 @@ CallOutcome RecordingClient::perform_call(client::Operation& operation, const Fi
         std::make_shared<size_t>(event.is_pending ? SIZE_MAX : get_history_size());
   }
   if (event.is_pending) {
+    event.is_repeated = is_repeated_ = std::make_shared<bool>(false);
     return_indexes_[{status.session_id, event.sequence}] = event.outcome.return_index;
     upper_cache_.drop_mutated_answers(call);
   } else {

@@ -28,14 +28,14 @@ struct Recording {
 // the world has run for the last time.
 class RecordingClient {
  public:
+  using Attempt = std::function<bool(client::Operation&)>;
   using WriteBackHandler = std::function<void(const std::vector<KeyRange>&)>;
 
   RecordingClient(SimulatedCluster& cluster, Recording& recording, TestClientOptions options,
                   Duration max_invalidation_delay);
 
-  // Names the size that the history had when the operation of the following calls started.
-  void set_operation_start(size_t start_index) { operation_start_index_ = start_index; }
-  [[nodiscard]] size_t get_history_size() const { return recording_.history.size(); }
+  // Returns an attempt that runs `attempt` as one operation, which starts now.
+  [[nodiscard]] Attempt track_operation(Attempt attempt);
   // Calls that block are not recorded, unless they are pending. `reference_session_id` is the
   // earliest session in which a reference to one of the call's objects was added, or 0 if this
   // attempt looked up all of them.
@@ -53,6 +53,7 @@ class RecordingClient {
   [[nodiscard]] TestClient& get_test_client() { return client_; }
 
  private:
+  [[nodiscard]] size_t get_history_size() const { return recording_.history.size(); }
   TestClientOptions add_callbacks(TestClientOptions options);
   CallOutcome replay_call(client::Operation& operation, const FileSystemCall& call);
   void record_event(SessionId session_id, Sequence saved_sequence,
@@ -62,6 +63,7 @@ class RecordingClient {
   Recording& recording_;
   WriteBackHandler on_write_back_ = [](const std::vector<KeyRange>&) {};
   size_t operation_start_index_ = SIZE_MAX;
+  std::shared_ptr<bool> is_repeated_;  // Of the pending mutation that the current attempt has made.
   // The `return_index` of each pending mutation.
   std::map<std::pair<SessionId, Sequence>, std::shared_ptr<size_t>> return_indexes_;
   UpperCacheStub upper_cache_;

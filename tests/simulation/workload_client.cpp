@@ -119,11 +119,7 @@ void WorkloadClient::start_operation(std::function<bool(client::Operation&)> att
     longest_wait_ = std::max(longest_wait_, world_.get_elapsed_time() - start_time);
     on_done();
   };
-  attempt = [this, inner = std::move(attempt),
-             start_index = client_.get_history_size()](client::Operation& operation) {
-    client_.set_operation_start(start_index);
-    return inner(operation);
-  };
+  attempt = client_.track_operation(std::move(attempt));
   ++pending_operation_count_;
   client::Client& client = get_test_client().get_client();
   const client::Client::OperationId operation_id = client.run_operation(
