@@ -81,6 +81,9 @@ TEST_F(HotDirectory, ManyWritersProceedInParallel) {
       ASSERT_TRUE(outcome->has_value()) << "round=" << round;
       ASSERT_OK(**outcome);
     }
+    for (TestClient* writer : writers) {  // A close would need no third round trip.
+      ASSERT_EQ(writer->get_status().saved_sequence, writer->get_status().accepted_sequence);
+    }
   }
   EXPECT_THAT(owner_.list_directory("/hot").value(), SizeIs(name_count_));
   EXPECT_THAT(owner_.check_file_system()->defects, testing::IsEmpty());

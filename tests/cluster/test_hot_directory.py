@@ -21,7 +21,18 @@ def hot_cluster(start_cluster):
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(create_directories, range(1, 5), timeout=TIMEOUT_SECONDS))
+
+    # The tests would also pass on a leased directory. Only a hot one costs a request per stat.
+    (cluster.mounts[0] / "hot").stat()
+    request_count = get_request_count(cluster)
+    for _ in range(5):
+        (cluster.mounts[0] / "hot").stat()
+    assert get_request_count(cluster) >= request_count + 5
     return cluster
+
+
+def get_request_count(cluster):
+    return cluster.get_status(0)["leases"]["request_count"]
 
 
 def get_status(path_or_descriptor):
@@ -53,9 +64,9 @@ def test_a_stat_sees_every_change_that_has_returned(hot_cluster):
 def test_path_walks_send_no_request_each(hot_cluster):
     path = hot_cluster.mounts[0] / "hot" / "1-0" / "source"
     path.write_text("source")
-    request_count = hot_cluster.get_status(0)["leases"]["request_count"]
+    request_count = get_request_count(hot_cluster)
 
     for _ in range(200):
         assert path.stat().st_size == len(path.read_text())
 
-    assert hot_cluster.get_status(0)["leases"]["request_count"] - request_count < 100
+    assert get_request_count(hot_cluster) - request_count < 100

@@ -1,5 +1,7 @@
 """An office is cut off while it changes a directory that another office needs."""
 
+import contextlib
+import fcntl
 import itertools
 import os
 import threading
@@ -84,3 +86,31 @@ def test_a_file_in_a_shared_parent_blocks_no_sibling_tree(start_cluster):
             assert content.result(TIMEOUT_SECONDS) == "source"
         finally:
             cluster.heal()
+
+
+def test_a_committed_append_succeeds_although_its_lock_was_lost_meanwhile(start_cluster):
+    round_trip_seconds = 0.6
+    cluster = start_cluster(sites=2, rtt="600ms,10ms", lease=f"{LEASE_SECONDS}s")
+    path, other_path = (mount / "log" for mount in cluster.mounts)
+    for _ in range(3):  # The file becomes contended.
+        other_path.write_text("")
+        path.write_text("")
+    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+    with ThreadPoolExecutor() as pool:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            os.write(descriptor, b"first ")
+            append = pool.submit(os.write, descriptor, b"second")
+            # The append asks for edge backing, and then commits. The cut drops the second reply.
+            time.sleep(1.6 * round_trip_seconds)
+            cluster.partition("site-0")
+            content = pool.submit(other_path.read_text).result(TIMEOUT_SECONDS)
+        finally:
+            cluster.heal()
+        error = append.exception(TIMEOUT_SECONDS)
+    with contextlib.suppress(OSError):  # The lock is lost.
+        os.close(descriptor)
+
+    # An append that the cut has overtaken is not repeated without the lock.
+    assert (error is None) == (content == "first second")
+    assert other_path.read_text() == content
