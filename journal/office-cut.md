@@ -50,6 +50,9 @@ those are copied before the mutation, and the last attempt runs against the copi
 The ordinary path records nothing. A recall delays its kernel invalidation until after that reply,
 because the reply would otherwise cache a name whose lease is released.
 
+That attempt must skip every check whose input is not among the copies. It first repeated the check for a
+lost lock, and so returned `EIO` for a committed append whose reply the cut had dropped.
+
 ## Which directories are shared
 
 One flushed file in `/builds` gave its writer the parent edge-backed, and its cut then blocked every
@@ -82,7 +85,26 @@ within that second delays readers. Writers of the directory still wait for the e
 `tests/client/office_cut_test.cpp` cuts the office at 14 instants of a `mkdir`, an append and a `rename`.
 `tests/simulation/office_cut_test.cpp` runs the random workload with office cuts as the only fault, and
 permits no loss. In its 104 seeds 18 pending calls were repeated, and 13 learned of their commit only
-from the ended session.
+from the ended session. The history checker first took a committed call that was repeated for a cancelled
+one. It now rejects that, and catches a client that ignores `expiry_sequence`.
+
+## Cost against 0.1.0
+
+Real mounts at 100 ms, one run each, load average 38 to 63. The tree has 180 files in 7 directories.
+
+| Workload | 0.1.0 | Now |
+|---|---|---|
+| `tar x`, `cp -a`, a build of copies and renames, and `rm -rf` in the mount's own tree | 0.9 s | 0.9 s |
+| The same in another mount's idle tree | 4.3 s | 4.2 s |
+| The same in the root, which an idle mount has listed | 1.8 s | 1.3 s |
+| The same without edges | 41.4 s | 41.3 s |
+| One `mkdir` in each of 24 directories of an idle mount | 2.7 s | 5.1 s |
+| The same, and a file in each new directory | 5.4 s | 5.3 s |
+| `rm -rf` of a directory's contents after another mount has listed it between four steps | 2.0 s | 10.9 s |
+
+Both slower rows keep a cut office from blocking a directory that others only read, and 0.1.0 could lose
+these changes. Edge backing would remove the wait, but a cut would then block every path beneath that
+directory, which may be the root.
 
 ## What remains
 
@@ -95,4 +117,6 @@ from the ended session.
 - Two sessions that change one directory's entries make it shared only at their third conflict. Counting
   the first would make the removal of a flat directory that another mount has just filled cost a round
   trip per file.
-- The write-back of a shared mapping of a contended file can still be discarded.
+- The write-back of a shared mapping of a contended file can still be discarded, with the epochs after it.
+  None of those is saved. Making it pending would cost a round trip per page and would not avoid `EIO`:
+  repeated in the next session, the page would overwrite what other offices have written since.
