@@ -45,6 +45,7 @@ MountOptions draw_mount_options(SeededRandom& random) {
       .site_index = draw_one_of(random, {0U, 1U}),
       .kernel_version = draw_one_of(random, {kOldestVersion, kExpireOnlyVersion,
                                              kDirectMappingsVersion, kPruneVersion, kPruneVersion}),
+      .is_daemon_root = random.draw_chance(75),
       .scheduler = {.preemption_percent = draw_one_of(random, {5U, 30U}),
                     .starvation_percent = draw_one_of(random, {0U, 2U, 10U}),
                     .max_starvation = draw_one_of<Duration>(random, {5ms, 100ms, 700ms})},
@@ -66,7 +67,8 @@ class MountSimulation {
                   cluster_.get_options().capacity_bytes, describe_workload(workload_));
     for (uint32_t index = 0, count = random_.draw_between(2, 3); index < count; ++index) {
       const MountOptions options = draw_mount_options(random_);
-      spdlog::debug("mount{}: kernel_version={} entry_timeout_s={}", index, options.kernel_version,
+      spdlog::debug("mount{}: kernel_version={} is_daemon_root={} entry_timeout_s={}", index,
+                    options.kernel_version, options.is_daemon_root,
                     options.coherence.entry_timeout / 1s);
       mounts_.emplace_back(cluster_, index, options, state_.history);
     }
@@ -82,7 +84,7 @@ class MountSimulation {
     schedule_fault();
     RETURN_IF_ERROR(wait_for_threads());
     is_stopping_ = true;
-    RETURN_IF_ERROR(wait_until([&] { return !has_active_fault_; }));
+    RETURN_IF_ERROR(wait_until([&] { return !has_active_fault_ && thread_count_ == 0; }));
     RETURN_IF_ERROR(read_final_state());
     if (!state_.history.violations.empty()) {
       return make_error(std::errc::io_error, "{}", state_.history.violations.front());
@@ -95,28 +97,31 @@ class MountSimulation {
  private:
   Thread& start_thread(SimulatedMount& mount, std::string name, Task body) {
     ++thread_count_;
-    return mount.get_machine().scheduler.start_thread(std::move(name),
-                                                      [this, body = std::move(body)] {
-                                                        body();
-                                                        --thread_count_;
-                                                      });
+    Thread& thread =
+        mount.get_machine().scheduler.start_thread(std::move(name), [this, body = std::move(body)] {
+          body();
+          --thread_count_;
+        });
+    thread.has_visible_stack = mount.is_daemon_root();
+    return thread;
   }
 
-  // Leaves room for a few blocks, so that writes and page reservations fail at random.
+  // Leaves room for a few cells, so that writes and page reservations fail at random.
   void fill_file_system() {
     state_.may_lack_space = cluster_.get_options().capacity_bytes != 0;
     if (!state_.may_lack_space) {
       return;
     }
     TestClient& client = cluster_.add_client();
-    const std::string block(16 * kKiB, 'x');
+    std::ignore =
+        client.create_file("/d0/moving/spare", std::string(random_.draw_below(16) * kKiB, 'x'));
     uint64_t count = 0;
-    while (client.create_file(fmt::format("/d0/moving/{}", count), block)) {
-      ++count;
+    for (const uint64_t size_bytes : {32 * kKiB, kKiB}) {
+      while (
+          client.create_file(fmt::format("/d0/moving/{}", ++count), std::string(size_bytes, 'x'))) {
+      }
     }
-    for (uint64_t index = std::min(count, random_.draw_below(12)); index != 0; --index) {
-      std::ignore = client.unlink_file(fmt::format("/d0/moving/{}", index - 1));
-    }
+    std::ignore = client.unlink_file("/d0/moving/spare");
     std::ignore = client.shut_down();
     client.crash_client();
   }
@@ -126,7 +131,6 @@ class MountSimulation {
       workload_.max_long_delay = cluster_.get_options().lease_duration / 2;
     }
     for (SimulatedMount& mount : mounts_) {
-      const bool has_visible_stacks = random_.draw_chance(75);
       const uint64_t reader_percent =
           &mount == &mounts_.front() ? 0 : draw_one_of(random_, {0, 30, 100});
       for (uint64_t count = random_.draw_between(1, 3); count != 0; --count) {
@@ -134,10 +138,20 @@ class MountSimulation {
             random_.draw_chance(reader_percent) ? make_reader_options(workload_) : workload_;
         Thread& thread = start_thread(mount, fmt::format("program{}", count),
                                       [&, options] { run_program(mount, state_, options); });
-        thread.is_hidden = random_.draw_chance(5);
-        thread.has_visible_stack = has_visible_stacks;
+        thread.is_hidden = mount.is_daemon_root() && random_.draw_chance(5);
         program_ids_.push_back(thread.id);
       }
+    }
+  }
+
+  // Each makes one call, because a program ends at its first request to a paused daemon.
+  void start_short_readers(SimulatedMount& mount, Duration duration) {
+    WorkloadOptions options = make_reader_options(workload_);
+    options.call_count = 1;
+    options.max_short_delay = options.max_long_delay = duration;
+    for (int index = 0; index < 40; ++index) {
+      start_thread(mount, fmt::format("reader{}", index),
+                   [&, options] { run_program(mount, state_, options); });
     }
   }
 
@@ -174,7 +188,7 @@ class MountSimulation {
       const Duration duration =
           is_long ? random_.draw_duration(lease_duration, 2 * get_session_timeout(lease_duration))
                   : random_.draw_duration(1ms, lease_duration / 8);
-      cluster_.get_world().schedule_task(duration, [this, end_fault = start_fault()] {
+      cluster_.get_world().schedule_task(duration, [this, end_fault = start_fault(duration)] {
         spdlog::debug("end of the fault");
         end_fault();
         has_active_fault_ = false;
@@ -184,7 +198,7 @@ class MountSimulation {
   }
 
   // Returns the task that ends the fault. The first mount never crashes.
-  Task start_fault() {
+  Task start_fault(Duration duration) {
     const uint64_t mount_index = random_.draw_below(mounts_.size());
     SimulatedMount& mount = mounts_[mount_index];
     const uint64_t kind = mount.is_running() ? random_.draw_below(8) : 0;
@@ -201,6 +215,7 @@ class MountSimulation {
     if (kind <= 2) {
       log_fault("daemon_pause");
       mount.set_paused(true);
+      start_short_readers(mount, duration);
       return [&mount] { mount.set_paused(false); };
     }
     if (kind == 3) {

@@ -175,6 +175,9 @@ void RecordingProcess::set_mode(const std::string& path, mode_t mode) {
 }
 
 void RecordingProcess::probe_permission(const std::string& path, bool uses_open) {
+  if (!mount_.is_daemon_root()) {
+    return;  // Only the user who mounted can use the mount.
+  }
   Thread& thread = machine_.scheduler.get_current_thread();
   const bool is_search = !state_.fixed_ids.contains(path);
   Call call = start_call(uses_open ? SYS_openat : SYS_faccessat,
@@ -271,6 +274,7 @@ std::optional<Descriptor> RecordingProcess::open_descriptor(const std::string& p
   if (!finish_call(std::move(call), result, {(flags & O_CREAT) != 0 ? EEXIST : ENOENT})) {
     return std::nullopt;
   }
+  machine_.scheduler.get_current_thread().open_inode_ids.insert(result->get_inode().id);
   return Descriptor{std::move(*result), path, flags, start, (flags & (O_EXCL | O_TRUNC)) != 0};
 }
 
@@ -279,6 +283,7 @@ void RecordingProcess::close_descriptor(Descriptor descriptor) {
   call.kind = descriptor.has_unsaved_writes ? Call::Kind::kSave : call.kind;
   finish_call(std::move(call), flush_file(descriptor.file), {}, &descriptor);
   unmap_file(descriptor.file);
+  machine_.scheduler.get_current_thread().open_inode_ids.extract(descriptor.file.get_inode().id);
 }
 
 bool RecordingProcess::sync_descriptor(Descriptor& descriptor) {

@@ -52,6 +52,7 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
       index_(index),
       history_(history),
       machine_(world_, index, options.kernel_version, options.scheduler),
+      notifier_(machine_, options.is_daemon_root),
       runtime_(std::make_unique<DaemonRuntime>()),
       channel_(fuse::FuseChannel::create(nullptr, {}, {}).value()),
       adapter_(std::make_unique<fuse::FuseAdapter>(

@@ -15,6 +15,7 @@ namespace epochfs::kernel_model {
 struct MountOptions {
   uint32_t site_index = 0;
   int kernel_version = kOldestVersion;
+  bool is_daemon_root = true;
   SchedulerOptions scheduler;
   fuse::CoherenceOptions coherence;
   Duration reclaim_interval{};  // The mean time between the runs of the flusher and the shrinker.
@@ -46,6 +47,7 @@ class SimulatedMount {
   // README.md names these cases.
   [[nodiscard]] bool may_have_stale_caches(Instant start, bool is_mapping);
 
+  [[nodiscard]] bool is_daemon_root() const { return notifier_.is_root(); }
   [[nodiscard]] bool is_running() const { return client_->is_running(); }
   // Describes the first such failure. Empty if there was none.
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
@@ -64,7 +66,7 @@ class SimulatedMount {
   uint32_t index_;
   History& history_;
   Machine machine_;
-  SimulatedNotifier notifier_{machine_};
+  SimulatedNotifier notifier_;
   std::unique_ptr<DaemonRuntime> runtime_;
   std::unique_ptr<fuse::FuseChannel> channel_;
   std::unique_ptr<fuse::FuseAdapter> adapter_;

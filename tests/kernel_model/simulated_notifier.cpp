@@ -1,6 +1,7 @@
 #include "kernel_model/simulated_notifier.h"
 
 #include <fmt/ranges.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -90,19 +91,26 @@ void SimulatedNotifier::release_inodes(std::vector<fuse::UnusedInode> inodes) {
   });
 }
 
-void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t /*thread_id*/,
+void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
                                            const fuse::KernelAttributes& expected,
                                            AttributeCallback on_done) {
   start_job(fmt::format("refresh_attributes({:x})", inode_id), [=, this]() -> Task {
-    return std::bind_front(on_done, read_after_refresh(inode_id, expected));
+    return std::bind_front(on_done, read_after_refresh(inode_id, thread_id, expected));
   });
 }
 
-// open_by_handle_at needs a descriptor of the root, and finds only an instantiated inode.
+// open_by_handle_at needs a descriptor of the root, and finds only an instantiated inode. Without
+// root, the daemon reaches only the descriptors of the caller.
 std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
-    InodeId inode_id, const fuse::KernelAttributes& expected) {
-  std::ignore = check_access(machine_, "", R_OK);
-  enter_kernel();
+    InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected) {
+  if (is_root_) {
+    std::ignore = check_access(machine_, "", R_OK);
+    enter_kernel();
+  } else if (const Thread* thread = find_thread(thread_id);
+             inode_id != kRootInodeId &&
+             (thread == nullptr || !thread->open_inode_ids.contains(inode_id))) {
+    return std::nullopt;
+  }
   const InodePointer inode = find_inode(machine_, inode_id);
   if (!inode) {
     return std::nullopt;
@@ -151,7 +159,8 @@ bool SimulatedNotifier::is_own_thread(pid_t thread_id) const {
 
 bool SimulatedNotifier::is_checking_permission(pid_t thread_id) const {
   const Thread* thread = find_thread(thread_id);
-  return thread != nullptr && !thread->is_runnable && thread->is_checking_permission;
+  return thread != nullptr && !thread->is_runnable && thread->is_checking_permission &&
+         (is_root_ || !thread->system_call.starts_with(std::to_string(SYS_statx)));
 }
 
 fuse::SystemCall SimulatedNotifier::read_system_call(pid_t thread_id) const {

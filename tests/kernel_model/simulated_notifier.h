@@ -12,13 +12,14 @@
 namespace epochfs::kernel_model {
 
 // Makes the system calls of fuse::KernelNotifier, in the same order, on a modeled kernel. Each
-// effect has its own thread. The daemon runs as root.
+// effect has its own thread.
 class SimulatedNotifier final : public fuse::Kernel {
  public:
-  explicit SimulatedNotifier(Machine& machine) : machine_(machine) {}
+  SimulatedNotifier(Machine& machine, bool is_root) : machine_(machine), is_root_(is_root) {}
 
   // Must precede the first effect.
   void attach_process(SimulatedProcess& process) { process_ = &process; }
+  [[nodiscard]] bool is_root() const { return is_root_; }
   [[nodiscard]] bool has_jobs() const { return job_count_ != 0; }
 
   void invalidate_attributes(InodeId inode_id) override;
@@ -43,10 +44,11 @@ class SimulatedNotifier final : public fuse::Kernel {
   // Precedes each system call of a job. A paused daemon makes none.
   void enter_kernel();
   void wait_for_threads(const std::vector<pid_t>& thread_ids);
-  std::optional<fuse::KernelAttributes> read_after_refresh(InodeId inode_id,
+  std::optional<fuse::KernelAttributes> read_after_refresh(InodeId inode_id, pid_t thread_id,
                                                            const fuse::KernelAttributes& expected);
 
   Machine& machine_;
+  bool is_root_;
   SimulatedProcess* process_ = nullptr;
   uint64_t job_count_ = 0;
 };

@@ -8,6 +8,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -32,10 +33,12 @@ struct Thread {
   uid_t user_id = 0;
   Signal signal = Signal::kNone;
 
+  // What /proc shows.
+  bool has_visible_stack = true;
+  std::multiset<uint64_t> open_inode_ids;
   std::string system_call;              // In the format of /proc/PID/syscall.
   bool is_in_path_walk = false;         // Its stack has a frame of link_path_walk.
   bool is_checking_permission = false;  // Its stack has a frame of fuse_permission.
-  bool has_visible_stack = true;
 
   // Owned by Scheduler.
   bool is_runnable = false;
