@@ -150,7 +150,7 @@ void Coherence::compare_attributes(client::Operation& operation, InodeId inode_i
 // When the kernel stores another size, it truncates the page cache to that size, and waits for the
 // page of a held fill. If the file grew before that fill is answered, the truncation would zero or
 // discard current data. So while such a fill is held, only its own refresh changes the size, at a
-// time when the fill can be answered right afterwards.
+// time when the fill can be answered right afterwards. The locked page of a WRITE counts as a fill.
 bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_ready) {
   const Activity* activity = find_activity(view.inode_id);
   const KernelInode* inode = activity == nullptr ? nullptr : inodes_.find_inode(view.inode_id);
@@ -159,8 +159,11 @@ bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_re
     return false;
   }
   return std::ranges::any_of(activity->held_requests, [&](const RequestPointer& request) {
-    return request->kind == RequestKind::kPageFill && request->range.end > size_bytes &&
-           !(skips_ready && request->is_ready);
+    const bool has_locked_page =
+        request->kind == RequestKind::kCachedWrite
+            ? find_locked_page(*request).has_value()
+            : request->kind == RequestKind::kPageFill && !(skips_ready && request->is_ready);
+    return has_locked_page && request->range.end > size_bytes;
   });
 }
 
@@ -201,14 +204,15 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     PROBE("fuse.attribute_refresh");
     activities_[inode_id].is_refreshing = true;
     ++own_call_count_;
-    kernel_.refresh_attributes(inode_id, request.thread_id, inode->reported,
-                               std::bind_front(&Coherence::finish_refresh, this, inode_id,
-                                               inode->notification_count, inode->reported));
+    kernel_.refresh_attributes(
+        inode_id, request.thread_id, inode->reported,
+        std::bind_front(&Coherence::finish_refresh, this, inode_id, request.thread_id,
+                        inode->notification_count, inode->reported));
   }
   return postpone_request(request, activities_.at(inode_id).refresh_waiters);
 }
 
-void Coherence::finish_refresh(InodeId inode_id, uint32_t notification_count,
+void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
                                const KernelAttributes& expected,
                                const std::optional<KernelAttributes>& attributes) {
   --own_call_count_;
@@ -218,9 +222,11 @@ void Coherence::finish_refresh(InodeId inode_id, uint32_t notification_count,
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode != nullptr && !attributes) {
     PROBE("fuse.attribute_refresh_impossible");
-    inode->is_size_confirmed = true;
+    // The inode may still be reachable through the descriptors of another caller.
     for (const RequestPointer& request : activity.refresh_waiters) {
-      request->ignored_refresh_count = kRefreshImpossible;
+      if (request->thread_id == thread_id) {
+        request->ignored_refresh_count = kRefreshImpossible;
+      }
     }
     // The kernel may search the directory by an old mode, so each name must be checked by a LOOKUP.
     if (inode->is_directory && !inode->are_permissions_confirmed) {

@@ -65,6 +65,9 @@ void Coherence::track_request(Request& request) {
   }
   Activity& activity = activities_[request.file_id];
   activity.held_requests.push_back(request.shared_from_this());
+  if (request.is_truncation) {
+    watch_truncation(activity.held_requests.back());
+  }
   const bool blocks_job =
       request.kind == RequestKind::kPageFill ||
       (request.kind == RequestKind::kCachedWrite && !reserved_ids_.contains(request.file_id));

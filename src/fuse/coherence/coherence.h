@@ -159,6 +159,7 @@ class Coherence final : public client::UpperCache {
     bool is_job_complete = false;         // It still waits for write-back requests.
     std::vector<Task> stale_callbacks;    // Run after the next job.
     std::vector<Task> job_callbacks;      // Run after the current job.
+    bool has_lost_reservation = false;    // Since the last time that no range was left to drop.
     bool has_wrong_pages = false;         // Reads must wait until no range is left to drop.
 
     uint32_t fence_count = 0;
@@ -242,7 +243,7 @@ class Coherence final : public client::UpperCache {
   void compare_attributes(client::Operation& operation, InodeId inode_id);
   [[nodiscard]] bool would_truncate_fill(const client::InodeView& view, bool skips_ready = false);
   Result<void> confirm_attributes(Request& request, const client::InodeView& view);
-  void finish_refresh(InodeId inode_id, uint32_t notification_count,
+  void finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
                       const KernelAttributes& expected,
                       const std::optional<KernelAttributes>& attributes);
   [[nodiscard]] Duration choose_attribute_timeout(const Request& request,
@@ -282,6 +283,7 @@ class Coherence final : public client::UpperCache {
   void finish_page_job(InodeId inode_id);
   void end_reservation(InodeId inode_id);
   void lose_reservation(InodeId inode_id);
+  void watch_truncation(const RequestPointer& request, uint64_t previous_job_id = 0);
   void report_lost_pages(InodeId inode_id);
 
   Runtime& runtime_;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
 #include <utility>
 
 #include "base/probe.h"
@@ -14,6 +15,8 @@
 
 namespace epochfs::fuse {
 namespace {
+
+constexpr Duration kBlockedJobTimeout = std::chrono::seconds(1);
 
 bool are_overlapping(const ByteRange& first, const ByteRange& second) {
   return first.begin < second.end && second.begin < first.end;
@@ -152,7 +155,7 @@ void Coherence::finish_page_job(InodeId inode_id) {
     post_task(std::move(on_done));
   }
   if (activity.stale_ranges.empty()) {
-    activity.has_wrong_pages = false;
+    activity.has_wrong_pages = activity.has_lost_reservation = false;
   } else {
     start_page_job(inode_id);
   }
@@ -197,6 +200,9 @@ void Coherence::end_reservation(InodeId inode_id) {
 void Coherence::lose_reservation(InodeId inode_id) {
   PROBE("fuse.reservation_lost");
   reserved_ids_.erase(inode_id);
+  if (may_have_pages(inode_id)) {  // A page job then exists or follows.
+    activities_[inode_id].has_lost_reservation = true;
+  }
   Activity* activity = find_activity(inode_id);
   if (activity == nullptr) {
     return;
@@ -210,6 +216,24 @@ void Coherence::lose_reservation(InodeId inode_id) {
   if (activity->job_id != 0) {
     start_page_job(inode_id);
   }
+}
+
+// A truncation blocks the write-back of a dirty page. After the session has ended, it waits for the
+// next one, which waits until that page is dropped. Its stores are lost anyway, so the call fails.
+void Coherence::watch_truncation(const RequestPointer& request, uint64_t previous_job_id) {
+  if (!request->is_tracked) {
+    return;
+  }
+  const Activity& activity = activities_.at(request->file_id);
+  const uint64_t job_id = activity.has_lost_reservation ? activity.job_id : 0;
+  if (job_id != 0 && job_id == previous_job_id) {
+    PROBE("fuse.truncation_blocked_lost_pages");
+    resume_request_(request, std::errc::io_error);
+    return;
+  }
+  runtime_.start_timer(kBlockedJobTimeout, lifetime_.guard_callback([this, request, job_id] {
+    watch_truncation(request, job_id);
+  }));
 }
 
 void Coherence::report_lost_pages(InodeId inode_id) {
