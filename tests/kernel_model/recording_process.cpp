@@ -111,6 +111,7 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
     const bool is_explained =
         !mount_.is_running() || (error == EINTR && thread.signal == Signal::kFatal) ||
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
+        (error == ENOSPC && descriptor != nullptr && machine_.has_unreserved_store) ||
         (descriptor != nullptr && has_write_back_error_ && !mount_.get_failure().empty()) ||
         ((error == EIO || error == ESTALE || is_mapping) &&
          mount_.has_failed_since(descriptor ? descriptor->open_instant : call.start));

@@ -79,8 +79,8 @@ void apply_attributes(Inode& inode, const fuse_entry_param& reply, uint64_t requ
   if (has_other_size) {
     const auto truncation = inode.pending_truncations.insert(reply.attr.st_size);
     inode.machine.scheduler.allow_preemption();
-    truncate_pages(inode, reply.attr.st_size);
     inode.pending_truncations.erase(truncation);
+    truncate_pages(inode, reply.attr.st_size);
   }
   inode.machine.scheduler.allow_preemption();
   invalidate_pages(inode, kAllPageIndexes);

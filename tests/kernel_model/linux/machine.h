@@ -116,7 +116,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   int write_back_error = 0;
   // Counts the WRITEs before whose arrival another thread had replaced one of their pages.
   uint64_t overtaken_write_count = 0;
-  // The sizes that apply_attributes has stored, and beyond which it has yet to remove the pages.
+  // The sizes that apply_attributes has stored, after which its thread was preempted.
   std::multiset<uint64_t> pending_truncations;
 
   std::weak_ptr<Dentry> directory_alias;
