@@ -197,6 +197,14 @@ def test_full_file_system_refuses_a_store_up_front_and_allows_reads(start_cluste
         fill_file_system(writer / "filler")
 
     assert run_python(FILL_MAPPING, writer / "sparse").returncode == -signal.SIGBUS
+    with (
+        map_file(writer / "sparse") as mapping,
+        open("/dev/urandom", "rb", buffering=0) as source,
+        memoryview(mapping) as view,
+        view[-PAGE_BYTES:] as last_page,
+        expect_errno(errno.EFAULT),
+    ):
+        source.readinto(last_page)
     with open(writer / "sparse", "r+b") as file:
         assert file.read()[-PAGE_BYTES:] == bytes(PAGE_BYTES)
         with open(os.memfd_create("copy"), "r+b") as copy:

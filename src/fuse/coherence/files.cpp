@@ -220,13 +220,16 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
 }
 
 // Returns false for a fault in a mapping that may be writable, and while the caller is running.
-// Through a direct handle, only page faults and the relatives of splice fill pages.
+// Through a direct handle, only page faults and the relatives of splice fill pages. A read of
+// another file faults if its buffer is a mapping of this one.
 bool Coherence::is_plain_read(Request& request, const OpenMode& mode) {
   if (mode.is_mappable && !request.is_classified) {
     const SystemCall call = kernel_.read_system_call(request.thread_id);
     request.is_classified = call.kind != SystemCallKind::kRunning;
     request.is_plain_read =
-        call.is_read || (call.kind == SystemCallKind::kUnknown && !mode.is_direct);
+        (call.is_read && call.source_id.value_or(request.file_id) == request.file_id &&
+         !(call.has_buffer && mode.is_direct)) ||
+        (call.kind == SystemCallKind::kUnknown && !mode.is_direct);
   }
   return !mode.is_mappable || request.is_plain_read;
 }

@@ -57,8 +57,11 @@ enum class SystemCallKind : uint8_t {
 
 struct SystemCall {
   SystemCallKind kind = SystemCallKind::kUnknown;
-  bool is_read = false;   // It is read, sendfile or a similar call, and not a page fault.
-  std::string registers;  // Identifies the call across its restart.
+  // It is read, sendfile or a similar call, and not known to be handling a page fault.
+  bool is_read = false;
+  bool has_buffer = false;           // That call can fault in the buffer that receives its data.
+  std::optional<InodeId> source_id;  // The inode number of the file that it reads, if known.
+  std::string registers;             // Identifies the call across its restart.
 };
 
 // The range that covers every page of a file.

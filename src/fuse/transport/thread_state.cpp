@@ -33,9 +33,21 @@ constexpr auto kChownNumbers = std::to_array<int>({
 #endif
     SYS_fchown, SYS_fchownat});
 
+// The first argument of each is the descriptor that it reads, except for sendfile.
 constexpr auto kReadNumbers =
-    std::to_array<int>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_sendfile,
-                        SYS_splice, SYS_copy_file_range, SYS_io_submit, SYS_io_uring_enter});
+    std::to_array<int>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
+constexpr auto kSpliceNumbers = std::to_array<int>({SYS_sendfile, SYS_splice, SYS_copy_file_range});
+constexpr auto kAsynchronousNumbers = std::to_array<int>({SYS_io_submit, SYS_io_uring_enter});
+
+std::optional<InodeId> read_inode_number(pid_t thread_id, uint64_t descriptor) {
+  auto file = open_thread_file(thread_id, fmt::format("fdinfo/{}", static_cast<int>(descriptor)));
+  for (std::string field; file >> field;) {
+    if (InodeId inode_id = 0; field == "ino:" && file >> inode_id) {
+      return inode_id;
+    }
+  }
+  return std::nullopt;
+}
 
 SystemCallKind classify_open(uint64_t flags) {
   return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kPathWalk;
@@ -94,8 +106,7 @@ std::string read_kernel_stack(pid_t thread_id) {
   return stack;
 }
 
-std::optional<SystemCallKind> classify_kernel_stack(pid_t thread_id) {
-  const std::string stack = read_kernel_stack(thread_id);
+std::optional<SystemCallKind> classify_kernel_stack(const std::string& stack) {
   const auto has_frame = [&](std::string_view name) {
     return stack.find(name) != std::string::npos;
   };
@@ -169,8 +180,16 @@ SystemCall read_system_call(pid_t thread_id) {
   }
   std::array<uint64_t, 3> arguments{};
   values >> std::hex >> arguments[0] >> arguments[1] >> arguments[2];
-  call.kind = classify_kernel_stack(thread_id).value_or(classify_system_call(number, arguments));
-  call.is_read = std::ranges::count(kReadNumbers, number) != 0;
+  const std::string stack = read_kernel_stack(thread_id);
+  call.kind = classify_kernel_stack(stack).value_or(classify_system_call(number, arguments));
+  const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
+  const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
+  call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&
+                 stack.find("handle_mm_fault") == std::string::npos;
+  call.has_buffer = !is_splice;
+  if (has_source) {
+    call.source_id = read_inode_number(thread_id, arguments[number == SYS_sendfile ? 1 : 0]);
+  }
   return call;
 }
 
