@@ -80,7 +80,9 @@ def check_errors(
     report.judge_case("P4 every error after a discard is EIO", errors == {"EIO"}, generation)
     may_have_loss = any(
         outcome.final_prefixes[0] < outcome.timeline.accepted_count
-        or any(m.error and m.name in ("O_SYNC", "store") for m in outcome.timeline.mutations)
+        or any(
+            m.error == "EIO" and m.name in ("O_SYNC", "store") for m in outcome.timeline.mutations
+        )
         for outcome in outcomes.values()
     )
     report.judge_case("P4 no error if nothing was lost", may_have_loss, generation)

@@ -10,6 +10,7 @@ import resource
 import signal
 import time
 import traceback
+from collections.abc import Callable
 from functools import partial
 from random import Random
 
@@ -20,7 +21,7 @@ from promises.activity_locks import increment_counter, read_counter
 from promises.history import LOCK_PHASE, HistoryFile, RegisterRead
 from promises.layout import COUNTER_NAMES, Workload, open_descriptor
 from promises.mapping import PAGE_BYTES
-from promises.stream import capture_error, sync_file_system
+from promises.stream import sync_file_system
 
 PERIOD_SECONDS, WINDOW_SECONDS = 12, 5
 # Each mount starts with one phase of each kind, so that the shortest run judges all checks.
@@ -85,12 +86,21 @@ def clear_write_back_errors(root: int) -> None:
     """Linux keeps a failed write-back of a mapped page for the next fsync, and for the next syncfs.
 
     That holds on any file system and for descriptors opened later, so those calls would report a
-    loss from before the recovery.
+    loss from before the recovery. Only one EIO is ignored for each of them.
     """
-    capture_error(lambda: sync_file_system(root))
+
+    def save_with_one_retry(save: Callable[[int], None], descriptor: int) -> None:
+        try:
+            save(descriptor)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            save(descriptor)
+
+    save_with_one_retry(sync_file_system, root)
     for name in (layout.REGISTER_FILE, *COUNTER_NAMES):
         with open_descriptor(f"{layout.SHARED}/{name}", os.O_RDONLY, root) as descriptor:
-            capture_error(lambda: os.fsync(descriptor))
+            save_with_one_retry(os.fsync, descriptor)
 
 
 def audit_shared_objects(workload: Workload, root: int, history: HistoryFile) -> None:
