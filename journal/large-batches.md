@@ -53,9 +53,29 @@ created and flushed a file in a loop, with a new process for each flush.
 
 Both kinds of backlog were also complete, and `fsck` clean, with the leader killed 0.3 s into the flush.
 
+## Two limits that a review added
+
+**Queued batches** were limited for each session, to 256 MiB. A shard-wide limit cannot close the
+connection at once, as that one did: clients send batches out of order, so the predecessor behind the
+refused batch would be lost in every repetition. The batch is dropped instead, and the connection is
+closed once it is the next to commit.
+
+**Punched runs** that were not erased yet were all absorbed by a later punch, truncation or deletion.
+A slice now joins them pairwise first, which needs no cursor because the blocks between them are about
+to be discarded anyway. A deletion cannot do that, since the file may still become another session's
+orphan between two slices. It writes one run that covers the others.
+
 ## What remains in one task
 
 - Passes over a whole batch that read no record: splitting it, copying a part for another shard,
   checking an object's form and summing the links. The limits on a batch bound them.
 - The lookups for the entries of a hot directory, under the same limits.
-- A truncation or deletion absorbs the file's punched runs that are not erased yet.
+
+CPU time in ms for creations in one directory, built with `-O1`, one run. Default clients send at most
+the first size, and the last is the limit of a server.
+
+| Objects | Count records | Split | Copy a remote part | Free it | Check the form | Sum links |
+|---|---|---|---|---|---|---|
+| 32,768 | 1 | 1 | 19 | 8 | 2 | 1 |
+| 131,072 | 5 | 7 | 71 | 27 | 10 | 4 |
+| 524,000 | 18 | 24 | 247 | 109 | 45 | 46 |

@@ -80,6 +80,22 @@ The read in the third row waited for the expiry of the cut session, and took 11.
 given time to reconnect. A session now lowers an idle lease on a shared directory within 1 s, so only a cut
 within that second delays readers. Writers of the directory still wait for the expiry.
 
+## A file with one writer
+
+One reader was enough to make a file contended, and each write then took a round trip. The
+`memory-pressure` scenario has a reader that polls three files every 2 s. It took 27 s on 0.1.0, and
+was stopped after 150 s with pending mutations. A profile showed idle threads.
+
+| Option | Assessment |
+|---|---|
+| Count only conflicts between writers | Not built. One edit of a header that every office reads would be edge-backed. |
+| Edge-back it after some commits without a recall | Not built. A reader that polls faster keeps the writer slow. |
+| Edge-back it once one session has made its last 16 commits | Chosen. The scenario takes 21 s. |
+
+A cut of the writer's office then blocks the readers of that file, as for any file that only this office
+has changed. One commit by another session restarts the count. Directories are excluded, because
+every path walk needs them.
+
 ## Checks
 
 `tests/client/office_cut_test.cpp` cuts the office at 14 instants of a `mkdir`, an append and a `rename`.
