@@ -160,9 +160,14 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
     return operation.read_data(inode_id, range.begin, range.end - range.begin);
   }
   request.is_ready = false;
+  // A page of a held WRITE may have been dropped. With its old data, a store would undo that WRITE.
+  const auto excludes_fill = [&](const RequestPointer& other) {
+    return other->excludes_fills ||
+           (other->kind == RequestKind::kCachedWrite && other->range.begin < range.end &&
+            range.begin < other->range.end);
+  };
   if (Activity* activity = find_activity(inode_id);
-      activity != nullptr &&
-      std::ranges::any_of(activity->held_requests, &Request::excludes_fills)) {
+      activity != nullptr && std::ranges::any_of(activity->held_requests, excludes_fill)) {
     return postpone_request(request, activity->waiters);
   }
   if (inode->mappable_count != 0) {
