@@ -174,7 +174,7 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
     PROBE("kernel.cached_page_used");
     return page->second;
   }
-  const PagePointer page = grab_page(inode, index);
+  PagePointer page = grab_page(inode, index);
   if (page->is_valid) {
     page->is_locked = false;
     return page;
