@@ -102,6 +102,7 @@ void FaultInjector::fail_over_without_client() {
 void FaultInjector::start_interrupted_recovery() {
   WorkloadClient& client = random_.draw_element(clients_);
   std::vector<std::string> server_addresses;
+  server_addresses.reserve(cluster_.get_server_count());
   for (ServerId server_id = 0; server_id < cluster_.get_server_count(); ++server_id) {
     server_addresses.push_back(cluster_.get_server(server_id).get_address());
   }

@@ -99,8 +99,11 @@ class Simulation {
       client.stop_threads();
     }
     RETURN_IF_ERROR(wait_until_clients_are_idle());
+    if (scenario_.faults.empty()) {
+      RETURN_IF_ERROR(check_no_expiry());
+    }
     if (is_free_of_faults()) {
-      RETURN_IF_ERROR(check_run_without_faults());
+      RETURN_IF_ERROR(check_longest_wait());
     }
     for (WorkloadClient& client : clients_) {
       TestClient& test_client = client.get_test_client();
@@ -158,14 +161,18 @@ class Simulation {
     });
   }
 
-  Result<void> check_run_without_faults() const {
+  Result<void> check_no_expiry() const {
     uint64_t expected_session_count = clients_.size();
     for (const auto& [address, move_count] : recording_.home_shard_move_counts) {
       expected_session_count += move_count;
     }
     if (recording_.session_ids.size() > expected_session_count) {
-      return make_violation("a session expired without a fault");
+      return make_violation("a session expired, but no fault has outlasted the lease");
     }
+    return {};
+  }
+
+  Result<void> check_longest_wait() const {
     for (const WorkloadClient& client : clients_) {
       if (client.get_longest_wait() > kMaxWaitWithoutFaults) {
         return make_violation("an operation took duration_s={} without a fault",

@@ -50,6 +50,7 @@ Result<void> run_cluster_restore(StressRun& run) {
   RETURN_IF_ERROR(reader.list_directory("/early"));
   cluster.run_for(seconds(1));
   std::vector<SimulatedHost::Disk> backups;
+  backups.reserve(cluster.get_server_count());
   for (ServerId server_id = 0; server_id < cluster.get_server_count(); ++server_id) {
     backups.push_back(cluster.get_server(server_id).back_up_disk());
   }

@@ -17,6 +17,8 @@ using std::chrono::seconds;
 constexpr uint64_t kMaxLogBytesPerMutation = kKiB;
 // For the sessions, leases and grants of a scenario.
 constexpr uint64_t kMaxLogOverheadBytes = 64 * kKiB;
+// Of the store writes that have started at the highest cost.
+constexpr Duration kMaxStoreWriteDuration = seconds(60);
 constexpr uint64_t kCheckedWriteCount = 24;
 // The length of a batch grows while its short-lived files cancel.
 constexpr uint64_t kTemporaryFileLifetime = 100;
@@ -67,10 +69,6 @@ Result<void> commit_backlog(StressRun& run, SimulatedCluster& cluster, TestClien
     RETURN_IF_ERROR(writer.shut_down());
   }
   RETURN_IF_ERROR(wait_until_session_ends(cluster, session_id, seconds(120)));
-  // A new leader serves only once its slow store has applied the log.
-  for (ShardId shard_id = 0; shard_id < cluster.get_options().shard_count; ++shard_id) {
-    cluster.wait_for_leader(shard_id);
-  }
 
   const uint64_t log_bytes = run.get_raft_checker().get_log_bytes() - initial_log_bytes;
   if (log_bytes > kMaxLogOverheadBytes + (mutation_count * kMaxLogBytesPerMutation)) {
@@ -151,6 +149,9 @@ Result<void> run_long_batch(StressRun& run) {
   RETURN_IF_ERROR(
       commit_backlog(run, cluster, *writer, is_recovered, initial_log_bytes, file_count));
 
+  // fsck times out on replicas whose slow stores have not applied the batch yet.
+  cluster.get_world().get_scheduler().set_work_costs(kNominalWorkCosts);
+  cluster.run_for(kMaxStoreWriteDuration);
   TestClient& reader = cluster.add_client({.client = {.prefetches_trees = false}});
   for (const uint64_t index : {random.draw_below(file_count), file_count - 1}) {
     RETURN_IF_ERROR(

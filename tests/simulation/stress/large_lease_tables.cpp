@@ -133,6 +133,7 @@ Result<void> run_blocked_operations(StressRun& run) {
   // The attempts may outlive this function.
   const auto attempt_count = std::make_shared<uint64_t>(0);
   std::vector<std::shared_ptr<std::optional<Result<uint64_t>>>> outcomes;
+  outcomes.reserve(operation_count);
   for (uint64_t index = 0; index < operation_count; ++index) {
     outcomes.push_back(
         writer->start_attempt([attempt_count, path = get_file_path(index, directory_count)](
