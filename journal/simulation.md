@@ -181,14 +181,14 @@ The table shows the 12 independent bugs, each switched on alone at commit de455a
 
 ### The faults of 0.1.0
 
-Each draw ran on the code before the fixes: b5a6084 for the random faults, and e783d9c for the stress
-scenarios. The fixes were not reverted one by one on later code.
+Each draw ran on e783d9c, the last commit before the fixes. The fixes were not reverted one by one on
+later code.
 
 | Fault | Draw and check | Failing seeds | First seed |
 |---|---|---|---|
-| An old disk loses committed data | Stale majority with an outage of up to 40 s; a leader replaces a committed entry | 14 of 400 | 1 |
-| A lower `lease` gives stale reads | Restart with other settings; a session expires while its client's lease is valid | 20 of 400 | 22 |
-| An isolation shorter than the lease discards work | Only such cuts; no mutation may be lost | 5 of 400 | 4 |
+| An old disk loses committed data | Stale majority with an outage of up to 40 s; a leader replaces a committed entry | 7 of 400 | 1 |
+| A lower `lease` gives stale reads | Restart with other settings; a session expires while its client's lease is valid | 12 of 400 | 22 |
+| An isolation shorter than the lease discards work | Only such cuts; no session may expire. A check for lost mutations alone failed 1 of 400. | 17 of 400 | 23 |
 | Scattered small writes, also in a recovery | A task's cost, and 1 KiB of log per write | 6 of 6 | 9 |
 | A slow apply costs the leadership | A long batch with store writes 2,000 times slower; no election | 3 of 6 | 89 |
 | A new leader loads all leases | The extrapolated work of a failover | 6 of 6 | 29 |
@@ -208,6 +208,7 @@ No seed builds a proposal of 2 GiB. The bounds on a batch and on amplification s
 | A task of a new leader exceeded its bound, in 3 of 40 long batches | It read and parsed the outboxes of all sessions at once. |
 | A slow store caused an election, in 2 of about 140 long batches | A stalled leader handed over to a follower that was as far behind. A successor must now have applied what was committed a second earlier. |
 | `ENOSPC` at 75%, in 1 of about 240 runs | Four writers shared the servers, and a file was created on a shard that was almost full. |
+| An operation waited 21 s without a fault, in 1 of 12,000 seeds | An idle client repeats the downgrade of its leases on each check, here every 75 ms, while earlier ones are unfinished. The resulting recalls probably delay those of other sessions. |
 
 A fault's duration must follow the session timeout. When that timeout grew beyond the lease, faults that
 were measured in leases would have expired fewer sessions without failing any test. Each group of seeds

@@ -13,6 +13,7 @@ gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 6
 # Sanitizers make each seed much slower.
 if(EPOCHFS_SANITIZERS)
   set(seeds_per_group 5)
+  target_compile_definitions(epochfs_simulation PUBLIC EPOCHFS_HAS_SANITIZERS)
 else()
   set(seeds_per_group 50)
 endif()

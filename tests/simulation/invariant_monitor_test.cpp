@@ -35,7 +35,7 @@ TEST(InvariantMonitor, ReportsALargeBatchThatSpansSeveralEntries) {
   EXPECT_THAT(find_violation({.max_raft_batch_bytes = kMiB}), HasSubstr("exceeds max_batch_bytes"));
 }
 
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+#ifndef EPOCHFS_HAS_SANITIZERS
 // The linker takes the counting operator new from a static library, and could omit it silently.
 TEST(InvariantMonitor, CountsAllocations) {
   const uint64_t initial_bytes = thread_allocations.size_bytes;

@@ -5,7 +5,7 @@
 
 #include "support/allocation_counter.h"
 
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+#ifndef EPOCHFS_HAS_SANITIZERS
 
 // NOLINTBEGIN(*-no-malloc, *-inconsistent-declaration-parameter-name)
 void* operator new(std::size_t size_bytes) {
