@@ -95,16 +95,36 @@ def test_a_handled_signal_fails_no_call(holding_cluster, signal_number):
     assert (directory / "log").read_text() == "012345"
 
 
-PREVIOUS_OWNER = """
+CHANGE_MODE_AFTER_INPUT = """
 import os, sys
 descriptor = os.open("file", os.O_RDONLY)
 print(flush=True)
 input()
 try:
-    os.fchmod(descriptor, 0o666)
+    os.fchmod(descriptor, 0o2666)
 except OSError as error:
     sys.exit(error.errno)
 """
+
+
+def change_mode_after_chown(directories, prefix, user_id, group_id):
+    """Returns the errno of an fchmod on mount 1, which opened the file before mount 0's chown."""
+    command = [*prefix, "/usr/bin/python3", "-c", CHANGE_MODE_AFTER_INPUT]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, cwd=directories[1], **pipes) as process:
+        assert process.stdout.readline() == b"\n"
+        os.chown(directories[0] / "file", user_id, group_id)
+        process.communicate(b"\n", TIMEOUT_SECONDS)
+    return process.returncode
+
+
+@needs_root
+def test_fchmod_sets_no_set_group_id_bit_for_a_new_group_of_others(directories):
+    path = directories[0] / "file"
+    path.touch(0o600)
+    os.chown(path, USER_ID, USER_ID)
+    assert change_mode_after_chown(directories, make_user_command(), USER_ID, GROUP_ID) == 0
+    assert path.stat().st_mode & 0o7777 == 0o666
 
 
 @needs_root
@@ -120,13 +140,7 @@ def test_only_real_capabilities_override_a_new_owner(directories, user_id, prefi
     path = directories[0] / "file"
     path.touch(0o600)
     os.chown(path, user_id, user_id)
-    command = [*prefix, "/usr/bin/python3", "-c", PREVIOUS_OWNER]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen(command, cwd=directories[1], **pipes) as process:
-        assert process.stdout.readline() == b"\n"
-        os.chown(path, USER_ID + 1, USER_ID + 1)
-        process.communicate(b"\n", TIMEOUT_SECONDS)
-    assert process.returncode == errno.EPERM
+    assert change_mode_after_chown(directories, prefix, USER_ID + 1, USER_ID + 1) == errno.EPERM
     assert path.stat().st_mode & 0o777 == 0o600
 
 

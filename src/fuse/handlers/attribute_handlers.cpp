@@ -89,6 +89,9 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     if (needs_check && has_access_changed(request, inode_id, *access)) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
+      if ((field_mask & FUSE_SET_ATTR_MODE) != 0 && !caller.may_keep_set_group_id(*access)) {
+        *changes.mode &= ~S_ISGID;
+      }
     }
     // An empty request stands for chown(-1, -1), or precedes a write that clears the bits itself,
     // unless the writer may keep them.
