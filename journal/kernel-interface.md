@@ -123,6 +123,11 @@ The `statx` blocks on the page of the READ that waits for it, after it has store
 thread polls the kernel's copy. A recall waits for a refresh for up to 100 ms, or a busy writer could
 outdate each one.
 
+Storing another size also truncates the page cache, and that truncation sleeps on the page of a held
+READ. If the file had grown before the READ was answered, the truncation zeroed current data, and a
+mapping wrote the zeros back. The simulator found this in about one of 3,000 seeds. While such a READ is
+held, only its own refresh may now change the size, once its data and lease are ready.
+
 ## Calls that send no GETATTR
 
 `splice`, `sendfile`, `copy_file_range` and page faults compare with `i_size` and stop there, even if

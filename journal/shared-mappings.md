@@ -38,7 +38,9 @@ made a read a mutation, and leaked space after a crash.
 
 On a full file system the daemon must tell a fault from a `read`, and the request does not. It reads
 the caller's system call from `/proc`. A read is served, and its pages are dropped at once. The first
-version took every fill through a direct descriptor for a fault, but `sendfile` fills pages too. Asking
+version took every fill through a direct descriptor for a fault, but `sendfile` fills pages too. The second
+took every fill during a `read` call for a read, but the promise check stores into its mapping with a
+`read` from a pipe. The call must now read this file, and show no fault on its stack. Asking
 the servers again for each read took 25 s for 1 MiB in the emulated guest, so a refusal is remembered.
 
 ## Write-back
