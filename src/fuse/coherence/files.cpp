@@ -22,7 +22,7 @@ OpenMode Coherence::choose_open_mode(int flags) const {
   if ((flags & O_ACCMODE) != O_RDWR) {
     return {.is_direct = (flags & O_ACCMODE) == O_WRONLY};
   }
-  const bool is_direct = kernel_.has_direct_mappings() || (flags & O_APPEND) != 0;
+  const bool is_direct = (flags & O_APPEND) != 0;
   return {.is_direct = is_direct, .is_mappable = kernel_.has_direct_mappings() || !is_direct};
 }
 
@@ -38,9 +38,8 @@ Result<void> Coherence::prepare_open(Request& request, const client::Operation& 
     RETURN_IF_ERROR(follow_mutation_replies(request, inode_id));
   }
   // After a truncation and an extension, the write-back of an old page would restore its data.
-  const bool needs_drop = inode->mappable_count != 0 ? truncates
-                                                     : !kernel_.has_direct_mappings() &&
-                                                           choose_open_mode(flags).is_mappable;
+  const bool needs_drop =
+      inode->mappable_count != 0 ? truncates : choose_open_mode(flags).is_mappable;
   return needs_drop ? exclude_pages(request, inode_id, kAllPages) : Result<void>();
 }
 
