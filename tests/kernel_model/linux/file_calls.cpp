@@ -174,8 +174,10 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
         inode.overtaken_write_count += std::ranges::count_if(pages, [&](const PagePointer& page) {
           return page->is_removed && inode.pages.contains(page->index);
         });
+        inode.has_sent_write = true;
         write(operations, request);
       });
+  inode.has_sent_write = false;
   for (const PagePointer& page : pages) {
     page->is_valid = page->is_valid && reply;
     if (std::exchange(page->is_being_written, false) && !reply &&

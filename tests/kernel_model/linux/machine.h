@@ -50,7 +50,7 @@ struct Page {
   bool is_locked = false;
   bool is_dirty = false;
   bool is_removed = false;
-  bool is_filled_by_fault = false;  // Of a thread that the daemon can inspect.
+  bool is_filled_by_fault = false;  // In a writable mapping of a visible thread.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   // The mappings that have a page table entry for it, and those whose entry is writable.
   std::set<uint64_t> reader_ids;
@@ -114,6 +114,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is_write_back_blocked = false;                // FUSE_NOWRITE.
   std::vector<std::weak_ptr<Handle>> write_handles;  // Those with a shared writable mapping.
   int write_back_error = 0;
+  bool has_sent_write = false;  // A cached WRITE has reached the daemon and has no reply yet.
   // Counts the WRITEs before whose arrival another thread had replaced one of their pages.
   uint64_t overtaken_write_count = 0;
   // The sizes that apply_attributes has stored, after which its thread was preempted.

@@ -1,5 +1,7 @@
 #include "kernel_model/linux/page_cache.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <span>
 #include <utility>
@@ -29,11 +31,7 @@ std::vector<PagePointer> list_pages(const Inode& inode, const PageRange& range) 
 }
 
 PagePointer add_locked_page(Inode& inode, uint64_t index) {
-  const Thread& thread = inode.machine.scheduler.get_current_thread();
-  return inode.pages[index] = std::make_shared<Page>(
-             Page{.index = index,
-                  .is_locked = true,
-                  .is_filled_by_fault = thread.is_in_page_fault() && !thread.is_hidden});
+  return inode.pages[index] = std::make_shared<Page>(Page{.index = index, .is_locked = true});
 }
 
 void unmap_page(Page& page) {
@@ -48,6 +46,12 @@ void remove_locked_page(Inode& inode, Page& page) {
   page.is_removed = true;
   page.is_locked = false;
   inode.pages.erase(page.index);
+}
+
+bool is_refusable_fill(const Handle& handle) {
+  const Thread& thread = handle.inode->machine.scheduler.get_current_thread();
+  return thread.is_in_page_fault() && !thread.is_hidden &&
+         (handle.info.flags & O_ACCMODE) == O_RDWR;
 }
 
 // folio_wait_writeback.
@@ -90,6 +94,7 @@ void start_read_ahead(const HandlePointer& handle, uint64_t first_index) {
                                      index * kPageBytes < inode.get_size_bytes();
        ++index) {
     pages.push_back(add_locked_page(inode, index));
+    pages.back()->is_filled_by_fault = is_refusable_fill(*handle);
   }
   if (pages.empty()) {
     return;
@@ -140,6 +145,7 @@ void send_write_backs(Inode& inode) {
 void queue_write_back(Inode& inode, Page& page) {
   page.is_dirty = false;
   page.writer_ids.clear();
+  inode.machine.has_unreserved_store |= page.is_being_written && !inode.has_sent_write;
   CHECK(!inode.write_handles.empty(), "inode_id={} has a dirty page and no mapping", inode.id);
   inode.write_backs.push_back({page.index, page.data, inode.write_handles.back().lock()});
   send_write_backs(inode);
@@ -179,6 +185,7 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
     page->is_locked = false;
     return page;
   }
+  page->is_filled_by_fault = is_refusable_fill(*handle);
   wait_for_write_back(inode, {index, index});
   const uint64_t request_version = inode.machine.attribute_version;
   const Result<FuseReply> reply = inode.machine.connection.send_request(
