@@ -17,6 +17,10 @@ class UnpagedRecordStore final : public RecordStore {
                   const KeyValueVisitor& visitor) const override {
     store_.scan_range(begin, end, visitor);
   }
+  void scan_keys(std::string_view begin, std::string_view end,
+                 const std::function<bool(std::string_view key)>& visitor) const override {
+    scan_range(begin, end, [&](std::string_view key, std::string_view) { return visitor(key); });
+  }
 
   void put_record(std::string_view key, std::string value) override {
     pending_bytes_ += key.size() + value.size();
