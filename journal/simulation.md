@@ -208,7 +208,8 @@ No seed builds a proposal of 2 GiB. The bounds on a batch and on amplification s
 | A task of a new leader exceeded its bound, in 3 of 40 long batches | It read and parsed the outboxes of all sessions at once. |
 | A slow store caused an election, in 2 of about 140 long batches | A stalled leader handed over to a follower that was as far behind. A successor must now have applied what was committed a second earlier. |
 | `ENOSPC` at 75%, in 1 of about 240 runs | Four writers shared the servers, and a file was created on a shard that was almost full. |
-| An operation waited 21 s without a fault, in 1 of 12,000 seeds | An idle client repeats the downgrade of its leases on each check, here every 75 ms, while earlier ones are unfinished. The resulting recalls probably delay those of other sessions. |
+| An operation waited 21 s without a fault, in 1 of 12,000 seeds | An idle client repeats the downgrade of its leases on each check, here every 75 ms, while earlier ones are unfinished. The resulting recalls probably delay those of other sessions. Not fixed. |
+| A session expired after two isolations of 2.9 and 2.7 s, with a lease of 3 s, in 1 of 14,000 seeds | The session was no longer renewed, because a recall had made no progress. A recall is extended by at most one lease for the time that its holder is unreachable. Nothing was lost in this run. Not fixed. |
 
 A fault's duration must follow the session timeout. When that timeout grew beyond the lease, faults that
 were measured in leases would have expired fewer sessions without failing any test. Each group of seeds
