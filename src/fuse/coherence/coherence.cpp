@@ -80,6 +80,10 @@ void Coherence::track_request(Request& request) {
 void Coherence::finish_request(Request& request) {
   if (request.kind == RequestKind::kMutation) {
     restarted_calls_.erase(request.thread_id);
+    if (!replies_.contains(request.thread_id)) {
+      record_reply(request, 0,
+                   0);  // A removed or renamed dentry stays valid until its thread runs.
+    }
   }
   held_request_count_ -= request.is_held ? 1 : 0;
   const bool was_tracked = std::exchange(request.is_tracked, false);
@@ -187,7 +191,7 @@ void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId 
       ++last_sequence_,
       request.is_held || request.kind == RequestKind::kPageFill || request.is_truncation,
       request.kind == RequestKind::kMutation,
-      request.kind == RequestKind::kListing};
+      request.kind == RequestKind::kListing || (parent_id == 0 && child_id == 0)};
   if (replies_.size() > kMaxReplyCount && !std::exchange(is_trimming_replies_, true)) {
     post_task([this] {
       invalidate_inodes({}, find_threads({kAllKeys}),
@@ -202,7 +206,7 @@ std::vector<pid_t> Coherence::find_threads(const std::vector<KeyRange>& ranges,
   for (const auto& entry : replies_) {
     const Reply& reply = entry.second;
     const auto is_affected = [&](const KeyRange& range) {
-      return (reply.is_listing && !is_held_only) ||
+      return (reply.affects_all && !is_held_only) ||
              (reply.child_id != 0 && range.overlaps(make_object_range(reply.child_id))) ||
              (reply.parent_id != 0 && range.overlaps(make_object_range(reply.parent_id)));
     };

@@ -202,7 +202,7 @@ class Coherence final : public client::UpperCache {
     // Or it filled or truncated pages. Its thread gets the time to use the lease once.
     bool was_held = false;
     bool is_mutation = false;
-    bool is_listing = false;  // It can have the attributes of any inode.
+    bool affects_all = false;  // A listing, a removal or a rename.
   };
 
   // coherence.cpp
