@@ -98,12 +98,14 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
   const int error = get_error(result);
   machine_.scheduler.log_event("end #{}: {}", call.start, std::strerror(error));
   const bool is_mapping = thread.is_in_page_fault();
-  if (mount_.may_have_stale_caches(call.start, is_mapping) && !call.reads.empty() && !is_final_) {
+  const bool is_excluded = mount_.may_have_stale_caches(call.start, is_mapping) && !is_final_;
+  if (is_excluded && !call.reads.empty()) {
     PROBE("check.excluded_call");
     call.reads.clear();
     call.modification_time_ns.reset();
   }
-  call.has_failed = error != 0 || !mount_.is_running();
+  call.has_failed =
+      error != 0 || !mount_.is_running() || (is_excluded && call.kind == Call::Kind::kOpenOrCreate);
   if (std::ranges::count(expected_errors, error) != 0) {
     call.writes.clear();
   } else if (error != 0) {
