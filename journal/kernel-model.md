@@ -40,9 +40,15 @@ The state machine had passed all tests on a real kernel before these.
 
 The rates are rough: each is from one run of 1,500 to 30,000 seeds.
 
-One found fault is open, at 1 in 30,000 seeds. A refresh counts as complete once the kernel has stored
-the size, but its thread can still be in `truncate_pagecache`. If the file grows and a new page is filled
-before that thread runs, it discards a store to the page. Writes would have to wait for that thread.
+Two found faults are open:
+
+- A refresh counts as complete once the kernel has stored the size, but its thread can still be in
+  `truncate_pagecache`, behind a page whose READ had not arrived yet. If the file then grows, that thread
+  discards a later store without an error. This took 30,000 seeds while `O_RDWR` descriptors were direct
+  on newer kernels, and about 2,000 since they are cached. The kernel's size would have to stay until that
+  thread has returned.
+- After a fatal signal has cancelled a pending rename, a listing on the same mount can lag behind a
+  lookup until the invalidation has run.
 
 ## Planted bugs
 
