@@ -85,7 +85,7 @@ is replaced when another one is held. The replaced job keeps a thread until that
 the pool grows when all its threads are blocked.
 
 A WRITE through the page cache is harder: its last page is locked only if it has no valid data, which
-the daemon cannot see. Such writes now exist only before Linux 6.6, and only under an exclusive lease.
+the daemon cannot see. The pages of such a file are now cached only under an exclusive lease.
 So a WRITE whose last page may be cached is served during the recall, and any other waits.
 
 ## Replies in flight

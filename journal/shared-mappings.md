@@ -16,19 +16,27 @@ read all write-back requests into memory, and each save dropped the pages of eve
 | Reserve only the pages that a fault fills | A mapping also reaches pages that another descriptor has read. |
 | Reserve every page while a read-write descriptor is open | Chosen. |
 
-On its own that makes each plain read of an `O_RDWR` descriptor take the exclusive lease, so two readers
-would recall each other. With `FUSE_DIRECT_IO_ALLOW_MMAP` (Linux 6.6) those descriptors are direct:
-reads share the lease, appends are not split, and `mmap` drops the pages that were filled earlier. On
-older kernels the daemon drops them before it answers the first such open.
+The first such open drops the pages that were filled earlier.
 
-A small build (100 compilations, an archive and two links) sent these requests:
+## Cached or direct read-write descriptors
 
-| Request | Cached | Direct |
+Reserving makes each plain read of an `O_RDWR` descriptor take the exclusive lease. With
+`FUSE_DIRECT_IO_ALLOW_MMAP` (Linux 6.6) such a descriptor can bypass the page cache and still be mapped.
+Both designs were built; the direct one is in commit f6afcf6.
+
+| | Cached | Direct |
 |---|---|---|
-| GETATTR | 1,400 | 411 |
-| GETXATTR | 1,067 | 3 |
-| READ | 1,252 | 1,376 |
-| OPEN, LOOKUP, WRITE | 10,909 | 10,886 |
+| `read` into a shared mapping of 2,048 pages, while another mount calls `stat` every 2 ms | 0 pages lost | 350 to 700 lost |
+| The same on one mount, while another process only maps the target | 0 | 1 to 3 lost |
+| 20 alternating reads by two mounts, round trip 40 ms | 4.3 s | 3 ms |
+| SQLite scan: READ requests, daemon CPU time | 180, 0.03 s | 50,120, 0.62 s |
+| Repeated `mmap`: READ requests | 129 | 5,160 |
+| Small build: GETATTR, GETXATTR and READ requests (cached: 0.1.0) | 1,400, 1,067, 1,252 | 411, 3, 1,376 |
+
+Direct was chosen first, and its loss was taken for a rare race. But a direct read pins its buffer, and
+`invalidate_inode_pages2_range` drops pinned pages, so any recall or `mmap` of the target loses data
+without an error. Cached was chosen, and readers on several mounts pay for it. Only descriptors with
+`O_APPEND` stay direct, because the page cache splits their records.
 
 ## Space
 

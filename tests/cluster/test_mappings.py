@@ -7,7 +7,8 @@ import signal
 import sqlite3
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+import zlib
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager, suppress
 
 import pytest
@@ -66,6 +67,30 @@ def test_dirty_page_does_not_restore_truncated_data(directories):
         mapping[0:1] = b"1"
         os.truncate(directories[1] / "file", 0)
     assert [(path / "file").read_bytes() for path in directories] == [b"", b""]
+
+
+READ_INTO_MAPPING = """
+import mmap, os, sys
+with open(sys.argv[1], "r+b", buffering=0) as source, open(sys.argv[2], "r+b") as target:
+    with mmap.mmap(target.fileno(), 0) as mapping, memoryview(mapping) as view:
+        for offset in range(0, len(view), 1 << 20):
+            assert source.readinto(view[offset : offset + (1 << 20)]) == 1 << 20
+"""
+
+
+def test_read_into_a_mapping_keeps_its_data_during_recalls(directories):
+    content = os.urandom(24 * MIB)
+    source, target = directories[0] / "source", directories[0] / "target"
+    source.write_bytes(content)
+    target.touch()
+    os.truncate(target, len(content))
+    (directories[1] / "target").stat()  # Waits for the upload, so that later recalls are fast.
+    with ThreadPoolExecutor(1) as pool:
+        copy = pool.submit(run_python, READ_INTO_MAPPING, source, target)
+        while not wait([copy], timeout=0.002).done:
+            (directories[1] / "target").stat()
+    assert (copy.result().returncode, copy.result().stderr) == (0, "")
+    assert zlib.crc32((directories[1] / "target").read_bytes()) == zlib.crc32(content)
 
 
 INCREMENT_UNDER_LOCK = """

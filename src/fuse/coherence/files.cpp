@@ -15,9 +15,9 @@
 
 namespace epochfs::fuse {
 
-// The page cache would split a write at a partial page, store an append at a stale offset, and make
-// a plain read take an exclusive lease. Before Linux 6.6 a direct handle cannot be mapped shared,
-// so a handle for reading and writing uses the page cache there, unless it appends.
+// The page cache splits a write at a partial page, and stores an append at a stale offset. But a
+// direct read pins its buffer, and loses its data if that is a mapped page which is dropped
+// meanwhile. So a handle that can read is direct only if it appends.
 OpenMode Coherence::choose_open_mode(int flags) const {
   if ((flags & O_ACCMODE) != O_RDWR) {
     return {.is_direct = (flags & O_ACCMODE) == O_WRONLY};
@@ -26,7 +26,7 @@ OpenMode Coherence::choose_open_mode(int flags) const {
   return {.is_direct = is_direct, .is_mappable = kernel_.has_direct_mappings() || !is_direct};
 }
 
-// With direct mappings, mmap itself drops the pages that were filled without a reservation.
+// The first mappable handle must not reach the pages that were filled without a reservation.
 Result<void> Coherence::prepare_open(Request& request, const client::Operation& operation,
                                      InodeId inode_id, int flags) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
