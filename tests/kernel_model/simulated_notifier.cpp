@@ -93,16 +93,29 @@ void SimulatedNotifier::release_inodes(std::vector<fuse::UnusedInode> inodes) {
 
 void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
                                            const fuse::KernelAttributes& expected,
-                                           AttributeCallback on_done) {
+                                           AttributeCallback on_done, Task on_returned) {
   start_job(fmt::format("refresh_attributes({:x})", inode_id), [=, this]() -> Task {
-    return std::bind_front(on_done, read_after_refresh(inode_id, thread_id, expected));
+    const auto has_returned = std::make_shared<bool>(true);
+    const auto attributes = read_after_refresh(inode_id, thread_id, expected, has_returned);
+    return [=, this] {
+      on_done(attributes);
+      if (*has_returned) {
+        on_returned();
+        return;
+      }
+      start_job("end_of_force_sync", [=, this] {
+        machine_.scheduler.wait_until("return of force_sync", [&] { return *has_returned; });
+        return on_returned;
+      });
+    };
   });
 }
 
 // open_by_handle_at needs a descriptor of the root, and finds only an instantiated inode. Without
 // root, the daemon reaches only the descriptors of the caller.
 std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
-    InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected) {
+    InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
+    const std::shared_ptr<bool>& has_returned) {
   if (is_root_) {
     std::ignore = check_access(machine_, "", R_OK);
     enter_kernel();
@@ -119,7 +132,7 @@ std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
     return expected;
   }
   const struct stat initial = inode->attributes;
-  const auto has_returned = std::make_shared<bool>(false);
+  *has_returned = false;
   start_job("force_sync", [inode, has_returned]() -> Task {
     std::ignore = fetch_attributes(*inode);
     *has_returned = true;

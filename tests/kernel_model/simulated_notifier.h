@@ -30,7 +30,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
   void release_inodes(std::vector<fuse::UnusedInode> inodes) override;
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
-                          AttributeCallback on_done) override;
+                          AttributeCallback on_done, Task on_returned) override;
   void look_up_path(std::string path, Task on_done) override;
 
   [[nodiscard]] bool has_direct_mappings() const override;
@@ -44,8 +44,9 @@ class SimulatedNotifier final : public fuse::Kernel {
   // Precedes each system call of a job. A paused daemon makes none.
   void enter_kernel();
   void wait_for_threads(const std::vector<pid_t>& thread_ids);
-  std::optional<fuse::KernelAttributes> read_after_refresh(InodeId inode_id, pid_t thread_id,
-                                                           const fuse::KernelAttributes& expected);
+  std::optional<fuse::KernelAttributes> read_after_refresh(
+      InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
+      const std::shared_ptr<bool>& has_returned);
 
   Machine& machine_;
   bool is_root_;

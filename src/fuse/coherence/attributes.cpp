@@ -21,6 +21,11 @@ namespace {
 // a READ stops waiting after this many refreshes that the kernel ignored for no other reason.
 constexpr uint8_t kMaxIgnoredRefreshCount = 3;
 constexpr uint8_t kRefreshImpossible = UINT8_MAX;
+// The thread of a refresh can also wait for the extension itself: for its locked page, or for a
+// write-back that it delays. So an extension waits only for this many polls, or for
+// kMaxExtensionPollCount / kUnblockedPollWeight if no fill can be blocking that thread.
+constexpr uint16_t kMaxExtensionPollCount = 500;
+constexpr uint16_t kUnblockedPollWeight = 10;
 
 KernelAttributes make_kernel_attributes(const proto::Access& access, uint64_t size_bytes) {
   return {access.type() == proto::FILE_TYPE_REGULAR ? size_bytes : 0, access.mode(),
@@ -158,6 +163,9 @@ bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_re
   if (inode == nullptr || (inode->is_size_confirmed && inode->reported.size_bytes == size_bytes)) {
     return false;
   }
+  if (activity->truncation_bytes) {
+    return true;
+  }
   return std::ranges::any_of(activity->held_requests, [&](const RequestPointer& request) {
     const bool has_locked_page =
         request->kind == RequestKind::kCachedWrite
@@ -165,6 +173,25 @@ bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_re
             : request->kind == RequestKind::kPageFill && !(skips_ready && request->is_ready);
     return has_locked_page && request->range.end > size_bytes;
   });
+}
+
+// The truncation by a refresh can sleep on a page whose READ arrives only later. So the kernel's
+// size stays until the thread of that refresh has returned.
+Result<void> Coherence::prepare_extension(Request& request, const client::Operation& operation,
+                                          InodeId inode_id, uint64_t size_bytes) {
+  const Activity* activity = find_activity(inode_id);
+  if (activity == nullptr || operation.get_pending_mutation() != nullptr ||
+      request.extension_poll_count >= kMaxExtensionPollCount ||
+      !(activity->is_refresh_answered ||
+        size_bytes > activity->truncation_bytes.value_or(size_bytes))) {
+    return {};
+  }
+  PROBE("fuse.extension_waits_for_refresh");
+  const bool has_fill = std::ranges::any_of(
+      activity->held_requests,
+      [](const RequestPointer& held) { return held->kind == RequestKind::kPageFill; });
+  request.extension_poll_count += has_fill ? 1 : kUnblockedPollWeight;
+  return poll_request(request);
 }
 
 // Succeeds once the kernel's copy of the attributes equals `view`.
@@ -194,6 +221,10 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     return {};
   }
   const Activity* activity = find_activity(inode_id);
+  if (activity != nullptr && activity->truncation_bytes) {
+    // The thread of the last refresh may be waiting for this fill, and drops its pages afterwards.
+    return is_fill ? Result<void>() : postpone_request(request, activities_.at(inode_id).waiters);
+  }
   if (activity == nullptr || !activity->is_refreshing) {
     if (is_draining(inode_id, Drain::Phase::kRefreshes)) {
       return postpone_request(request, drain_waiters_);
@@ -207,7 +238,12 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     kernel_.refresh_attributes(
         inode_id, request.thread_id, inode->reported,
         std::bind_front(&Coherence::finish_refresh, this, inode_id, request.thread_id,
-                        inode->notification_count, inode->reported));
+                        inode->notification_count, inode->reported),
+        [this, inode_id] {
+          --own_call_count_;
+          activities_.at(inode_id).truncation_bytes.reset();
+          update_activity(inode_id);
+        });
   }
   return postpone_request(request, activities_.at(inode_id).refresh_waiters);
 }
@@ -215,10 +251,10 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
 void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
                                const KernelAttributes& expected,
                                const std::optional<KernelAttributes>& attributes) {
-  --own_call_count_;
   Activity& activity = activities_.at(inode_id);
   const bool was_answered = std::exchange(activity.is_refresh_answered, false);
   activity.is_refreshing = false;
+  activity.truncation_bytes = was_answered && attributes ? attributes->size_bytes : UINT64_MAX;
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode != nullptr && !attributes) {
     PROBE("fuse.attribute_refresh_impossible");

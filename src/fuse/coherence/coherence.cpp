@@ -170,8 +170,8 @@ Coherence::Activity* Coherence::find_activity(InodeId inode_id) {
 void Coherence::update_activity(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
   resume_requests(activity.waiters);
-  if (activity.held_requests.empty() && !activity.is_refreshing && activity.job_id == 0 &&
-      activity.fence_count == 0) {
+  if (activity.held_requests.empty() && !activity.is_refreshing && !activity.truncation_bytes &&
+      activity.job_id == 0 && activity.fence_count == 0) {
     activities_.erase(inode_id);
   }
   if (!drains_.empty()) {

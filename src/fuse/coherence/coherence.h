@@ -94,6 +94,9 @@ class Coherence final : public client::UpperCache {
   // Attributes; see attributes.cpp.
   Result<AttributeReply> get_attributes(Request& request, client::Operation& operation,
                                         InodeId inode_id, bool has_file_handle);
+  // Must succeed before a mutation that may extend the file to `size_bytes`, in the same attempt.
+  Result<void> prepare_extension(Request& request, const client::Operation& operation,
+                                 InodeId inode_id, uint64_t size_bytes);
   // Makes the change of a SETATTR, whose reply then comes from make_setattr_reply.
   Result<client::InodeView> set_attributes(client::Operation& operation, InodeId inode_id,
                                            const client::AttributeChanges& changes);
@@ -151,6 +154,9 @@ class Coherence final : public client::UpperCache {
     std::vector<RequestPointer> waiters;        // Resumed whenever this activity changes.
     std::vector<RequestPointer> refresh_waiters;
     bool is_refreshing = false;
+    // The thread of the last refresh may still truncate the page cache to this size. UINT64_MAX if
+    // it has received no attributes.
+    std::optional<uint64_t> truncation_bytes;
     bool is_refresh_answered = false;  // The refresh then waits for no lease.
 
     std::vector<ByteRange> stale_ranges;  // To be dropped by the next job.

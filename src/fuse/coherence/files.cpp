@@ -253,6 +253,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   options.is_append = options.is_append && range.begin >= inode->min_size_bytes;
   if (operation.get_pending_mutation() == nullptr) {
     request.is_pending = false;
+    RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, range.end));
     RETURN_IF_ERROR(request.kind == RequestKind::kCachedWrite
                         ? prepare_cached_write(request, operation)
                         : prepare_direct_write(request, *inode, options.is_append));

@@ -102,8 +102,10 @@ class Kernel {
   // Reads the kernel's copy of the attributes of an inode that `thread_id` is using. If that
   // differs from `expected`, it makes the kernel send a GETATTR, and reads the copy again after the
   // reply. Never waits for a page. `on_done` receives nothing if the inode cannot be reached.
+  // `on_returned` follows it, once the kernel has also dropped the pages for that reply.
   virtual void refresh_attributes(InodeId inode_id, pid_t thread_id,
-                                  const KernelAttributes& expected, AttributeCallback on_done) = 0;
+                                  const KernelAttributes& expected, AttributeCallback on_done,
+                                  Task on_returned) = 0;
 
   // Looks up `path`, which is relative to the root of the mount, until the result is not ESTALE.
   virtual void look_up_path(std::string path, Task on_done) = 0;

@@ -41,6 +41,7 @@ struct Request : std::enable_shared_from_this<Request> {
   bool has_passed_fence = false;
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
+  uint16_t extension_poll_count = 0;
   bool has_doubted_size = false;
   bool is_ready = false;  // This page fill lacks only the confirmation of the size.
   bool is_plain_read = false;

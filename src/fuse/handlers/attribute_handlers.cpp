@@ -110,6 +110,9 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   RETURN_IF_ERROR(
       adapter.get_process_checks().check_changes(request, operation, inode_id, changes));
   Coherence& coherence = adapter.get_coherence();
+  if (changes.size_bytes) {
+    RETURN_IF_ERROR(coherence.prepare_extension(request, operation, inode_id, *changes.size_bytes));
+  }
   ASSIGN_OR_RETURN(const client::InodeView inode,
                    coherence.set_attributes(operation, inode_id, changes));
   if (!changes.size_bytes) {

@@ -117,6 +117,8 @@ void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t of
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
         const uint32_t set_id_bits = request.caller.get_set_id_bits_to_clear(*access);
         const bool keeps_bits = set_id_bits == 0 || request.caller.has_capability(CAP_FSETID);
+        RETURN_IF_ERROR(adapter.get_coherence().prepare_extension(
+            request, operation, inode_id, static_cast<uint64_t>(offset) + size_bytes));
         RETURN_IF_ERROR(adapter.get_coherence().allocate_range(
             operation, inode_id, offset, size_bytes,
             {.is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0,

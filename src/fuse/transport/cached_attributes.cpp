@@ -73,7 +73,8 @@ KernelAttributes decode_status(const struct statx& status, const KernelAttribute
 
 std::optional<KernelAttributes> refresh_cached_attributes(const std::string& mount_path,
                                                           InodeId inode_id, pid_t thread_id,
-                                                          const KernelAttributes& expected) {
+                                                          const KernelAttributes& expected,
+                                                          std::shared_future<void>& pending_call) {
   auto file = std::make_shared<FileDescriptor>();
   if (geteuid() == 0) {
     *file = open_by_handle(mount_path, inode_id);
@@ -91,10 +92,11 @@ std::optional<KernelAttributes> refresh_cached_attributes(const std::string& mou
   // After it has stored another size or modification time, the kernel drops the pages of the file.
   // That waits for each pending READ, which in turn waits for this function.
   std::packaged_task<void()> call([file] { read_status(file->get(), "", AT_STATX_FORCE_SYNC); });
-  const std::future<void> result = call.get_future();
+  const std::shared_future<void> result = call.get_future();
   std::thread(std::move(call)).detach();
   while (true) {
     const bool has_returned = result.wait_for(kPollInterval) == std::future_status::ready;
+    pending_call = has_returned ? std::shared_future<void>() : result;
     const struct statx current = read_status(file->get(), "", AT_STATX_DONT_SYNC);
     if (current.stx_mask == 0) {
       return std::nullopt;

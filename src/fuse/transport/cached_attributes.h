@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <future>
 #include <optional>
 #include <string>
 
@@ -11,9 +12,9 @@ namespace epochfs::fuse {
 
 // Implements Kernel::refresh_attributes for the mount at `mount_path`, and blocks meanwhile. Root
 // reaches the inode through its file handle. Other users need a descriptor or the working directory
-// of `thread_id`.
+// of `thread_id`. Sets `pending_call` if its statx call has not returned yet.
 [[nodiscard]] std::optional<KernelAttributes> refresh_cached_attributes(
     const std::string& mount_path, InodeId inode_id, pid_t thread_id,
-    const KernelAttributes& expected);
+    const KernelAttributes& expected, std::shared_future<void>& pending_call);
 
 }  // namespace epochfs::fuse

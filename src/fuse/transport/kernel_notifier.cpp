@@ -124,12 +124,24 @@ void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
 }
 
 void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
-                                        const KernelAttributes& expected,
-                                        AttributeCallback on_done) {
-  submit_job([this, inode_id, thread_id, expected, on_done = std::move(on_done)]() mutable -> Task {
-    return std::bind_front(
-        std::move(on_done),
-        refresh_cached_attributes(channel_.get_mount_path(), inode_id, thread_id, expected));
+                                        const KernelAttributes& expected, AttributeCallback on_done,
+                                        Task on_returned) {
+  submit_job([=, this, on_done = std::move(on_done),
+              on_returned = std::move(on_returned)]() -> Task {
+    std::shared_future<void> call;
+    const std::optional<KernelAttributes> attributes =
+        refresh_cached_attributes(channel_.get_mount_path(), inode_id, thread_id, expected, call);
+    return [=, this] {
+      on_done(attributes);
+      if (!call.valid()) {
+        on_returned();
+        return;
+      }
+      submit_job([call, on_returned] {
+        call.wait();
+        return on_returned;
+      });
+    };
   });
 }
 

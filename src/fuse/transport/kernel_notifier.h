@@ -35,7 +35,7 @@ class KernelNotifier final : public Kernel {
   void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
   void release_inodes(std::vector<UnusedInode> inodes) override;
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected,
-                          AttributeCallback on_done) override;
+                          AttributeCallback on_done, Task on_returned) override;
   void look_up_path(std::string path, Task on_done) override;
   [[nodiscard]] bool has_direct_mappings() const override { return channel_.has_direct_mappings(); }
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
