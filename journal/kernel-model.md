@@ -40,13 +40,17 @@ The state machine had passed all tests on a real kernel before these.
 
 The rates are rough: each is from one run of 1,500 to 30,000 seeds.
 
-Two found faults are open:
+A refresh counted as complete once the kernel had stored the size, although its thread could still be in
+`truncate_pagecache`, behind a page whose READ had not arrived yet. If the file then grew, that thread
+discarded a later store without an error, in one of about 2,000 seeds. The kernel's size now stays until
+that thread has returned. The first version deadlocked in 0.7% of the seeds, because the thread's own late
+GETATTR waited for it. An extension waits at most 1 s, because it can block that thread itself.
 
-- A refresh counts as complete once the kernel has stored the size, but its thread can still be in
-  `truncate_pagecache`, behind a page whose READ had not arrived yet. If the file then grows, that thread
-  discards a later store without an error. This took 30,000 seeds while `O_RDWR` descriptors were direct
-  on newer kernels, and about 2,000 since they are cached. The kernel's size would have to stay until that
-  thread has returned.
+These found faults are open:
+
+- While a cached `write` that extends the file is between two requests, the kernel ignores every size. A
+  `read` on that mount can then miss another mount's completed write within the range of that `write`.
+- In one of 12,000 seeds, a `stat` returned a directory's time from before another mount's rename.
 - After a fatal signal has cancelled a pending rename, a listing on the same mount can lag behind a
   lookup until the invalidation has run.
 
