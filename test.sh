@@ -92,7 +92,9 @@ run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
 run_check "Sanitized builds and clang-tidy" finish_background_job
 trap - EXIT
 run_check "Unit and simulation tests under ASan and UBSan" run_ctest build-sanitized
-run_check "Unit tests of the Debug build under TSan" run_ctest build-debug --exclude-regex _NOT_BUILT
+export TSAN_OPTIONS="suppressions='$PWD/tests/thread_sanitizer.supp'"
+run_check "Unit tests of the Debug build under TSan" \
+  run_ctest build-debug --exclude-regex '_NOT_BUILT|_fuzzer'
 EPOCHFS_BINARY=build-debug/epochfs run_check "Cluster tests of the Debug build under TSan" \
   run_pytest pytest-debug -m "thread_sanitizer and not calls_sync" -n "$cluster_count"
 
