@@ -1,5 +1,7 @@
 #include "storage/rocksdb_store.h"
 
+#include <thread>
+
 #include "storage/file.h"
 #include "storage_fixture.h"
 
@@ -76,22 +78,33 @@ TEST_F(RocksDbStoreTest, EraseAllRemovesEveryEarlierKey) {
 TEST_F(RocksDbStoreTest, SpaceOfDeletedBlocksIsReclaimed) {
   constexpr uint64_t kBlocksPerFlush = 8;
   const std::string block = make_random_bytes(world.get_random(), 64 * kKiB);
-  for (uint64_t flush_count = 1; flush_count <= 400; ++flush_count) {
-    store->apply_batch(make_batch({{fmt::format("0/{}", flush_count), block}}));
-    for (uint64_t index = 1; index < kBlocksPerFlush; ++index) {
-      store->apply_batch(make_batch({{fmt::format("{}/{}", index, flush_count - 1), std::nullopt},
-                                     {fmt::format("{}/{}", index, flush_count), block}}));
-    }
-    store->flush_batches();
+  constexpr uint64_t kMaxFlushCount = 400;
+  const auto is_mostly_reclaimed = [&](uint64_t flush_count) {
     uint64_t blob_bytes = 0;
     for (const std::filesystem::path& path : list_files(directory, ".blob")) {
       std::error_code error;  // A compaction may have removed the file.
       const uint64_t size_bytes = std::filesystem::file_size(path, error);
       blob_bytes += error ? 0 : size_bytes;
     }
-    if (blob_bytes < flush_count * kBlocksPerFlush * block.size() / 3) {
+    return blob_bytes < flush_count * kBlocksPerFlush * block.size() / 3;
+  };
+  for (uint64_t flush_count = 1; flush_count <= kMaxFlushCount; ++flush_count) {
+    store->apply_batch(make_batch({{fmt::format("0/{}", flush_count), block}}));
+    for (uint64_t index = 1; index < kBlocksPerFlush; ++index) {
+      store->apply_batch(make_batch({{fmt::format("{}/{}", index, flush_count - 1), std::nullopt},
+                                     {fmt::format("{}/{}", index, flush_count), block}}));
+    }
+    store->flush_batches();
+    if (is_mostly_reclaimed(flush_count)) {
       return;
     }
+  }
+  // Compactions have a low CPU priority, so on a busy machine they fall behind the writes.
+  for (int poll_count = 0; poll_count < 3000; ++poll_count) {
+    if (is_mostly_reclaimed(kMaxFlushCount)) {
+      return;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
   FAIL() << "the blob files hold more than a third of the written bytes";
 }
