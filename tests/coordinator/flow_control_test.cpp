@@ -161,7 +161,7 @@ TEST(QueuedBatches, BeyondTheMemoryOfTheShardAreRepeatedUntilAllCommit) {
     const proto::ChangeSet missing = session.make_charge(0, {});
     for (int index = 0; index < kBatchCount; ++index) {
       proto::ChangeSet batch = session.make_charge(0, {});
-      batch.GetReflection()->MutableUnknownFields(&batch)->AddLengthDelimited(
+      proto::ChangeSet::GetReflection()->MutableUnknownFields(&batch)->AddLengthDelimited(
           1000, std::string(8 * kMiB, 'x'));
       requests.emplace_back(&session, session.send_batch(batch));
     }

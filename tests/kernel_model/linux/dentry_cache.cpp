@@ -174,7 +174,7 @@ Result<EntryPath> walk_to_parent(Machine& machine, std::string_view path, bool i
     RETURN_IF_ERROR(check_permission(*parent->inode, X_OK));
     machine.scheduler.allow_preemption();
     const size_t separator_index = path.find('/');
-    const EntryPath entry{parent, std::string(path.substr(0, separator_index))};
+    EntryPath entry{parent, std::string(path.substr(0, separator_index))};
     if (separator_index == std::string_view::npos) {
       return entry;
     }

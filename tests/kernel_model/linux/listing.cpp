@@ -118,7 +118,7 @@ Result<Entries> read_entries(const DentryPointer& dentry, uint64_t offset) {
 
 Result<Entries> list_directory(Machine& machine, std::string_view path) {
   const auto open_directory = [&](bool is_forced) -> Result<DentryPointer> {
-    ASSIGN_OR_RETURN(const DentryPointer dentry, walk_path(machine, path, is_forced));
+    ASSIGN_OR_RETURN(DentryPointer dentry, walk_path(machine, path, is_forced));
     RETURN_IF_ERROR(check_permission(*dentry->inode, R_OK));
     return dentry;
   };
