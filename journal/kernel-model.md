@@ -93,3 +93,12 @@ Other mechanisms overlap with the last two, but no run shows that they are redun
 - Several reports were errors of the checker: a failed `O_TRUNC` may have truncated, a store beyond the
   end is unspecified, and a cached write can reach the file twice.
 - A seed did not replay, because the daemon kept held requests in a set of pointers.
+
+## An exclusion that missed its own case
+
+Seed 393 failed in the g++ build only. On a full file system a read-only mapping filled a page, and a
+write fault made it dirty. The page was dropped before the store ran, so the store faulted again and
+got `SIGBUS`, and the failed write-back put the mount into its `EIO` state. That is the listed case of
+`fuse_page_mkwrite`, but the model recognized it only after a successful store. It now does so at the
+fault that makes the page dirty. The product is unchanged: the mount still reports a loss there,
+although no store took effect.

@@ -384,10 +384,11 @@ bool RecordingProcess::access_cell(Descriptor& descriptor, uint64_t cell_index, 
                          descriptor);
   const uint64_t offset = cell_index * kCellBytes;
   const Result<PagePointer> page = access_mapping(descriptor.file, offset / kPageBytes, is_store);
+  // The page is dirty even if it is dropped before the store, which then faults again and fails.
+  machine_.has_unreserved_store |= state_.may_lack_space && machine_.foreign_page_fault_count != 0;
   if (page && is_store) {
     (*page)->data.replace(offset % kPageBytes, kCellBytes, encode_cell(value));
     call.kind = Call::Kind::kStore;
-    machine_.has_unreserved_store |= state_.may_lack_space && !(*page)->is_filled_by_fault;
     const auto& truncations = descriptor.file.get_inode().pending_truncations;
     if ((*page)->is_being_written || (!truncations.empty() && *truncations.begin() <= offset)) {
       PROBE("check.excluded_store");

@@ -375,6 +375,7 @@ Result<PagePointer> access_mapping(const File& file, uint64_t page_index, bool i
         PROBE("kernel.page_dirtied");
         wait_for_write_back(inode, {page_index, page_index});
         page->is_dirty = true;
+        inode.machine.foreign_page_fault_count += page->is_filled_by_fault ? 0 : 1;
         page->writer_ids.insert(file.mapping_id);
       }
       page->reader_ids.insert(file.mapping_id);

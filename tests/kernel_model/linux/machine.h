@@ -147,6 +147,8 @@ struct Machine {
 
   // A store has changed a page that the daemon had no means to reserve; see README.md.
   bool has_unreserved_store = false;
+  // Counts the write faults that have made a page dirty which no writable mapping had filled.
+  uint64_t foreign_page_fault_count = 0;
   uint64_t attribute_version = 1;  // fuse_conn::attr_version.
   uint64_t last_object_id = 0;     // Numbers dentries and mappings.
   std::map<InodeId, std::weak_ptr<Inode>> inodes;
