@@ -214,3 +214,25 @@ Run A also reported a `syncfs` that failed with `EIO` although nothing had been 
 mount's first `syncfs` since an expiry 10 s earlier had failed the write-back of a mapped counter. Linux
 keeps such an error for the next `syncfs`, and for the next `fsync` of the file, on any file system. The
 writer now consumes both after a recovery. Run C repeats A's seed with that change.
+
+## One-hour runs of 0.2.0
+
+Each row is four local clusters: with and without edges, with a capacity of 48 MiB, and with membership
+changes. Both builds precede 90f4f02.
+
+| Read-write descriptors | Mutations | Faults | Clean runs | Unexpected errors | Discarded mapped stores |
+|---|---|---|---|---|---|
+| Direct (ddd4aa3) | 1,305,876 | 3,885 | 1 of 4 | 9 | 2 |
+| Cached (the code of 56eb10b) | 1,433,898 | 3,987 | 1 of 4 | 3 | 1 |
+
+No other check reported a violation. Both kinds are open:
+
+- `ESTALE` in the phase with shared mappings and a shared directory. Most of the inspected cases follow
+  a session that expired with nothing lost, and one log says that the mapped inode no longer exists.
+  Inferred: another mount had removed the open file, which the guarantees allow after an expiry.
+  Nobody has checked that, so the check is unchanged.
+- "Stores to a shared mapping could not be written back", reported with `EIO` on a file system that was
+  not full. The check expects a discard to name an expiry. The cause is not diagnosed.
+
+On 11 machines, 11 minutes with partitions, power loss, an old disk and lost mounts gave no violation in
+47,162 mutations.
