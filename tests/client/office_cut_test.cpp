@@ -21,7 +21,11 @@ class RecordingUpperCache final : public client::UpperCache {
  public:
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override {
     dropped_ranges.insert(dropped_ranges.end(), ranges.begin(), ranges.end());
-    runtime->post_task(std::move(on_done));
+    if (is_blocked) {
+      blocked_callbacks.push_back(std::move(on_done));
+    } else {
+      runtime->post_task(std::move(on_done));
+    }
   }
   bool write_back_ranges(const std::vector<KeyRange>& /*ranges*/, Task /*on_done*/) override {
     return false;
@@ -34,6 +38,8 @@ class RecordingUpperCache final : public client::UpperCache {
 
   Runtime* runtime = nullptr;
   std::vector<KeyRange> dropped_ranges;
+  bool is_blocked = false;
+  std::vector<Task> blocked_callbacks;
 };
 
 // `builder_` in site 0 and `other_` in site 1 each work in a subdirectory of /builds.
@@ -277,6 +283,20 @@ TEST_F(OfficeCut, ACancelledPendingCallInvalidatesTheUpperCache) {
   cluster_.run_for(1ms);
   EXPECT_TRUE(upper_cache_.has_dropped(name_key));
   builder_.set_timeout(1s);
+  ASSERT_OK(builder_.get_attributes("/builds/tree"));
+}
+
+TEST_F(OfficeCut, ACancelledPendingCallIsHiddenUntilTheUpperCacheIsInvalidated) {
+  ASSERT_OK(builder_.create_directory("/builds/earlier"));
+  upper_cache_.is_blocked = true;
+  builder_.set_timeout(10ms);
+  ASSERT_THAT(builder_.create_directory("/builds/tree"), FailsWith(std::errc::timed_out));
+  builder_.set_timeout(1s);
+  EXPECT_THAT(builder_.get_attributes("/builds/tree"), FailsWith(std::errc::timed_out));
+  upper_cache_.is_blocked = false;
+  for (Task& on_done : upper_cache_.blocked_callbacks) {
+    upper_cache_.runtime->post_task(std::move(on_done));
+  }
   ASSERT_OK(builder_.get_attributes("/builds/tree"));
 }
 

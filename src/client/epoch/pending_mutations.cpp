@@ -89,28 +89,29 @@ void PendingMutations::receive_confirmation(Sequence sequence) {
   }
 }
 
-// The keys are freed in a later task, so that the oldest blocked operation gets them first.
+// The keys are freed in a later task, so that the oldest blocked operation gets them first. No call
+// may see a cancelled mutation while the upper cache can still answer without it.
 void PendingMutations::release_wait(const CommitWait& wait) {
-  std::vector<KeyRange> stale_keys;
-  if (!wait.has_returned && upper_cache_ != nullptr) {
-    PROBE("client.pending_mutation_cancelled");
-    stale_keys = mutations_.at(wait.sequence).keys;
+  Entry& entry = mutations_.at(wait.sequence);
+  const Task release_keys = lifetime_.guard_callback([this, &entry, sequence = wait.sequence] {
+    entry.is_released = true;
+    remove_mutation_if_finished(sequence);
+    context_.retry_operations();
+  });
+  if (wait.has_returned || upper_cache_ == nullptr) {
+    context_.runtime.post_task(release_keys);
+    return;
   }
-  context_.runtime.post_task(
-      lifetime_.guard_callback([this, stale_keys, sequence = wait.sequence]() mutable {
-        if (!stale_keys.empty()) {
-          std::ranges::sort(stale_keys, {}, &KeyRange::begin);
-          upper_cache_->invalidate_ranges(std::move(stale_keys), [] {});
-        }
-        remove_mutation_if_finished(sequence);
-        context_.retry_operations();
-      }));
+  PROBE("client.pending_mutation_cancelled");
+  std::ranges::sort(entry.keys, {}, &KeyRange::begin);
+  context_.runtime.post_task(lifetime_.guard_callback(
+      [this, &entry, release_keys] { upper_cache_->invalidate_ranges(entry.keys, release_keys); }));
 }
 
 void PendingMutations::remove_mutation_if_finished(Sequence sequence) {
   const auto element = mutations_.find(sequence);
   if (element == mutations_.end() || element->second.request_count != 0 ||
-      !element->second.wait.expired()) {
+      !element->second.is_released) {
     return;
   }
   for (const KeyRange& range : element->second.keys) {
