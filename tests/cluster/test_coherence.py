@@ -115,18 +115,53 @@ while True:
 """
 
 
+def start_renamers(stack, directory, renamer_count):
+    """Starts processes that keep taking the kernel's rename lock until `stack` is closed."""
+    for index in range(renamer_count):
+        for name in ("first/file", "second"):
+            (directory / f"private-{index}" / name).mkdir(parents=True)
+        command = [sys.executable, "-Ic", RENAME_FOR_EVER]
+        renamer = subprocess.Popen(command, cwd=directory / f"private-{index}")
+        stack.enter_context(renamer)
+        stack.callback(renamer.kill)
+
+
+@pytest.mark.parametrize("call", ["stat", "open", "relative_open", "symlink", "rename"])
+def test_path_with_many_moved_directories_is_found_beside_other_renames(directories, call):
+    mover, observer = directories
+    with ExitStack() as stack:
+        start_renamers(stack, observer, 2)
+        root_descriptor = os.open(observer, os.O_RDONLY)
+        stack.callback(os.close, root_descriptor)
+        for index in range(2):
+            path = f"new-{index}"
+            (mover / path).mkdir()
+            for name in "abcdef":
+                old_path = f"old-{index}/{name}"
+                (mover / old_path).mkdir(parents=True)
+                descriptor = os.open(observer / old_path, os.O_RDONLY)
+                stack.callback(os.close, descriptor)
+                path += f"/{name}"
+                (mover / old_path).rename(mover / path)
+            if call == "open":
+                os.close(os.open(observer / path, os.O_RDONLY))
+            elif call == "relative_open":
+                os.close(os.open(path, os.O_RDONLY, dir_fd=root_descriptor))
+            elif call == "symlink":
+                (observer / f"link-{index}").symlink_to(path)
+                os.close(os.open(observer / f"link-{index}", os.O_RDONLY))
+            elif call == "rename":
+                (observer / path).rename(observer / f"renamed-{index}")
+                path = f"renamed-{index}"
+            assert (observer / path).stat().st_ino == os.fstat(descriptor).st_ino
+
+
 @pytest.mark.parametrize("renamer_count", [1, 3])
 def test_moved_directory_in_use_is_found_beside_other_renames(directories, renamer_count):
     mover, observer = directories
     (mover / "new").mkdir()
     with ExitStack() as stack:
-        for index in range(renamer_count):
-            for name in ("first/file", "second"):
-                (observer / f"private-{index}" / name).mkdir(parents=True)
-            command = [sys.executable, "-Ic", RENAME_FOR_EVER]
-            renamer = subprocess.Popen(command, cwd=observer / f"private-{index}")
-            stack.enter_context(renamer)
-            stack.callback(renamer.kill)
+        start_renamers(stack, observer, renamer_count)
         for index in range(8):
             (mover / f"old/{index}").mkdir(parents=True)
             descriptor = os.open(observer / f"old/{index}", os.O_RDONLY)
@@ -196,6 +231,31 @@ def test_new_owner_may_change_the_mode_at_once(directories):
     # The chmod program would refresh the attributes with a stat.
     command = "python3 -c 'import os; os.chmod(\"file\", 0o600)'"
     assert run_as_user(directories[0], command).stderr == ""
+
+
+@needs_root
+def test_new_owner_may_change_the_group_through_a_descriptor(directories):
+    (directories[0] / "file").touch()
+    with open(directories[1] / "file", "rb") as file:
+        os.chown(directories[0] / "file", USER_ID, USER_ID)
+        os.seteuid(USER_ID)
+        try:
+            os.fchown(file.fileno(), -1, os.getegid())
+        finally:
+            os.seteuid(0)
+    assert (directories[0] / "file").stat().st_gid == os.getegid()
+
+
+@needs_root
+def test_empty_chown_of_a_set_id_file_needs_its_owner(directories):
+    directory = directories[0]
+    (directory / "file").touch()
+    (directory / "file").chmod(0o4777)
+    command = "python3 -c 'import os; os.chown(\"file\", -1, -1)'"
+    assert "Operation not permitted" in run_as_user(directory, command).stderr
+    assert (directory / "file").stat().st_mode & 0o7777 == 0o4777
+    assert run_as_user(directory, "echo data >> file").stderr == ""
+    assert (directory / "file").stat().st_mode & 0o7777 == 0o777
 
 
 @needs_root

@@ -1,7 +1,14 @@
 #include "fuse/transport/thread_state.h"
 
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
 #include <unistd.h>
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "system/user_mode_sampler.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -18,6 +25,25 @@ TEST(ThreadState, ThreadOfAnotherNamespaceIsUnknown) {
   EXPECT_FALSE(read_thread_status(0));
   EXPECT_FALSE(read_thread_cpu_time(0));
   EXPECT_EQ(read_system_call(0).kind, SystemCallKind::kUnknown);
+}
+
+TEST(ThreadState, WaitOutlastsALongSystemCallOfAThreadThatNeverSleeps) {
+  if (!system::UserModeSampler(gettid()).is_valid()) {
+    GTEST_SKIP() << "the kernel refuses perf_event_open";
+  }
+  std::vector<uint64_t> words(8 * kMiB);
+  std::atomic<pid_t> thread_id = 0;
+  const std::jthread thread([&](const std::stop_token& stop_token) {
+    thread_id = gettid();
+    syscall(SYS_getrandom, words.data(), words.size() * sizeof(uint64_t), 0);
+    while (!stop_token.stop_requested()) {
+    }
+  });
+  while (thread_id == 0 || std::atomic_ref(words.front()).load() == 0) {
+    std::this_thread::yield();
+  }
+  wait_for_sleep_or_return({thread_id}, /*is_cancelled=*/false);
+  EXPECT_NE(std::atomic_ref(words.back()).load(), 0);
 }
 
 }  // namespace

@@ -75,6 +75,7 @@ Register RecordingProcess::find_entry(std::string_view path) const {
 Call RecordingProcess::start_call(int64_t number, std::string_view description, int flags) {
   Call call = mount_.start_call(description);
   call.kind = is_final_ ? Call::Kind::kFinalRead : Call::Kind::kOther;
+  machine_.scheduler.get_current_thread().paths.clear();
   machine_.scheduler.get_current_thread().system_call =
       fmt::format("{} 0 {:x} {:x} 0 0", number, call.start, flags);
   return call;

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <chrono>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "base/probe.h"
 #include "fuse/transport/thread_state.h"
 #include "kernel_model/linux/attributes.h"
+#include "kernel_model/linux/dentry_cache.h"
 #include "kernel_model/linux/notifications.h"
 #include "kernel_model/linux/path_calls.h"
 
@@ -20,7 +22,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 100us;
-constexpr Duration kLookupTimeout = 30s;
 
 fuse::KernelAttributes decode_attributes(const Inode& inode) {
   return {inode.is_directory() ? 0 : inode.get_size_bytes(), inode.attributes.st_mode & ALLPERMS,
@@ -148,17 +149,29 @@ std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
 
 void SimulatedNotifier::look_up_path(std::string path, Task on_done) {
   start_job(fmt::format("look_up_path({})", path), [=, this] {
-    const TimePoint deadline = process_->get_time() + kLookupTimeout;
-    for (Duration interval = kPollInterval; process_->get_time() < deadline; interval += 10us) {
-      enter_kernel();
-      if (const auto result = stat_path(machine_, path);
-          result || result.error().code != std::errc{ESTALE}) {
-        break;
-      }
+    for (Duration interval = kPollInterval; is_path_stale(path); interval += 10us) {
       machine_.scheduler.sleep_for(interval);
     }
     return on_done;
   });
+}
+
+void SimulatedNotifier::look_up_arguments(const fuse::SystemCall& call,
+                                          std::function<void(bool)> on_done) {
+  const Thread* thread = find_thread(call.thread_id);
+  const std::set<std::string> paths = thread == nullptr ? std::set<std::string>() : thread->paths;
+  start_job("look_up_arguments", [=, this]() -> Task {
+    return std::bind_front(on_done, std::ranges::any_of(paths, [this](const std::string& path) {
+                             return is_path_stale(path);
+                           }));
+  });
+}
+
+bool SimulatedNotifier::is_path_stale(const std::string& path) {
+  enter_kernel();
+  const auto result =
+      retry_if_stale([&](bool is_forced) { return walk_path(machine_, path, is_forced); });
+  return !result && result.error().code == std::errc{ESTALE};
 }
 
 bool SimulatedNotifier::has_direct_mappings() const {

@@ -32,6 +32,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
                           AttributeCallback on_done, Task on_returned) override;
   void look_up_path(std::string path, Task on_done) override;
+  void look_up_arguments(const fuse::SystemCall& call, std::function<void(bool)> on_done) override;
 
   [[nodiscard]] bool has_direct_mappings() const override;
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
@@ -43,6 +44,8 @@ class SimulatedNotifier final : public fuse::Kernel {
   void start_job(std::string name, std::function<Task()> job);
   // Precedes each system call of a job. A paused daemon makes none.
   void enter_kernel();
+  // Whether an open with O_PATH fails with ESTALE.
+  bool is_path_stale(const std::string& path);
   void wait_for_threads(const std::vector<pid_t>& thread_ids);
   std::optional<fuse::KernelAttributes> read_after_refresh(
       InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,

@@ -107,6 +107,22 @@ void Coherence::record_acl_reply(InodeId inode_id) {
   }
 }
 
+// setattr_prepare checks the cached owner even after an invalidation. Only a chown of a file sends
+// a request before that: the GETXATTR for its capabilities.
+Result<void> Coherence::confirm_owner(Request& request, client::Operation& operation,
+                                      InodeId inode_id) {
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  if (!has_access_changed(request, inode_id, *access)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  if (!call.is_chown) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
+  return confirm_attributes(request, view);
+}
+
 bool Coherence::has_uncertain_access(InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   return inode != nullptr && !inode->are_permissions_confirmed;

@@ -123,6 +123,14 @@ void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
   }
 }
 
+Result<SystemCall> Coherence::read_system_call(Request& request) {
+  SystemCall call = kernel_.read_system_call(request.thread_id);
+  if (call.kind == SystemCallKind::kRunning) {
+    return poll_request(request);
+  }
+  return call;
+}
+
 tl::unexpected<Error> Coherence::postpone_request(Request& request,
                                                   std::vector<RequestPointer>& waiters) {
   waiters.push_back(request.shared_from_this());

@@ -83,6 +83,8 @@ class Coherence final : public client::UpperCache {
   // Reports the answer to a request, whether it was held or not.
   void finish_request(Request& request);
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
+  // Postpones `request` until its thread sleeps, so the kind is never kRunning.
+  Result<SystemCall> read_system_call(Request& request);
   [[nodiscard]] InodeTable& get_inodes() { return inodes_; }
 
   // Recalls; see recalls.cpp.
@@ -103,6 +105,8 @@ class Coherence final : public client::UpperCache {
   AttributeReply make_setattr_reply(const Request& request, const client::InodeView& view);
   // Reports the reply to a GETXATTR for an ACL, which the kernel caches without a timeout.
   void record_acl_reply(InodeId inode_id);
+  // Succeeds once the kernel's copy of the owner is current, if the request belongs to a chown.
+  Result<void> confirm_owner(Request& request, client::Operation& operation, InodeId inode_id);
   // Whether the kernel's copy of the permissions of the inode may be outdated.
   [[nodiscard]] bool has_uncertain_access(InodeId inode_id);
   // Whether the kernel may have checked `request` against other permissions than `access`.
@@ -173,6 +177,8 @@ class Coherence final : public client::UpperCache {
     Duration fence_end_time{};  // On `poll_clock_`, when the stale dentries have timed out.
     // Threads whose next GETATTR comes from a restarted call that trusts no dentry.
     std::vector<pid_t> revalidating_thread_ids;
+    // Each has one of the `move_count` fences, at which only its own thread waits.
+    std::vector<SystemCall> repeated_calls;
 
     // Whether the page cache may hold data that a read must not return.
     [[nodiscard]] bool blocks_reads() const;
@@ -262,6 +268,9 @@ class Coherence final : public client::UpperCache {
   void lower_fence(InodeId directory_id);
   void fence_directory(InodeId directory_id, std::vector<std::string> names = {});
   void move_directory(InodeId parent_id, InodeId directory_id);
+  void raise_move_fence(InodeId directory_id);
+  void lower_move_fence(InodeId directory_id);
+  void repeat_lookups(InodeId parent_id, const SystemCall& call);
   void look_up_next_orphan();
   void evict_unused_entries();
 
@@ -304,6 +313,8 @@ class Coherence final : public client::UpperCache {
   std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
   absl::btree_multiset<InodeId> moving_directory_ids_;
+  std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
+  uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
   absl::flat_hash_map<pid_t, Reply> replies_;
   // The kernel restarts a call only once, so a second ESTALE would reach the application.
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;

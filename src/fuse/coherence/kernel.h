@@ -56,12 +56,16 @@ enum class SystemCallKind : uint8_t {
 };
 
 struct SystemCall {
+  pid_t thread_id = 0;
   SystemCallKind kind = SystemCallKind::kUnknown;
+  bool is_chown = false;
   // It is read, sendfile or a similar call, and not known to be handling a page fault.
   bool is_read = false;
   bool has_buffer = false;           // That call can fault in the buffer that receives its data.
   std::optional<InodeId> source_id;  // The inode number of the file that it reads, if known.
   std::string registers;             // Identifies the call across its restart.
+
+  friend bool operator==(const SystemCall&, const SystemCall&) = default;
 };
 
 // The range that covers every page of a file.
@@ -109,10 +113,12 @@ class Kernel {
 
   // Looks up `path`, which is relative to the root of the mount, until the result is not ESTALE.
   virtual void look_up_path(std::string path, Task on_done) = 0;
+  // Looks up each path argument of `call` once. `on_done` receives whether a result was ESTALE.
+  virtual void look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) = 0;
 
   // Whether a direct handle allows shared mappings, as it does from Linux 6.6 on.
   [[nodiscard]] virtual bool has_direct_mappings() const = 0;
-  // Whether the requests of this thread come from refresh_attributes or look_up_path.
+  // Whether the requests of this thread come from one of these effects.
   [[nodiscard]] virtual bool is_own_thread(pid_t thread_id) const = 0;
   // Whether the GETATTR of the thread provably serves only a permission check.
   [[nodiscard]] virtual bool is_checking_permission(pid_t thread_id) const = 0;

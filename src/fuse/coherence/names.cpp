@@ -39,20 +39,25 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
     return postpone_request(request, activities_.at(child->inode_id).waiters);
   }
   const bool has_moved = child && inodes_.has_other_parent(child->inode_id, parent_id);
-  if (has_moved || (child && moving_directory_ids_.contains(child->inode_id))) {
-    // The kernel may use up the one restart of this call.
-    const SystemCall call = kernel_.read_system_call(request.thread_id);
-    if (call.kind == SystemCallKind::kRunning) {
-      return poll_request(request);
-    }
-    if (may_hold_lock(call)) {
-      restarted_calls_[request.thread_id] = call.registers;
-    }
+  if (!has_moved && !(child && moving_directory_ids_.contains(child->inode_id))) {
+    return make_entry(request, parent_id, name, child ? std::optional(*child) : std::nullopt);
   }
-  EntryReply reply =
-      make_entry(request, parent_id, name, child ? std::optional(*child) : std::nullopt);
+  SystemCall call;
+  if (!kernel_.is_own_thread(request.thread_id)) {
+    ASSIGN_OR_RETURN(call, read_system_call(request));
+  }
+  if (may_hold_lock(call)) {
+    restarted_calls_[request.thread_id] = call.registers;  // The kernel may use up its one restart.
+  }
+  EntryReply reply = make_entry(request, parent_id, name, *child);
+  ++moving_lookup_count_;
   if (has_moved) {
     move_directory(parent_id, child->inode_id);
+  }
+  if (call.kind != SystemCallKind::kUnknown) {
+    raise_move_fence(parent_id);
+    activities_.at(parent_id).repeated_calls.push_back(call);
+    repeat_lookups(parent_id, call);
   }
   return reply;
 }
@@ -146,14 +151,24 @@ void Coherence::record_rename(InodeId source_parent_id, std::string_view source_
 // caller cannot be inspected, it waits until the stale dentries have timed out.
 Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   Activity& activity = activities_.at(directory_id);
-  if (activity.fence_count == 0 || request.has_passed_fence ||
-      poll_clock_ >= activity.fence_end_time) {
+  const std::vector<SystemCall>& repeated_calls = activity.repeated_calls;
+  if (request.has_passed_fence ||
+      (activity.fence_count == repeated_calls.size() &&
+       std::ranges::count(repeated_calls, request.thread_id, &SystemCall::thread_id) == 0)) {
     return {};
   }
-  const SystemCall call =
-      request.is_classified ? SystemCall{} : kernel_.read_system_call(request.thread_id);
-  request.is_classified = call.kind != SystemCallKind::kRunning;
-  if (call.kind == SystemCallKind::kRunning || call.kind == SystemCallKind::kUnknown) {
+  SystemCall call;
+  if (!request.is_classified) {
+    ASSIGN_OR_RETURN(call, read_system_call(request));
+  }
+  if (call.kind == SystemCallKind::kPathWalk && std::ranges::count(repeated_calls, call) != 0) {
+    return postpone_request(request, activity.waiters);  // No timeout moves a dentry.
+  }
+  request.is_classified = true;
+  if (poll_clock_ >= activity.fence_end_time) {
+    return {};
+  }
+  if (call.kind == SystemCallKind::kUnknown) {
     return poll_request(request);
   }
   const bool is_revalidating = std::erase(activity.revalidating_thread_ids, request.thread_id) != 0;
@@ -225,17 +240,44 @@ void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
     return;
   }
   PROBE("fuse.directory_moved");
-  invalidate_attributes(parent_id);
-  raise_fence(parent_id);
-  ++own_call_count_;
-  ++activities_.at(parent_id).move_count;
+  raise_move_fence(parent_id);
   moving_directory_ids_.insert(directory_id);
   kernel_.look_up_path(std::move(*path), [this, parent_id, directory_id] {
-    --own_call_count_;
-    --activities_.at(parent_id).move_count;
     moving_directory_ids_.erase(moving_directory_ids_.find(directory_id));
-    lower_fence(parent_id);
+    lower_move_fence(parent_id);
+    for (const Task& on_moved : std::exchange(move_callbacks_, {})) {
+      on_moved();
+    }
   });
+}
+
+// The restart must not meet another moved directory, so the daemon first walks the whole paths of
+// the call. They can lead to a file system that blocks, so no other thread waits for this.
+void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
+  kernel_.look_up_arguments(call, [=, this, lookup_count = moving_lookup_count_](bool is_stale) {
+    if (!is_stale || lookup_count == moving_lookup_count_) {  // ESTALE can have other causes.
+      std::vector<SystemCall>& calls = activities_.at(parent_id).repeated_calls;
+      calls.erase(std::ranges::find(calls, call));
+      lower_move_fence(parent_id);
+    } else if (moving_directory_ids_.empty()) {
+      repeat_lookups(parent_id, call);
+    } else {
+      move_callbacks_.emplace_back([=, this] { repeat_lookups(parent_id, call); });
+    }
+  });
+}
+
+void Coherence::raise_move_fence(InodeId directory_id) {
+  invalidate_attributes(directory_id);
+  raise_fence(directory_id);
+  ++activities_.at(directory_id).move_count;
+  ++own_call_count_;
+}
+
+void Coherence::lower_move_fence(InodeId directory_id) {
+  --own_call_count_;
+  --activities_.at(directory_id).move_count;
+  lower_fence(directory_id);
 }
 
 // A directory stays in the kernel while any dentry beneath it does, even an expired one. A

@@ -9,7 +9,6 @@
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
-#include "fuse/transport/thread_state.h"
 #include "model/limits.h"
 #include "model/posix_acl.h"
 
@@ -73,6 +72,21 @@ client::AttributeChanges decode_changes(const struct stat& attributes, int field
   return changes;
 }
 
+// Returns whether an empty SETATTR clears the set-id bits. It stands for chown(-1, -1), or precedes
+// a write that clears the bits itself, unless the writer may keep them.
+Result<bool> check_empty_change(FuseRequest& request, const proto::Access& access) {
+  if (request.is_replayed) {
+    return false;  // The changes are already applied.
+  }
+  ASSIGN_OR_RETURN(const SystemCall call,
+                   get_adapter(request.handle).get_coherence().read_system_call(request));
+  if (call.is_chown) {
+    RETURN_IF_ERROR(request.caller.check_changes(access, {.mode = access.mode()}));
+  }
+  return call.is_chown ||
+         (call.kind == SystemCallKind::kUnknown && request.caller.is_owner(access));
+}
+
 Result<void> set_attributes(FuseRequest& request, client::Operation& operation, InodeId inode_id,
                             client::AttributeChanges changes, int field_mask,
                             std::optional<uint64_t> file_handle) {
@@ -93,11 +107,11 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
         *changes.mode &= ~S_ISGID;
       }
     }
-    // An empty request stands for chown(-1, -1), or precedes a write that clears the bits itself,
-    // unless the writer may keep them.
-    if (has_clear_flag || (field_mask == 0 && caller.is_owner(*access) &&
-                           caller.get_set_id_bits_to_clear(*access) != 0 &&
-                           is_changing_owner(caller.get_thread_id()).value_or(true))) {
+    bool clears_bits = has_clear_flag;
+    if (field_mask == 0 && caller.get_set_id_bits_to_clear(*access) != 0) {
+      ASSIGN_OR_RETURN(clears_bits, check_empty_change(request, *access));
+    }
+    if (clears_bits) {
       clear_set_id_bits(caller, *access, changes);
     }
     if (std::optional<PosixAcl> acl = PosixAcl::find_in(*access);

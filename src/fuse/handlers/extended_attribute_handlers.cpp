@@ -47,8 +47,11 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
                                         client::Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access,
                          get_checked_access(request, operation, inode_id, name, R_OK));
+        Coherence& coherence = get_adapter(request.handle).get_coherence();
         if (is_acl_name(name)) {
-          get_adapter(request.handle).get_coherence().record_acl_reply(inode_id);
+          coherence.record_acl_reply(inode_id);
+        } else if (name == kCapabilityName) {
+          RETURN_IF_ERROR(coherence.confirm_owner(request, operation, inode_id));
         }
         const proto::ExtendedAttribute* attribute = find_extended_attribute(*access, name);
         if (attribute == nullptr) {

@@ -4,17 +4,15 @@
 #include <sys/syscall.h>
 
 #include <array>
-#include <sstream>
 #include <string>
 
+#include "fuse/process/call_registers.h"
 #include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
 
 constexpr int64_t kFchmodat2Number = 452;  // On every architecture, since Linux 6.6.
-// Descriptors are lower than the default of fs.nr_open, and the addresses of programs are higher.
-constexpr uint64_t kMinAddress = uint64_t{1} << 20U;
 
 bool has_path_argument(int64_t number, const std::array<uint64_t, 5>& arguments) {
   switch (number) {
@@ -49,15 +47,9 @@ CallTarget parse_call_target(std::string_view text) {
   if (text.starts_with("running")) {
     return CallTarget::kPending;
   }
-  std::istringstream values{std::string(text)};
-  int64_t number = 0;
-  std::array<uint64_t, 5> arguments{};
-  values >> number >> std::hex;
-  for (uint64_t& argument : arguments) {
-    values >> argument;
-  }
-  return values && has_path_argument(number, arguments) ? CallTarget::kPath
-                                                        : CallTarget::kDescriptor;
+  const std::optional<CallRegisters> call = parse_call_registers(text);
+  return call && has_path_argument(call->number, call->arguments) ? CallTarget::kPath
+                                                                  : CallTarget::kDescriptor;
 }
 
 CallTarget read_call_target(pid_t thread_id) {

@@ -1,6 +1,8 @@
 #include "fuse/transport/kernel_notifier.h"
 
-#include <sys/stat.h>
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,8 +11,9 @@
 #include <csignal>
 #include <utility>
 
-#include "base/probe.h"
+#include "base/file_descriptor.h"
 #include "base/thread_name.h"
+#include "fuse/process/path_arguments.h"
 #include "fuse/transport/cached_attributes.h"
 #include "fuse/transport/notifications.h"
 #include "fuse/transport/permission_check_proof.h"
@@ -25,12 +28,9 @@ using namespace std::chrono_literals;
 // Beyond this many threads, the pool grows only if no job starts for kBlockedPoolTimeout.
 constexpr size_t kEagerThreadCount = 8;
 constexpr Duration kBlockedPoolTimeout = 1ms;
-// CPU time in which a woken thread has applied any reply.
-constexpr Duration kReplyCpuTime = 500us;
-constexpr Duration kPollInterval = 100us;
-// A rename that waits for a disconnected office can hold the lock that a lookup needs. The callers
-// then receive ESTALE.
-constexpr Duration kLookupTimeout = 30s;
+// A rename that waits for a disconnected office can hold the lock that a lookup needs for long, so
+// the interval grows by this much with each attempt.
+constexpr Duration kRetryIntervalStep = 1us;
 
 }  // namespace
 
@@ -145,16 +145,32 @@ void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
   });
 }
 
+// The lookup stays on this mount, because another file system could return ESTALE for ever.
 void KernelNotifier::look_up_path(std::string path, Task on_done) {
-  submit_job([this, path = channel_.get_mount_path() + '/' + path,
-              on_done = std::move(on_done)]() mutable {
-    const auto deadline = std::chrono::steady_clock::now() + kLookupTimeout;
-    struct stat attributes{};
-    while (lstat(path.c_str(), &attributes) != 0 && errno == ESTALE && !is_stopping_ &&
-           std::chrono::steady_clock::now() < deadline) {
-      std::this_thread::sleep_for(kPollInterval);
+  submit_job([this, path = std::move(path), on_done = std::move(on_done)]() mutable {
+    const FileDescriptor root(open(channel_.get_mount_path().c_str(), O_PATH | O_CLOEXEC));
+    const open_how options{.flags = O_PATH | O_CLOEXEC,
+                           .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+    for (Duration interval{}; !is_stopping_; interval += kRetryIntervalStep) {
+      const FileDescriptor directory(static_cast<int>(
+          syscall(SYS_openat2, root.get(), path.c_str(), &options, sizeof(options))));
+      if (directory.is_valid() || errno != ESTALE) {
+        break;
+      }
+      std::this_thread::sleep_for(interval);
     }
     return std::move(on_done);
+  });
+}
+
+void KernelNotifier::look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) {
+  submit_job([call, on_done = std::move(on_done)]() -> Task {
+    const auto is_stale = [](const std::string& path) {
+      return !FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC)).is_valid() && errno == ESTALE;
+    };
+    return std::bind_front(
+        on_done,
+        std::ranges::any_of(read_path_arguments(call.thread_id, call.registers), is_stale));
   });
 }
 
@@ -170,27 +186,9 @@ SystemCall KernelNotifier::read_system_call(pid_t thread_id) const {
   return fuse::read_system_call(thread_id);
 }
 
-// A thread was woken by its reply. It has applied the reply once it sleeps again or has run. A
-// thread that gets no CPU delays the caller for as long.
 void KernelNotifier::wait_for_threads(const std::vector<pid_t>& thread_ids) const {
   channel_.wait_for_replies();
-  std::vector<std::pair<pid_t, Duration>> threads;
-  for (const pid_t thread_id : thread_ids) {
-    if (const std::optional<ThreadStatus> status = read_thread_status(thread_id);
-        status && status->is_runnable) {
-      threads.emplace_back(thread_id, read_thread_cpu_time(thread_id).value_or(Duration::zero()));
-    }
-  }
-  const auto has_applied_reply = [](const auto& thread) {
-    const std::optional<ThreadStatus> status = read_thread_status(thread.first);
-    return !status || !status->is_runnable ||
-           read_thread_cpu_time(thread.first) >= thread.second + kReplyCpuTime;
-  };
-  while (!threads.empty() && !is_stopping_) {
-    PROBE("fuse.reply_in_flight");
-    std::this_thread::sleep_for(kPollInterval);
-    std::erase_if(threads, has_applied_reply);
-  }
+  wait_for_sleep_or_return(thread_ids, is_stopping_);
 }
 
 void KernelNotifier::submit_job(Job job) {

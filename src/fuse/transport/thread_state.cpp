@@ -11,10 +11,13 @@
 #include <chrono>
 #include <fstream>
 #include <iterator>
-#include <sstream>
+#include <list>
 #include <thread>
 
+#include "base/probe.h"
+#include "fuse/process/call_registers.h"
 #include "system/thread_files.h"
+#include "system/user_mode_sampler.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -26,7 +29,12 @@ using system::open_thread_file;
 constexpr std::array<std::string_view, 3> kPathWalkFunctions{"link_path_walk", "path_lookupat",
                                                              "path_parentat"};
 
-constexpr Duration kSleepTimeout = std::chrono::milliseconds(50);
+constexpr Duration kPollInterval = std::chrono::microseconds(100);
+// Most threads sleep within this CPU time, which spares the cost of a sampler.
+constexpr Duration kUnsampledCpuTime = std::chrono::microseconds(200);
+// Only if the kernel refuses the sampler, this CPU time counts as proof of a return to user mode.
+constexpr Duration kMaxKernelCpuTime = std::chrono::milliseconds(10);
+
 constexpr auto kChownNumbers = std::to_array<int>({
 #ifdef SYS_chown
     SYS_chown, SYS_lchown,
@@ -53,7 +61,7 @@ SystemCallKind classify_open(uint64_t flags) {
   return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kPathWalk;
 }
 
-SystemCallKind classify_system_call(int64_t number, const std::array<uint64_t, 3>& arguments) {
+SystemCallKind classify_system_call(int64_t number, const std::array<uint64_t, 5>& arguments) {
   switch (number) {
     case SYS_openat:
       return classify_open(arguments[2]);
@@ -117,22 +125,50 @@ std::optional<SystemCallKind> classify_kernel_stack(const std::string& stack) {
                                                             : SystemCallKind::kOutsidePathWalk;
 }
 
+class RunnableThread {
+ public:
+  explicit RunnableThread(pid_t thread_id)
+      : thread_id_(thread_id), start_cpu_time_(read_cpu_time()) {}
+
+  [[nodiscard]] bool has_slept_or_returned() {
+    const std::optional<ThreadStatus> status = read_thread_status(thread_id_);
+    if (!status || !status->is_runnable) {
+      return true;
+    }
+    const Duration cpu_time = read_cpu_time() - start_cpu_time_;
+    if (!sampler_ && cpu_time >= kUnsampledCpuTime) {
+      sampler_.emplace(thread_id_);
+    }
+    return sampler_ &&
+           (sampler_->is_valid() ? sampler_->has_sample() : cpu_time >= kMaxKernelCpuTime);
+  }
+
+ private:
+  [[nodiscard]] Duration read_cpu_time() const {
+    return read_thread_cpu_time(thread_id_).value_or(Duration::zero());
+  }
+
+  pid_t thread_id_;
+  Duration start_cpu_time_;
+  std::optional<system::UserModeSampler> sampler_;
+};
+
 }  // namespace
 
-std::optional<bool> is_changing_owner(pid_t thread_id) {
-  const auto deadline = std::chrono::steady_clock::now() + kSleepTimeout;
-  std::string number;
-  while (open_thread_file(thread_id, "syscall") >> number) {
-    if (number != "running") {
-      return std::ranges::any_of(
-          kChownNumbers, [&](int chown_number) { return number == std::to_string(chown_number); });
+void wait_for_sleep_or_return(const std::vector<pid_t>& thread_ids,
+                              const std::atomic<bool>& is_cancelled) {
+  std::list<RunnableThread> threads;
+  for (const pid_t thread_id : thread_ids) {
+    if (const std::optional<ThreadStatus> status = read_thread_status(thread_id);
+        status && status->is_runnable) {
+      threads.emplace_back(thread_id);
     }
-    if (std::chrono::steady_clock::now() >= deadline) {
-      break;
-    }
-    std::this_thread::yield();
   }
-  return std::nullopt;
+  while (!threads.empty() && !is_cancelled) {
+    PROBE("fuse.reply_in_flight");
+    std::this_thread::sleep_for(kPollInterval);
+    threads.remove_if([](RunnableThread& thread) { return thread.has_slept_or_returned(); });
+  }
 }
 
 bool can_read_kernel_stacks() { return !read_kernel_stack(gettid()).empty(); }
@@ -168,20 +204,18 @@ int read_runnable_thread_count() {
   return count;
 }
 
-// A thread that sleeps outside a system call, as in a page fault, has the number -1.
 SystemCall read_system_call(pid_t thread_id) {
-  SystemCall call;
+  SystemCall call{.thread_id = thread_id};
   std::getline(open_thread_file(thread_id, "syscall"), call.registers);
-  std::istringstream values(call.registers);
-  int64_t number = 0;
-  if (!(values >> number)) {
+  const std::optional<CallRegisters> registers = parse_call_registers(call.registers);
+  if (!registers) {
     call.kind = call.registers.empty() ? SystemCallKind::kUnknown : SystemCallKind::kRunning;
     return call;
   }
-  std::array<uint64_t, 3> arguments{};
-  values >> std::hex >> arguments[0] >> arguments[1] >> arguments[2];
+  const auto& [number, arguments] = *registers;
   const std::string stack = read_kernel_stack(thread_id);
   call.kind = classify_kernel_stack(stack).value_or(classify_system_call(number, arguments));
+  call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
   call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&

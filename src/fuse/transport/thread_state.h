@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -25,8 +26,11 @@ namespace epochfs::fuse {
 // Returns the system call in which the thread sleeps. The kind is exact if the kernel stack of the
 // thread is readable, which needs root. Otherwise it is derived from the system call number.
 [[nodiscard]] SystemCall read_system_call(pid_t thread_id);
-// Returns whether that call is one of the chown family. Waits briefly for the thread to sleep.
-[[nodiscard]] std::optional<bool> is_changing_owner(pid_t thread_id);
 [[nodiscard]] bool can_read_kernel_stacks();
+
+// Blocks until each thread has been seen asleep or in user mode, so that it has applied the reply
+// that woke it. A thread that gets no CPU delays the caller for as long.
+void wait_for_sleep_or_return(const std::vector<pid_t>& thread_ids,
+                              const std::atomic<bool>& is_cancelled);
 
 }  // namespace epochfs::fuse

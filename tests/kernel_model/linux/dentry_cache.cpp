@@ -170,6 +170,7 @@ Result<DentryPointer> look_up_locked(const EntryPath& entry, bool is_forced) {
 // may_lookup precedes each use of a dentry.
 Result<EntryPath> walk_to_parent(Machine& machine, std::string_view path, bool is_forced) {
   const auto leave_path_walk = enter_path_walk(machine);
+  machine.scheduler.get_current_thread().paths.emplace(path);
   for (DentryPointer parent = machine.root;;) {
     RETURN_IF_ERROR(check_permission(*parent->inode, X_OK));
     machine.scheduler.allow_preemption();

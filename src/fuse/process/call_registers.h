@@ -1,0 +1,21 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+namespace epochfs::fuse {
+
+// Descriptors are lower than the default of fs.nr_open, and the addresses of programs are higher.
+inline constexpr uint64_t kMinAddress = uint64_t{1} << 20U;
+
+struct CallRegisters {
+  int64_t number = 0;  // -1 for a thread that sleeps outside a system call, as in a page fault.
+  std::array<uint64_t, 5> arguments{};
+};
+
+// Parses the format of /proc/PID/syscall. Returns nothing if `text` has no call number.
+[[nodiscard]] std::optional<CallRegisters> parse_call_registers(std::string_view text);
+
+}  // namespace epochfs::fuse
