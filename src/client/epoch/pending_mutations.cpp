@@ -89,35 +89,49 @@ void PendingMutations::receive_confirmation(Sequence sequence) {
   }
 }
 
-// The keys are freed in a later task, so that the oldest blocked operation gets them first. No call
-// may see a cancelled mutation while the upper cache can still answer without it.
+// The keys are freed in a later task, so that the oldest blocked operation gets them first.
 void PendingMutations::release_wait(const CommitWait& wait) {
   Entry& entry = mutations_.at(wait.sequence);
-  const Task release_keys = lifetime_.guard_callback([this, &entry, sequence = wait.sequence] {
-    entry.is_released = true;
+  Task release_keys = lifetime_.guard_callback([this, sequence = wait.sequence] {
+    if (const auto element = mutations_.find(sequence); element != mutations_.end()) {
+      element->second.has_stale_names = false;
+    }
     remove_mutation_if_finished(sequence);
     context_.retry_operations();
   });
   if (wait.has_returned || upper_cache_ == nullptr) {
-    context_.runtime.post_task(release_keys);
+    context_.runtime.post_task(std::move(release_keys));
     return;
   }
   PROBE("client.pending_mutation_cancelled");
+  entry.has_stale_names = true;
   std::ranges::sort(entry.keys, {}, &KeyRange::begin);
-  context_.runtime.post_task(lifetime_.guard_callback(
-      [this, &entry, release_keys] { upper_cache_->invalidate_ranges(entry.keys, release_keys); }));
+  context_.runtime.post_task(lifetime_.guard_callback([this, keys = entry.keys, release_keys] {
+    upper_cache_->invalidate_ranges(keys, release_keys);
+  }));
 }
 
+// No call may see a name of a cancelled mutation while the upper cache can still answer without it.
+// The other keys do not wait, because the invalidation may need them to write pages back.
 void PendingMutations::remove_mutation_if_finished(Sequence sequence) {
   const auto element = mutations_.find(sequence);
   if (element == mutations_.end() || element->second.request_count != 0 ||
-      !element->second.is_released) {
+      !element->second.wait.expired()) {
     return;
   }
-  for (const KeyRange& range : element->second.keys) {
+  Entry& entry = element->second;
+  for (const KeyRange& range : std::exchange(entry.keys, {})) {
+    if (entry.has_stale_names && range.begin.position >= kFirstEntryPosition) {
+      entry.keys.push_back(range);
+      continue;
+    }
     sequences_by_key_.update_runs(range, [&](const KeyRange&, auto& sequences) {
       sequences.erase(std::ranges::find(sequences, sequence));
     });
+  }
+  if (!entry.keys.empty()) {
+    entry.blocked_operations.wake_all_waiters();
+    return;
   }
   mutations_.erase(element);
   const Sequence first_sequence = is_empty() ? UINT64_MAX : mutations_.begin()->first;

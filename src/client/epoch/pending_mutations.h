@@ -46,7 +46,8 @@ class PendingMutations {
       : context_(context), requester_(requester), upper_cache_(upper_cache) {}
 
   // Starts the commit. The keys are blocked until it is complete and the result has been destroyed.
-  // If the call has not returned by then, the upper cache invalidates them first.
+  // If the call has not returned by then, the keys are invalidated in the upper cache, and the
+  // names among them stay blocked until that is done.
   [[nodiscard]] std::shared_ptr<CommitWait> add_mutation(Sequence sequence, Changes changes);
   // Marks the mutations up to `sequence` as committed. Call it when the session has ended.
   void record_final_sequence(Sequence sequence);
@@ -69,8 +70,8 @@ class PendingMutations {
   struct Entry {
     std::vector<KeyRange> keys;
     std::weak_ptr<CommitWait> wait;
-    size_t request_count = 0;  // The shards that have not confirmed the mutation.
-    bool is_released = false;  // Its call has returned, or the upper cache is invalidated.
+    size_t request_count = 0;      // The shards that have not confirmed the mutation.
+    bool has_stale_names = false;  // It was cancelled, and the upper cache is not invalidated yet.
     WaitQueue blocked_operations;
   };
   struct DelayedTask {
