@@ -97,6 +97,21 @@ and 9.0 s, against 6.1, 6.1, 8.8 and 10.6 s without writers.
 Per open of the `-j16` build, the daemon uses 137 µs of CPU time, or 54 µs without writers and long
 polling. An idle mount uses 40 to 50 ms in 15 s.
 
+### The exit of a killed daemon
+
+A killed daemon twice took 50 to 150 s to exit on a loaded machine. Its only remaining thread was a
+writer, in `exit_mmap`: the thread with the least CPU time exits last, and so frees the address space.
+The watchdog now returns such threads to the normal policy.
+
+| Seconds from `SIGKILL` to exit: 100 MiB written, 2 CPUs, 4 busy loops on each | Three runs |
+|---|---|
+| Before | over 40 each time (the limit of the measurement) |
+| With the watchdog's reset | 0.33, 0.37, 0.24 |
+
+The daemon shared the scheduling group of the loops. In a session of its own, with autogroups, it took
+0.08 s before the change (one run). A kill that also takes the watchdog is not covered. Removing the
+writers would cover it, and halve the call rate of one thread.
+
 ## One worker runs the handlers
 
 With eight workers taking turns at the mutex, the rename rate implied 14 µs per request, against 2 µs

@@ -1,11 +1,14 @@
 #include "mount/watchdog.h"
 
+#include <dirent.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
 #include <csignal>
 #include <sstream>
 #include <string_view>
@@ -39,6 +42,30 @@ Result<FileDescriptor> open_abort_file(const system::MountEntry& mount) {
   return file;
 }
 
+// The last thread to exit frees the memory and closes the files of the process. On a busy CPU that
+// is a SCHED_IDLE thread of fuse::ReplyWriters, which would need minutes.
+void reset_idle_policies(pid_t daemon_id) {
+  std::array<char, 32> path{};
+  fmt::format_to(path.data(), "/proc/{}/task", daemon_id);
+  const FileDescriptor directory(open(path.data(), O_RDONLY | O_CLOEXEC));
+  alignas(dirent64) std::array<char, 4096> entries{};
+  ssize_t size_bytes = 0;
+  while ((size_bytes = getdents64(directory.get(), entries.data(), entries.size())) > 0) {
+    for (ssize_t offset = 0; offset < size_bytes;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(entries.data() + offset);
+      offset += entry->d_reclen;
+      const std::string_view name = entry->d_name;
+      pid_t thread_id = 0;
+      std::from_chars(name.begin(), name.end(), thread_id);
+      // tgkill rejects threads of other processes, in case /proc is of another PID namespace.
+      if (tgkill(daemon_id, thread_id, 0) == 0 && sched_getscheduler(thread_id) == SCHED_IDLE) {
+        const sched_param parameters{};
+        sched_setscheduler(thread_id, SCHED_OTHER, &parameters);
+      }
+    }
+  }
+}
+
 // A core dump waits for all threads to stop before any of them exits.
 bool is_dumping_core(int status_descriptor) {
   std::array<char, 16384> text{};
@@ -68,6 +95,7 @@ bool is_dumping_core(int status_descriptor) {
       break;
     }
   }
+  reset_idle_policies(daemon_id);
   _exit(write(STDOUT_FILENO, "1", 1) == 1 ? 0 : 1);
 }
 

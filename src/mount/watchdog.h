@@ -13,7 +13,8 @@ namespace epochfs::mount {
 //
 // A thread that sends an invalidation can wait for a kernel lock whose holder waits for a reply. No
 // signal ends that wait, so the process would keep the FUSE device open, and the kernel would never
-// fail the request. The abort fails it, which frees the thread and every caller.
+// fail the request. The abort fails it, which frees the thread and every caller. The child also
+// returns SCHED_IDLE threads to the normal policy, because a thread needs CPU time to exit.
 class Watchdog {
  public:
   // Must be called from the main thread. Needs root, or fusectl at /sys/fs/fuse/connections.

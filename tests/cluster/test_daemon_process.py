@@ -10,7 +10,7 @@ from multiprocessing import Process
 from pathlib import Path
 
 import pytest
-from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
+from harness import TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
 from posix_support import make_mount_command, needs_root
 from system_calls import call_libc
 
@@ -49,6 +49,23 @@ def test_the_daemon_dies_while_an_invalidation_waits_behind_its_callers(
     cluster.kill_node("mount-1", signal_number)
     assert [caller.wait(TIMEOUT_SECONDS) for caller in callers] == [1, 1, 1]
     wait_until(lambda: not any(map(is_running, child_ids)))
+
+
+@needs_root
+def test_the_watchdog_resets_the_idle_policy_of_a_killed_daemon(shared_cluster, tmp_path):
+    """The main thread stands in for a reply writer: as a zombie, its policy stays readable."""
+    target = tmp_path / "mount"
+    target.mkdir()
+    with subprocess.Popen([*make_mount_command(shared_cluster, target), "--foreground"]) as daemon:
+        try:
+            wait_until(lambda: run_epochfs("status", target, check=False).returncode == 0)
+            child_ids = list_child_ids(daemon.pid)
+            os.sched_setscheduler(daemon.pid, os.SCHED_IDLE, os.sched_param(0))
+        finally:
+            daemon.kill()
+        wait_until(lambda: not any(map(is_running, child_ids)))
+        call_libc("umount2", bytes(target), MNT_DETACH)
+        assert os.sched_getscheduler(daemon.pid) == os.SCHED_OTHER
 
 
 @needs_root
