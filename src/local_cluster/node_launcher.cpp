@@ -53,10 +53,28 @@ Result<ReadinessSocket> open_readiness_socket() {
   return ReadinessSocket{std::move(descriptor), fmt::format("@{}", &address.sun_path[1])};
 }
 
-bool is_running(const LocalNode& node) {
+// A daemon without a mount is starting, or is flushing after `umount`. Returns false once it has
+// exited.
+Result<bool> wait_for_mount_or_exit(const LocalNode& node, const Process& daemon) {
+  const Clock::time_point deadline = Clock::now() + kStartTimeout;
+  while (Clock::now() < deadline) {
+    ASSIGN_OR_RETURN(const bool has_mount, system::is_mounted(node.mount_point));
+    if (has_mount || daemon.wait_for_exit(kPollInterval)) {
+      return has_mount;
+    }
+  }
+  return make_error(std::errc::timed_out,
+                    "{} is unmounted, but its daemon (PID {}) has not exited (log: {})", node.name,
+                    daemon.get_pid(), node.log_path.string());
+}
+
+Result<bool> is_running(const LocalNode& node) {
   const std::optional<Process> process = Process::find(node.pid_path);
-  if (!process || !process->is_being_killed()) {
-    return process.has_value();
+  if (!process) {
+    return false;
+  }
+  if (!process->is_being_killed()) {
+    return node.mount_point.empty() ? true : wait_for_mount_or_exit(node, *process);
   }
   if (!node.mount_point.empty()) {
     // A thread of the daemon may be waiting for its own mount.
@@ -121,7 +139,11 @@ class NodeLauncher {
   Result<void> start_nodes(const std::function<bool(const LocalNode&)>& is_selected) {
     const size_t first_index = started_nodes_.size();
     for (const LocalNode& node : cluster_.nodes) {
-      if (is_selected(node) && !is_running(node)) {
+      if (!is_selected(node)) {
+        continue;
+      }
+      ASSIGN_OR_RETURN(const bool is_node_running, is_running(node));
+      if (!is_node_running) {
         ASSIGN_OR_RETURN(StartingNode starting, spawn_node(node));
         started_nodes_.push_back(std::move(starting));
       }

@@ -19,9 +19,14 @@ const MountEntry* find_mount_at(const std::vector<MountEntry>& table,
 
 }  // namespace
 
-Result<void> detach_mount(const std::filesystem::path& resolved_path) {
+Result<bool> is_mounted(const std::filesystem::path& resolved_path) {
   ASSIGN_OR_RETURN(const std::vector<MountEntry> table, read_mount_table());
-  if (find_mount_at(table, resolved_path) == nullptr) {
+  return find_mount_at(table, resolved_path) != nullptr;
+}
+
+Result<void> detach_mount(const std::filesystem::path& resolved_path) {
+  ASSIGN_OR_RETURN(const bool has_mount, is_mounted(resolved_path));
+  if (!has_mount) {
     return {};
   }
   if (geteuid() != 0) {

@@ -8,6 +8,9 @@
 
 namespace epochfs::system {
 
+// Whether an epochfs mount is on exactly `resolved_path`. It may be dead.
+[[nodiscard]] Result<bool> is_mounted(const std::filesystem::path& resolved_path);
+
 // Unmounts the epochfs mount on exactly `resolved_path`, if any, even if it is busy or dead. As
 // root, also fails its pending requests.
 [[nodiscard]] Result<void> detach_mount(const std::filesystem::path& resolved_path);

@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -55,6 +55,24 @@ def test_up_restarts_only_the_stopped_nodes(start_cluster):
         "mount-1",
     ]
     assert (cluster.mounts[1] / "file").read_text() == "content"
+
+
+def test_up_replaces_a_mount_whose_daemon_outlives_umount(start_cluster):
+    cluster = start_cluster(**SMALL)
+    (cluster.mounts[0] / "file").write_text("content")
+    old_pid = cluster.get_pid("mount-0")
+    # The daemon cannot close its session while the server is stopped.
+    cluster.signal_node("server-0", signal.SIGSTOP)
+    subprocess.run(["fusermount3", "-u", "-z", cluster.mounts[0]], check=True)
+
+    with ThreadPoolExecutor() as executor:
+        up = executor.submit(cluster.up)
+        wait([up], timeout=1)
+        cluster.signal_node("server-0", signal.SIGCONT)
+        up.result()
+
+    assert cluster.get_pid("mount-0") != old_pid
+    assert (cluster.mounts[0] / "file").read_text() == "content"
 
 
 def test_up_keeps_the_saved_settings(start_cluster):
