@@ -2,8 +2,10 @@
 
 #include <string>
 
+#include "model/block_set.h"
 #include "model/limits.h"
 #include "participant/change_recorder.h"
+#include "server/participant/garbage_runs.h"
 
 namespace epochfs::server {
 namespace {
@@ -51,6 +53,26 @@ TEST_F(Orphan, UnreferencedFileIsDestroyedAtOnceAndLeavesTheLeaseRangeWhole) {
   expect_only_root();
   EXPECT_EQ(shard.count_lease_runs(kWriter), run_count);
   EXPECT_EQ(shard.acquire_range(kReader, make_object_range(file_id), kShared).objects_size(), 0);
+}
+
+// The record checker of release 0.1.0 reports each block for which contains_block is false.
+TEST_F(Orphan, GarbageRunsOfADeletedFileAreDisjointBeforeAllServersAreUpgraded) {
+  constexpr uint64_t kBlockCount = 64;
+  shard.set_format_version(1);
+  writer.write_data(file_id, 0, std::string(kBlockCount * kBlockBytes, 'x'));
+  writer.commit_changes();
+  writer.write_data(file_id, 0, "y");
+  proto::ChangeSet punch = writer.take_part();
+  insert_blocks(*punch.mutable_objects(0)->mutable_punched_blocks(), {30, 50});
+  shard.apply_part(kWriter, punch);
+  writer.unlink_object(kRootInodeId, "file", file_id);
+  writer.mark_unreferenced(file_id);
+  shard.apply_part(kWriter, writer.take_part());
+
+  EXPECT_EQ(shard.count_records(RecordPrefix::kGarbage), 1);
+  EXPECT_TRUE(GarbageRuns(shard.get_records()).contains_block(file_id, 20));
+  shard.run_for();
+  expect_only_root();
 }
 
 TEST_F(Orphan, StaysWritableUntilItsWriterMarksItUnreferenced) {

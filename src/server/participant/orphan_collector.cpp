@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "model/limits.h"
+#include "server/slice_limits.h"
 
 namespace epochfs::server {
 namespace {
@@ -15,7 +16,8 @@ constexpr uint64_t kBlocksPerStep = 2048;
 }  // namespace
 
 OrphanCollector::OrphanCollector(ShardContext& context, SpaceLedger& ledger, ShardTables& tables)
-    : ledger_(ledger),
+    : context_(context),
+      ledger_(ledger),
       tables_(tables),
       orphans_(context.get_records(), RecordPrefix::kOrphan),
       notifier_(context, orphans_, tables.leases),
@@ -39,7 +41,7 @@ Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& rec
   tables_.objects.erase_inode(inode_id);
   Space cost = get_record_cost(record);
   if (record.status().size_bytes() > kMaxInlineDataBytes) {
-    cost += tables_.blocks.discard_file(inode_id);
+    cost += tables_.blocks.discard_file(inode_id, has_sliced_format(context_.get_cluster_map()));
   }
   return cost;
 }

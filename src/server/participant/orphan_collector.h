@@ -33,6 +33,7 @@ class OrphanCollector {
   // Returns the cost of what it erased.
   Space destroy_unleased_orphans();
 
+  const ShardContext& context_;
   SpaceLedger& ledger_;
   ShardTables& tables_;
   MarkerSet orphans_;

@@ -98,8 +98,8 @@ Space ShardBlockStore::discard_blocks(InodeId inode_id, const BlockRun& run) {
   return erased.cost;
 }
 
-Space ShardBlockStore::discard_file(InodeId inode_id) {
-  if (!garbage_.find_overlap(inode_id, {0, UINT64_MAX})) {
+Space ShardBlockStore::discard_file(InodeId inode_id, bool may_overlap_runs) {
+  if (!may_overlap_runs || !garbage_.find_overlap(inode_id, {0, UINT64_MAX})) {
     return discard_blocks(inode_id, {0, UINT64_MAX});
   }
   garbage_.add_deleted_file(inode_id);

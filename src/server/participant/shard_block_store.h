@@ -53,7 +53,8 @@ class ShardBlockStore {
     return garbage_.join_first_runs(inode_id, run);
   }
   // Discards all blocks of a file that is never read or written again. Returns like discard_blocks.
-  [[nodiscard]] Space discard_file(InodeId inode_id);
+  // `may_overlap_runs` bounds its time, and requires has_sliced_format.
+  [[nodiscard]] Space discard_file(InodeId inode_id, bool may_overlap_runs);
 
   [[nodiscard]] bool may_have_garbage() const { return !garbage_.is_empty(); }
   // Erases blocks until they and their patches number `count_limit`, and returns their cost.
