@@ -79,6 +79,7 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
                             proto::Role role, const config::NodeIdentity& identity) {
   configure_process();
   net::NetworkNodeOptions network_options = options.network;
+  network_options.is_listening_deferred = true;
   if (network_options.listen_address.empty()) {
     network_options.listen_address = address;
   }

@@ -35,8 +35,9 @@ struct Daemon {
   std::unique_ptr<monitor::MetricsServer> metrics_server;
 };
 
-// Listens on `address` unless the options name another, checks that the credential has `role`, and
-// claims the data directory. Must be called before any other thread starts.
+// Binds `address` unless the options name another, checks that the credential has `role`, and
+// claims the data directory. Must be called before any other thread starts. Call
+// NetworkNode::start_listening once the services run.
 [[nodiscard]] Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& address,
                                           proto::Role role, const config::NodeIdentity& identity);
 

@@ -82,6 +82,7 @@ Result<void> run_edge(const EdgeOptions& options) {
     list.add_metric("edge_capacity_bytes", "Limit on the size of the stored epochs.",
                     node_options.capacity_bytes);
   });
+  RETURN_IF_ERROR(daemon.network->start_listening());
   wait_for_termination_signal(daemon);
   return {};
 }

@@ -94,6 +94,7 @@ Result<void> run_server(const ServerOptions& options) {
                                      }});
   const absl::Cleanup stop_threads = [&platform] { platform.stop_threads(); };
   RETURN_IF_ERROR(host.start_nodes());
+  RETURN_IF_ERROR(daemon.network->start_listening());
   const MetricSource metrics([&](MetricList& list) {
     host.visit_replicas([&](ShardId shard_id, server::ShardNode& node) {
       server::add_shard_metrics(node, shard_id, list);

@@ -45,13 +45,15 @@ class AsioNetworkNode final : public NetworkNode {
     return {};
   }
 
-  Result<void> start_listening(const std::string& address) {
+  Result<void> bind_listener(const std::string& address) {
     listener_ = std::make_unique<TcpListener>(
         resources_.bulk_threads, std::bind_front(&AsioNetworkNode::authenticate_stream, this));
-    RETURN_IF_ERROR(listener_->start_listening(address));
+    RETURN_IF_ERROR(listener_->bind_address(address));
     listen_address_ = listener_->get_bound_address();
     return {};
   }
+
+  Result<void> start_listening() override { return listener_->start_listening(); }
 
   ThreadedRuntime& create_runtime(uint32_t service_id) override {
     const std::scoped_lock lock(runtimes_mutex_);
@@ -134,7 +136,10 @@ Result<std::unique_ptr<NetworkNode>> NetworkNode::create(const NetworkNodeOption
     RETURN_IF_ERROR(node->enable_link_emulation(options.link_conditions_path, options.node_name));
   }
   if (!options.listen_address.empty()) {
-    RETURN_IF_ERROR(node->start_listening(options.listen_address));
+    RETURN_IF_ERROR(node->bind_listener(options.listen_address));
+    if (!options.is_listening_deferred) {
+      RETURN_IF_ERROR(node->start_listening());
+    }
   }
   return node;
 }

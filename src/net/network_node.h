@@ -14,6 +14,9 @@ namespace epochfs::net {
 struct NetworkNodeOptions {
   std::filesystem::path credential_path;  // Written by CertificateAuthority::issue_credential.
   std::string listen_address;             // HOST:PORT, or empty for no listener. PORT may be 0.
+  // The kernel refuses connections until NetworkNode::start_listening. A refusal by a service that
+  // has not started yet would cost both ends a TLS handshake.
+  bool is_listening_deferred = false;
   // Threads for bulk connections and handshakes. 0 derives the number from the core count.
   uint32_t bulk_thread_count = 0;
 
@@ -41,6 +44,9 @@ class NetworkNode {
   // Starts the runtime of `service_id`, which must not have one yet. It lives as long as the node.
   // Incoming connections for a service without a runtime or an accept handler are refused.
   virtual ThreadedRuntime& create_runtime(uint32_t service_id) = 0;
+
+  // Call it once, and only with `is_listening_deferred` and a `listen_address`.
+  [[nodiscard]] virtual Result<void> start_listening() = 0;
 
   // Closes the sockets, waits for the background work submitted so far, destroys pending tasks and
   // joins all threads. Afterwards no callback runs, and Runtime and Connection methods have no

@@ -81,6 +81,30 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
   StreamHandler handler_;  // Empty once it has run.
 };
 
+Result<tcp::acceptor> bind_acceptor(asio::io_context& context, const std::string& address) {
+  ASSIGN_OR_RETURN(const HostAndPort target, parse_address(address));
+  try {
+    const tcp::endpoint endpoint =
+        *tcp::resolver(context)
+             .resolve(target.host, std::to_string(target.port), tcp::resolver::passive)
+             .begin();
+    tcp::acceptor acceptor(context, endpoint.protocol());
+    ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    acceptor.bind(endpoint);
+    return acceptor;
+  } catch (const boost::system::system_error& error) {
+    return make_socket_error(fmt::format("cannot listen on {}", address), error.code());
+  }
+}
+
+Result<void> listen_on_acceptor(tcp::acceptor& acceptor, const std::string& address) {
+  if (error_code error; acceptor.listen(tcp::acceptor::max_listen_connections, error)) {
+    return make_socket_error(fmt::format("cannot listen on {}", address), error);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<HostAndPort> parse_address(const std::string& address) {
@@ -112,26 +136,22 @@ std::string format_endpoint(const tcp::endpoint& endpoint) {
 }
 
 Result<tcp::acceptor> open_acceptor(asio::io_context& context, const std::string& address) {
-  ASSIGN_OR_RETURN(const HostAndPort target, parse_address(address));
-  try {
-    const tcp::endpoint endpoint =
-        *tcp::resolver(context)
-             .resolve(target.host, std::to_string(target.port), tcp::resolver::passive)
-             .begin();
-    tcp::acceptor acceptor(context, endpoint, /*reuse_addr=*/true);
-    ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-    return acceptor;
-  } catch (const boost::system::system_error& error) {
-    return make_socket_error(fmt::format("cannot listen on {}", address), error.code());
-  }
+  ASSIGN_OR_RETURN(tcp::acceptor acceptor, bind_acceptor(context, address));
+  RETURN_IF_ERROR(listen_on_acceptor(acceptor, address));
+  return acceptor;
 }
 
 TcpListener::TcpListener(asio::io_context& context, AcceptHandler handler)
     : context_(context), handler_(std::move(handler)), acceptor_(context), retry_timer_(context) {}
 
-Result<void> TcpListener::start_listening(const std::string& address) {
-  ASSIGN_OR_RETURN(acceptor_, open_acceptor(context_, address));
+Result<void> TcpListener::bind_address(const std::string& address) {
+  ASSIGN_OR_RETURN(acceptor_, bind_acceptor(context_, address));
   bound_address_ = format_endpoint(acceptor_.local_endpoint());
+  return {};
+}
+
+Result<void> TcpListener::start_listening() {
+  RETURN_IF_ERROR(listen_on_acceptor(acceptor_, bound_address_));
   asio::post(context_, [this] { accept_next_socket(); });
   return {};
 }

@@ -39,7 +39,8 @@ class TcpListener {
 
   TcpListener(asio::io_context& context, AcceptHandler handler);
 
-  [[nodiscard]] Result<void> start_listening(const std::string& address);
+  [[nodiscard]] Result<void> bind_address(const std::string& address);
+  [[nodiscard]] Result<void> start_listening();
   [[nodiscard]] const std::string& get_bound_address() const { return bound_address_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <optional>
 
+#include "base/probe.h"
 #include "coordinator/cluster_helpers.h"
 #include "coordinator/wire_session.h"
 #include "model/limits.h"
@@ -114,6 +115,23 @@ TEST(ShardNode, FenceAgainstAnEarlierPeerTermSurvivesALeaderChange) {
   cluster.run_for(seconds(1));
   EXPECT_TRUE(stale.is_closed);
   EXPECT_FALSE(stale.reply.has_value());
+}
+
+TEST(ShardNode, SearchForAMissingLeaderOpensOneConnectionToEachMember) {
+  SimulatedCluster cluster;
+  const uint64_t initial_count = get_probe_counter("node.peer_connection_opened");
+  cluster.get_network().set_message_filter(
+      [](const SimulatedProcess& sender, const SimulatedProcess&, const proto::Message& message) {
+        return sender.get_options().service_id == kRootShardId || !message.has_raft();
+      });
+  cluster.run_for(seconds(10));
+  ASSERT_TRUE(cluster.find_leader(kRootShardId).has_value());
+  ASSERT_FALSE(cluster.find_leader(1).has_value());
+  EXPECT_EQ(get_probe_counter("node.peer_connection_opened") - initial_count, 3);
+
+  deliver_all_messages(cluster);
+  cluster.wait_for_leader(1);
+  EXPECT_TRUE(get_cluster_status(cluster).shards(1).has_leader_server_id());
 }
 
 TEST(ShardNode, ReplicatesABatchWhoseWritesExceedOneFrame) {

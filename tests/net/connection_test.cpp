@@ -95,6 +95,18 @@ TEST_P(ConnectionTest, UnknownServiceIsRefusedWithAReason) {
   EXPECT_THAT(error.message, HasSubstr("service_id=7 does not run on this node"));
 }
 
+TEST_P(ConnectionTest, DeferredListenerRefusesWithoutAHandshakeUntilItStarts) {
+  NetworkNodeOptions node_options = network.make_node_options("deferred", proto::ROLE_SERVER);
+  node_options.is_listening_deferred = true;
+  TestNode deferred(node_options);
+  options.address = deferred.get_node().get_listen_address();
+  EXPECT_THAT(client.connect(options).errors.wait_for_value().message, HasSubstr("cannot connect"));
+
+  ASSERT_TRUE(deferred.get_node().start_listening());
+  client.connect(options).send_message(make_payload_message(5));
+  EXPECT_EQ(deferred.wait_for_connection().messages.wait_for_value().request_id(), 5);
+}
+
 TEST_P(ConnectionTest, PeerWithAnotherRoleIsRejected) {
   options.peer_role = proto::ROLE_EDGE;
   EXPECT_THAT(client.connect(options).errors.wait_for_value().message,

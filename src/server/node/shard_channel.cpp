@@ -31,10 +31,10 @@ void ShardChannel::send_request(uint64_t request_id, proto::PeerRequest request)
   message->set_request_id(request_id);
   *message->mutable_peer_request() = std::move(request);
   requests_.emplace(request_id, message);
-  if (is_leader_confirmed_) {
-    connection_->send_shared_message(std::move(message));
+  if (leader_connection_ != nullptr) {
+    leader_connection_->send_shared_message(std::move(message));
   } else if (!timer_.is_pending()) {
-    open_connection();
+    send_hello();
   }
   watch_.start_watching();
 }
@@ -48,7 +48,7 @@ LeaderWatch::Handlers ShardChannel::make_watch_handlers() {
             if (requests_.empty()) {
               return std::nullopt;
             }
-            return connection_ == nullptr ? 0 : connection_->get_received_bytes();
+            return leader_connection_ == nullptr ? 0 : leader_connection_->get_received_bytes();
           },
           .choose_witness =
               [this] {
@@ -62,42 +62,50 @@ LeaderWatch::Handlers ShardChannel::make_watch_handlers() {
                 if (!hint.has_leader_server_id() || hint.leader_server_id() == server_id_) {
                   return false;
                 }
-                schedule_reconnection(hint.leader_server_id());
+                schedule_hello(hint.leader_server_id());
                 return true;
               }};
 }
 
-void ShardChannel::open_connection() {
-  connection_ =
-      runtime_.connect({.address = cluster_map_.server_addresses(static_cast<int>(server_id_)),
-                        .service_id = shard_id_,
-                        .is_bulk = true});
-  connection_->set_handlers(
-      {.on_message = [this](proto::Message message) { handle_message(std::move(message)); },
-       .on_closed = [this](const Error&) { schedule_reconnection(std::nullopt); }});
-  proto::Message message;
-  proto::PeerHello& hello = *message.mutable_peer_request()->mutable_hello() =
-      handlers_.make_hello();
-  hello.set_connection_number(++connection_count_);
-  connection_->send_message(std::move(message));
-  timer_.start_once(kHelloTimeout, [this] { schedule_reconnection(std::nullopt); });
+void ShardChannel::send_hello() {
+  auto& [connection, is_hello_pending] = search_connections_[server_id_];
+  if (connection == nullptr) {
+    PROBE("node.peer_connection_opened");
+    connection =
+        runtime_.connect({.address = cluster_map_.server_addresses(static_cast<int>(server_id_)),
+                          .service_id = shard_id_,
+                          .is_bulk = true});
+    connection->set_handlers(
+        {.on_message = std::bind_front(&ShardChannel::handle_message, this, server_id_),
+         .on_closed = [this, id = server_id_](const Error&) { close_connection(id); }});
+  }
+  if (!std::exchange(is_hello_pending, true)) {
+    proto::Message message;
+    proto::PeerHello& hello = *message.mutable_peer_request()->mutable_hello() =
+        handlers_.make_hello();
+    hello.set_connection_number(++hello_count_);
+    connection->send_message(std::move(message));
+  }
+  timer_.start_once(kHelloTimeout, [this] { schedule_hello(std::nullopt); });
 }
 
-void ShardChannel::handle_message(proto::Message message) {
+void ShardChannel::handle_message(ServerId sender_id, proto::Message message) {
   if (!message.has_peer_reply()) {
-    const proto::NotLeader& hint = message.not_leader();
-    schedule_reconnection(hint.has_leader_server_id() ? std::optional(hint.leader_server_id())
-                                                      : std::nullopt);
-  } else if (!is_leader_confirmed_) {
-    handlers_.on_hello_reply(message.peer_reply().hello());
-    if (message.peer_reply().hello().later_term() != 0) {
-      schedule_reconnection(server_id_);
-      return;
+    if (leader_connection_ == nullptr) {
+      search_connections_.at(sender_id).is_hello_pending = false;
     }
-    is_leader_confirmed_ = true;
-    timer_.cancel();
-    for (const auto& [request_id, request] : requests_) {
-      connection_->send_shared_message(request);
+    if (message.not_leader().has_leader_server_id()) {
+      schedule_hello(message.not_leader().leader_server_id());
+    } else if (sender_id == server_id_) {
+      schedule_hello(std::nullopt);
+    }
+  } else if (leader_connection_ == nullptr) {
+    handlers_.on_hello_reply(message.peer_reply().hello());
+    if (message.peer_reply().hello().later_term() == 0) {
+      confirm_leader(sender_id);
+    } else {
+      search_connections_.erase(sender_id);
+      schedule_hello(sender_id);
     }
   } else if (const auto request = requests_.extract(message.request_id())) {
     failure_count_ = 0;
@@ -105,10 +113,26 @@ void ShardChannel::handle_message(proto::Message message) {
   }
 }
 
-void ShardChannel::schedule_reconnection(std::optional<ServerId> leader_id) {
+void ShardChannel::confirm_leader(ServerId leader_id) {
+  server_id_ = leader_id;
+  leader_connection_ = std::move(search_connections_.at(leader_id).connection);
+  search_connections_.clear();
+  timer_.cancel();
+  for (const auto& [request_id, request] : requests_) {
+    leader_connection_->send_shared_message(request);
+  }
+}
+
+void ShardChannel::close_connection(ServerId server_id) {
+  search_connections_.erase(server_id);
+  if (server_id == server_id_) {
+    schedule_hello(std::nullopt);
+  }
+}
+
+void ShardChannel::schedule_hello(std::optional<ServerId> leader_id) {
   PROBE("node.peer_reconnection");
-  connection_.reset();
-  is_leader_confirmed_ = false;
+  leader_connection_.reset();
   const std::vector<ServerId> member_ids = list_member_ids();
   if (leader_id && contains_server(member_ids, *leader_id)) {
     server_id_ = *leader_id;
@@ -117,8 +141,10 @@ void ShardChannel::schedule_reconnection(std::optional<ServerId> leader_id) {
     server_id_ = member_ids[member_index_];
   }
   timer_.start_once(kRetryDelayStep * failure_count_, [this] {
-    if (!requests_.empty()) {
-      open_connection();
+    if (requests_.empty()) {
+      search_connections_.clear();
+    } else {
+      send_hello();
     }
   });
   failure_count_ = std::min(failure_count_ + 1, kMaxRetryDelayStepCount);

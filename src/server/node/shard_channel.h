@@ -19,6 +19,9 @@ namespace epochfs::server {
 // Carries requests to the leader of one other shard, in order. It sends them only after a server
 // has answered the PeerHello as leader, and repeats the unanswered ones only on a new connection: a
 // leader that loses its term closes the connection.
+//
+// The search for the leader opens at most one connection to each member. A TLS handshake for each
+// hello would take the CPU time that an overloaded cluster needs for its elections.
 class ShardChannel {
  public:
   struct Handlers {
@@ -37,24 +40,32 @@ class ShardChannel {
   void abandon_request(uint64_t request_id) { requests_.erase(request_id); }
 
  private:
-  void open_connection();
+  struct MemberConnection {
+    std::unique_ptr<Connection> connection;
+    bool is_hello_pending = false;
+  };
+
+  void send_hello();
   [[nodiscard]] LeaderWatch::Handlers make_watch_handlers();
   [[nodiscard]] std::vector<ServerId> list_member_ids() const;
-  void handle_message(proto::Message message);
-  void schedule_reconnection(std::optional<ServerId> leader_id);
+  void handle_message(ServerId sender_id, proto::Message message);
+  void confirm_leader(ServerId leader_id);
+  void close_connection(ServerId server_id);
+  // Closes the connection to a confirmed leader. Without `leader_id`, it tries the next member.
+  void schedule_hello(std::optional<ServerId> leader_id);
 
   Runtime& runtime_;
   const proto::ClusterMap& cluster_map_;
   const ShardId shard_id_;
   Handlers handlers_;
-  uint64_t connection_count_ = 0;
+  uint64_t hello_count_ = 0;
   std::map<uint64_t, std::shared_ptr<const proto::Message>> requests_;  // Unanswered, by id.
-  std::unique_ptr<Connection> connection_;
-  bool is_leader_confirmed_ = false;
-  ServerId server_id_ = 0;   // Of the current or next connection.
+  std::unique_ptr<Connection> leader_connection_;
+  std::map<ServerId, MemberConnection> search_connections_;  // Empty once a leader is confirmed.
+  ServerId server_id_ = 0;   // Of the leader, or the destination of the latest or next hello.
   size_t member_index_ = 0;  // Of the server that was last tried without a hint.
   int failure_count_ = 0;    // Since the last answered request.
-  Timer timer_;              // The timeout of the hello, or the delay before the next connection.
+  Timer timer_;              // The timeout of the hello, or the delay before the next one.
   LeaderWatch watch_;
 };
 
