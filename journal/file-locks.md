@@ -86,3 +86,13 @@ predates the ordering of lock requests behind RELEASE.
 | From an unlock to the return of a waiter on another mount | 48 ms | 52 ms | 10 |
 
 A delegated lock or unlock is one FUSE request. A recall is two round trips, and a handover is one.
+
+## Thousands of ranges on one file
+
+One mount held 4,000 byte ranges, 1,500 threads on three other mounts waited for them, and the holder
+unlocked them one by one. One run each, with `-O1` on a busy machine.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Each claim visited every range of each delegation. | The search starts at the claim's offset. | Another mount's flush took up to 3.5 s. | 0.3 s |
+| Each unlock queued a request with all remaining ranges. | A file has at most 8 unanswered requests, and later changes share the next one. | The holder grew to 319 MiB. | 35 MiB |

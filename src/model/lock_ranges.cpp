@@ -64,14 +64,15 @@ bool LockRanges::covers_range(const LockRange& range) const {
 }
 
 std::optional<LockRange> LockRanges::find_conflict(const LockRange& range) const {
-  std::optional<LockRange> conflict;
-  modes_.visit_runs(kWholeFileKeys, [&](const KeyRange& run, proto::LockMode mode) {
-    const LockRange held{run.begin.position, run.end.position, mode};
-    if (!conflict && held.conflicts_with(range)) {
-      conflict = held;
+  for (KeyRange remainder = get_keys(range); !remainder.is_empty();) {
+    const auto [run, mode] = modes_.get_run(remainder.begin);
+    if (const LockRange held{run.begin.position, run.end.position, mode};
+        held.conflicts_with(range)) {
+      return held;
     }
-  });
-  return conflict;
+    remainder.begin = run.end;
+  }
+  return std::nullopt;
 }
 
 LockRanges::Encoded LockRanges::encode_ranges() const {

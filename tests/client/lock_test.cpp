@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "client/lock_fixture.h"
 
 namespace epochfs::client {
@@ -78,6 +79,26 @@ TEST_F(Locks, LaterLocksOfOneClientDoNotWait) {
   ASSERT_TRUE(try_lock(first_, get_lock({0, 1, kExclusive})));
   remove_locks(first_, get_lock({}));
   EXPECT_TRUE(is_granted(start_lock(first_, get_lock({5, 9, kExclusive}), LockAction::kTry)));
+}
+
+TEST_F(Locks, ABurstOfUnlocksSharesRequestsAndLosesNone) {
+  constexpr uint64_t kLockCount = 200;
+  const auto get_byte_lock = [&](uint64_t index) {
+    return get_lock({2 * index, (2 * index) + 1, kExclusive});
+  };
+  for (uint64_t index = 0; index < kLockCount; ++index) {
+    ASSERT_TRUE(try_lock(first_, get_byte_lock(index)));
+  }
+  const auto outcome = start_lock(second_, get_byte_lock(kLockCount - 1), LockAction::kWait);
+  cluster_.run_for(1s);
+  const uint64_t initial_count = get_probe_counter("locks.request_deferred");
+  for (uint64_t index = 0; index < kLockCount; ++index) {
+    remove_locks(first_, get_byte_lock(index));
+    cluster_.run_for(10us);
+  }
+  EXPECT_GT(get_probe_counter("locks.request_deferred") - initial_count, kLockCount / 4);
+  cluster_.run_for(500ms);
+  EXPECT_TRUE(is_granted(outcome));
 }
 
 TEST_F(Locks, ReadersOnSeveralClientsDoNotRecallEachOther) {

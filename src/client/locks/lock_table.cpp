@@ -12,6 +12,9 @@ namespace {
 constexpr std::array kLockFamilies = {proto::LOCK_FAMILY_FCNTL, proto::LOCK_FAMILY_FLOCK,
                                       proto::LOCK_FAMILY_EXECUTION};
 static_assert(2 * LocalLocks::kMaxLockCount <= kMaxRetainedLockRangeCount);
+// Each request lists all ranges of its file, so further changes wait and then share one request.
+// The shard leaves only the latest request unanswered.
+constexpr size_t kMaxUnansweredRequestCount = 8;
 
 std::shared_ptr<LockClaim> find_undecided_claim(const std::vector<std::weak_ptr<LockClaim>>& claims,
                                                 uint64_t claim_id) {
@@ -225,11 +228,19 @@ void LockTable::return_unused_ranges(const LockTarget& target, File& file) {
 void LockTable::schedule_request(const LockTarget& target) {
   changed_targets_.insert(target);
   if (!request_timer_.is_pending()) {
-    request_timer_.start_once(Duration::zero(), [this] {
-      for (const LockTarget& changed : std::exchange(changed_targets_, {})) {
-        send_request(changed, files_.at(changed));
-      }
-    });
+    request_timer_.start_once(Duration::zero(), [this] { send_scheduled_requests(); });
+  }
+}
+
+void LockTable::send_scheduled_requests() {
+  for (const LockTarget& target : std::exchange(changed_targets_, {})) {
+    if (File& file = files_.at(target);
+        file.unanswered_request_numbers.size() < kMaxUnansweredRequestCount) {
+      send_request(target, file);
+    } else {
+      PROBE("locks.request_deferred");
+      changed_targets_.insert(target);
+    }
   }
 }
 
@@ -243,6 +254,7 @@ void LockTable::send_request(const LockTarget& target, File& file) {
   }
   file.request_number = ++last_request_number_;
   file.is_request_pending = true;
+  file.unanswered_request_numbers.push_back(file.request_number);
   proto::ShardRequest request;
   proto::LockRequest& body = *request.mutable_lock();
   *body.mutable_target() = encode_lock_target(target);
@@ -278,6 +290,10 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
     return;
   }
   File& file = element->second;
+  std::erase(file.unanswered_request_numbers, request_number);
+  if (changed_targets_.contains(target)) {
+    schedule_request(target);
+  }
   file.claim_waiters.wake_all_waiters();
   const proto::LockReply& body = reply ? reply->lock() : proto::LockReply::default_instance();
   for (const proto::LockClaimOutcome& outcome : body.outcomes()) {

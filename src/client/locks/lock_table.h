@@ -64,6 +64,7 @@ class LockTable {
     uint64_t recall_generation = 0;                // See LockRequest.
     uint64_t request_number = 0;                   // Of the latest request, or 0.
     bool is_request_pending = false;
+    std::vector<uint64_t> unanswered_request_numbers;
     WaitQueue claim_waiters;
     std::list<LocalWaiter> local_waiters;  // Oldest first.
   };
@@ -79,6 +80,7 @@ class LockTable {
   void wake_local_waiters();
   void return_unused_ranges(const LockTarget& target, File& file);
   void schedule_request(const LockTarget& target);
+  void send_scheduled_requests();
   void send_request(const LockTarget& target, File& file);
   void receive_reply(const LockTarget& target, uint64_t request_number, int claim_count,
                      const Result<proto::ShardReply>& reply);

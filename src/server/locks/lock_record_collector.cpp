@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "base/units.h"
 #include "proto/lock.pb.h"
 #include "server/message_record.h"
 #include "server/participant/session_progress.h"
@@ -13,6 +14,7 @@ namespace epochfs::server {
 namespace {
 
 constexpr size_t kRecordsPerStep = 1024;
+constexpr uint64_t kBytesPerStep = kMiB;
 
 SessionId get_owner_id(RecordPrefix prefix, std::string_view key, std::string_view value) {
   return prefix == RecordPrefix::kLockCreator
@@ -44,13 +46,15 @@ void LockRecordCollector::run_step() {
   }
   std::vector<std::string> unused_keys;
   size_t record_count = 0;
+  uint64_t read_bytes = 0;
   records_.scan_range(
       begin_key, encode_record_prefix_end(prefix),
       [&](std::string_view key, std::string_view value) {
-        if (record_count++ == kRecordsPerStep) {
+        if (record_count++ == kRecordsPerStep || read_bytes >= kBytesPerStep) {
           next_key_ = key;
           return false;
         }
+        read_bytes += value.size();
         if (read_session_progress(records_, get_owner_id(prefix, key, value)).is_ended) {
           unused_keys.emplace_back(key);
         }
