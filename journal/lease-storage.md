@@ -42,8 +42,23 @@ it holds nothing. They only grow, and few grants write one.
 | Garbage runs, outcomes and edge discards | They were already read on demand. |
 | Sessions and space grants | Still loaded: one record for each live session. |
 
-One grant still rewrites every segment that it overlaps in one task. Its 65,536 records bound that,
-unless other sessions hold very many ranges on absent names or unused ids within it.
+## Bounded grants
+
+A grant's 65,536 records did not bound its work, as a review found. The figures are single runs with
+`-O1` on a busy machine.
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| A listing, while another session shares 1 million single names | One task of 2.2 s, which wrote 47 MB | A required range ends after 4,096 segments, and optional ranges beyond that many are skipped. | 0.11 s and 4.6 MB for the first part, with 9,000 entries |
+| The same, with exclusive names | 1.6 s, and a recall of 28 MB; a message may have 64 MiB | One range from a holder's first conflict to its last | 0.04 s and 35 bytes |
+| A mount lists 8,000 files with 127 KiB of extended attributes each, which their creator holds | The leader grew from 152 to 1,199 MiB, because the prefetch kept every object that it could not grant. | A grant stops after reading 16 MiB, and so does a pass over the waiters. | 152 MiB |
+
+A shortened range keeps at least 64 entries, because a listing that receives none repeats its request.
+So the ranges on absent names between 64 entries still cost one task, about 2 µs and 47 bytes each.
+Mounts return the names of a hot directory after every 512.
+
+**What failed.** Raising the leases in steps, and planning the grant again for each, limited a batch to
+4.5 MB even without entries. But each step checked the whole range again, so the first case took 11 s.
 
 ## Migration
 

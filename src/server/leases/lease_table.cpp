@@ -97,6 +97,19 @@ void LeaseTable::visit_holders(Key key, absl::FunctionRef<void(SessionId)> visit
                  });
 }
 
+Key LeaseTable::consume_segments(const KeyRange& range, size_t& segment_count) const {
+  Key end_key = range.end;
+  visit_segments(range, [&](const LeaseSegment&, const KeyRange& overlap) {
+    if (overlap.end == range.end || segment_count == 0) {
+      end_key = overlap.end;
+      return false;
+    }
+    --segment_count;
+    return true;
+  });
+  return end_key;
+}
+
 void LeaseTable::raise_leases(SessionId session_id, std::span<const LeaseRange> leases) {
   for (const LeaseRange& lease : leases) {
     if (const KeyRange range = intersect_ranges(lease.range, {{}, segments_.get_end_key()});

@@ -41,6 +41,11 @@ class LeaseTable {
   [[nodiscard]] bool has_other_holder(SessionId session_id, Key key) const;
   void visit_holders(Key key, absl::FunctionRef<void(SessionId)> visitor) const;
 
+  // Deducts one from `segment_count` for each segment that begins within `range`, after its first
+  // key. Returns the end of the longest prefix of `range` for which the count suffices.
+  [[nodiscard]] Key consume_segments(const KeyRange& range, size_t& segment_count) const;
+  [[nodiscard]] size_t get_grant_segment_count() const { return options_.grant_segment_count; }
+
   // Raises the keys of each range to at least its mode. The ranges must be ascending and disjoint,
   // and no other session may hold a conflicting lease.
   void raise_leases(SessionId session_id, std::span<const LeaseRange> leases);
@@ -73,7 +78,8 @@ class LeaseTable {
   void visit_segments(
       const KeyRange& range,
       absl::FunctionRef<bool(const lease::LeaseSegment&, const KeyRange&)> visitor) const;
-  // Visits at most `segment_count` segments. The result is that of lower_leases_in_step.
+  // Lowering visits, and raising changes, at most `segment_count` segments. The result is that of
+  // lower_leases_in_step.
   std::optional<Key> update_leases(SessionId session_id, std::span<const LeaseRange> updates,
                                    Direction direction, Key begin_key, size_t segment_count);
   // Returns the first key from `key` on at which the session may hold a lease.

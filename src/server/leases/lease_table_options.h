@@ -15,6 +15,9 @@ struct LeaseTableOptions {
   uint64_t cache_bytes = 32 * kMiB;
   // The segments that one task of a release or of a session's end may visit.
   size_t step_segment_count = 256;
+  // The segment boundaries that the required ranges of one grant may cross, and likewise its
+  // optional ranges. The leases of kMaxGrantRecordCount scattered objects fit.
+  size_t grant_segment_count = 4096;
 };
 
 }  // namespace epochfs::server

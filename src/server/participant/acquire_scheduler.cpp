@@ -18,6 +18,33 @@ constexpr Duration kPrefetchRecallTimeout = std::chrono::seconds(1);
 constexpr uint64_t kMinGrantRecordLimit = 512;
 constexpr size_t kManyHolderCount = 16;
 constexpr size_t kMaxWaitersPerPass = 1024;
+constexpr size_t kMaxBlockersPerSession = 256;
+constexpr uint64_t kMinPrefixEntryCount = 64;
+
+// Shortens each required range of entries that overlaps more segments than one grant may change,
+// so that it is checked and recalled in parts. The prefix keeps entries, because a listing that
+// receives none repeats its request.
+void shorten_required_ranges(const ShardTables& tables, proto::AcquireRequest& request) {
+  size_t segment_budget = tables.leases.get_grant_segment_count();
+  for (proto::Lease& lease : *request.mutable_required()) {
+    const KeyRange range = get_range(lease);
+    const KeyRange entries{std::max(range.begin, Key{range.begin.inode_id, kFirstEntryPosition}),
+                           range.end};
+    const Key end_key = tables.leases.consume_segments(entries, segment_budget);
+    if (end_key == range.end) {
+      continue;
+    }
+    uint64_t entry_count = 0;
+    tables.objects.visit_entries(entries, [&](const EntryRecord& entry) {
+      if (entry_count++ < kMinPrefixEntryCount) {
+        return true;
+      }
+      PROBE("participant.required_range_shortened");
+      lease = make_lease({range.begin, std::max(end_key, entry.key)}, lease.mode());
+      return false;
+    });
+  }
+}
 
 }  // namespace
 
@@ -37,6 +64,7 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   const CredentialRights rights(waiter.credential);
   hot_directories_.record_request(origin.waiter_session_id, rights, waiter.request);
   hot_directories_.narrow_request(waiter.request);
+  shorten_required_ranges(tables_, waiter.request);
   if (rights.is_restricted()) {
     waiter.paths = start_path_check(waiter.id, make_path_query(request));
   }
@@ -64,14 +92,14 @@ std::unique_ptr<PathCheck> AcquireScheduler::start_path_check(const WaiterId& wa
 void AcquireScheduler::admit_waiter(Waiters::iterator element) {
   Waiter& waiter = element->second;
   waiter.start_time = context_.get_runtime().get_time();
-  uint64_t record_budget = kMaxGrantRecordCount;
+  GrantBudget budget;
   const auto is_claimed = [&](const proto::Lease& lease) {
     return claims_.has_conflict(waiter.get_session_id(), get_range(lease), lease.mode());
   };
   // A pass sends the recalls that operations wait for before it plans a speculative prefetch.
   if (!waiter.request.prefetch().has_speculation() &&
       std::ranges::none_of(waiter.request.required(), is_claimed) && prepare_grant(waiter) &&
-      serve_waiter(waiter, record_budget)) {
+      serve_waiter(waiter, budget)) {
     erase_waiter(element);
     return;
   }
@@ -163,11 +191,19 @@ bool AcquireScheduler::is_behind_other_waiter(const Waiter& waiter) const {
 std::vector<proto::Blocker> AcquireScheduler::list_blockers() const {
   const TimePoint now = context_.get_runtime().get_time();
   std::vector<proto::Blocker> blockers;
+  std::map<SessionId, size_t> counts_by_session;
   for (const auto& [key, waiter] : waiters_) {
+    size_t& blocker_count = counts_by_session[waiter.get_session_id()];
+    if (blocker_count >= kMaxBlockersPerSession) {
+      continue;
+    }
     const auto wait_duration =
         std::chrono::duration_cast<std::chrono::milliseconds>(now - waiter.start_time);
     for (const auto& [holder_id, limits] :
          find_required_conflicts(tables_.leases, waiter.get_session_id(), waiter.request)) {
+      if (blocker_count++ == kMaxBlockersPerSession) {
+        break;
+      }
       proto::Blocker& blocker = blockers.emplace_back();
       blocker.set_waiter_session_id(waiter.get_session_id());
       blocker.set_holder_session_id(holder_id);
@@ -181,10 +217,11 @@ std::vector<proto::Blocker> AcquireScheduler::list_blockers() const {
 }
 
 void AcquireScheduler::run_pass() {
-  uint64_t record_budget = kMaxGrantRecordCount;
-  for (size_t count = 0; count < kMaxWaitersPerPass && !woken_ids_.empty(); ++count) {
+  GrantBudget budget;
+  for (size_t count = 0;
+       count < kMaxWaitersPerPass && budget.loaded_bytes != 0 && !woken_ids_.empty(); ++count) {
     const auto element = waiters_.find(woken_ids_.extract(woken_ids_.begin()).value());
-    if (element != waiters_.end() && evaluate_waiter(element->second, record_budget)) {
+    if (element != waiters_.end() && evaluate_waiter(element->second, budget)) {
       erase_waiter(element);
     }
   }
@@ -194,7 +231,7 @@ void AcquireScheduler::run_pass() {
   }
 }
 
-bool AcquireScheduler::evaluate_waiter(Waiter& waiter, uint64_t& record_budget) {
+bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
   PROBE("participant.waiter_evaluated");
   if (is_waiting_for_recovery(waiter)) {
     PROBE("participant.waiter_awaits_recovery");
@@ -206,7 +243,7 @@ bool AcquireScheduler::evaluate_waiter(Waiter& waiter, uint64_t& record_budget) 
   if (!is_behind_other_waiter(waiter)) {
     if (!prepare_grant(waiter)) {
       recall_required_ranges(waiter);
-    } else if (!is_waiting_for_prefetch(waiter) && serve_waiter(waiter, record_budget)) {
+    } else if (!is_waiting_for_prefetch(waiter) && serve_waiter(waiter, budget)) {
       return true;
     }
   }
@@ -323,7 +360,7 @@ bool AcquireScheduler::advance_path_check(Waiter& waiter) {
   return false;
 }
 
-bool AcquireScheduler::serve_waiter(Waiter& waiter, uint64_t& record_budget) {
+bool AcquireScheduler::serve_waiter(Waiter& waiter, GrantBudget& budget) {
   if (waiter.paths != nullptr && !advance_path_check(waiter)) {
     return false;
   }
@@ -342,11 +379,12 @@ bool AcquireScheduler::serve_waiter(Waiter& waiter, uint64_t& record_budget) {
                         .paths = waiter.paths.get(),
                         .now = context_.get_runtime().get_time(),
                         .session_id = waiter.get_session_id(),
-                        .record_limit = std::max(record_budget, kMinGrantRecordLimit),
+                        .record_limit = std::max(budget.record_count, kMinGrantRecordLimit),
                         .ignores_holders = may_recall},
                        draft);
   const Result<void> result = planner.plan_grant(waiter.request);
-  record_budget -= std::min(record_budget, draft.get_record_count());
+  budget.record_count -= std::min(budget.record_count, draft.get_record_count());
+  budget.loaded_bytes -= std::min(budget.loaded_bytes, draft.get_loaded_bytes());
   if (result && may_recall && recall_prefetched_ranges(waiter, draft)) {
     return false;
   }

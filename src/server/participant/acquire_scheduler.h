@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "model/limits.h"
 #include "runtime/timer.h"
 #include "server/participant/contention_tracker.h"
 #include "server/participant/grant_draft.h"
@@ -65,6 +66,7 @@ class AcquireScheduler {
   // Drops the session's acquire requests without a reply, and fails its path checks.
   void remove_waiters(SessionId session_id);
 
+  // Lists a bounded number for each waiting session, starting with its oldest request.
   [[nodiscard]] std::vector<proto::Blocker> list_blockers() const;
 
  private:
@@ -94,6 +96,11 @@ class AcquireScheduler {
     std::vector<LeaseRange> claims;  // As they are in `claims_`.
   };
   using Waiters = std::map<WaiterId, Waiter>;
+  // What the grants of one task may still read.
+  struct GrantBudget {
+    uint64_t record_count = kMaxGrantRecordCount;
+    uint64_t loaded_bytes = GrantDraft::kMaxLoadedBytes;
+  };
 
   std::unique_ptr<PathCheck> start_path_check(const WaiterId& waiter_id, PathQuery query);
   void admit_waiter(Waiters::iterator element);
@@ -108,7 +115,7 @@ class AcquireScheduler {
   // Evaluates the woken waiters, oldest first.
   void run_pass();
   // Returns whether the waiter was answered.
-  bool evaluate_waiter(Waiter& waiter, uint64_t& record_budget);
+  bool evaluate_waiter(Waiter& waiter, GrantBudget& budget);
   // Returns whether no lease and no recall blocks the required ranges, after it has switched the
   // hot directories among them.
   bool prepare_grant(Waiter& waiter);
@@ -125,8 +132,8 @@ class AcquireScheduler {
   // Returns whether the waiter's paths are decided.
   bool advance_path_check(Waiter& waiter);
   // Answers a grantable waiter and returns true, unless it awaits its paths or its prefetch.
-  // Deducts the records that it read from `record_budget`.
-  bool serve_waiter(Waiter& waiter, uint64_t& record_budget);
+  // Deducts what it read from `budget`.
+  bool serve_waiter(Waiter& waiter, GrantBudget& budget);
   proto::PeerReply commit_grant(const Waiter& waiter, GrantDraft& draft);
 
   ShardContext& context_;

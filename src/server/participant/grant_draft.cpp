@@ -77,6 +77,7 @@ GrantDraft::LoadedObject& GrantDraft::get_loaded_object(InodeId inode_id) {
   if (is_new) {
     auto object = std::make_unique<proto::Object>();
     if (store_.read_inode(inode_id, *object)) {
+      loaded_bytes_ += estimate_object_bytes(*object);
       if (!rights_.may_read(object->access())) {
         object->clear_inline_data();
       }

@@ -19,6 +19,8 @@ class GrantDraft {
  public:
   // No further optional records are added beyond this size.
   static constexpr uint64_t kTargetBytes = 4 * kMiB;
+  // Nor once it has read objects of this size, including those that it did not add.
+  static constexpr uint64_t kMaxLoadedBytes = 4 * kTargetBytes;
   // A directory with at most this many entries is not split to meet kTargetBytes.
   static constexpr uint64_t kSmallDirectoryEntryCount = 1024;
 
@@ -39,6 +41,10 @@ class GrantDraft {
   [[nodiscard]] const RangeMap<LeaseMode>& get_modes() const { return modes_; }
   [[nodiscard]] uint64_t get_record_count() const { return record_count_; }
   [[nodiscard]] uint64_t get_size_bytes() const { return size_bytes_; }
+  [[nodiscard]] uint64_t get_loaded_bytes() const { return loaded_bytes_; }
+  [[nodiscard]] bool is_full() const {
+    return size_bytes_ >= kTargetBytes || loaded_bytes_ >= kMaxLoadedBytes;
+  }
 
   // Moves the records into `reply.objects`.
   void move_objects(proto::AcquireReply& reply);
@@ -60,6 +66,7 @@ class GrantDraft {
   RangeMap<LeaseMode> modes_;
   uint64_t record_count_ = 0;
   uint64_t size_bytes_ = 0;
+  uint64_t loaded_bytes_ = 0;
 };
 
 }  // namespace epochfs::server

@@ -132,7 +132,7 @@ void GrantPlanner::add_prefetch(const proto::Prefetch& prefetch) {
         std::exchange(parent_id, root->access().parent_ids(0)) != root->access().parent_ids(0)) {
       visit_descendants(walk);
     }
-    if (walk.is_full || ++root_count > kMaxGrantRecordCount) {
+    if (walk.is_full || draft_.is_full() || ++root_count > kMaxGrantRecordCount) {
       return;
     }
     // A draft with another writer's access key only selects recalls, so it needs no verdict.
@@ -239,16 +239,17 @@ void GrantPlanner::add_gaps() {
   }
 }
 
-bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool ignores_holders) const {
+bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool ignores_holders) {
   const SessionId session_id = inputs_.session_id;
   const bool is_in_hot_directory = range.end > Key{range.begin.inode_id, kStatusPosition} &&
                                    inputs_.tables.hot_directories.contains(range.begin.inode_id);
   return !is_in_hot_directory && !inputs_.recalls.overlaps_recall(session_id, range) &&
          !inputs_.claims.has_conflict(session_id, range, mode) &&
+         inputs_.tables.leases.consume_segments(range, segment_budget_) == range.end &&
          (ignores_holders || !inputs_.tables.leases.has_conflict(session_id, range, mode));
 }
 
-LeaseMode GrantPlanner::choose_prefetch_mode(const KeyRange& range, LeaseMode mode) const {
+LeaseMode GrantPlanner::choose_prefetch_mode(const KeyRange& range, LeaseMode mode) {
   for (const LeaseMode candidate : {mode, proto::LEASE_MODE_SHARED}) {
     if (is_available(range, candidate, inputs_.ignores_holders)) {
       return candidate;
@@ -291,7 +292,7 @@ LeaseMode GrantPlanner::limit_edge_backing(InodeId inode_id, const proto::Object
 }
 
 uint64_t GrantPlanner::get_remaining_count(uint64_t record_limit) const {
-  if (draft_.get_size_bytes() >= GrantDraft::kTargetBytes) {
+  if (draft_.is_full()) {
     return 0;
   }
   return record_limit - std::min(record_limit, draft_.get_record_count());

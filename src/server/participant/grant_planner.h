@@ -36,7 +36,10 @@ class GrantPlanner {
     bool ignores_holders = false;
   };
 
-  GrantPlanner(const Inputs& inputs, GrantDraft& draft) : inputs_(inputs), draft_(draft) {}
+  GrantPlanner(const Inputs& inputs, GrantDraft& draft)
+      : inputs_(inputs),
+        draft_(draft),
+        segment_budget_(inputs.tables.leases.get_grant_segment_count()) {}
 
   // The required ranges of `request` must be available. Fails if their records exceed a message, or
   // the rights do not allow them.
@@ -63,10 +66,10 @@ class GrantPlanner {
   // Adds the ids without an object between neighboring ranges, so that the ranges coalesce.
   void add_gaps();
 
-  [[nodiscard]] bool is_available(const KeyRange& range, LeaseMode mode,
-                                  bool ignores_holders) const;
+  // Whether an optional range may be added. Deducts its segments from `segment_budget_`.
+  [[nodiscard]] bool is_available(const KeyRange& range, LeaseMode mode, bool ignores_holders);
   // Returns `mode`, SHARED or NONE, whichever is the first that the prefetch may take.
-  [[nodiscard]] LeaseMode choose_prefetch_mode(const KeyRange& range, LeaseMode mode) const;
+  [[nodiscard]] LeaseMode choose_prefetch_mode(const KeyRange& range, LeaseMode mode);
   // Returns the strongest mode up to `mode` in which the object is granted unless required.
   [[nodiscard]] LeaseMode limit_optional_mode(InodeId inode_id, const proto::Object* object,
                                               LeaseMode mode) const;
@@ -83,6 +86,7 @@ class GrantPlanner {
 
   Inputs inputs_;
   GrantDraft& draft_;
+  size_t segment_budget_;
 };
 
 }  // namespace epochfs::server

@@ -3,12 +3,8 @@
 namespace epochfs::server {
 namespace {
 
-void collect_conflicts(const LeaseTable& leases, SessionId session_id, const KeyRange& range,
-                       LeaseMode mode, LimitsByHolder& conflicts) {
-  const LeaseMode limit = is_exclusive(mode) ? proto::LEASE_MODE_NONE : proto::LEASE_MODE_SHARED;
-  leases.visit_conflicts(session_id, range, mode, [&](SessionId holder_id, const KeyRange& run) {
-    conflicts[holder_id].add_limit(run, limit);
-  });
+LeaseMode get_recall_limit(LeaseMode requested_mode) {
+  return is_exclusive(requested_mode) ? proto::LEASE_MODE_NONE : proto::LEASE_MODE_SHARED;
 }
 
 }  // namespace
@@ -17,7 +13,16 @@ LimitsByHolder find_required_conflicts(const LeaseTable& leases, SessionId sessi
                                        const proto::AcquireRequest& request) {
   LimitsByHolder conflicts;
   for (const proto::Lease& lease : request.required()) {
-    collect_conflicts(leases, session_id, get_range(lease), lease.mode(), conflicts);
+    // Between two conflicts within one object, a holder has no mode above the limit. One range
+    // therefore takes the same leases as any number of runs.
+    std::map<SessionId, KeyRange> ranges_by_holder;
+    leases.visit_conflicts(
+        session_id, get_range(lease), lease.mode(), [&](SessionId holder_id, const KeyRange& run) {
+          ranges_by_holder.try_emplace(holder_id, run).first->second.end = run.end;
+        });
+    for (const auto& [holder_id, range] : ranges_by_holder) {
+      conflicts[holder_id].add_limit(range, get_recall_limit(lease.mode()));
+    }
   }
   return conflicts;
 }
@@ -26,7 +31,9 @@ LimitsByHolder find_conflicts(const LeaseTable& leases, SessionId session_id,
                               const RangeMap<LeaseMode>& modes) {
   LimitsByHolder conflicts;
   modes.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
-    collect_conflicts(leases, session_id, range, mode, conflicts);
+    leases.visit_conflicts(session_id, range, mode, [&](SessionId holder_id, const KeyRange& run) {
+      conflicts[holder_id].add_limit(run, get_recall_limit(mode));
+    });
   });
   return conflicts;
 }
