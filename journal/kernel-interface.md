@@ -141,8 +141,10 @@ the attributes are invalid.
 | Raise the size to 2^62 with `NOTIFY_STORE`, so that the call sends a READ | Built and deleted. `lseek`, `FIONREAD` and `statx` could see that size. |
 | Refresh the size before any READ or GETATTR is answered | Chosen. Only a call that starts past the old end is wrong. |
 
-A second process could drop the mapped pages of a paused daemon. It would block at the first page
-fault that waits for that daemon, so it was not built.
+The watchdog drops the pages of a paused daemon. I had rejected that, because an invalidation blocks at
+the first page whose request waits for the daemon. But that shields only the rest of one file, so the
+watchdog forks another process for the next file after 5 ms without progress. It reads the open files and
+the end of the lease from shared memory, which costs an open no system call.
 
 ## Other findings
 
@@ -150,6 +152,12 @@ fault that waits for that daemon, so it was not built.
 - WRITE carries `O_APPEND` even for `RWF_NOAPPEND`. An append starts at `i_size`, so an offset below
   every size that the kernel can have is no append. Comparing with the last reported size would turn
   an append that races with `O_TRUNC` into an overwrite.
+- The flags of `pwritev2` are in `/proc/TID/syscall`, which is read only for a write whose offset is
+  ambiguous. The first version decided that once per request, and lost one record of 40 in 6 of 6 runs:
+  the offset matched the size under a shared lease, and another mount appended during the upgrade.
+- A cached write is split only after a first page that is partial and invalid. So a second part never
+  looks like a first part, and a recall waits for at most one. Treating every request that ends at a page
+  boundary as incomplete would let aligned `stdio` buffers starve the recall, and was not built.
 - A mount by an unprivileged user through `fusermount3` passed a copy, `fsck`, a kill and a remount
   without a change.
 - libfuse 3.14 reports `PARALLEL_DIROPS` as wanted, but does not send it. The adapter patches it,

@@ -60,6 +60,29 @@ executable while it is open, so `chmod` and each write check too.
 The first execution of a file whose creator is still mounted took 96 and 92 ms, against 135 and 12 ms
 before, when it depended on the prefetch. A repeated one took 4.1 ms, against 4.0.
 
+## Stores after a lost lock
+
+| Option | Outcome |
+|---|---|
+| Check the opener of the handle in a write-back | Built and deleted. It accepted the store if the holder closed the locked file first, and the handle can be that of any process that maps the file. |
+| Read the holder's `/proc/PID/maps` | Not built. It needs the holder's `mmap_lock`, which `munmap` holds while it waits for a write-back. |
+| Discard every write-back of a file that the holder has open with `O_RDWR` | Kept only for races. It also loses the stores of other processes, so it blocks the mount until `epochfs recover`. |
+| Reserve no page of such a file, as on a full file system | Chosen. The store fails before it is made, at the price of `SIGBUS` for other processes that map the file. |
+
+## Fairness between SQLite writers
+
+Two processes committed one row at a time in WAL mode for 15 s, at 40 ms and a load average of about 60.
+
+| Writers | Commits of each | Longest transaction |
+|---|---|---|
+| On two mounts | 53 and 19, 60 and 9, 16 and 9 | 5.2, 4.3 and 7.0 s |
+| On one mount | 2,296 and 1,104, 1,423 and 2,773 | 3.0 and 4.3 s |
+| On ext4 | 3,854 and 1,679, 2,299 and 2,221 | 3.8 and 7.5 s |
+
+A writer waits as long on ext4. SQLite never waits for a lock: it tries `F_SETLK` and sleeps for up to
+100 ms, while the other writer locks again at once. The shard therefore has no waiter to queue. Keeping a
+free lock for a refused session would make `F_SETLK` fail without a holder, so it was not built.
+
 ## The watchdog
 
 Giving each notification thread its own clone of the device had covered requests that the daemon had

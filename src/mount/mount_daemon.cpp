@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <sstream>
@@ -30,6 +31,8 @@ using Outcome = EventWaiter::Outcome;
 using CompletionCallback = std::function<void(Result<void>)>;
 
 constexpr Duration kStateLockTimeout = 10s;
+// While the daemon runs, it drops the pages of a lapsed lease itself.
+constexpr Duration kMinPageTimeout = 200ms;
 
 tl::unexpected<Error> make_sync_error(std::string_view reason) {
   return make_error(std::errc::operation_not_permitted,
@@ -74,6 +77,7 @@ class MountDaemon {
   // Runs `start` as a task, and waits for its completion or a signal.
   Result<void> run_step(const std::function<void(CompletionCallback)>& start);
   bool evaluate_serialized(const std::function<bool()>& condition);
+  void renew_page_deadline();
   void stop_requests();
 
   const MountDaemonOptions& options_;
@@ -82,6 +86,7 @@ class MountDaemon {
   EventWaiter waiter_;
   bool uses_sync_relay_ = false;
   system::LoopDevice source_device_;
+  std::unique_ptr<fuse::PageExpiry> page_expiry_;
   std::unique_ptr<Watchdog> watchdog_;
   std::unique_ptr<net::NetworkNode> network_;
   net::ThreadedRuntime* runtime_ = nullptr;
@@ -111,6 +116,7 @@ MountDaemon::~MountDaemon() {
   if (network_) {
     network_->stop();
   }
+  watchdog_.reset();  // The unmount needs the last descriptor of the FUSE device to be closed.
   channel_.reset();
 }
 
@@ -128,10 +134,12 @@ Result<void> MountDaemon::start_client() {
                                  std::bind_front(&net::ThreadedRuntime::run_serialized, runtime_),
                                  fuse::FuseAdapter::make_operations(), std::move(channel_options)));
   notifier_ = std::make_unique<fuse::KernelNotifier>(*runtime_, *channel_);
+  ASSIGN_OR_RETURN(page_expiry_, fuse::PageExpiry::create());
   const fuse::FuseAdapterOptions adapter_options{
       .is_close_durable = options_.mount.is_close_durable,
       .may_poll = may_poll,
       .state_path = state_.get_path(),
+      .page_expiry = page_expiry_.get(),
       .coherence = {.entry_timeout = options_.mount.entry_timeout,
                     .max_name_count = budget_.kernel_name_count,
                     .page_bytes = static_cast<uint64_t>(getpagesize())}};
@@ -143,6 +151,7 @@ Result<void> MountDaemon::start_client() {
                  .map([&](std::unique_ptr<client::Client> client) {
                    client_ = std::move(client);
                    adapter_->attach_client(*client_);
+                   renew_page_deadline();
                  });
   });
   return result;
@@ -185,7 +194,8 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
   }
   RETURN_IF_ERROR(channel_->mount_at(mount_path, adapter_.get()));
   ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(mount_path));
-  if (Result<std::unique_ptr<Watchdog>> watchdog = Watchdog::start(mount)) {
+  if (Result<std::unique_ptr<Watchdog>> watchdog =
+          Watchdog::start(mount, fuse_session_fd(channel_->get_session()), *page_expiry_)) {
     watchdog_ = std::move(*watchdog);
   } else {
     spdlog::warn("if this daemon is killed, its callers may hang until `umount -f`: {}",
@@ -315,6 +325,13 @@ bool MountDaemon::evaluate_serialized(const std::function<bool()>& condition) {
   bool value = false;
   runtime_->run_serialized([&] { value = condition(); });
   return value;
+}
+
+void MountDaemon::renew_page_deadline() {
+  const TimePoint now = runtime_->get_time();
+  const Duration timeout = std::max(client_->get_remaining_lease_duration(), kMinPageTimeout);
+  page_expiry_->set_deadline(now + timeout);
+  runtime_->start_timer(timeout / 2, [this] { renew_page_deadline(); });
 }
 
 void MountDaemon::stop_requests() {

@@ -1,5 +1,6 @@
 #include "mount/watchdog.h"
 
+#include <absl/time/time.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <sched.h>
@@ -7,8 +8,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
+#include <chrono>
 #include <csignal>
 #include <sstream>
 #include <string_view>
@@ -20,7 +23,7 @@ namespace epochfs::mount {
 namespace {
 
 constexpr int kParentDeathSignal = SIGUSR1;
-constexpr timespec kCoreDumpPollInterval{.tv_sec = 1};
+constexpr Duration kCoreDumpPollInterval = std::chrono::seconds(1);
 
 // A connection is named after the kernel's encoding of its device number. The file stays bound to
 // this connection, even if a later mount gets the same number.
@@ -76,7 +79,8 @@ bool is_dumping_core(int status_descriptor) {
 
 // Follows the fork of a process with threads, so it makes only async-signal-safe calls. The kernel
 // sends the parent death signal when the forking thread exits, even if other threads cannot.
-[[noreturn]] void watch_daemon(pid_t daemon_id, int abort_descriptor, int status_descriptor) {
+[[noreturn]] void watch_daemon(pid_t daemon_id, int abort_descriptor, int status_descriptor,
+                               int device_descriptor, fuse::PageExpiry& page_expiry) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -87,11 +91,13 @@ bool is_dumping_core(int status_descriptor) {
   std::ignore = chdir("/");
   dup2(status_descriptor, STDIN_FILENO);
   dup2(abort_descriptor, STDOUT_FILENO);
-  close_range(STDERR_FILENO, UINT32_MAX, 0);
+  dup2(device_descriptor, STDERR_FILENO);
+  close_range(STDERR_FILENO + 1, UINT32_MAX, 0);
   while (getppid() == daemon_id && !is_dumping_core(STDIN_FILENO)) {
+    const timespec timeout = absl::ToTimespec(absl::FromChrono(
+        std::min(page_expiry.drop_expired_pages(STDERR_FILENO), kCoreDumpPollInterval)));
     siginfo_t info{};
-    if (sigtimedwait(&signals, &info, &kCoreDumpPollInterval) == kParentDeathSignal &&
-        info.si_pid == daemon_id) {
+    if (sigtimedwait(&signals, &info, &timeout) == kParentDeathSignal && info.si_pid == daemon_id) {
       break;
     }
   }
@@ -101,7 +107,9 @@ bool is_dumping_core(int status_descriptor) {
 
 }  // namespace
 
-Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& mount) {
+Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& mount,
+                                                  int device_descriptor,
+                                                  fuse::PageExpiry& page_expiry) {
   ASSIGN_OR_RETURN(const FileDescriptor abort_file, open_abort_file(mount));
   const FileDescriptor status_file(open("/proc/self/status", O_RDONLY | O_CLOEXEC));
   const pid_t daemon_id = getpid();
@@ -110,7 +118,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(const system::MountEntry& moun
     return make_system_error("cannot start the watchdog");
   }
   if (process_id == 0) {
-    watch_daemon(daemon_id, abort_file.get(), status_file.get());
+    watch_daemon(daemon_id, abort_file.get(), status_file.get(), device_descriptor, page_expiry);
   }
   return std::unique_ptr<Watchdog>(new Watchdog(process_id));
 }

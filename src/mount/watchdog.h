@@ -5,11 +5,13 @@
 #include <memory>
 
 #include "base/result.h"
+#include "fuse/transport/page_expiry.h"
 #include "system/mount_table.h"
 
 namespace epochfs::mount {
 
-// A child process that aborts the FUSE connection as soon as this process starts to die.
+// A child process that aborts the FUSE connection as soon as this process starts to die, and
+// that drops expired pages while this process is stopped.
 //
 // A thread that sends an invalidation can wait for a kernel lock whose holder waits for a reply. No
 // signal ends that wait, so the process would keep the FUSE device open, and the kernel would never
@@ -18,7 +20,9 @@ namespace epochfs::mount {
 class Watchdog {
  public:
   // Must be called from the main thread. Needs root, or fusectl at /sys/fs/fuse/connections.
-  [[nodiscard]] static Result<std::unique_ptr<Watchdog>> start(const system::MountEntry& mount);
+  [[nodiscard]] static Result<std::unique_ptr<Watchdog>> start(const system::MountEntry& mount,
+                                                               int device_descriptor,
+                                                               fuse::PageExpiry& page_expiry);
   Watchdog(const Watchdog&) = delete;
   Watchdog& operator=(const Watchdog&) = delete;
   // Ends the child without an abort.

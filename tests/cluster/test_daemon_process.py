@@ -3,9 +3,12 @@
 import fcntl
 import os
 import resource
+import select
 import signal
 import struct
 import subprocess
+import sys
+from contextlib import ExitStack
 from multiprocessing import Process
 from pathlib import Path
 
@@ -85,6 +88,42 @@ def test_the_watchdog_aborts_a_connection_that_outlives_the_daemon(start_cluster
     finally:
         for device in devices:
             os.close(device)
+
+
+# Loads the mapped file for each input line. With "r+b" its page is dirty.
+MAPPED_READER = """
+import mmap, sys
+file = open(sys.argv[1], sys.argv[2])
+mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ | mmap.PROT_WRITE * file.writable())
+if file.writable():
+    mapping[:] = b"old"
+for line in sys.stdin:
+    print(mapping[:].decode(), flush=True)
+"""
+
+
+@needs_root
+def test_a_load_waits_while_the_daemon_is_stopped_for_longer_than_its_lease(start_cluster):
+    """The invalidation of the first file blocks at its dirty page."""
+    cluster = start_cluster(servers=1, edges=0, rtt="10ms", lease="3s")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with ExitStack() as stack:
+        for name in ("dirty", "clean"):
+            (cluster.mounts[1] / name).write_text("old")
+        for name, mode in [("dirty", "r+b"), ("clean", "rb")]:
+            command = [sys.executable, "-c", MAPPED_READER, cluster.mounts[0] / name, mode]
+            reader = stack.enter_context(subprocess.Popen(command, **pipes))
+            reader.stdin.write(b"\n")
+            assert reader.stdout.readline() == b"old\n"
+        cluster.signal_node("mount-0", signal.SIGSTOP)
+        try:
+            (cluster.mounts[1] / "clean").write_text("new")  # Waits for the expiry of mount 0.
+            reader.stdin.write(b"\n")
+            assert not select.select([reader.stdout], [], [], 0.5)[0]
+        finally:
+            cluster.signal_node("mount-0", signal.SIGCONT)
+        assert reader.stdout.readline() == b"new\n"
+    run_epochfs("recover", cluster.mounts[0])
 
 
 def run_automounter(target, mount_command):

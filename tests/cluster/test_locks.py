@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import signal
 import sqlite3
@@ -270,6 +271,56 @@ def test_a_process_that_lost_its_lock_changes_no_file(start_cluster, function_na
         holder.communicate(b"\n", TIMEOUT_SECONDS)
     assert sorted(os.listdir(mount)) == ["after_close", "lock", "protected", "unrelated"]
     assert (cluster.mounts[1] / "protected").read_text() == "old"
+
+
+# The write-back of the store would follow the close of the locked file.
+MAPPING_LOCK_HOLDER = """
+import contextlib, fcntl, mmap, os, sys
+file = open("protected", "r+b", buffering=0)
+mapping = mmap.mmap(file.fileno(), 0)
+if sys.argv[1] == "inherited" and os.fork() != 0:
+    os.kill(os.getpid(), os.WTERMSIG(os.wait()[1]))
+    sys.exit()
+lock_file = open("lock")
+fcntl.flock(lock_file, fcntl.LOCK_EX)
+assert mapping[:] == b"old"
+print(flush=True)
+input()
+with contextlib.suppress(OSError):
+    open("protected", "r+b")
+    sys.exit("a read-write open succeeded")
+if sys.argv[1] == "after_read":
+    assert file.read(3) == b"old"
+mapping[:] = b"bad"
+lock_file.close()
+try:
+    mapping.flush()
+except OSError as error:
+    sys.exit(error.errno)
+"""
+
+
+@pytest.mark.parametrize("kind", ["own", "inherited", "after_read"])
+def test_a_process_that_lost_its_lock_cannot_store_to_a_mapping(start_cluster, kind):
+    cluster = start_cluster(servers=1, rtt="10ms", lease="3s")
+    mount = cluster.mounts[0]
+    (mount / "lock").touch()
+    (mount / "protected").write_text("old")
+    cluster.flush(0)
+    command = ["prlimit", "--core=0", sys.executable, "-c", MAPPING_LOCK_HOLDER, kind]
+    with subprocess.Popen(
+        command, cwd=mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as holder:
+        assert holder.stdout.readline() == b"\n"
+        expire_mount(cluster, cluster.mounts[1] / "lock")
+        holder.communicate(b"\n", TIMEOUT_SECONDS)
+    if holder.returncode != -signal.SIGBUS:  # The store has reached the page that the read filled.
+        assert (kind, holder.returncode) == ("after_read", errno.EIO)
+        run_epochfs("recover", mount)
+    assert [(path / "protected").read_text() for path in cluster.mounts] == ["old", "old"]
+    with open(mount / "protected", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:] = b"new"
+    assert (cluster.mounts[1] / "protected").read_text() == "new"
 
 
 @pytest.mark.parametrize(

@@ -206,6 +206,12 @@ class Coherence final : public client::UpperCache {
     [[nodiscard]] bool contains_inode(InodeId inode_id) const;
   };
 
+  // The last WRITE of a file, if it may be the first part of its system call.
+  struct SplitWrite {
+    uint64_t sequence = 0;
+    bool is_lock_awaited = false;
+  };
+
   // The last reply to one thread, which that thread may not have applied yet.
   struct Reply {
     InodeId parent_id = 0;
@@ -289,6 +295,10 @@ class Coherence final : public client::UpperCache {
   Result<void> write_back_pages(Request& request, client::Operation& operation,
                                 std::string_view data);
 
+  // split_writes.cpp
+  void track_split_write(const Request& request);
+  [[nodiscard]] bool pass_split_writes(const Drain& drain, bool has_timed_out);
+
   // pages.cpp
   [[nodiscard]] bool may_have_pages(InodeId inode_id, const ByteRange& range = kAllPages);
   [[nodiscard]] std::optional<ByteRange> find_locked_page(const Request& request) const;
@@ -312,6 +322,7 @@ class Coherence final : public client::UpperCache {
   absl::btree_set<InodeId> reserved_ids_;           // The files with reserved pages.
   std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
+  absl::btree_map<InodeId, SplitWrite> split_writes_;  // Only of reserved files.
   absl::btree_multiset<InodeId> moving_directory_ids_;
   std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.

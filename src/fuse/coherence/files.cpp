@@ -271,6 +271,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   }
   if (request.kind == RequestKind::kCachedWrite) {
     finish_cached_write(request, *inode, offset);
+    track_split_write(request);
   }
   if (options.mode_bits_to_clear != 0) {
     invalidate_attributes(inode_id);
@@ -295,7 +296,7 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
   const std::optional<ByteRange> page = find_locked_page(request);
   request.has_absent_page = page && (request.has_absent_page || !may_have_pages(inode_id, *page));
   if (!page || request.has_absent_page || !reserved_ids_.contains(inode_id)) {
-    if (is_draining(inode_id, Drain::Phase::kPages)) {
+    if (is_draining(inode_id, Drain::Phase::kPages) && !split_writes_.contains(inode_id)) {
       return postpone_request(request, drain_waiters_);
     }
     if (Activity* activity = find_activity(inode_id); activity && activity->is_refreshing) {
@@ -313,7 +314,8 @@ void Coherence::finish_cached_write(const Request& request, KernelInode& inode, 
   if (offset != request.range.begin) {
     PROBE("fuse.append_at_stale_offset");
     drop_pages(inode_id, kAllPages, nullptr);
-  } else if (request.is_held || (activity != nullptr && activity->job_id != 0) ||
+  } else if (request.is_held || request.is_unreserved ||
+             (activity != nullptr && activity->job_id != 0) ||
              is_draining(inode_id, Drain::Phase::kPages)) {
     // A job may have dropped one of those pages, and a READ filled it with the previous data.
     drop_pages(inode_id, request.range, nullptr);
@@ -336,8 +338,9 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
   };
   Result<uint64_t> result =
       make_error(std::errc::io_error, "the pages of inode_id={} are not reserved", inode_id);
-  if (reserved_ids_.contains(inode_id) ||
-      (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages))) {
+  if (!request.is_unreserved &&
+      (reserved_ids_.contains(inode_id) ||
+       (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages)))) {
     result = operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true});
   }
   if (result) {

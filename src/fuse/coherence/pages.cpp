@@ -191,6 +191,7 @@ KeyRange Coherence::get_range_below_name(InodeId parent_id, std::string_view nam
 
 // The file must have no page that a writable mapping could reach.
 void Coherence::end_reservation(InodeId inode_id) {
+  split_writes_.erase(inode_id);
   if (reserved_ids_.erase(inode_id) != 0) {
     client_->release_pages(inode_id);
   }
@@ -200,6 +201,7 @@ void Coherence::end_reservation(InodeId inode_id) {
 void Coherence::lose_reservation(InodeId inode_id) {
   PROBE("fuse.reservation_lost");
   reserved_ids_.erase(inode_id);
+  split_writes_.erase(inode_id);
   if (may_have_pages(inode_id)) {  // A page job then exists or follows.
     activities_[inode_id].has_lost_reservation = true;
   }

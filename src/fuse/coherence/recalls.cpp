@@ -73,8 +73,9 @@ bool Coherence::advance_drain(Drain& drain) {
   if (drain.phase < Drain::Phase::kPages || !drop_reserved_pages(drain)) {
     return false;
   }
-  return drain.phase == Drain::Phase::kWriteBacks ||
-         (pass_inode_locks(drain) && drop_reserved_pages(drain));
+  return (drain.phase == Drain::Phase::kWriteBacks ||
+          (pass_inode_locks(drain) && drop_reserved_pages(drain))) &&
+         pass_split_writes(drain, runtime_.get_time() >= drain.start_time + kLockTimeout);
 }
 
 // Before Linux 6.16, a page counts as clean while its write-back is queued behind a close, an fsync

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "fuse/handlers/handlers.h"
+#include "fuse/process/write_calls.h"
 #include "fuse/transport/fuse_channel.h"
 #include "model/file_allocation.h"
 #include "model/range_map.h"
@@ -33,6 +34,8 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
   const auto read_data = [&adapter, file_handle = info->fh](
                              FuseRequest& request, client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const OpenFile* file, adapter.find_open_file(file_handle));
+    request.is_unreserved |=
+        adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
     ASSIGN_OR_RETURN(const std::string data,
                      adapter.get_coherence().read_data(request, operation, file->mode));
     fuse_reply_buf(request.handle, data.data(), data.size());
@@ -65,20 +68,47 @@ struct DataWriter {
 
   // A write-back names any handle that has mapped the file.
   Result<void> write_data(FuseAdapter& adapter, FuseRequest& request,
-                          client::Operation& operation) const {
-    if (request.kind == RequestKind::kWriteBack) {
-      RETURN_IF_ERROR(adapter.get_process_checks().check_write_back(file_handle));
-    } else {
+                          client::Operation& operation) {
+    request.is_unreserved |=
+        adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
+    if (request.kind != RequestKind::kWriteBack) {
       RETURN_IF_ERROR(check_file_handle(request, file_handle));
       RETURN_IF_ERROR(
           adapter.get_process_checks().check_write(request, operation, request.file_id));
     }
-    client::WriteOptions options{.is_append = (flags & O_APPEND) != 0};
+    client::WriteOptions options;
+    if (request.kind != RequestKind::kWriteBack && !request.is_replayed) {
+      ASSIGN_OR_RETURN(options.is_append, detect_append(adapter, request, operation));
+    }
     if (clears_set_id_bits) {
       ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(request.file_id));
       options.mode_bits_to_clear = request.caller.get_set_id_bits_to_clear(*access);
     }
     return adapter.get_coherence().write_data(request, operation, request.data, options);
+  }
+
+  // The flags of the call matter only if the kernel's size may be outdated, or if the offset
+  // contradicts O_APPEND. They are read from /proc only then, or after a wait.
+  Result<bool> detect_append(FuseAdapter& adapter, FuseRequest& request,
+                             client::Operation& operation) const {
+    const bool has_append_flag = (flags & O_APPEND) != 0;
+    const uint64_t offset = request.range.begin;
+    const KernelInode* inode = adapter.get_coherence().get_inodes().find_inode(request.file_id);
+    // Without the attributes, the first attempt only waits.
+    const std::optional<client::InodeView> view = operation.peek_attributes(request.file_id);
+    if (inode == nullptr || (view ? view->get_size_bytes() == offset : !request.is_held)) {
+      return has_append_flag;
+    }
+    const bool may_be_kernel_size =
+        offset == inode->reported.size_bytes ||
+        (!has_append_flag && !inode->is_size_confirmed && offset >= inode->min_size_bytes);
+    if (has_append_flag == may_be_kernel_size && !request.is_held) {
+      return has_append_flag;
+    }
+    if (const std::optional<bool> is_append = is_appending(request.thread_id, has_append_flag)) {
+      return *is_append;
+    }
+    return adapter.wait_for_caller_sleep(request);
   }
 
   uint64_t file_handle = 0;

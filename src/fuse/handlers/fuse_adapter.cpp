@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "fuse/handlers/handlers.h"
+#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 
@@ -75,6 +76,12 @@ void FuseAdapter::run_after_write_back(const KeyRange& range, const FuseRequestP
   }
 }
 
+tl::unexpected<Error> FuseAdapter::wait_for_caller_sleep(FuseRequest& request) {
+  runtime_.start_timer(kSleepPollInterval,
+                       [this, held = request.get_pointer()] { runner_->run_request(held); });
+  return tl::unexpected(Error{kPostponed});
+}
+
 void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info) {
   const int access_mode = info.flags & O_ACCMODE;
   const KernelInode* inode = coherence_.get_inodes().find_inode(inode_id);
@@ -91,6 +98,9 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
   info.noflush = needs_flush ? 0 : 1;
   open_files_.emplace(info.fh, file);
   process_checks_->add_handle(handle, inode_id, info);
+  if (options_.page_expiry != nullptr) {
+    options_.page_expiry->add_handle(inode_id);
+  }
 }
 
 void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
@@ -98,6 +108,9 @@ void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
   process_checks_->remove_handle(file_handle);
   if (const auto node = open_files_.extract(file_handle)) {
     coherence_.close_file(inode_id, node.mapped().mode);
+    if (options_.page_expiry != nullptr) {
+      options_.page_expiry->remove_handle(inode_id);
+    }
   }
 }
 

@@ -15,13 +15,15 @@
 #include "fuse/handlers/write_back_queue.h"
 #include "fuse/transport/fuse_channel.h"
 #include "fuse/transport/libfuse.h"
+#include "fuse/transport/page_expiry.h"
 
 namespace epochfs::fuse {
 
 struct FuseAdapterOptions {
   bool is_close_durable = true;
-  bool may_poll = false;   // See SaveReplier.
-  std::string state_path;  // A private directory; see WriteBackQueue.
+  bool may_poll = false;              // See SaveReplier.
+  std::string state_path;             // A private directory; see WriteBackQueue.
+  PageExpiry* page_expiry = nullptr;  // Optional. Must outlive the adapter.
   CoherenceOptions coherence;
 };
 
@@ -61,6 +63,8 @@ class FuseAdapter {
   void run_mutation(fuse_req_t handle, FuseRequest::Body body);
   // Runs `request` once the stores to mappings of the files in `range` have reached the client.
   void run_after_write_back(const KeyRange& range, const FuseRequestPointer& request);
+  // Ends an attempt that needs the system call of a caller that is still running, and repeats it.
+  [[nodiscard]] tl::unexpected<Error> wait_for_caller_sleep(FuseRequest& request);
 
   // Fills `info` for the reply to an OPEN or CREATE.
   void open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info);

@@ -6,7 +6,6 @@
 #include <cerrno>
 
 #include "fuse/handlers/handlers.h"
-#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -54,10 +53,7 @@ Result<void> check_no_deadlock(FuseRequest& request, const client::FileLock& loc
                         "thread_id={} would wait for itself on inode_id={}", thread_id,
                         lock.target.inode_id);
     case LockWaiters::Deadlock::kPending:
-      adapter.get_runtime().start_timer(
-          kSleepPollInterval,
-          [&adapter, held = request.get_pointer()] { adapter.get_runner().run_request(held); });
-      return tl::unexpected(Error{kPostponed});
+      return adapter.wait_for_caller_sleep(request);
     case LockWaiters::Deadlock::kNone:
       break;
   }

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+#include <vector>
+
 #include "fuse/process/lost_locks.h"
 #include "model/executable.h"
 
@@ -11,6 +14,7 @@ void ProcessChecks::add_handle(fuse_req_t request, InodeId inode_id, const fuse_
   handles_.add_handle(info.fh, {.inode_id = inode_id,
                                 .use = get_file_use(info.flags),
                                 .has_flush = info.noflush == 0,
+                                .is_read_write = (info.flags & O_ACCMODE) == O_RDWR,
                                 .opener_thread_id = fuse_req_ctx(request)->pid});
 }
 
@@ -31,7 +35,8 @@ Result<void> ProcessChecks::check_open(FuseRequest& request, client::Operation& 
   if (!needs_open_check(open_flags)) {
     return {};
   }
-  if ((open_flags & O_TRUNC) != 0) {
+  // A read-write handle could store to pages that are already reserved.
+  if ((open_flags & O_TRUNC) != 0 || (open_flags & O_ACCMODE) == O_RDWR) {
     RETURN_IF_ERROR(check_mutation(request));
   }
   if (get_file_use(open_flags) == FileUse::kExecute) {
@@ -73,9 +78,22 @@ Result<void> ProcessChecks::check_mutation(const FuseRequest& request) const {
              : check_no_lost_lock(client_, handles_, request.caller.get_thread_id());
 }
 
-Result<void> ProcessChecks::check_write_back(uint64_t file_handle) const {
-  const FileHandle* handle = handles_.find_handle(file_handle);
-  return check_no_lost_lock(client_, handles_, handle != nullptr ? handle->opener_thread_id : 0);
+// The kernel does not say which process has changed a page, so each read-write handle counts. The
+// caller may also have inherited its handle from a process that has lost no lock.
+bool ProcessChecks::is_mappable_after_lost_lock(const FuseRequest& request,
+                                                uint64_t file_handle) const {
+  if (client_.get_lost_lock_handles().empty() ||
+      !handles_.has_handle(request.file_id, FileUse::kWrite)) {
+    return false;
+  }
+  std::vector<pid_t> thread_ids = handles_.list_read_write_openers(request.file_id);
+  if (const FileHandle* handle = handles_.find_handle(file_handle);
+      handle != nullptr && handle->is_read_write && request.kind == RequestKind::kPageFill) {
+    thread_ids.push_back(request.thread_id);
+  }
+  return std::ranges::any_of(thread_ids, [this](pid_t thread_id) {
+    return !check_no_lost_lock(client_, handles_, thread_id);
+  });
 }
 
 // The kernel sends FLUSH only for regular files. A symlink has no descriptor that can change it.

@@ -40,10 +40,11 @@ class ProcessChecks {
   [[nodiscard]] Result<void> check_write(FuseRequest& request, client::Operation& operation,
                                          InodeId inode_id);
 
-  // Each fails with EIO if the caller has lost a file lock; see check_no_lost_lock. The write-back
-  // of a mapping has no caller, so the process that opened the handle counts instead.
+  // Fails with EIO if the caller has lost a file lock; see check_no_lost_lock.
   [[nodiscard]] Result<void> check_mutation(const FuseRequest& request) const;
-  [[nodiscard]] Result<void> check_write_back(uint64_t file_handle) const;
+  // Whether a process that has lost a file lock could store to the pages of this READ or WRITE.
+  [[nodiscard]] bool is_mappable_after_lost_lock(const FuseRequest& request,
+                                                 uint64_t file_handle) const;
 
   // Whether the object may have a descriptor whose close sends no request.
   [[nodiscard]] bool may_close_without_flush(const client::InodeView& inode) const;

@@ -41,6 +41,16 @@ bool HandleTable::has_handle_without_flush(InodeId inode_id) const {
   return element != counts_.end() && element->second.without_flush != 0;
 }
 
+std::vector<pid_t> HandleTable::list_read_write_openers(InodeId inode_id) const {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [file_handle, handle] : handles_) {
+    if (handle.inode_id == inode_id && handle.is_read_write) {
+      thread_ids.push_back(handle.opener_thread_id);
+    }
+  }
+  return thread_ids;
+}
+
 void HandleTable::adjust_counts(const FileHandle& handle, int difference) {
   const auto element = counts_.try_emplace(handle.inode_id).first;
   Counts& counts = element->second;

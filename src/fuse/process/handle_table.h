@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "model/identifiers.h"
 
@@ -19,7 +20,8 @@ enum class FileUse : uint8_t { kRead, kWrite, kExecute };
 struct FileHandle {
   InodeId inode_id = 0;
   FileUse use = FileUse::kRead;
-  bool has_flush = false;  // Each close of one of its descriptors sends a FLUSH.
+  bool has_flush = false;      // Each close of one of its descriptors sends a FLUSH.
+  bool is_read_write = false;  // Only such a handle allows a shared writable mapping.
   pid_t opener_thread_id = 0;
 };
 
@@ -34,6 +36,8 @@ class HandleTable {
   [[nodiscard]] const FileHandle* find_handle(uint64_t file_handle) const;
   [[nodiscard]] bool has_handle(InodeId inode_id, FileUse use) const;
   [[nodiscard]] bool has_handle_without_flush(InodeId inode_id) const;
+  // Returns the opener of each read-write handle of the file. Visits every handle of the mount.
+  [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const;
 
  private:
   struct Counts {

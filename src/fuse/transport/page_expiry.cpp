@@ -1,0 +1,110 @@
+#include "fuse/transport/page_expiry.h"
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <utility>
+
+#include "base/file_descriptor.h"
+#include "fuse/coherence/kernel.h"
+#include "fuse/transport/notifications.h"
+#include "net/clock.h"
+
+namespace epochfs::fuse {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Only the slots in use take memory.
+constexpr uint32_t kMaxSlotCount = 1U << 24U;
+constexpr Duration kBlockedFileTimeout = 5ms;
+constexpr Duration kDeadlinePollInterval = 100ms;
+
+}  // namespace
+
+// All fields start as the zeros of an anonymous mapping.
+struct PageExpiry::SharedState {
+  std::atomic<TimePoint> deadline;
+  std::atomic<uint32_t> slot_count;
+  std::atomic<uint32_t> next_index;                           // Of the slot to invalidate next.
+  std::array<std::atomic<InodeId>, kMaxSlotCount> inode_ids;  // 0 in a free slot.
+};
+
+Result<std::unique_ptr<PageExpiry>> PageExpiry::create() {
+  static_assert(std::atomic<TimePoint>::is_always_lock_free);
+  void* memory = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) {
+    return make_system_error("cannot map the table of open files");
+  }
+  madvise(memory, sizeof(SharedState), MADV_DONTDUMP);
+  return std::unique_ptr<PageExpiry>(new PageExpiry(static_cast<SharedState*>(memory)));
+}
+
+PageExpiry::~PageExpiry() { munmap(state_, sizeof(SharedState)); }
+
+void PageExpiry::add_handle(InodeId inode_id) {
+  if (const auto slot = slots_.find(inode_id); slot != slots_.end()) {
+    ++slot->second.handle_count;
+    return;
+  }
+  if (free_slot_indexes_.empty()) {
+    if (state_->slot_count == kMaxSlotCount) {
+      return;
+    }
+    free_slot_indexes_.push_back(state_->slot_count++);
+  }
+  const uint32_t index = free_slot_indexes_.back();
+  free_slot_indexes_.pop_back();
+  state_->inode_ids[index] = inode_id;
+  slots_[inode_id] = {.index = index, .handle_count = 1};
+}
+
+void PageExpiry::remove_handle(InodeId inode_id) {
+  if (const auto slot = slots_.find(inode_id);
+      slot != slots_.end() && --slot->second.handle_count == 0) {
+    state_->inode_ids[slot->second.index] = 0;
+    free_slot_indexes_.push_back(slot->second.index);
+    slots_.erase(slot);
+  }
+}
+
+void PageExpiry::set_deadline(TimePoint deadline) { state_->deadline = deadline; }
+
+// An invalidation blocks at a page whose READ or write-back waits for the daemon. So it runs in a
+// child process, and another one continues with the next file whenever no progress is made.
+Duration PageExpiry::drop_expired_pages(int device_descriptor) {
+  while (waitpid(-1, nullptr, WNOHANG) > 0) {
+  }
+  const TimePoint deadline = state_->deadline;
+  if (const Duration remaining = deadline - net::get_boot_time(); remaining > Duration::zero()) {
+    return remaining;
+  }
+  if (std::exchange(expired_deadline_, deadline) != deadline) {
+    state_->next_index = observed_index_ = 0;
+  }
+  const uint32_t next_index = state_->next_index;
+  if (next_index >= state_->slot_count) {
+    return kDeadlinePollInterval;
+  }
+  if (std::exchange(observed_index_, next_index) == next_index && _Fork() == 0) {
+    invalidate_files(device_descriptor);
+  }
+  return kBlockedFileTimeout;
+}
+
+void PageExpiry::invalidate_files(int device_descriptor) const {
+  for (uint32_t index = state_->next_index++; index < state_->slot_count;
+       index = state_->next_index++) {
+    if (const InodeId inode_id = state_->inode_ids[index]; inode_id != 0) {
+      send_inode_invalidation(device_descriptor, inode_id, kAllPages);
+    }
+  }
+  _exit(0);
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "model/identifiers.h"
+
+namespace epochfs::fuse {
+
+// A timeout for cached pages, which have none in the kernel. The daemon publishes its open files
+// and a deadline in shared memory. If it is stopped, a child process drops their pages at that
+// deadline.
+class PageExpiry {
+ public:
+  [[nodiscard]] static Result<std::unique_ptr<PageExpiry>> create();
+  PageExpiry(const PageExpiry&) = delete;
+  PageExpiry& operator=(const PageExpiry&) = delete;
+  ~PageExpiry();
+
+  // For the daemon, from one thread at a time.
+  void add_handle(InodeId inode_id);
+  void remove_handle(InodeId inode_id);
+  void set_deadline(TimePoint deadline);  // On the clock of net::get_boot_time.
+
+  // For a process that was forked from the daemon. Starts or continues the invalidation if the
+  // deadline has passed, and returns the delay until the next call. Async-signal-safe, and never
+  // blocks.
+  [[nodiscard]] Duration drop_expired_pages(int device_descriptor);
+
+ private:
+  struct SharedState;
+  struct Slot {
+    uint32_t index = 0;
+    uint32_t handle_count = 0;
+  };
+
+  explicit PageExpiry(SharedState* state) : state_(state) {}
+  [[noreturn]] void invalidate_files(int device_descriptor) const;
+
+  SharedState* state_;
+  absl::flat_hash_map<InodeId, Slot> slots_;
+  std::vector<uint32_t> free_slot_indexes_;
+  TimePoint expired_deadline_;   // The one for which the last invalidation was started.
+  uint32_t observed_index_ = 0;  // SharedState::next_index at the last drop_expired_pages.
+};
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,74 @@
+"""Appends whose descriptor was not opened with O_APPEND, and writes that override that flag."""
+
+import fcntl
+import mmap
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from posix_support import KERNEL_RELEASE
+
+RWF_NOAPPEND = 0x20
+RECORD_COUNT = 20
+
+
+def append_after_fcntl(file, record):
+    fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+    return file.write(record)
+
+
+def append_with_call_flag(file, record):
+    return os.pwritev(file.fileno(), [record], 0, os.RWF_APPEND)
+
+
+# A record of half a page can end at a page boundary, like the first part of a longer one.
+@pytest.mark.parametrize("record_bytes", [mmap.PAGESIZE // 2, 3000, 10_000])
+@pytest.mark.parametrize(
+    ("access_mode", "append_record"),
+    [
+        (os.O_RDWR, append_after_fcntl),
+        (os.O_RDWR, append_with_call_flag),
+        (os.O_WRONLY, append_with_call_flag),
+    ],
+)
+def test_records_of_two_mounts_stay_whole(directories, access_mode, append_record, record_bytes):
+    records = [bytes([1 + index]) * record_bytes for index in range(2 * RECORD_COUNT)]
+
+    def append_records(mount_index):
+        descriptor = os.open(directories[mount_index] / "log", access_mode)
+        with open(descriptor, "wb", buffering=0) as file:
+            for record in records[mount_index::2]:
+                assert append_record(file, record) == record_bytes
+                (directories[1 - mount_index] / "log").stat()  # Recalls the lease.
+
+    (directories[0] / "log").touch()
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(append_records, range(2)))
+    for directory in directories:
+        content = (directory / "log").read_bytes()
+        offsets = range(0, len(content), record_bytes)
+        values = [sorted(set(content[offset : offset + record_bytes])) for offset in offsets]
+        assert sorted(values) == [[record[0]] for record in records]
+        assert len(content) == len(records) * record_bytes
+
+
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
+def test_only_the_call_flag_appends_at_an_outdated_size(directories, access_mode):
+    (directories[0] / "file").write_bytes(b"..")
+    with open(os.open(directories[1] / "file", access_mode), "wb", buffering=0) as file:
+        (directories[0] / "file").write_bytes(b"........")
+        append_with_call_flag(file, b"A")
+        append_with_call_flag(file, b"B")
+        os.pwrite(file.fileno(), b"C", 4)
+    assert (directories[0] / "file").read_bytes() == b"....C...AB"
+
+
+@pytest.mark.skipif(KERNEL_RELEASE < (6, 9), reason="the kernel has no RWF_NOAPPEND")
+def test_write_that_overrides_the_append_flag_may_start_at_any_offset(directories):
+    (directories[0] / "file").write_bytes(b"..")
+    with open(directories[1] / "file", "ab", buffering=0) as file:
+        (directories[0] / "file").write_bytes(b"......")
+        for offset in (2, 4, 7):
+            os.pwritev(file.fileno(), [b"A"], offset, RWF_NOAPPEND)
+        file.write(b"B")
+    assert (directories[0] / "file").read_bytes() == b"..A.A.\0AB"
