@@ -55,7 +55,9 @@ class SessionClient final : public Client {
     }
   }
 
-  void report_lost_pages(InodeId inode_id) override { sessions_.report_lost_pages(inode_id); }
+  void report_lost_pages(InodeId inode_id, const std::optional<Error>& error) override {
+    sessions_.report_lost_pages(inode_id, error);
+  }
 
   Result<void> unlock_range(const FileLock& lock) override {
     Session* session = sessions_.get_session();

@@ -96,8 +96,9 @@ class Client {
   // Ends the reservation of a file's pages, if it has any; see Operation::reserve_pages.
   virtual void release_pages(InodeId inode_id) = 0;
   // Reports that changed pages of the file were not written back. Mutations and saves then fail as
-  // after discarded epochs, but open descriptors stay usable.
-  virtual void report_lost_pages(InodeId inode_id) = 0;
+  // after discarded epochs, but open descriptors stay usable. `error` is that of the write-back, or
+  // absent if the end of the session has ended the reservation of the pages.
+  virtual void report_lost_pages(InodeId inode_id, const std::optional<Error>& error) = 0;
 
   // Removes the owner's advisory locks within `lock.range`. Never waits. Fails with ENOLCK if that
   // would split a lock of a file that has too many.

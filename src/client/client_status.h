@@ -17,7 +17,7 @@ struct DiscardedEpochs {
   SessionId session_id = 0;
   Sequence first_sequence = 0;
   Sequence last_sequence = 0;
-  uint64_t epoch_count = 0;
+  uint64_t epoch_count = 0;  // 0 if only stores to shared mappings were lost.
   std::string reason;
   // Relative to the root, any bytes. A prefix that is no longer cached appears as "<inode N>".
   std::vector<std::string> paths;
@@ -34,6 +34,7 @@ struct CacheCapacity {
 
 struct ClientStatus {
   SessionId session_id = 0;              // 0 between sessions.
+  uint64_t session_age_ms = 0;           // 0 between sessions.
   std::optional<uint32_t> sole_user_id;  // If the credential acts for exactly one user.
   bool is_lease_valid = false;
   std::string connection_error;  // Empty while the coordinator answers.
@@ -63,6 +64,7 @@ struct ClientStatus {
   uint64_t recall_count = 0;
   uint64_t home_shard_move_count = 0;
   uint64_t block_request_count = 0;
+  uint64_t store_discard_count = 0;  // Discards of stores to shared mappings, without any epoch.
   PrefetchCounters prefetch;
   uint64_t wan_sent_bytes = 0;
   uint64_t wan_received_bytes = 0;

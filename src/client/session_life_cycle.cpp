@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
 #include <span>
 #include <utility>
 #include <vector>
@@ -18,6 +19,7 @@ namespace epochfs::client {
 namespace {
 
 constexpr size_t kMaxLoggedPathCount = 100;
+constexpr const char* kExpiryReason = "the session's lease expired";
 
 }  // namespace
 
@@ -49,6 +51,7 @@ ClientStatus SessionLifeCycle::get_status() const {
   status.recall_count = counters_.recall_count;
   status.home_shard_move_count = counters_.home_shard_move_count;
   status.block_request_count = counters_.block_request_count;
+  status.store_discard_count = store_discard_count_;
   status.prefetch = counters_.prefetch;
   status.prefetch.wait_duration = operations_.get_miss_duration();
   status.wan_sent_bytes = counters_.ended_sent_bytes;
@@ -60,6 +63,8 @@ ClientStatus SessionLifeCycle::get_status() const {
   }
   if (session_) {
     session_->add_status(status);
+    status.session_age_ms = static_cast<uint64_t>((runtime_.get_time() - session_start_time_) /
+                                                  std::chrono::milliseconds(1));
   } else if (opener_) {
     status.connection_error = opener_->get_connection_error();
   }
@@ -120,6 +125,7 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
     clock_.record_sample(opened.request_time, *opened.server_time_ns);
   }
   session_ = std::make_unique<Session>(make_environment(), std::move(opened));
+  session_start_time_ = runtime_.get_time();
   gate_.session = session_.get();
   if (!options_.home_shard_id) {
     mover_.emplace(*session_, count_open_shards(cluster_map_), make_mover_handlers());
@@ -275,7 +281,7 @@ void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
   DiscardedEpochs report = describe_discarded_epochs(lost, session_->cache);
   report.epoch_count = static_cast<uint64_t>(backlog.get_epochs().end() - first_epoch);
   report.session_id = session_->context.session_id;
-  report.reason = end_reason_.value_or("the session's lease expired");
+  report.reason = end_reason_.value_or(kExpiryReason);
   const std::string message = fmt::format(
       "discarded {} epochs (sequences {} to {} of session_id={}): {}", report.epoch_count,
       report.first_sequence, report.last_sequence, report.session_id, report.reason);
@@ -288,14 +294,18 @@ void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
 
 // The store that was lost may have erased a secret, so later mutations must fail as after a
 // discard.
-void SessionLifeCycle::report_lost_pages(InodeId inode_id) {
+void SessionLifeCycle::report_lost_pages(InodeId inode_id, const std::optional<Error>& error) {
+  const std::string reason =
+      error ? "their write-back failed: " + error->message : end_reason_.value_or(kExpiryReason);
   const std::string path = fmt::format("<inode {}>", inode_id);
   if (!discarded_) {
-    discarded_ = {.reason = "stores to a shared mapping could not be written back"};
-    gate_.discarded_changes.emplace(proto::ChangeSet(), discarded_->reason);
+    ++store_discard_count_;
+    discarded_ = {.reason = reason};
+    gate_.discarded_changes.emplace(proto::ChangeSet(),
+                                    "discarded stores to shared mappings: " + reason);
   }
   if (std::ranges::count(discarded_->paths, path) == 0) {
-    spdlog::error("discarded the stores to a shared mapping of inode_id={}", inode_id);
+    spdlog::error("discarded the stores to a shared mapping of inode_id={}: {}", inode_id, reason);
     discarded_->paths.push_back(path);
   }
 }

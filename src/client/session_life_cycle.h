@@ -34,7 +34,7 @@ class SessionLifeCycle {
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
   [[nodiscard]] ClientStatus get_status() const;
 
-  void report_lost_pages(InodeId inode_id);
+  void report_lost_pages(InodeId inode_id, const std::optional<Error>& error);
   [[nodiscard]] uint64_t get_discard_count() const { return discard_count_; }
   std::optional<DiscardedEpochs> acknowledge_discarded_epochs();
   [[nodiscard]] const absl::btree_set<uint64_t>& get_lost_lock_handles() const {
@@ -74,6 +74,7 @@ class SessionLifeCycle {
   OperationQueue operations_;
   std::unique_ptr<SessionOpener> opener_;
   std::unique_ptr<Session> session_;
+  TimePoint session_start_time_;
   std::optional<HomeShardMover> mover_;
   std::unique_ptr<SessionWatcher> previous_session_;
   HistoryVerifier verifier_{runtime_,
@@ -84,6 +85,7 @@ class SessionLifeCycle {
   bool is_epoch_rejected_ = false;
   std::optional<DiscardedEpochs> discarded_;
   uint64_t discard_count_ = 0;
+  uint64_t store_discard_count_ = 0;
   absl::btree_set<uint64_t> lost_lock_handles_;
   std::function<void(Result<void>)> on_shut_down_;
   Lifetime session_lifetime_;

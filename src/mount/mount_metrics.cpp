@@ -1,5 +1,7 @@
 #include "mount/mount_metrics.h"
 
+#include <algorithm>
+
 namespace epochfs::mount {
 namespace {
 
@@ -41,8 +43,9 @@ void add_backlog_metrics(const client::ClientStatus& status, MetricList& list) {
   list.add_metric("mount_unsaved_mutations", "Mutations that a crash of the mount would lose.",
                   status.accepted_sequence - status.saved_sequence);
   list.add_metric("mount_backlog_bytes", "Size of the uncommitted epochs.", status.backlog_bytes);
-  list.add_metric("mount_discarded_epochs", "Discarded epochs that await `epochfs recover`.",
-                  status.discarded ? status.discarded->epoch_count : 0);
+  list.add_metric("mount_discarded_epochs",
+                  "Discarded epochs that await `epochfs recover`. Stores alone count as one.",
+                  status.discarded ? std::max<uint64_t>(status.discarded->epoch_count, 1) : 0);
 }
 
 void add_connection_metrics(const client::ClientStatus& status, MetricList& list) {
@@ -68,8 +71,8 @@ void add_mount_metrics(fuse::FuseAdapter& adapter, MetricList& list) {
   add_prefetch_metrics(status.prefetch, list);
   add_backlog_metrics(status, list);
   add_connection_metrics(status, list);
-  list.add_metric("mount_discards_total", "Times that epochs were discarded.",
-                  adapter.get_client().get_discard_count());
+  list.add_metric("mount_discards_total", "Times that epochs or stores to mappings were discarded.",
+                  adapter.get_client().get_discard_count() + status.store_discard_count);
   for (const auto& [name, count] : adapter.get_channel().get_request_counts()) {
     list.add_metric("mount_kernel_requests_total", "FUSE requests.", count, {{"request", name}});
   }

@@ -165,6 +165,7 @@ json encode_status(const client::ClientStatus& status, const client::Inspection&
   return {
       {"session",
        {{"session_id", status.session_id},
+        {"age_ms", status.session_age_ms},
         {"is_lease_valid", status.is_lease_valid},
         {"connection_error", status.connection_error},
         {"history_loss", status.history_loss ? json(*status.history_loss) : json()}}},

@@ -199,11 +199,15 @@ std::string format_holders(const json& status) {
 }  // namespace
 
 std::string format_discarded_epochs(const json& discarded) {
-  std::string text = fmt::format(
-      "{} epochs (mutations {} to {} of session {}) were discarded: {}\nLost changes to:\n",
-      get_number(discarded, "epoch_count"), get_number(discarded, "first_sequence"),
-      get_number(discarded, "last_sequence"), get_number(discarded, "session_id"),
-      get_text(discarded, "reason"));
+  const uint64_t epoch_count = get_number(discarded, "epoch_count");
+  const std::string subject =
+      epoch_count == 0 ? "Stores to shared mappings"
+                       : fmt::format("{} epochs (mutations {} to {} of session {})", epoch_count,
+                                     get_number(discarded, "first_sequence"),
+                                     get_number(discarded, "last_sequence"),
+                                     get_number(discarded, "session_id"));
+  std::string text = fmt::format("{} were discarded: {}\nLost changes to:\n", subject,
+                                 get_text(discarded, "reason"));
   for (const json& path : discarded.at("paths")) {
     text += fmt::format("  {}\n", path.get<std::string>());
   }

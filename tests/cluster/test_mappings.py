@@ -13,6 +13,7 @@ from contextlib import closing, contextmanager, suppress
 
 import pytest
 from harness import EPOCHFS, TIMEOUT_SECONDS, run_epochfs
+from metrics_support import scrape_node
 from posix_support import expect_errno
 
 PAGE_BYTES = mmap.PAGESIZE
@@ -191,6 +192,39 @@ def test_dirty_page_of_an_expired_session_is_discarded_with_an_error(start_clust
         first.chmod(0o666)
     run_epochfs("recover", cluster.mounts[0])
     first.chmod(0o666)
+
+
+# The write on the other mount returns once the session of the paused daemon has expired.
+STORE_AND_PAUSE = """
+import errno, mmap, os, signal, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+mapping[0:1] = b"1"
+os.kill(int(sys.argv[3]), signal.SIGSTOP)
+try:
+    with open(sys.argv[2], "wb") as file:
+        file.write(b"public text")
+finally:
+    os.kill(int(sys.argv[3]), signal.SIGCONT)
+try:
+    mapping.flush()
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
+
+
+def test_discard_of_only_stores_names_the_expiry_and_is_counted(start_cluster):
+    cluster = start_cluster(servers=1, edges=0, lease="3s")
+    first, second = (mount / "file" for mount in cluster.mounts)
+    first.write_bytes(b"0 secret")
+
+    assert run_python(STORE_AND_PAUSE, first, second, cluster.get_pid("mount-0")).stdout == "EIO\n"
+
+    assert first.read_bytes() == b"public text"
+    metrics = scrape_node(cluster, "mount-0")
+    assert metrics["epochfs_mount_discards_total"] == metrics["epochfs_mount_discarded_epochs"] == 1
+    assert run_epochfs("recover", cluster.mounts[0]).stdout.startswith(
+        "Stores to shared mappings were discarded: the session's lease expired\n"
+    )
 
 
 # Like a linker, it ignores the errors of close and munmap.

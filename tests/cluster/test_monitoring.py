@@ -6,29 +6,14 @@ import shutil
 import signal
 import subprocess
 import urllib.error
-import urllib.request
 
 import pytest
 from harness import EPOCHFS, REPOSITORY, run_epochfs, wait_until
+from metrics_support import fetch_page, get_metrics_address, scrape_node
 
 ALERT_RULES = REPOSITORY / "packaging/alerts.yml"
 PROMTOOL = shutil.which("promtool") or shutil.which(REPOSITORY / "build/promtool")
 needs_promtool = pytest.mark.skipif(not PROMTOOL, reason="run scripts/install_promtool.sh")
-
-
-def get_metrics_address(cluster, name):
-    return (cluster.directory / "data" / name / "metrics-address").read_text().strip()
-
-
-def fetch_page(cluster, name, path="/metrics"):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{get_metrics_address(cluster, name)}{path}") as response:
-        return response.read().decode()
-
-
-def scrape_node(cluster, name):
-    lines = [line for line in fetch_page(cluster, name).splitlines() if not line.startswith("#")]
-    return {series: float(value) for series, value in map(str.split, lines)}
 
 
 def scrape_cluster(cluster):

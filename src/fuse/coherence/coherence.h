@@ -309,7 +309,7 @@ class Coherence final : public client::UpperCache {
   void end_reservation(InodeId inode_id);
   void lose_reservation(InodeId inode_id);
   void watch_truncation(const RequestPointer& request, uint64_t previous_job_id = 0);
-  void report_lost_pages(InodeId inode_id);
+  void report_lost_pages(InodeId inode_id, std::optional<Error> error);
 
   Runtime& runtime_;
   Kernel& kernel_;

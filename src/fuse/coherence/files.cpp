@@ -348,7 +348,8 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
     return {};
   }
   if (result.error().code != client::kWouldBlock) {
-    report_lost_pages(inode_id);
+    const bool has_session_ended = activity != nullptr && activity->has_lost_reservation;
+    report_lost_pages(inode_id, has_session_ended ? std::nullopt : std::optional(result.error()));
   }
   return tl::unexpected(std::move(result.error()));
 }

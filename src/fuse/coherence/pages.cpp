@@ -211,7 +211,7 @@ void Coherence::lose_reservation(InodeId inode_id) {
   }
   for (const RequestPointer& request : activity->held_requests) {
     if (is_write_back(request)) {
-      report_lost_pages(inode_id);
+      report_lost_pages(inode_id, std::nullopt);
       post_task([this, request] { resume_request_(request, std::errc::io_error); });
     }
   }
@@ -238,9 +238,10 @@ void Coherence::watch_truncation(const RequestPointer& request, uint64_t previou
   }));
 }
 
-void Coherence::report_lost_pages(InodeId inode_id) {
+void Coherence::report_lost_pages(InodeId inode_id, std::optional<Error> error) {
   PROBE("fuse.dirty_pages_lost");
-  post_task([this, inode_id] { client_->report_lost_pages(inode_id); });
+  post_task(
+      [this, inode_id, error = std::move(error)] { client_->report_lost_pages(inode_id, error); });
 }
 
 }  // namespace epochfs::fuse
