@@ -7,7 +7,15 @@ from contextlib import suppress
 from dataclasses import replace
 
 from promises.activity import Activity
-from promises.history import MappedSecret, RegisterRead, RegisterWrite
+from promises.history import (
+    MappedSecret,
+    RegisterRead,
+    RegisterWrite,
+    SecretClose,
+    SecretOpen,
+    SecretRemoval,
+    get_error_name,
+)
 from promises.layout import (
     INTEGER_BYTES,
     REGISTER_FILE,
@@ -16,8 +24,10 @@ from promises.layout import (
     encode_integer,
     format_secret_name,
     list_register_names,
+    read_inode_id,
 )
 from promises.mapping import PAGE_BYTES, MappedPage, map_page
+from promises.stream import capture_error
 
 SECRET_WAIT_SECONDS = 0.8
 
@@ -61,10 +71,11 @@ def update_register(activity: Activity, descriptor: int, page: MappedPage) -> No
 
 def erase_secrets(activity: Activity) -> None:
     """Creates a file with a secret, gives others time to map it, erases it and loosens the mode."""
-    path = f"{SHARED}/{format_secret_name(activity.workload.mount_index)}"
+    name = format_secret_name(activity.workload.mount_index)
+    path = f"{SHARED}/{name}"
     while activity.is_running():
         with suppress(FileNotFoundError):
-            os.unlink(path, dir_fd=activity.root)
+            remove_secret(activity, name)
         descriptor = os.open(path, os.O_CREAT | os.O_EXCL | os.O_RDWR, 0o600, dir_fd=activity.root)
         with open(descriptor, "r+b", 0):
             os.pwrite(descriptor, b"erased".ljust(PAGE_BYTES), 0)
@@ -75,15 +86,31 @@ def erase_secrets(activity: Activity) -> None:
         time.sleep(0.1)
 
 
+def remove_secret(activity: Activity, name: str) -> None:
+    """Only this process changes the entry `name`, so the unlink removes the inode that it found."""
+    with activity.open_shared(name, os.O_PATH) as descriptor:
+        inode_id = read_inode_id(descriptor)
+    start_ns = time.time_ns()
+    error = capture_error(lambda: os.unlink(f"{SHARED}/{name}", dir_fd=activity.root))
+    removal = SecretRemoval(*activity.make_header(start_ns), inode_id)
+    activity.history.append_record(replace(removal, error=get_error_name(error)))
+    if error:
+        raise error
+
+
 def store_beside_secrets(activity: Activity) -> None:
     """Keeps a page of the next mount's secret dirty while that mount erases the secret."""
     workload = activity.workload
     name = format_secret_name((workload.mount_index + 1) % workload.mount_count)
     while activity.is_running():
         time.sleep(0.03)
+        start_ns = time.time_ns()
         with suppress(FileNotFoundError), activity.open_shared(name) as descriptor:
+            inode_id = read_inode_id(descriptor)
+            activity.history.append_record(SecretOpen(*activity.make_header(start_ns), inode_id))
             if os.pread(descriptor, PAGE_BYTES, 0).startswith(b"erased"):
                 store_beside_secret(activity, descriptor)
+        activity.history.append_record(SecretClose(*activity.make_header(time.time_ns())))
 
 
 def store_beside_secret(activity: Activity, descriptor: int) -> None:

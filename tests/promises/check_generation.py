@@ -1,11 +1,13 @@
 """Checks what survived of a generation, and the errors that its writer got."""
 
+from collections import Counter
 from itertools import permutations
 
 from promises.check_prefixes import StreamOutcome
 from promises.history import (
     DISCONNECTION_ERRORS,
     LOCK_PHASE,
+    ActivityFailure,
     Fault,
     Generation,
     MaintenanceFailure,
@@ -105,9 +107,20 @@ def check_maintenance_failure(failure: MaintenanceFailure, report: Report) -> No
         report.judge_case("no error between generations without a cause", is_valid, failure)
 
 
-def check_sharing_phase(phase: SharingPhase, faults: list[Fault], report: Report) -> None:
-    """Any fault may cost a lock. A history without recorded faults may have had one at any time."""
-    errors = set(phase.errors)
+def check_sharing_phase(
+    phase: SharingPhase, faults: list[Fault], orphan_failures: list[ActivityFailure], report: Report
+) -> None:
+    """Any fault may cost a lock. A history without recorded faults may have had one at any time.
+
+    Each of `orphan_failures` explains one error of its own phase.
+    """
+    orphan_errors = Counter(
+        f.error
+        for f in orphan_failures
+        if f.mount_index == phase.mount_index and phase.start_ns < f.start_ns < phase.end_ns
+    )
+    report.evidence["errors of a removed open file after an expiry"] += orphan_errors.total()
+    errors = set(Counter(phase.errors) - orphan_errors)
     if errors & set(DISCONNECTION_ERRORS):
         report.evidence["sharing phases ended by the death of their mount"] += 1
         return

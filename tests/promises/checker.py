@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from promises import check_access, check_directory, check_generation, check_locks, check_mappings
+from promises.check_orphans import list_orphan_failures
 from promises.check_prefixes import StreamOutcome, check_observations, find_final_prefixes
 from promises.check_capacity import check_usable_capacity
 from promises.history import (
@@ -101,8 +102,9 @@ def check_shared_objects(
     check_locks.check_locks(records, clock_error_ns, report)
     check_directory.check_directory(records, clock_error_ns, report)
     check_access.check_restricted_calls(records, report)
+    orphan_failures = list_orphan_failures(records, clock_error_ns)
     for phase in select_records(records, SharingPhase):
-        check_generation.check_sharing_phase(phase, faults, report)
+        check_generation.check_sharing_phase(phase, faults, orphan_failures, report)
 
 
 def check_streams(

@@ -22,6 +22,7 @@ DISCONNECTION_ERRORS = ("ENOTCONN", "ECONNABORTED")
 STORE_SAVE_METHODS = ("msync", "fsync after a store", "close after a store")
 MIN_LEASE_NS = 10**9
 LOCK_PHASE = "locks"
+SECRET_MAPPING_ACTIVITY = "store_beside_secrets"
 
 
 @dataclass(frozen=True)
@@ -130,6 +131,36 @@ class SharingPhase(Record):
     errors: list[str] = field(default_factory=list)
     recovery_report: str = ""
     fills_space: bool = False
+
+
+@dataclass(frozen=True)
+class ActivityFailure(Record):
+    """Starts after the exit of the activity `name`, and covers a query of the mount's status.
+
+    The mount's session began at `session_start_ns` or later. It is 0 if the query failed.
+    """
+
+    name: str = ""
+    session_start_ns: int = 0
+
+
+@dataclass(frozen=True)
+class SecretOpen(Record):
+    """A successful open of another mount's secret by `SECRET_MAPPING_ACTIVITY`."""
+
+    inode_id: int = 0
+
+
+@dataclass(frozen=True)
+class SecretClose(Record):
+    """No call on the descriptor of the mount's latest `SecretOpen` failed, and it is closed."""
+
+
+@dataclass(frozen=True)
+class SecretRemoval(Record):
+    """The unlink of the only name of a secret. It may have taken effect despite an error."""
+
+    inode_id: int = 0
 
 
 @dataclass(frozen=True)

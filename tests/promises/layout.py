@@ -111,6 +111,12 @@ def format_inode(status: os.stat_result) -> str:
     return f"#{status.st_ino}"
 
 
+def read_inode_id(descriptor: int) -> int:
+    """Unlike fstat, sends no request to the mount."""
+    fields = Path(f"/proc/self/fdinfo/{descriptor}").read_text().split()
+    return int(fields[fields.index("ino:") + 1])
+
+
 def format_attributes(mode: int, user_id: int, size_bytes: int, link_count: int) -> str:
     return f"{mode:o},{user_id}" + (f",{size_bytes},{link_count}" if stat.S_ISREG(mode) else "")
 

@@ -5,12 +5,16 @@ The wall clock selects the windows for these phases, so that those of all mounts
 
 import errno
 import faulthandler
+import json
 import os
 import resource
 import signal
+import subprocess
 import time
 import traceback
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -18,7 +22,13 @@ from promises import activity_mappings, layout
 from promises.activity import Activity, ActivityFunction
 from promises.activity_directory import change_directory, read_status
 from promises.activity_locks import increment_counter, read_counter
-from promises.history import LOCK_PHASE, HistoryFile, RegisterRead
+from promises.history import (
+    LOCK_PHASE,
+    SECRET_MAPPING_ACTIVITY,
+    ActivityFailure,
+    HistoryFile,
+    RegisterRead,
+)
 from promises.layout import COUNTER_NAMES, Workload, open_descriptor
 from promises.mapping import PAGE_BYTES
 from promises.stream import sync_file_system
@@ -26,14 +36,14 @@ from promises.stream import sync_file_system
 PERIOD_SECONDS, WINDOW_SECONDS = 12, 5
 # Each mount starts with one phase of each kind, so that the shortest run judges all checks.
 INITIAL_PHASE_SECONDS = 3
-ACTIVITIES: dict[str, list[ActivityFunction]] = {
-    LOCK_PHASE: [partial(increment_counter, name) for name in COUNTER_NAMES],
-    "mappings and directory": [
-        activity_mappings.update_registers,
-        activity_mappings.erase_secrets,
-        activity_mappings.store_beside_secrets,
-        change_directory,
-    ],
+ACTIVITIES: dict[str, dict[str, ActivityFunction]] = {
+    LOCK_PHASE: {name: partial(increment_counter, name) for name in COUNTER_NAMES},
+    "mappings and directory": {
+        "update_registers": activity_mappings.update_registers,
+        "erase_secrets": activity_mappings.erase_secrets,
+        SECRET_MAPPING_ACTIVITY: activity_mappings.store_beside_secrets,
+        "change_directory": change_directory,
+    },
 }
 EXCEPTION_EXIT_CODE = 255
 
@@ -53,13 +63,32 @@ def create_shared_objects(workload: Workload) -> None:
 
 def run_activities(kind: str, activity: Activity) -> list[str]:
     """Returns the errno or signal names of the activities that failed."""
-    pids = [start_process(function, activity) for function in ACTIVITIES[kind]]
-    exit_codes = [os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in pids]
-    return [
-        signal.Signals(-code).name if code < 0 else errno.errorcode.get(code, "exception")
-        for code in exit_codes
-        if code
-    ]
+    names = {start_process(function, activity): name for name, function in ACTIVITIES[kind].items()}
+    with ThreadPoolExecutor(len(names)) as executor:
+        errors = executor.map(partial(wait_for_activity, activity), names, names.values())
+        return list(filter(None, errors))
+
+
+def wait_for_activity(activity: Activity, pid: int, name: str) -> str:
+    """Records and returns the errno or signal name that ended the process, if any."""
+    code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+    if code == 0:
+        return ""
+    error = signal.Signals(-code).name if code < 0 else errno.errorcode.get(code, "exception")
+    start_ns = time.time_ns()
+    session_start_ns = query_session_start_ns(activity.workload)
+    failure = ActivityFailure(*activity.make_header(start_ns), name, session_start_ns)
+    activity.history.append_record(replace(failure, error=error))
+    return error
+
+
+def query_session_start_ns(workload: Workload) -> int:
+    """Returns a lower bound on the start time of the mount's current or next session."""
+    start_ns = time.time_ns()
+    command = [str(workload.binary), "status", "--json", str(workload.root.parent)]
+    result = subprocess.run(command, capture_output=True, text=True)
+    age_ms = json.loads(result.stdout)["session"].get("age_ms") if result.returncode == 0 else None
+    return 0 if age_ms is None else start_ns - (int(age_ms) + 1) * 10**6
 
 
 def start_process(function: ActivityFunction, activity: Activity) -> int:

@@ -8,6 +8,8 @@ from promises import check_access, check_directory, check_locks, check_mappings
 from promises.checker import check_history
 from promises.history import (
     LOCK_PHASE,
+    SECRET_MAPPING_ACTIVITY,
+    ActivityFailure,
     MIN_LEASE_NS,
     STORE_SAVE_METHODS,
     DirectoryChange,
@@ -21,7 +23,10 @@ from promises.history import (
     RegisterWrite,
     RestrictedCall,
     Save,
+    SecretClose,
+    SecretOpen,
     SecretRead,
+    SecretRemoval,
     SharingPhase,
 )
 from promises.layout import COUNTER_NAMES, PROTECTED_OBJECTS
@@ -199,3 +204,68 @@ def test_sharing_phase_must_not_fail_without_a_cause():
     assert list_violations(replace(discarded_phase, errors=["ESTALE"])) == [check]
     lock_phase = replace(phase, kind=LOCK_PHASE)
     assert_check_decides(check, [lock_phase, Fault(65, 75)], [lock_phase, Fault(80, 90)])
+
+
+SECOND_NS = 10**9
+PHASE_CHECK = "no error in a sharing phase without a cause"
+
+
+def make_orphan_records(error):
+    """Mount 0 opens inode 7, mount 1 removes it, and mount 0 fails in its next session."""
+    return {
+        "phase": SharingPhase(SECOND_NS, 9 * SECOND_NS, 0, "", error, "mappings", [error]),
+        "open": SecretOpen(2 * SECOND_NS, 2 * SECOND_NS + 1, inode_id=7),
+        "removal": SecretRemoval(3 * SECOND_NS, 6 * SECOND_NS, 1, inode_id=7),
+        "failure": ActivityFailure(
+            7 * SECOND_NS, 8 * SECOND_NS, 0, "", error, SECRET_MAPPING_ACTIVITY, 7 * SECOND_NS - 1
+        ),
+    }
+
+
+@pytest.mark.parametrize("error", ["ESTALE", "SIGBUS"])
+@pytest.mark.parametrize(
+    "name, changes",
+    [
+        ("removal", {"inode_id": 8}),
+        ("removal", {"mount_index": 0}),
+        ("removal", {"error": "ENOENT"}),
+        ("removal", {"start_ns": 7 * SECOND_NS + 1, "end_ns": 8 * SECOND_NS}),
+        ("open", {"mount_index": 2}),
+        ("open", {"start_ns": 7 * SECOND_NS - 3, "end_ns": 7 * SECOND_NS - 2}),
+        ("failure", {"session_start_ns": 2 * SECOND_NS - 1}),
+        ("failure", {"session_start_ns": 0}),
+        ("failure", {"name": "update_registers"}),
+        ("phase", {"mount_index": 2}),
+        ("phase", {"start_ns": 8 * SECOND_NS}),
+        ("phase", {"errors": ["ESTALE", "ESTALE"]}),
+        ("phase", {"errors": ["ESTALE", "SIGBUS"]}),
+    ],
+)
+def test_open_file_may_fail_only_after_its_removal_and_an_expiry(error, name, changes):
+    records = make_orphan_records(error)
+    invalid_records = records | {name: replace(records[name], **changes)}
+    assert_check_decides(PHASE_CHECK, records.values(), invalid_records.values())
+
+
+def test_removed_file_explains_no_failure_after_its_close():
+    records = make_orphan_records("ESTALE")
+    close = SecretClose(4 * SECOND_NS, 4 * SECOND_NS)
+    earlier_failure = replace(records["failure"], start_ns=4 * SECOND_NS, error="EIO")
+    assert list_violations(*records.values(), close) == [PHASE_CHECK]
+    assert list_violations(*records.values(), earlier_failure) == [PHASE_CHECK]
+
+
+def test_removed_file_explains_no_other_errno():
+    assert list_violations(*make_orphan_records("EIO").values()) == [PHASE_CHECK]
+
+
+def test_only_an_expiry_may_discard_stores():
+    def make_phase(reason):
+        text = f"Stores to shared mappings were discarded: {reason}\n"
+        return SharingPhase(60, 70, error="EIO", errors=["EIO"], recovery_report=text)
+
+    assert_check_decides(
+        "P5 replay never fails: only an expiry discards",
+        [make_phase("the session's lease expired")],
+        [make_phase("their write-back failed: the pages of inode_id=7 are not reserved")],
+    )
