@@ -145,8 +145,8 @@ def test_only_real_capabilities_override_a_new_owner(directories, user_id, prefi
 
 
 @contextmanager
-def mount_in_pid_namespace(cluster, path):
-    command = ["unshare", "--pid", "--fork", "--kill-child", *make_mount_command(cluster, path)]
+def mount_with_prefix(cluster, path, prefix):
+    command = [*prefix, *make_mount_command(cluster, path)]
     path.mkdir()
     with subprocess.Popen([*command, "--foreground", "-o", "allow_other"]):
         wait_until(lambda: list_mount_points(path))
@@ -154,6 +154,46 @@ def mount_in_pid_namespace(cluster, path):
             yield path
         finally:
             subprocess.run(["umount", "-i", path], check=True)
+
+
+def mount_in_pid_namespace(cluster, path):
+    return mount_with_prefix(cluster, path, ["unshare", "--pid", "--fork", "--kill-child"])
+
+
+# Answers each input line with the result of access. The child process keeps a GETATTR from taking
+# effect, because each of its writes overtakes that request.
+ACCESS_CHECKER = """
+import os, signal, sys
+descriptor = os.open("file", os.O_WRONLY)
+child_id = os.fork()
+while child_id == 0:
+    os.pwrite(descriptor, b"x", 0)
+os.close(descriptor)
+for line in sys.stdin:
+    print(os.access("file", os.R_OK), flush=True)
+os.kill(child_id, signal.SIGKILL)
+os.wait()
+"""
+
+
+@needs_root
+def test_access_follows_a_chmod_if_the_daemon_cannot_open_by_handle(
+    shared_cluster, directories, tmp_path
+):
+    path = directories[0] / "file"
+    path.write_bytes(b"x")
+    path.chmod(0o666)
+    command = make_user_command("/usr/bin/python3", "-Ic", ACCESS_CHECKER)
+    prefix = ["setpriv", "--bounding-set=-dac_read_search"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with (
+        mount_with_prefix(shared_cluster, tmp_path / "mount", prefix) as mount,
+        subprocess.Popen(command, cwd=mount / directories[0].name, **pipes) as checker,
+    ):
+        for mode, expected in [(0o666, b"True\n"), (0o622, b"False\n")] * 40:
+            path.chmod(mode)
+            checker.stdin.write(b"\n")
+            assert checker.stdout.readline() == expected
 
 
 @needs_root

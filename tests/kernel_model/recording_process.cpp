@@ -179,9 +179,6 @@ void RecordingProcess::set_mode(const std::string& path, mode_t mode) {
 }
 
 void RecordingProcess::probe_permission(const std::string& path, bool uses_open) {
-  if (!mount_.is_daemon_root()) {
-    return;  // Only the user who mounted can use the mount.
-  }
   Thread& thread = machine_.scheduler.get_current_thread();
   const bool is_search = !state_.fixed_ids.contains(path);
   Call call = start_call(uses_open ? SYS_openat : SYS_faccessat,

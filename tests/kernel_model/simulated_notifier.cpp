@@ -28,6 +28,10 @@ fuse::KernelAttributes decode_attributes(const Inode& inode) {
           inode.attributes.st_uid, inode.attributes.st_gid};
 }
 
+bool is_stale(const Result<DentryPointer>& result) {
+  return !result && result.error().code == std::errc{ESTALE};
+}
+
 }  // namespace
 
 void SimulatedNotifier::invalidate_attributes(InodeId inode_id) {
@@ -113,15 +117,18 @@ void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
 }
 
 // open_by_handle_at needs a descriptor of the root, and finds only an instantiated inode. Without
-// root, the daemon reaches only the descriptors of the caller.
+// root, the daemon reaches only its own descriptors and those of the caller.
 std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
     InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
     const std::shared_ptr<bool>& has_returned) {
+  const auto has_inode = [&](const DentryPointer& dentry) {
+    return dentry && dentry->inode->id == inode_id;
+  };
   if (is_root_) {
     std::ignore = check_access(machine_, "", R_OK);
     enter_kernel();
   } else if (const Thread* thread = find_thread(thread_id);
-             inode_id != kRootInodeId &&
+             inode_id != kRootInodeId && std::ranges::none_of(open_dentries_, has_inode) &&
              (thread == nullptr || !thread->open_inode_ids.contains(inode_id))) {
     return std::nullopt;
   }
@@ -147,12 +154,21 @@ std::optional<fuse::KernelAttributes> SimulatedNotifier::read_after_refresh(
   return decode_attributes(*inode);
 }
 
-void SimulatedNotifier::look_up_path(std::string path, Task on_done) {
-  start_job(fmt::format("look_up_path({})", path), [=, this] {
-    for (Duration interval = kPollInterval; is_path_stale(path); interval += 10us) {
+void SimulatedNotifier::look_up_path(std::string path, PathCallback on_done) {
+  start_job(fmt::format("look_up_path({})", path), [=, this]() -> Task {
+    Result<DentryPointer> dentry = open_path(path);
+    for (Duration interval = kPollInterval; is_stale(dentry); interval += 10us) {
       machine_.scheduler.sleep_for(interval);
+      dentry = open_path(path);
     }
-    return on_done;
+    const auto descriptor = open_dentries_.insert(open_dentries_.end(), dentry.value_or(nullptr));
+    return std::bind_front(on_done, [=, this] {
+      start_job("close_path", [=, this]() -> Task {
+        const DentryPointer last_reference = std::move(*descriptor);
+        open_dentries_.erase(descriptor);
+        return nullptr;
+      });
+    });
   });
 }
 
@@ -162,16 +178,14 @@ void SimulatedNotifier::look_up_arguments(const fuse::SystemCall& call,
   const std::set<std::string> paths = thread == nullptr ? std::set<std::string>() : thread->paths;
   start_job("look_up_arguments", [=, this]() -> Task {
     return std::bind_front(on_done, std::ranges::any_of(paths, [this](const std::string& path) {
-                             return is_path_stale(path);
+                             return is_stale(open_path(path));
                            }));
   });
 }
 
-bool SimulatedNotifier::is_path_stale(const std::string& path) {
+Result<DentryPointer> SimulatedNotifier::open_path(const std::string& path) {
   enter_kernel();
-  const auto result =
-      retry_if_stale([&](bool is_forced) { return walk_path(machine_, path, is_forced); });
-  return !result && result.error().code == std::errc{ESTALE};
+  return retry_if_stale([&](bool is_forced) { return walk_path(machine_, path, is_forced); });
 }
 
 bool SimulatedNotifier::has_direct_mappings() const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <string>
 #include <vector>
 
@@ -31,7 +32,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   void release_inodes(std::vector<fuse::UnusedInode> inodes) override;
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
                           AttributeCallback on_done, Task on_returned) override;
-  void look_up_path(std::string path, Task on_done) override;
+  void look_up_path(std::string path, PathCallback on_done) override;
   void look_up_arguments(const fuse::SystemCall& call, std::function<void(bool)> on_done) override;
 
   [[nodiscard]] bool has_direct_mappings() const override;
@@ -44,8 +45,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   void start_job(std::string name, std::function<Task()> job);
   // Precedes each system call of a job. A paused daemon makes none.
   void enter_kernel();
-  // Whether an open with O_PATH fails with ESTALE.
-  bool is_path_stale(const std::string& path);
+  Result<DentryPointer> open_path(const std::string& path);
   void wait_for_threads(const std::vector<pid_t>& thread_ids);
   std::optional<fuse::KernelAttributes> read_after_refresh(
       InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
@@ -55,6 +55,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   bool is_root_;
   SimulatedProcess* process_ = nullptr;
   uint64_t job_count_ = 0;
+  std::list<DentryPointer> open_dentries_;  // Null if the lookup has failed.
 };
 
 }  // namespace epochfs::kernel_model

@@ -71,6 +71,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     }
     record_attributes(*inode, view);
   } else {
+    RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
     RETURN_IF_ERROR(confirm_attributes(request, view));
   }
   if (request.is_held && !is_own) {
@@ -208,6 +209,36 @@ Result<void> Coherence::prepare_extension(Request& request, const client::Operat
       [](const RequestPointer& held) { return held->kind == RequestKind::kPageFill; });
   request.extension_poll_count += has_fill ? 1 : kUnblockedPollWeight;
   return poll_request(request);
+}
+
+// Without root, a refresh needs a descriptor. Opening the path can wait for the lock of a
+// directory, so only a caller that holds no lock may wait for that.
+Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_id) {
+  if (request.ignored_refresh_count != kRefreshImpossible || request.close_path ||
+      !has_uncertain_access(inode_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  std::optional<std::string> path = inodes_.find_path(inode_id);
+  if (!call.is_lock_free || !path) {
+    return {};
+  }
+  PROBE("fuse.inode_opened_by_path");
+  request.ignored_refresh_count = 0;
+  request.close_path = [] {};
+  ++own_call_count_;
+  kernel_.look_up_path(std::move(*path),
+                       [this, held = request.shared_from_this()](Task close_path) {
+                         --own_call_count_;
+                         if (held->close_path) {
+                           held->close_path = std::move(close_path);
+                           resume_request_(held, {});
+                         } else {
+                           close_path();  // The request was cancelled.
+                         }
+                       });
+  hold_request(request);
+  return tl::unexpected(Error{kPostponed});
 }
 
 // Succeeds once the kernel's copy of the attributes equals `view`.

@@ -78,6 +78,9 @@ void Coherence::track_request(Request& request) {
 }
 
 void Coherence::finish_request(Request& request) {
+  if (const Task close_path = std::exchange(request.close_path, nullptr)) {
+    close_path();
+  }
   if (request.kind == RequestKind::kMutation) {
     restarted_calls_.erase(request.thread_id);
     if (!replies_.contains(request.thread_id)) {

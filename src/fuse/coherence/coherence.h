@@ -260,6 +260,7 @@ class Coherence final : public client::UpperCache {
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
   [[nodiscard]] bool would_truncate_fill(const client::InodeView& view, bool skips_ready = false);
+  Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
   Result<void> confirm_attributes(Request& request, const client::InodeView& view);
   void finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
                       const KernelAttributes& expected,

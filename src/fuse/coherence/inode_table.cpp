@@ -119,8 +119,15 @@ bool InodeTable::has_other_parent(InodeId inode_id, InodeId parent_id) const {
   return alias != aliases_.end() && alias->second.parent_id != parent_id;
 }
 
-std::optional<std::string> InodeTable::find_path(InodeId directory_id) const {
+std::optional<std::string> InodeTable::find_path(InodeId inode_id) {
   std::string path;
+  InodeId directory_id = inode_id;
+  if (const KernelInode* inode = find_inode(inode_id); inode != nullptr && !inode->is_directory) {
+    visit_names(inode_id, [&](InodeId parent_id, const CachedName& cached) {
+      directory_id = parent_id;  // The last one is the newest.
+      path = cached.name;
+    });
+  }
   // Aliases that were recorded at different times can form a cycle.
   for (size_t depth = 0; directory_id != kRootInodeId; ++depth) {
     const auto alias = aliases_.find(directory_id);

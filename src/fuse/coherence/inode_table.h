@@ -84,8 +84,8 @@ class InodeTable {
   [[nodiscard]] std::optional<InodeId> find_child(InodeId parent_id, std::string_view name);
   // Whether `inode_id` is a directory whose dentry is under another parent than `parent_id`.
   [[nodiscard]] bool has_other_parent(InodeId inode_id, InodeId parent_id) const;
-  // Returns the path of a directory's dentry, without a leading slash.
-  [[nodiscard]] std::optional<std::string> find_path(InodeId directory_id) const;
+  // Returns the path of the inode's newest dentry, without a leading slash.
+  [[nodiscard]] std::optional<std::string> find_path(InodeId inode_id);
 
   // Each adds valid names to `names`, and records them as expired.
   void expire_names(const KeyRange& range, NamesByDirectory& names);

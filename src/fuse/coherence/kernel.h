@@ -59,6 +59,7 @@ struct SystemCall {
   pid_t thread_id = 0;
   SystemCallKind kind = SystemCallKind::kUnknown;
   bool is_chown = false;
+  bool is_lock_free = false;  // It holds the lock of no directory while it waits for a GETATTR.
   // It is read, sendfile or a similar call, and not known to be handling a page fault.
   bool is_read = false;
   bool has_buffer = false;           // That call can fault in the buffer that receives its data.
@@ -80,6 +81,7 @@ class Kernel {
  public:
   using InodeListCallback = std::function<void(std::vector<InodeId>)>;
   using AttributeCallback = std::function<void(std::optional<KernelAttributes>)>;
+  using PathCallback = std::function<void(Task close_path)>;
 
   virtual ~Kernel() = default;
 
@@ -112,7 +114,8 @@ class Kernel {
                                   Task on_returned) = 0;
 
   // Looks up `path`, which is relative to the root of the mount, until the result is not ESTALE.
-  virtual void look_up_path(std::string path, Task on_done) = 0;
+  // refresh_attributes can reach the inode until the task that `on_done` receives has run.
+  virtual void look_up_path(std::string path, PathCallback on_done) = 0;
   // Looks up each path argument of `call` once. `on_done` receives whether a result was ESTALE.
   virtual void look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) = 0;
 

@@ -242,7 +242,8 @@ void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
   PROBE("fuse.directory_moved");
   raise_move_fence(parent_id);
   moving_directory_ids_.insert(directory_id);
-  kernel_.look_up_path(std::move(*path), [this, parent_id, directory_id] {
+  kernel_.look_up_path(std::move(*path), [this, parent_id, directory_id](const Task& close_path) {
+    close_path();
     moving_directory_ids_.erase(moving_directory_ids_.find(directory_id));
     lower_move_fence(parent_id);
     for (const Task& on_moved : std::exchange(move_callbacks_, {})) {
@@ -306,7 +307,8 @@ void Coherence::look_up_next_orphan() {
   for (; !orphan_ids_.empty(); orphan_ids_.pop_front()) {
     if (std::optional<std::string> path = inodes_.find_path(orphan_ids_.front())) {
       PROBE("fuse.orphan_looked_up");
-      kernel_.look_up_path(std::move(*path), [this] {
+      kernel_.look_up_path(std::move(*path), [this](const Task& close_path) {
+        close_path();
         orphan_ids_.pop_front();
         look_up_next_orphan();
       });

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <system_error>
 
@@ -37,8 +38,9 @@ struct Request : std::enable_shared_from_this<Request> {
 
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
-  bool is_held = false;     // It was not answered in its first attempt.
-  bool is_tracked = false;  // It is listed with the activity of `file_id`.
+  std::function<void()> close_path;  // Set if the daemon has opened the inode for this request.
+  bool is_held = false;              // It was not answered in its first attempt.
+  bool is_tracked = false;           // It is listed with the activity of `file_id`.
   bool is_classified = false;
   bool has_passed_fence = false;
   bool needs_current_status = false;

@@ -79,8 +79,10 @@ std::optional<KernelAttributes> refresh_cached_attributes(const std::string& mou
   if (geteuid() == 0) {
     *file = open_by_handle(mount_path, inode_id);
   }
-  if (!file->is_valid()) {
-    *file = open_through_thread(mount_path, inode_id, thread_id);
+  for (const pid_t holder_id : {thread_id, getpid()}) {
+    if (!file->is_valid()) {
+      *file = open_through_thread(mount_path, inode_id, holder_id);
+    }
   }
   const struct statx initial = read_status(file->get(), "", AT_STATX_DONT_SYNC);
   if (initial.stx_mask == 0) {

@@ -146,20 +146,26 @@ void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
 }
 
 // The lookup stays on this mount, because another file system could return ESTALE for ever.
-void KernelNotifier::look_up_path(std::string path, Task on_done) {
-  submit_job([this, path = std::move(path), on_done = std::move(on_done)]() mutable {
+void KernelNotifier::look_up_path(std::string path, PathCallback on_done) {
+  submit_job([this, path = std::move(path), on_done = std::move(on_done)]() -> Task {
     const FileDescriptor root(open(channel_.get_mount_path().c_str(), O_PATH | O_CLOEXEC));
     const open_how options{.flags = O_PATH | O_CLOEXEC,
                            .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+    const auto file = std::make_shared<FileDescriptor>();
     for (Duration interval{}; !is_stopping_; interval += kRetryIntervalStep) {
-      const FileDescriptor directory(static_cast<int>(
+      *file = FileDescriptor(static_cast<int>(
           syscall(SYS_openat2, root.get(), path.c_str(), &options, sizeof(options))));
-      if (directory.is_valid() || errno != ESTALE) {
+      if (file->is_valid() || errno != ESTALE) {
         break;
       }
       std::this_thread::sleep_for(interval);
     }
-    return std::move(on_done);
+    // The last reference to an inode can wait for its pages.
+    const Job close_file = [file]() -> Task {
+      *file = {};
+      return nullptr;
+    };
+    return std::bind_front(on_done, [this, close_file] { submit_job(close_file); });
   });
 }
 

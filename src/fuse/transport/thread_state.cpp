@@ -41,6 +41,13 @@ constexpr auto kChownNumbers = std::to_array<int>({
 #endif
     SYS_fchown, SYS_fchownat});
 
+// Without O_CREAT, these check permissions and lock no directory meanwhile.
+constexpr auto kPermissionCheckNumbers = std::to_array<int>({
+#ifdef SYS_open
+    SYS_access, SYS_lstat, SYS_open, SYS_stat,
+#endif
+    SYS_chdir, SYS_execve, SYS_faccessat, SYS_faccessat2, SYS_newfstatat, SYS_openat, SYS_statx});
+
 // The first argument of each is the descriptor that it reads, except for sendfile.
 constexpr auto kReadNumbers =
     std::to_array<int>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
@@ -215,6 +222,9 @@ SystemCall read_system_call(pid_t thread_id) {
   const auto& [number, arguments] = *registers;
   const std::string stack = read_kernel_stack(thread_id);
   call.kind = classify_kernel_stack(stack).value_or(classify_system_call(number, arguments));
+  call.is_lock_free = classify_kernel_stack(stack) == SystemCallKind::kPathWalk ||
+                      (std::ranges::count(kPermissionCheckNumbers, number) != 0 &&
+                       classify_system_call(number, arguments) == SystemCallKind::kPathWalk);
   call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
