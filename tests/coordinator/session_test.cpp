@@ -134,10 +134,12 @@ TEST_F(Session, ThatWasUnreachableDuringARecallGetsThatTimeToAnswerIt) {
     cluster_.run_for(delay);
     return session_.get_link().wait_for_reply(session_.send_renewal()).session_state().phase();
   };
-  EXPECT_EQ(renew_after(seconds(19)), proto::SESSION_PHASE_ACTIVE);
-  EXPECT_EQ(renew_after(seconds(19)), proto::SESSION_PHASE_ACTIVE);
-  // Further gaps do not extend the limit of 45 s.
-  EXPECT_EQ(renew_after(seconds(19)), proto::SESSION_PHASE_ENDED);
+  // Each gap counts for 5 s of the limit of 25 s.
+  for (int gap_index = 0; gap_index < 4; ++gap_index) {
+    EXPECT_EQ(renew_after(seconds(19)), proto::SESSION_PHASE_ACTIVE);
+  }
+  EXPECT_EQ(renew_after(seconds(4)), proto::SESSION_PHASE_ACTIVE);
+  EXPECT_EQ(renew_after(seconds(3)), proto::SESSION_PHASE_ENDED);
 }
 
 TEST_F(Session, WhoseReleaseAwaitsABatchExpiresAfterEightLeasePeriods) {

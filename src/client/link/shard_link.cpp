@@ -114,7 +114,16 @@ void ShardLink::send_probe(proto::Message request) {
       *probe_connections_.emplace_back(connect_to_server(*last_leader_id_, false));
   connection.set_handlers({
       .on_message =
-          [this, server_id = *last_leader_id_](const proto::Message& reply) {
+          [this, server_id = *last_leader_id_,
+           send_time = runtime_.get_time()](const proto::Message& reply) {
+            // The attempt that an earlier answer has started is not stalled merely because this
+            // probe overtook it. It gets twice the probe's duration.
+            const TimePoint now = runtime_.get_time();
+            if (probe_answer_time_ > now - 2 * (now - send_time)) {
+              return;
+            }
+            PROBE("client.probe_reconnect");
+            probe_answer_time_ = now;
             const ServerId leader_id = reply.not_leader().has_leader_server_id()
                                            ? reply.not_leader().leader_server_id()
                                            : server_id;

@@ -21,7 +21,7 @@ CoordinatedSession::CoordinatedSession(SessionContext session, Task on_freed)
                   cleanup_->end_session_on_drained_shards();
                 }
               }),
-      recalls_(session_.get_lease_duration()) {
+      recalls_(session_.get_lease_duration(), session_.leader.get_runtime().get_time()) {
   start_phase();
 }
 

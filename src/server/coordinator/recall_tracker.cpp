@@ -21,20 +21,21 @@ bool RecallTracker::record_recall(const RecallId& recall_id, TimePoint now,
     });
     next_pruning_time_ = now + lease_duration_;
   }
-  Recall& recall = recalls_.try_emplace(recall_id, Recall{now, now}).first->second;
+  Recall& recall =
+      recalls_.try_emplace(recall_id, Recall{get_reachable_duration(now), now}).first->second;
   recall.latest_time = now;
-  return now - std::max(recall.first_time, progress_time_) >=
-         std::max(get_session_timeout(lease_duration_) + recall.unreachable_duration,
-                  lease_duration_ * (is_awaiting_batch ? kUploadLeasePeriodCount : 0));
+  return get_reachable_duration(now) - std::max(recall.start_offset, progress_offset_) >=
+         (is_awaiting_batch ? lease_duration_ * kUploadLeasePeriodCount
+                            : get_session_timeout(lease_duration_));
 }
 
 void RecallTracker::record_renewal(TimePoint now) {
-  const Duration gap = now - std::exchange(renewal_time_, now).value_or(now);
-  if (gap > 2 * get_renewal_interval(lease_duration_)) {
-    for (auto& [recall_id, recall] : recalls_) {
-      recall.unreachable_duration = std::min(recall.unreachable_duration + gap, lease_duration_);
-    }
-  }
+  renewal_offset_ = get_reachable_duration(now);
+  renewal_time_ = now;
+}
+
+Duration RecallTracker::get_reachable_duration(TimePoint now) const {
+  return renewal_offset_ + std::min(now - renewal_time_, 2 * get_renewal_interval(lease_duration_));
 }
 
 void RecallTracker::record_release(const RecallId& recall_id, TimePoint now) {

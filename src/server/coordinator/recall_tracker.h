@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -16,31 +15,35 @@ class RecallTracker {
  public:
   using RecallId = std::pair<ShardId, uint64_t>;  // With the generation.
 
-  explicit RecallTracker(Duration lease_duration) : lease_duration_(lease_duration) {}
+  RecallTracker(Duration lease_duration, TimePoint now)
+      : lease_duration_(lease_duration), renewal_time_(now) {}
 
   // Returns whether the recall has been outstanding for a session timeout without any progress.
   // With `is_awaiting_batch` the limit is several lease periods, because a slow link shows no
   // progress until a whole batch has arrived.
   bool record_recall(const RecallId& recall_id, TimePoint now, bool is_awaiting_batch = false);
   void record_release(const RecallId& recall_id, TimePoint now);
-  // A long gap between two renewals means that the client was unreachable. That time does not count
-  // against its recalls, up to one lease period for each.
+  // A long gap between two renewals means that the client was unreachable. Only two renewal
+  // intervals of each gap count against its recalls.
   void record_renewal(TimePoint now);
-  void record_progress(TimePoint now) { progress_time_ = now; }
+  void record_progress(TimePoint now) { progress_offset_ = get_reachable_duration(now); }
 
   [[nodiscard]] std::vector<RecallId> list_recalls() const;
 
  private:
   struct Recall {
-    TimePoint first_time;
+    Duration start_offset{};
     TimePoint latest_time;
-    Duration unreachable_duration{};
   };
+
+  // A clock that stops while the client is unreachable. The offsets are readings of it.
+  [[nodiscard]] Duration get_reachable_duration(TimePoint now) const;
 
   Duration lease_duration_;
   std::map<RecallId, Recall> recalls_;
-  std::optional<TimePoint> renewal_time_;
-  TimePoint progress_time_ = TimePoint::min();
+  TimePoint renewal_time_;
+  Duration renewal_offset_{};
+  Duration progress_offset_{};
   TimePoint next_pruning_time_ = TimePoint::min();
 };
 
