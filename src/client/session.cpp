@@ -22,7 +22,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       pending_mutations(context, requester, environment.upper_cache),
       acquirer(context, requester, pipeline, cache),
       allocator(context, acquirer, cache),
-      relinquisher(context, requester, pipeline, pending_mutations, cache, allocator,
+      relinquisher(context, requester, pipeline, pending_mutations, cache, acquirer, allocator,
                    environment.references),
       activity(context, cache),
       recalls({context, requester, pipeline, pending_mutations, cache, acquirer, relinquisher,

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "client/client_fixture.h"
 #include "model/session_timing.h"
 
@@ -44,6 +45,50 @@ TEST_P(IsolationShorterThanTheLease, DiscardsNothingWheneverItBegins) {
 
 INSTANTIATE_TEST_SUITE_P(Leases, IsolationShorterThanTheLease,
                          testing::Combine(testing::Values(2s, 5s, 20s), testing::Bool()));
+
+// With this lease and jitter, several probes are in flight during one handshake.
+TEST(Isolation, EndsWithOneReconnection) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SimulatedCluster cluster({.seed = seed,
+                              .shard_count = 1,
+                              .edge_count = 0,
+                              .lease_duration = 2s,
+                              .wan_link = {.latency = 20ms, .jitter = 40ms}});
+    TestClient& writer = add_writer(cluster, "/d");
+    cluster.cut_site(0);
+    cluster.run_for(1900ms);
+    cluster.heal_all_cuts();
+    const uint64_t initial_count = get_probe_counter("client.probe_reconnect");
+    cluster.run_for(3s);
+    ASSERT_TRUE(writer.get_status().is_lease_valid);
+    EXPECT_LE(get_probe_counter("client.probe_reconnect"), initial_count + 1) << "seed=" << seed;
+  }
+}
+
+TEST(Isolation, OfAHolderDoesNotMakeAWaitingWriterIdle) {
+  SimulatedCluster cluster({.site_count = 2});
+  TestClient& holder = add_writer(cluster, "/target", {.client = {.home_shard_id = 0}});
+  TestClient& writer = add_writer(
+      cluster, "/source",
+      {.site_index = 1, .client = {.home_shard_id = 1, .exclusive_idle_timeout = 300ms}});
+  ASSERT_OK(writer.create_file("/source/file"));
+  ASSERT_OK(writer.list_directory("/target"));
+  ASSERT_OK(writer.write_file("/source/file", 0, "content"));
+  cluster.cut_site(0);
+  int relinquish_count = 0;
+  cluster.get_network().set_message_filter(
+      [&](const auto&, const auto&, const proto::Message& message) {
+        const proto::ShardRequest& request = message.shard_request();
+        relinquish_count += request.has_relinquish() && request.shard_id() == 1 ? 1 : 0;
+        return true;
+      });
+  cluster.get_world().schedule_task(10s, [&] { cluster.heal_all_cuts(); });
+  ASSERT_OK(writer.rename_path("/source/file", "/target/file"));
+  EXPECT_EQ(relinquish_count, 0);
+  cluster.run_for(10s);
+  EXPECT_GT(relinquish_count, 0);
+  EXPECT_EQ(holder.read_file("/target/file"), "content");
+}
 
 // The parameters are the number of edge replies after which the WAN link of site 0 is cut, and the
 // home shard of its client.

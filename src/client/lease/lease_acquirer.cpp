@@ -79,6 +79,15 @@ SharedOutcome LeaseAcquirer::acquire_fresh_ids(ShardId shard_id, uint32_t id_cou
   return send_request(shard_id, std::move(request), std::move(on_grant));
 }
 
+bool LeaseAcquirer::has_mutation_request() const {
+  return std::ranges::any_of(requests_, [](const Request& request) {
+    LeaseMode max_mode = proto::LEASE_MODE_NONE;
+    request.required.visit_runs(
+        kAllKeys, [&](const KeyRange&, LeaseMode mode) { max_mode = std::max(max_mode, mode); });
+    return max_mode > proto::LEASE_MODE_SHARED;
+  });
+}
+
 void LeaseAcquirer::send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
                                   PrefetchStream::Completion on_done) {
   proto::AcquireRequest request;

@@ -47,6 +47,9 @@ class LeaseAcquirer {
   // `on_grant` runs after the grant is installed.
   SharedOutcome acquire_fresh_ids(ShardId shard_id, uint32_t id_count, GrantHandler on_grant);
 
+  // Whether an unanswered request requires a mode above SHARED, as only a mutation does.
+  [[nodiscard]] bool has_mutation_request() const;
+
   // Returns the leases of the grants that were installed since the previous call.
   [[nodiscard]] std::vector<RangeMap<LeaseMode>> take_new_grants() {
     return std::exchange(new_grants_, {});

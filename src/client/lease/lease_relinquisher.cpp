@@ -61,13 +61,14 @@ std::vector<VacantRange> find_vacant_ranges(const ObjectCache& cache,
 LeaseRelinquisher::LeaseRelinquisher(SessionContext& context, ShardRequester& requester,
                                      EpochPipeline& pipeline,
                                      const PendingMutations& pending_mutations, ObjectCache& cache,
-                                     const InodeAllocator& allocator,
+                                     const LeaseAcquirer& acquirer, const InodeAllocator& allocator,
                                      const ReferenceTable& references)
     : context_(context),
       requester_(requester),
       pipeline_(pipeline),
       pending_mutations_(pending_mutations),
       cache_(cache),
+      acquirer_(acquirer),
       allocator_(allocator),
       references_(references),
       release_timer_(context.runtime),
@@ -167,7 +168,8 @@ void LeaseRelinquisher::downgrade_idle_leases() {
       pipeline_.get_last_user_sequence()) {
     idle_check_count_ = 0;
   }
-  if (++idle_check_count_ <= kIdleChecksPerTimeout) {
+  // A mutation that waits for one lease would lose the others that it has acquired.
+  if (++idle_check_count_ <= kIdleChecksPerTimeout || acquirer_.has_mutation_request()) {
     return;
   }
   const std::deque<KeyRange>& kept_ranges =

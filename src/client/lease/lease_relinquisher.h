@@ -8,6 +8,7 @@
 #include "client/cache/object_cache.h"
 #include "client/epoch/pending_mutations.h"
 #include "client/lease/inode_allocator.h"
+#include "client/lease/lease_acquirer.h"
 #include "client/lease/reference_table.h"
 #include "client/link/shard_requester.h"
 #include "runtime/timer.h"
@@ -21,7 +22,8 @@ class LeaseRelinquisher {
  public:
   LeaseRelinquisher(SessionContext& context, ShardRequester& requester, EpochPipeline& pipeline,
                     const PendingMutations& pending_mutations, ObjectCache& cache,
-                    const InodeAllocator& allocator, const ReferenceTable& references);
+                    const LeaseAcquirer& acquirer, const InodeAllocator& allocator,
+                    const ReferenceTable& references);
 
   // Returns the referenced objects whose access keys are in `range`, which is being released.
   std::vector<InodeId> retain_references(const KeyRange& range);
@@ -44,6 +46,7 @@ class LeaseRelinquisher {
   EpochPipeline& pipeline_;
   const PendingMutations& pending_mutations_;
   ObjectCache& cache_;
+  const LeaseAcquirer& acquirer_;
   const InodeAllocator& allocator_;
   const ReferenceTable& references_;
   absl::btree_set<InodeId> retained_ids_;  // Held in mode REFERENCED.
