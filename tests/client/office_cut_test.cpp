@@ -300,5 +300,26 @@ TEST_F(OfficeCut, ACancelledPendingCallIsHiddenUntilTheUpperCacheIsInvalidated) 
   ASSERT_OK(builder_.get_attributes("/builds/tree"));
 }
 
+// The file's creation lacks an edge-backed lease, but could read the entry under the exclusive one.
+TEST_F(OfficeCut, ACreationDoesNotFailBecauseOfAPendingOne) {
+  TestClient& writer = cluster_.add_client();
+  const InodeId parent_id = writer.get_attributes("/builds/other")->inode_id;
+  const auto start_writer_creation = [&](proto::FileType type) {
+    return writer.start_attempt([=](client::Operation& operation) {
+      return operation.create_object(parent_id, "name", {.type = type}).map([](const auto&) {});
+    });
+  };
+  const Outcome<void> directory = start_writer_creation(proto::FILE_TYPE_DIRECTORY);
+  ASSERT_TRUE(
+      cluster_.get_world().run_until([&] { return writer.get_status().accepted_sequence != 0; }));
+  const Outcome<void> file = start_writer_creation(proto::FILE_TYPE_REGULAR);
+  ASSERT_FALSE(directory->has_value());
+  EXPECT_FALSE(file->has_value());
+
+  cluster_.run_for(1s);
+  EXPECT_THAT(directory->value(), Succeeds());
+  EXPECT_THAT(file->value(), FailsWith(std::errc::file_exists));
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -132,9 +132,13 @@ Result<EntryTarget> OperationAttempt::prepare_entry_change(
 
 Result<EntryTarget> OperationAttempt::read_entry(const LeaseCheck& check, InodeId parent_id,
                                                  const EntryName& name) {
+  // `check` has looked for pending mutations only on the keys whose leases suffice for the change.
+  const auto is_usable = [&](uint64_t position) {
+    return is_readable(session_->cache.get_mode({parent_id, position})) &&
+           !session_->pending_mutations.is_blocked(make_key_range(parent_id, position));
+  };
   if (!check.is_satisfied() &&
-      (check.is_blocked() || !is_readable(session_->cache.get_mode({parent_id, name.position})) ||
-       !is_readable(session_->cache.get_mode({parent_id, kAccessPosition})))) {
+      (check.is_blocked() || !is_usable(name.position) || !is_usable(kAccessPosition))) {
     return wait_for_retry();
   }
   ASSIGN_OR_RETURN(const Inode* parent, get_directory(parent_id));
