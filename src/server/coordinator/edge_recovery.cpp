@@ -120,7 +120,8 @@ void EdgeRecovery::continue_recovery() {
 }
 
 void EdgeRecovery::commit_next_run() {
-  Result<proto::ChangeSet> run = epochs_.fold_next_run();
+  Result<proto::ChangeSet> run =
+      epochs_.fold_next_run(session_.leader.get_participant_queue().get_limits());
   if (!run) {
     reject_remaining_epochs(run.error());
     return;

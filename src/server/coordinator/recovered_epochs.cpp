@@ -5,16 +5,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/units.h"
 #include "model/change_set_summary.h"
 #include "model/fold.h"
 #include "server/coordinator/batch_parts.h"
 
 namespace epochfs::server {
 namespace {
-
-constexpr uint64_t kMaxRunBytes = 8 * kMiB;
-constexpr uint64_t kMaxRunRecordCount = 32768;
 
 using VersionMap = absl::flat_hash_map<InodeId, std::pair<SessionId, Sequence>>;
 
@@ -50,7 +46,7 @@ void RecoveredEpochs::add_epoch(proto::EdgeEpoch epoch) {
   }
 }
 
-Result<proto::ChangeSet> RecoveredEpochs::fold_next_run() {
+Result<proto::ChangeSet> RecoveredEpochs::fold_next_run(const SliceLimits& limits) {
   ChangeSetFolder folder;
   VersionMap versions;
   uint64_t run_bytes = 0;
@@ -60,7 +56,8 @@ Result<proto::ChangeSet> RecoveredEpochs::fold_next_run() {
     const Result<ChangeSetSummary> summary = summarize_change_set(epoch.change_set());
     run_bytes += epoch.change_set().size();
     record_count += summary ? summary->record_count : 0;
-    if (run_length_ > 0 && (run_bytes > kMaxRunBytes || record_count > kMaxRunRecordCount)) {
+    if (run_length_ > 0 &&
+        (run_bytes > limits.written_bytes || record_count > limits.record_count)) {
       break;
     }
     Result<proto::ChangeSet> change_set =

@@ -7,6 +7,7 @@
 #include "model/identifiers.h"
 #include "proto/edge.pb.h"
 #include "proto/model.pb.h"
+#include "server/slice_limits.h"
 
 namespace epochfs::server {
 
@@ -23,8 +24,9 @@ class RecoveredEpochs {
   // Ignores an epoch that does not start right after get_end_sequence().
   void add_epoch(proto::EdgeEpoch epoch);
 
-  // Folds a run from the first epoch on. Fails if that epoch is malformed. Requires !is_empty().
-  [[nodiscard]] Result<proto::ChangeSet> fold_next_run();
+  // Folds the first epoch and its successors within `limits`. Fails if the first is malformed.
+  // Requires !is_empty().
+  [[nodiscard]] Result<proto::ChangeSet> fold_next_run(const SliceLimits& limits);
   void remove_committed_run();
   // Makes the next run shorter than the rejected one. Returns false if that had a single epoch.
   [[nodiscard]] bool shorten_rejected_run();
