@@ -50,8 +50,10 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               recalls.recall_held_space(notification.shard_id());
             } else if (notification.has_lock_recall()) {
               locks.receive_recall(notification.lock_recall());
-            } else if (upper_cache != nullptr) {
-              for (const InodeId inode_id : notification.orphan_report().inode_ids()) {
+            }
+            for (const InodeId inode_id : notification.orphan_report().inode_ids()) {
+              relinquisher.handle_orphan_report(inode_id);
+              if (upper_cache != nullptr) {
                 upper_cache->release_orphan(inode_id);
               }
             }

@@ -105,10 +105,22 @@ void LeaseRelinquisher::release_object(InodeId inode_id) {
         .record_destruction(*inode, context_.runtime.get_time());
     pipeline_.end_mutation();
   } else if (is_orphan || (was_retained && (inode == nullptr || !inode->has_access))) {
-    released_ids_.insert(inode_id);
-    if (!release_timer_.is_pending()) {
-      release_timer_.start_once(kReleaseDelay, [this] { relinquish_released_objects(); });
-    }
+    schedule_release(inode_id);
+  }
+}
+
+void LeaseRelinquisher::handle_orphan_report(InodeId inode_id) {
+  // Under an exclusive lease, an uncommitted epoch destroys the object.
+  if (!references_.contains(inode_id) &&
+      !is_exclusive(cache_.get_mode({inode_id, kStatusPosition}))) {
+    schedule_release(inode_id);
+  }
+}
+
+void LeaseRelinquisher::schedule_release(InodeId inode_id) {
+  released_ids_.insert(inode_id);
+  if (!release_timer_.is_pending()) {
+    release_timer_.start_once(kReleaseDelay, [this] { relinquish_released_objects(); });
   }
 }
 

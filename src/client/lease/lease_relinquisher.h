@@ -29,6 +29,9 @@ class LeaseRelinquisher {
   std::vector<InodeId> retain_references(const KeyRange& range);
   // Call it when the last reference to the object is dropped.
   void release_object(InodeId inode_id);
+  // Call it when a shard keeps the orphan for this session. A change of the shard's leader may have
+  // lost the recall that an earlier release of the object started.
+  void handle_orphan_report(InodeId inode_id);
   // Reports an entry change that was not edge-backed. The directory's lease becomes shared once the
   // changes stop, so that other sessions' path walks need no recall and do not wait for a cut
   // office.
@@ -38,6 +41,7 @@ class LeaseRelinquisher {
   void downgrade_shared_directories();
   void downgrade_idle_leases();
   void relinquish_vacant_ranges();
+  void schedule_release(InodeId inode_id);
   void relinquish_released_objects();
   void send_limits(const std::vector<proto::Lease>& limits);
 
