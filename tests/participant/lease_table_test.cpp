@@ -76,10 +76,13 @@ class LeaseTableTest : public testing::Test {
   }
 
   [[nodiscard]] Runs list_runs(SessionId session_id) const {
+    return list_runs(*table_, session_id);
+  }
+
+  [[nodiscard]] static Runs list_runs(const LeaseTable& table, SessionId session_id) {
     Runs runs;
-    table_->visit_leases(session_id, kAllKeys, [&](const KeyRange& run, LeaseMode mode) {
-      runs.emplace_back(run, mode);
-    });
+    table.visit_leases(session_id, kAllKeys,
+                       [&](const KeyRange& run, LeaseMode mode) { runs.emplace_back(run, mode); });
     return runs;
   }
 
@@ -148,13 +151,23 @@ class RandomLeaseTableTest : public LeaseTableTest, public testing::WithParamInt
     table_->end_session(first_session_id_++);
   }
 
+  [[nodiscard]] size_t count_expected_boundaries() const {
+    size_t boundary_count = 0;
+    for (const auto& [session_id, leases] : expected_) {
+      boundary_count += leases.get_boundary_count();
+    }
+    return boundary_count;
+  }
+
   void check_all_sessions() {
+    const LeaseTable reloaded(*records_, options_);
     for (const auto& [session_id, leases] : expected_) {
       Runs expected_runs;
       leases.visit_runs(kAllKeys, [&](const KeyRange& run, LeaseMode mode) {
         expected_runs.emplace_back(run, mode);
       });
       ASSERT_EQ(list_runs(session_id), expected_runs) << "session_id=" << session_id;
+      ASSERT_EQ(list_runs(reloaded, session_id), expected_runs) << "session_id=" << session_id;
     }
   }
 
@@ -179,6 +192,9 @@ TEST_P(RandomLeaseTableTest, MatchesTheModelAcrossMigrationEvictionAndNewTerms) 
     }
     if (step < kFirstMigrationStep) {
       ASSERT_EQ(count_records(RecordPrefix::kLeaseSegment), 0);
+      if (!table_->has_ended_leases()) {
+        ASSERT_EQ(count_records(RecordPrefix::kLeaseBoundary), count_expected_boundaries());
+      }
     } else if (random_.draw_chance(10)) {
       table_->migrate_leases();
     }

@@ -176,6 +176,7 @@ TEST_F(Recall, OfAnEndedSessionFreesItsLeasesAndGrant) {
   shard.end_session(kFirst);
   EXPECT_EQ(shard.count_lease_runs(kHolder) + shard.count_lease_runs(kFirst), 0);
   EXPECT_EQ(shard.count_records(RecordPrefix::kLeaseExtent), 0);
+  EXPECT_EQ(shard.count_records(RecordPrefix::kEndedLeases), 0);
 }
 
 TEST_F(Recall, RevocationKeepsPinnedLeasesAndDoesNotBlockOtherReaders) {

@@ -36,11 +36,15 @@ ReplicaGroupOptions draw_group_options(uint64_t seed) {
   return options;
 }
 
+// Two of the fault sequences first end all other faults, so faults overlap less often with them.
+enum class FaultMix : uint8_t { kSingleFaults, kWithSequences };
+
 class FaultSchedule {
  public:
-  explicit FaultSchedule(const ReplicaGroupOptions& options)
+  FaultSchedule(const ReplicaGroupOptions& options, FaultMix fault_mix)
       : voter_count_(options.member_count),
         member_count_(options.member_count + options.spare_count),
+        fault_mix_(fault_mix),
         group_(options),
         random_(group_.get_world().get_random()) {
     group_.set_message_filter(std::bind_front(&FaultSchedule::filter_message, this));
@@ -124,7 +128,13 @@ class FaultSchedule {
   void inject_fault() {
     const ServerId member_id =
         random_.draw_chance(30) ? group_.find_leader().value_or(0) : draw_member_id();
-    switch (random_.draw_below(17)) {
+    const bool has_sequences = fault_mix_ == FaultMix::kWithSequences;
+    const uint64_t kind_index = random_.draw_below(has_sequences ? 17 : 14);
+    if (!has_sequences && kind_index >= 12) {
+      end_faults();
+      return;
+    }
+    switch (kind_index) {
       case 0:
         crash_member(member_id);
         break;
@@ -316,6 +326,7 @@ class FaultSchedule {
 
   const uint32_t voter_count_;
   const uint32_t member_count_;  // With the spare servers.
+  const FaultMix fault_mix_;
   ReplicaGroup group_;
   SeededRandom& random_;
   std::set<std::pair<ServerId, ServerId>> cut_links_;
@@ -324,14 +335,14 @@ class FaultSchedule {
   bool has_moved_replicas_ = false;
 };
 
-void run_schedules(uint32_t spare_count) {
+void run_schedules(uint32_t spare_count, FaultMix fault_mix) {
   const uint64_t first_seed = get_environment_number("EPOCHFS_RAFT_FIRST_SEED", 0);
   const uint64_t seed_count = get_environment_number("EPOCHFS_RAFT_SEED_COUNT", 100);
   const uint64_t halt_count = get_probe_counter("raft.member_halted");
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     ReplicaGroupOptions options = draw_group_options(seed);
     options.spare_count = spare_count;
-    FaultSchedule(options).run_schedule();
+    FaultSchedule(options, fault_mix).run_schedule();
     EXPECT_EQ(get_probe_counter("raft.member_halted"), halt_count);
     ASSERT_FALSE(::testing::Test::HasFailure()) << "seed=" << seed;
   }
@@ -340,9 +351,13 @@ void run_schedules(uint32_t spare_count) {
   }
 }
 
-TEST(RaftRandomFaults, MembersAgreeAndKeepEveryAppliedBatch) { run_schedules(0); }
+class RaftRandomFaults : public ::testing::TestWithParam<FaultMix> {};
+INSTANTIATE_TEST_SUITE_P(FaultMixes, RaftRandomFaults,
+                         ::testing::Values(FaultMix::kSingleFaults, FaultMix::kWithSequences));
 
-TEST(RaftRandomFaults, MembershipChangesKeepEveryAppliedBatch) { run_schedules(3); }
+TEST_P(RaftRandomFaults, MembersAgreeAndKeepEveryAppliedBatch) { run_schedules(0, GetParam()); }
+
+TEST_P(RaftRandomFaults, MembershipChangesKeepEveryAppliedBatch) { run_schedules(3, GetParam()); }
 
 }  // namespace
 }  // namespace epochfs::raft

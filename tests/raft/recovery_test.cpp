@@ -83,6 +83,18 @@ TEST(RaftRecovery, MemberThatIsProvablyOldWaits) {
   expect_recovery_by_member_zero(group);
 }
 
+TEST(RaftRecovery, OldMemberThatWasAloneWaits) {
+  ReplicaGroup group({});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.get_world().run_for(1s);
+  lose_second_copy(group, group.copy_disk(1));
+  group.isolate_members({1});
+  group.get_world().run_for(kLongOutage);
+  group.isolate_members({});
+  group.get_world().run_for(kLongOutage);
+  expect_recovery_by_member_zero(group);
+}
+
 TEST(RaftRecovery, OldMemberAndTwoLaggingMembersOfFiveWait) {
   ReplicaGroup group({.member_count = 5});
   ASSERT_TRUE(group.wait_for_convergence());
