@@ -65,6 +65,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario
 }
 
 DeliveryFault FaultInjector::draw_delivery_fault(const Transmission& transmission) {
+  loss_declarer_.observe_message(transmission);
   const Message& message = transmission.message;
   // The controller's periodic probes would use up the triggers that are meant for commits.
   if (message.peer_request().has_shard_probe() || message.peer_reply().has_shard_report()) {
@@ -100,28 +101,21 @@ void FaultInjector::stop_faults() {
   for (const auto& [id, undo] : std::exchange(pending_undos_, {})) {
     undo();
   }
-  declare_lost_servers();
-}
-
-// Acts as `epochfs admin declare-lost`, which runs until the shards have recorded the loss.
-void FaultInjector::declare_lost_servers() {
   std::vector<ServerId> lost_ids;
   for (ServerId server_id = 0; server_id < cluster_.get_server_count(); ++server_id) {
     if (lost_addresses_.contains(cluster_.get_server(server_id).get_address())) {
       lost_ids.push_back(server_id);
     }
   }
-  if (lost_ids.empty()) {
-    return;
-  }
+  loss_declarer_.start_declarations(std::move(lost_ids));
+}
+
+void FaultInjector::restart_surviving_servers() {
+  TRACE_SIMULATION(spdlog::level::debug, world_, "the surviving servers restart");
+  loss_declarer_.stop_declarations();
   for (ServerId server_id = 0; server_id < cluster_.get_server_count(); ++server_id) {
-    for (ShardId shard_id = 0; shard_id < kMaxShardCount; ++shard_id) {
-      if (server::ShardNode* replica = cluster_.get_server(server_id).find_replica(shard_id)) {
-        std::ignore = replica->declare_servers_lost(lost_ids);
-      }
-    }
+    crash_node(cluster_.get_server(server_id).get_address(), CrashKind::kPowerLoss, Duration(0));
   }
-  world_.schedule_task(std::chrono::seconds(1), [this] { declare_lost_servers(); });
 }
 
 void FaultInjector::register_hosts() {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "simulation/loss_declarer.h"
 #include "simulation/message_faults.h"
 #include "simulation/scenario.h"
 #include "simulation/workload_client.h"
@@ -30,6 +31,8 @@ class FaultInjector {
   void observe_edge_save(const std::string& client_address);
   // Ends all faults, except the loss of servers, and injects no more.
   void stop_faults();
+  // Restarts all servers but the lost ones at once, and declares no server lost from then on.
+  void restart_surviving_servers();
   // When stop_faults is due. A long outage postpones it beyond the scenario's duration.
   [[nodiscard]] Duration get_end_time() const { return end_time_; }
   [[nodiscard]] bool has_lost_servers() const { return !lost_addresses_.empty(); }
@@ -43,7 +46,6 @@ class FaultInjector {
   };
 
   void register_hosts();
-  void declare_lost_servers();
   void schedule_fault();
   void inject_fault(const std::string& address);
   void strike_site(const std::string& client_address);
@@ -81,6 +83,7 @@ class FaultInjector {
   std::deque<WorkloadClient>& clients_;
   ClientFactory add_client_;
   MessageFaults message_faults_;
+  LossDeclarer loss_declarer_{cluster_};
   std::map<std::string, SimulatedHost*> hosts_;
   // The hosts that may lose their disks, with the latest backup of each.
   std::map<std::string, SimulatedHost::Disk> backups_;

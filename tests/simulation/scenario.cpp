@@ -158,7 +158,7 @@ Scenario draw_scenario(uint64_t seed) {
   Scenario scenario;
   scenario.cluster = draw_cluster_options(random);
   scenario.client = draw_client_options(random);
-  scenario.duration = seconds(5) + scenario.get_session_timeout() * random.draw_between(2, 3);
+  scenario.duration = seconds(5) + scenario.get_session_timeout() * random.draw_between(2, 4);
   scenario.workload = draw_workload_options(random, scenario.duration);
   scenario.faults = draw_faults(random);
   scenario.fault_count = scenario.faults.empty() ? 0 : draw_one_of(random, {2, 5, 5, 10, 20, 40});

@@ -23,6 +23,8 @@ namespace {
 constexpr Duration kMaxWaitWithoutFaults = std::chrono::seconds(20);
 // From the seal of an epoch, in a run without faults.
 constexpr Duration kMaxEdgeSendDelay = std::chrono::milliseconds(500);
+// A longer `rebuild_delay` would take most of a seed's CPU time to pass.
+constexpr Duration kMaxAwaitedRebuildDelay = std::chrono::seconds(10);
 
 std::string describe_status(const client::ClientStatus& status) {
   return fmt::format(
@@ -81,6 +83,7 @@ class Simulation {
     RETURN_IF_ERROR(facts);
     RETURN_IF_ERROR(wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_));
     RETURN_IF_ERROR(finish_membership_changes());
+    RETURN_IF_ERROR(check_restart_without_lost_servers());
     RETURN_IF_ERROR(wait_until_replicas_agree(cluster_, liveness_timeout_));
     RETURN_IF_ERROR(monitor_.get_result());
     const EventScheduler& scheduler = world_.get_scheduler();
@@ -134,6 +137,24 @@ class Simulation {
       RETURN_IF_ERROR(cluster_.wait_until_settled(liveness_timeout_));
     }
     return {};
+  }
+
+  // A server that has been lost for `rebuild_delay` blocks no restart. Format version 1 cannot
+  // record its absence.
+  Result<void> check_restart_without_lost_servers() {
+    const SimulatedClusterOptions& options = scenario_.cluster;
+    if (!injector_.has_lost_servers() || options.rebuild_delay > kMaxAwaitedRebuildDelay) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const proto::MembershipStatus status, cluster_.change_membership({}));
+    if (!has_format_version(status.cluster_map(), 2)) {
+      return {};
+    }
+    PROBE("simulation.restart_without_lost_servers");
+    // A change of the settings may have doubled the delay.
+    world_.run_for(2 * options.rebuild_delay);
+    injector_.restart_surviving_servers();
+    return wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_);
   }
 
   Result<void> wait_until_clients_are_idle() {

@@ -35,7 +35,7 @@ WorkloadClient::WorkloadClient(SimulatedCluster& cluster, Recording& recording,
       options_(scenario.workload),
       lock_checker_(recording.locks),
       max_lock_duration_(scenario.faults.empty() ? kUsualLockDuration
-                                                 : 2 * scenario.get_session_timeout()),
+                                                 : 3 * scenario.get_session_timeout()),
       home_index_(home_index),
       site_index_(home_index % scenario.cluster.site_count),
       client_(cluster, recording,

@@ -73,6 +73,12 @@ void MemoryAppendLog::trim_records(Position position) {
   }
 }
 
+void MemoryAppendLog::visit_records(const Visitor& visitor) const {
+  for (const auto& [position, record] : disk_.records_) {
+    visitor(position, record);
+  }
+}
+
 void MemoryAppendLog::visit_unsynced_records(const Visitor& visitor) const {
   for (auto record = disk_.records_.lower_bound(disk_.synced_position_);
        record != disk_.records_.end(); ++record) {

@@ -51,6 +51,8 @@ class MemoryAppendLog final : public storage::AppendLog {
   [[nodiscard]] Result<std::string> read_record(Position position) const override;
   void trim_records(Position position) override;
 
+  // Unlike replay_records, it has no effect on the log or the simulation.
+  void visit_records(const Visitor& visitor) const;
   // Visits the records that a power loss could lose now.
   void visit_unsynced_records(const Visitor& visitor) const;
 

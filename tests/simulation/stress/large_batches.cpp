@@ -124,10 +124,8 @@ Result<void> run_long_batch(StressRun& run) {
   SeededRandom& random = run.get_random();
   const bool is_recovered = random.draw_chance(30);
   const uint64_t file_count = random.draw_between(2000, 8000);
-  // Short slices, short replies of the edges and slow servers stand for a batch that is much
-  // longer.
+  // Short slices and slow servers stand for a batch that is much longer.
   run.get_cluster_options().slice_record_count = draw_one_of(random, {64, 256});
-  run.get_cluster_options().edge_options.recover_reply_bytes = 32 * kKiB;
   run.get_cluster_options().work_costs.written_record *= draw_one_of(random, {1, 2000, 2000});
   run.get_cluster_options().work_costs.kibibyte *= draw_one_of(random, {1, 2000});
   run.get_cluster_options().lease_duration = seconds(20);
@@ -158,6 +156,36 @@ Result<void> run_long_batch(StressRun& run) {
         check_file_range(reader, fmt::format("{}/{}", directory, index), 0, std::to_string(index)));
   }
   return check_file_system(reader);
+}
+
+Result<void> run_large_batch(StressRun& run) {
+  SeededRandom& random = run.get_random();
+  const bool is_recovered = random.draw_chance(30);
+  // The batch exceeds the bound on a proposal, which is a few slices.
+  run.get_cluster_options().slice_record_count = draw_one_of(random, {256, 1024});
+  run.get_invariant_options().max_raft_batch_bytes = 2 * kMiB;
+  const uint64_t block_count = random.draw_between(3 * kMiB, 6 * kMiB) / kBlockBytes;
+  SimulatedCluster& cluster = run.start_cluster();
+  // The file may be on another shard than the writer's home shard.
+  ASSIGN_OR_RETURN(TestClient* const owner, run.add_writer("/other"));
+  RETURN_IF_ERROR(owner->create_file("/other/image"));
+  RETURN_IF_ERROR(owner->shut_down());
+  ASSIGN_OR_RETURN(TestClient* const writer,
+                   run.add_writer("/work", draw_writer_options(random, false)));
+  const std::string content = generate_data(random.draw_number(), block_count * kBlockBytes);
+  for (uint64_t offset = 0; offset < content.size(); offset += kBlockBytes) {
+    RETURN_IF_ERROR(
+        writer->write_file("/other/image", offset, content.substr(offset, kBlockBytes)));
+  }
+  RETURN_IF_ERROR(is_recovered ? writer->save_mutations() : writer->shut_down());
+  writer->crash_client();
+
+  TestClient& reader = cluster.add_client();
+  for (uint64_t offset = random.draw_below(kBlockBytes); offset < content.size();
+       offset += kBlockBytes) {
+    RETURN_IF_ERROR(check_file_range(reader, "/other/image", offset, content.substr(offset, 16)));
+  }
+  return {};
 }
 
 }  // namespace epochfs

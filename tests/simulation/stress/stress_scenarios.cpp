@@ -14,7 +14,7 @@ struct StressScenario {
   Result<void> (*run)(StressRun&);
 };
 
-constexpr std::array<StressScenario, 7> kScenarios = {{
+constexpr std::array<StressScenario, 9> kScenarios = {{
     {"scattered_writes", run_scattered_writes},
     {"long_batch", run_long_batch},
     {"many_leases", run_many_leases},
@@ -22,6 +22,8 @@ constexpr std::array<StressScenario, 7> kScenarios = {{
     {"cut_during_recovery", run_cut_during_recovery},
     {"cluster_restore", run_cluster_restore},
     {"unequal_capacities", run_unequal_capacities},
+    {"deleted_directories", run_deleted_directories},
+    {"large_batch", run_large_batch},
 }};
 
 }  // namespace

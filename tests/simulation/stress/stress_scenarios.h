@@ -14,6 +14,8 @@ namespace epochfs {
 Result<void> run_scattered_writes(StressRun& run);
 // A batch of thousands of mutations commits in bounded tasks, and causes no election.
 Result<void> run_long_batch(StressRun& run);
+// A batch of many megabytes reaches the Raft log in proposals of a bounded size.
+Result<void> run_large_batch(StressRun& run);
 // Neither a failover nor the end of a session takes a time that grows with the lease ranges.
 Result<void> run_many_leases(StressRun& run);
 // The work for blocked operations grows only linearly with their number, also on the shards.
@@ -25,5 +27,7 @@ Result<void> run_cluster_restore(StressRun& run);
 // One or many writers can fill 80% of the reported capacity of unequal servers, and sessions spread
 // over the shards of such servers.
 Result<void> run_unequal_capacities(StressRun& run);
+// Removed directories are freed although the upper cache of another client has references to them.
+Result<void> run_deleted_directories(StressRun& run);
 
 }  // namespace epochfs
