@@ -52,5 +52,18 @@ TEST(Failover, AnOrphanIsFreedAlthoughTheRecallOfItsLastReferenceIsLost) {
   EXPECT_EQ(cluster.add_client().get_space_usage()->used.inodes, 1);
 }
 
+TEST(Failover, AnOutageDoesNotMultiplyTheDowngradeOfIdleLeases) {
+  SimulatedCluster cluster({.shard_count = 1});
+  TestClient& writer = add_writer(cluster, "/d", {.client = {.exclusive_idle_timeout = 3s}});
+  cluster.run_for(2s);
+  const uint64_t initial_count = writer.get_status().recall_count;
+  cluster.crash_all_servers();
+  cluster.run_for(60s);
+  cluster.restart_all_servers();
+  cluster.run_for(10s);
+  // The second one covers the objects that the session has created.
+  EXPECT_EQ(writer.get_status().recall_count, initial_count + 2);
+}
+
 }  // namespace
 }  // namespace epochfs::client

@@ -180,8 +180,10 @@ void LeaseRelinquisher::downgrade_idle_leases() {
       pipeline_.get_last_user_sequence()) {
     idle_check_count_ = 0;
   }
-  // A mutation that waits for one lease would lose the others that it has acquired.
-  if (++idle_check_count_ <= kIdleChecksPerTimeout || acquirer_.has_mutation_request()) {
+  // A mutation that waits for one lease would lose the others that it has acquired. Requests that
+  // were repeated during an outage would each start a recall of the whole shard.
+  if (++idle_check_count_ <= kIdleChecksPerTimeout || unanswered_downgrade_count_ != 0 ||
+      acquirer_.has_mutation_request()) {
     return;
   }
   const std::deque<KeyRange>& kept_ranges =
@@ -229,18 +231,20 @@ void LeaseRelinquisher::downgrade_idle_leases() {
       limits.push_back(make_lease(range, proto::LEASE_MODE_SHARED));
     }
   });
-  send_limits(limits);
+  unanswered_downgrade_count_ = send_limits(limits, [this] { --unanswered_downgrade_count_; });
 }
 
-void LeaseRelinquisher::send_limits(const std::vector<proto::Lease>& limits) {
+size_t LeaseRelinquisher::send_limits(const std::vector<proto::Lease>& limits,
+                                      const Task& on_reply) {
   absl::btree_map<ShardId, proto::ShardRequest> requests;
   for (const proto::Lease& limit : limits) {
     *requests[get_shard_id(limit.begin_inode_id())].mutable_relinquish()->add_limits() = limit;
   }
   for (auto& [shard_id, request] : requests) {
     requester_.send_request(std::move(request), {.shard_id = shard_id},
-                            [](const Result<proto::ShardReply>&) {});
+                            [on_reply](const Result<proto::ShardReply>&) { on_reply(); });
   }
+  return requests.size();
 }
 
 }  // namespace epochfs::client

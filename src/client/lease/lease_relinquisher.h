@@ -43,7 +43,8 @@ class LeaseRelinquisher {
   void relinquish_vacant_ranges();
   void schedule_release(InodeId inode_id);
   void relinquish_released_objects();
-  void send_limits(const std::vector<proto::Lease>& limits);
+  // Returns the number of requests, and runs `on_reply` for each.
+  size_t send_limits(const std::vector<proto::Lease>& limits, const Task& on_reply = [] {});
 
   SessionContext& context_;
   ShardRequester& requester_;
@@ -57,6 +58,7 @@ class LeaseRelinquisher {
   absl::btree_set<InodeId> released_ids_;  // To be relinquished.
   Sequence last_seen_sequence_ = 0;
   int64_t idle_check_count_ = 0;
+  size_t unanswered_downgrade_count_ = 0;  // Requests of downgrade_idle_leases.
   size_t retained_boundary_count_ = 0;  // Of the leases, after the last search for vacant ranges.
   // Whether each has changed since the last check.
   absl::btree_map<InodeId, bool> shared_directories_;
