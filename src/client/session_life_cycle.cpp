@@ -295,8 +295,9 @@ void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
 // The store that was lost may have erased a secret, so later mutations must fail as after a
 // discard.
 void SessionLifeCycle::report_lost_pages(InodeId inode_id, const std::optional<Error>& error) {
-  const std::string reason =
-      error ? "their write-back failed: " + error->message : end_reason_.value_or(kExpiryReason);
+  // The next session opens only after all pages are dropped. Until then the error is a consequence.
+  const std::string reason = error && session_ ? "their write-back failed: " + error->message
+                                               : end_reason_.value_or(kExpiryReason);
   const std::string path = fmt::format("<inode {}>", inode_id);
   if (!discarded_) {
     ++store_discard_count_;

@@ -196,8 +196,10 @@ def test_dirty_page_of_an_expired_session_is_discarded_with_an_error(start_clust
 
 # The write on the other mount returns once the session of the paused daemon has expired.
 STORE_AND_PAUSE = """
-import errno, mmap, os, signal, sys
-mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+import errno, fcntl, mmap, os, signal, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+fcntl.flock(descriptor, getattr(fcntl, sys.argv[4]))
+mapping = mmap.mmap(descriptor, 0)
 mapping[0:1] = b"1"
 os.kill(int(sys.argv[3]), signal.SIGSTOP)
 try:
@@ -212,12 +214,14 @@ except OSError as error:
 """
 
 
-def test_discard_of_only_stores_names_the_expiry_and_is_counted(start_cluster):
+@pytest.mark.parametrize("lock_mode", ["LOCK_UN", "LOCK_EX"])
+def test_discard_of_only_stores_names_the_expiry_and_is_counted(start_cluster, lock_mode):
     cluster = start_cluster(servers=1, edges=0, lease="3s")
     first, second = (mount / "file" for mount in cluster.mounts)
     first.write_bytes(b"0 secret")
+    daemon_pid = cluster.get_pid("mount-0")
 
-    assert run_python(STORE_AND_PAUSE, first, second, cluster.get_pid("mount-0")).stdout == "EIO\n"
+    assert run_python(STORE_AND_PAUSE, first, second, daemon_pid, lock_mode).stdout == "EIO\n"
 
     assert first.read_bytes() == b"public text"
     metrics = scrape_node(cluster, "mount-0")
