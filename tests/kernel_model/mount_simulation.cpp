@@ -41,18 +41,18 @@ SimulatedClusterOptions draw_cluster_options(uint64_t seed, SeededRandom& random
 }
 
 MountOptions draw_mount_options(SeededRandom& random) {
-  return {
-      .site_index = draw_one_of(random, {0U, 1U}),
-      .kernel_version = draw_one_of(random, {kOldestVersion, kExpireOnlyVersion,
-                                             kDirectMappingsVersion, kPruneVersion, kPruneVersion}),
-      .is_daemon_root = random.draw_chance(75),
-      .scheduler = {.preemption_percent = draw_one_of(random, {5U, 30U}),
-                    .starvation_percent = draw_one_of(random, {0U, 2U, 10U}),
-                    .max_starvation = draw_one_of<Duration>(random, {5ms, 100ms, 700ms})},
-      .coherence = {.entry_timeout = draw_one_of<Duration>(random, {0s, 0s, 0s, 60s}),
-                    .max_name_count = draw_one_of<uint64_t>(random, {4, UINT64_MAX}),
-                    .page_bytes = kPageBytes},
-      .reclaim_interval = draw_one_of<Duration>(random, {20ms, 1s, 10s})};
+  return {.site_index = draw_one_of(random, {0U, 1U}),
+          .kernel_version =
+              draw_one_of(random, {kOldestVersion, kExpireOnlyVersion, kDirectMappingsVersion,
+                                   kFastCreateVersion, kPruneVersion, kPruneVersion}),
+          .is_daemon_root = random.draw_chance(75),
+          .scheduler = {.preemption_percent = draw_one_of(random, {5U, 30U}),
+                        .starvation_percent = draw_one_of(random, {0U, 2U, 10U}),
+                        .max_starvation = draw_one_of<Duration>(random, {5ms, 100ms, 700ms})},
+          .coherence = {.entry_timeout = draw_one_of<Duration>(random, {0s, 0s, 0s, 60s}),
+                        .max_name_count = draw_one_of<uint64_t>(random, {4, UINT64_MAX}),
+                        .page_bytes = kPageBytes},
+          .reclaim_interval = draw_one_of<Duration>(random, {20ms, 1s, 10s})};
 }
 
 class MountSimulation {
@@ -258,11 +258,7 @@ class MountSimulation {
       });
     }));
     for (SimulatedMount& mount : mounts_) {
-      if (!mount.get_failure().empty() && fault_level_ != FaultLevel::kLong &&
-          !mount.get_machine().has_unreserved_store) {
-        return make_error(std::errc::io_error, "session: {} failed without a long fault: {}",
-                          mount.get_client().get_address(), mount.get_failure());
-      }
+      RETURN_IF_ERROR(mount.check_losses(/*may_end_session=*/fault_level_ == FaultLevel::kLong));
       if (mount.is_running() && mount.get_known_inode_count() != 1) {
         return make_error(std::errc::io_error, "lookup count: {} keeps inode_count={}",
                           mount.get_client().get_address(), mount.get_known_inode_count());

@@ -14,6 +14,7 @@
 #include "base/probe.h"
 #include "client/attribute_conversion.h"
 #include "kernel_model/linux/dentry_cache.h"
+#include "kernel_model/linux/page_cache.h"
 #include "kernel_model/linux/path_calls.h"
 
 namespace epochfs::kernel_model {
@@ -87,7 +88,6 @@ Call RecordingProcess::start_call(int64_t number, std::string_view name,
   Call call = start_call(number, fmt::format("{} of {} ({:x}, flags={:o})", name, descriptor.path,
                                              inode_id, descriptor.flags));
   call.inode_id = inode_id;
-  has_write_back_error_ = descriptor.file.get_inode().write_back_error != 0;
   return call;
 }
 
@@ -114,8 +114,7 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
     const bool is_explained =
         !mount_.is_running() || (error == EINTR && thread.signal == Signal::kFatal) ||
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
-        (error == ENOSPC && descriptor != nullptr && machine_.has_unreserved_store) ||
-        (descriptor != nullptr && has_write_back_error_ && !mount_.get_failure().empty()) ||
+        result.error().message == kWriteBackErrorMessage ||  // See SimulatedMount::check_losses.
         ((error == EIO || error == ESTALE || is_mapping) &&
          mount_.has_failed_since(descriptor ? descriptor->open_instant : call.start));
     if (!is_explained) {
@@ -382,8 +381,6 @@ bool RecordingProcess::access_cell(Descriptor& descriptor, uint64_t cell_index, 
                          descriptor);
   const uint64_t offset = cell_index * kCellBytes;
   const Result<PagePointer> page = access_mapping(descriptor.file, offset / kPageBytes, is_store);
-  // The page is dirty even if it is dropped before the store, which then faults again and fails.
-  machine_.has_unreserved_store |= state_.may_lack_space && machine_.foreign_page_fault_count != 0;
   if (page && is_store) {
     (*page)->data.replace(offset % kPageBytes, kCellBytes, encode_cell(value));
     call.kind = Call::Kind::kStore;

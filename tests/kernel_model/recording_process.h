@@ -90,8 +90,6 @@ class RecordingProcess {
   Machine& machine_;
   SharedState& state_;
   bool is_final_ = false;
-  // The inode of the current call has kept the error of a write-back from before its open.
-  bool has_write_back_error_ = false;
 };
 
 }  // namespace epochfs::kernel_model

@@ -1,7 +1,10 @@
 #include "kernel_model/simulated_mount.h"
 
+#include <cerrno>
 #include <chrono>
+#include <cstring>
 #include <filesystem>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -70,6 +73,10 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
   adapter_->attach_client(client_->get_client());
   machine_.connection.attach_daemon(*runtime_, fuse::FuseAdapter::make_operations(),
                                     adapter_.get());
+  machine_.lacks_space = [this, capacity_bytes = cluster.get_options().capacity_bytes](InodeId id) {
+    const fuse::KernelInode* inode = adapter_->get_coherence().get_inodes().find_inode(id);
+    return capacity_bytes != 0 && inode != nullptr && inode->has_refused_pages;
+  };
   monitor_client();
   machine_.scheduler.start_thread(
       "reclaim", [this, interval = options.reclaim_interval] { reclaim_memory(interval); });
@@ -131,6 +138,38 @@ bool SimulatedMount::may_have_stale_caches(Instant start, bool is_mapping) {
          (is_mapping && mapping_period_.end >= start);
 }
 
+// After a loss, every write-back fails with EIO until the next recovery.
+Result<void> SimulatedMount::check_losses(bool may_end_session) const {
+  const auto make_violation = [this](std::string_view text) {
+    return make_error(std::errc::io_error, "session: no fault of mount{} explains: {}", index_,
+                      text);
+  };
+  std::set<uint64_t> explained_counts;
+  for (const auto& stores : machine_.lost_stores) {
+    if (stores->is_loss_excluded()) {
+      PROBE("check.excluded_loss");
+      explained_counts.insert({stores->first_recovery_count, stores->last_recovery_count});
+    }
+  }
+  for (const auto& stores : machine_.lost_stores) {
+    const bool follows_loss = may_end_session ||
+                              explained_counts.contains(stores->first_recovery_count) ||
+                              explained_counts.contains(stores->last_recovery_count);
+    if (!stores->is_loss_excluded() && (stores->error_number == ENOSPC || !follows_loss)) {
+      return make_violation(fmt::format("{} for the write-back of {}",
+                                        strerrorname_np(stores->error_number),
+                                        stores->description));
+    }
+  }
+  for (uint64_t count = 0; count < recovery_reasons_.size() && !may_end_session; ++count) {
+    if (!explained_counts.contains(count)) {
+      return make_violation(recovery_reasons_[count]);
+    }
+  }
+  return has_ended_session_ && !may_end_session ? make_violation("the session ended")
+                                                : Result<void>();
+}
+
 uint64_t SimulatedMount::get_known_inode_count() const {
   return adapter_->get_coherence().get_inodes().get_inode_count();
 }
@@ -141,11 +180,10 @@ void SimulatedMount::update_state() {
   }
   const client::ClientStatus status = client_->get_status();
   const bool has_moved = status.home_shard_move_count != home_shard_move_count_;
-  if (status.discarded || (session_id_ != 0 && status.session_id != session_id_ && !has_moved)) {
+  const bool has_ended = session_id_ != 0 && status.session_id != session_id_ && !has_moved;
+  has_ended_session_ |= has_ended;
+  if (status.discarded || has_ended) {
     failure_instant_ = history_.last_instant;
-    if (failure_.empty()) {
-      failure_ = status.discarded ? status.discarded->reason : "the session ended";
-    }
   }
   home_shard_move_count_ = status.home_shard_move_count;
   session_id_ = status.session_id;
@@ -168,6 +206,8 @@ void SimulatedMount::monitor_client() {
     PROBE("mount.loss_acknowledged");
     Call loss = start_call(fmt::format("recover after {:?}", status.discarded->reason));
     loss.kind = Call::Kind::kLoss;
+    recovery_reasons_.push_back(status.discarded->reason);
+    ++machine_.recovery_count;
     std::ignore = client_->get_client().acknowledge_discarded_epochs();
     finish_call(std::move(loss));
   } else if (status.saved_sequence == status.accepted_sequence &&

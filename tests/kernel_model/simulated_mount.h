@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "fuse/handlers/fuse_adapter.h"
 #include "kernel_model/history.h"
@@ -49,8 +50,8 @@ class SimulatedMount {
 
   [[nodiscard]] bool is_daemon_root() const { return notifier_.is_root(); }
   [[nodiscard]] bool is_running() const { return client_->is_running(); }
-  // Describes the first such failure. Empty if there was none.
-  [[nodiscard]] const std::string& get_failure() const { return failure_; }
+  // Fails unless a long fault or a case of README.md explains each loss.
+  [[nodiscard]] Result<void> check_losses(bool may_end_session) const;
   [[nodiscard]] uint64_t get_known_inode_count() const;
   [[nodiscard]] Machine& get_machine() { return machine_; }
   [[nodiscard]] TestClient& get_client() { return *client_; }
@@ -76,7 +77,8 @@ class SimulatedMount {
   SessionId session_id_ = 0;
   uint64_t home_shard_move_count_ = 0;
   Sequence saved_sequence_ = 0;
-  std::string failure_;
+  bool has_ended_session_ = false;
+  std::vector<std::string> recovery_reasons_;
   Instant failure_instant_ = 0;
 
   // A period in which caches may be stale ends once the daemon has run and has no job left.

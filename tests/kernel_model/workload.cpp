@@ -40,7 +40,10 @@ class Program {
   void list_directory() { process_.list_entries(draw_directory(), {kNames.begin(), kNames.end()}); }
   void make_directory() { process_.create_directory(draw_path("empty")); }
   void remove_directory() { process_.remove_path(draw_path("empty"), /*is_directory=*/true); }
-  void link_file() { process_.create_link(draw_replaceable_file(), draw_path("link")); }
+  void link_file() {
+    const std::string source_path = draw_replaceable_file();  // Argument order is unspecified.
+    process_.create_link(source_path, draw_path("link"));
+  }
   void unlink_file() {
     process_.remove_path(draw_path(kNames.at(random_.draw_below(3))), /*is_directory=*/false);
   }

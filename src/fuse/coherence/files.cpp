@@ -213,7 +213,9 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
   }
   request.is_unreserved = inode.has_refused_pages = true;
   if (is_plain_read(request, mode)) {
-    return {};
+    // With the lease alone, a store that precedes that drop is kept unless it needs space.
+    const Result<void> result = reserve_pages(operation, request.file_id, {});
+    return !result && result.error().code == client::kWouldBlock ? result : Result<void>();
   }
   // The kernel repeats a failed read-ahead page by page, and the caller then sleeps.
   if (request.range.end - request.range.begin <= options_.page_bytes && !request.is_classified) {

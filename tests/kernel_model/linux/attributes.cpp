@@ -133,7 +133,8 @@ Result<void> set_attributes(Inode& inode, const struct stat& values, int field_m
     block_write_back(inode);
     inode.is_size_unstable = true;
   }
-  const Result<FuseReply> reply = inode.machine.connection.send_request(
+  const uint64_t request_version = inode.machine.attribute_version;
+  Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("SETATTR {:x} size={} mode={:o}", inode.id, values.st_size, values.st_mode),
       [inode_id = inode.id, arguments = values, field_mask, info = get_info(handle)](
           const auto& operations, fuse_req_t request) mutable {
@@ -141,6 +142,9 @@ Result<void> set_attributes(Inode& inode, const struct stat& values, int field_m
       });
   const off_t previous_size_bytes = inode.attributes.st_size;
   if (reply) {
+    if (inode.machine.version >= kStableFixesVersion && inode.attribute_version > request_version) {
+      reply->entry.attr_timeout = 0;
+    }
     store_attributes(inode, reply->entry);
   } else if (reply.error().code == std::errc::interrupted) {
     inode.invalid_mask = kAllFields;
@@ -150,6 +154,7 @@ Result<void> set_attributes(Inode& inode, const struct stat& values, int field_m
   }
   if (reply && !inode.is_directory() && reply->entry.attr.st_size != previous_size_bytes) {
     inode.machine.scheduler.allow_preemption();
+    clear_gap(inode, previous_size_bytes, reply->entry.attr.st_size);
     truncate_pages(inode, reply->entry.attr.st_size);
     invalidate_pages(inode, kAllPageIndexes);
   }

@@ -140,11 +140,14 @@ fuse_file_info add_lock_owner(const File& file) {
 
 Result<void> write_directly(const File& file, uint64_t offset, std::string_view data) {
   Inode& inode = file.get_inode();
-  RETURN_IF_ERROR(prepare_direct_transfer(inode, get_page_range(offset, offset + data.size()),
-                                          /*is_write=*/true));
+  const PageRange range = get_page_range(offset, offset + data.size());
+  RETURN_IF_ERROR(prepare_direct_transfer(inode, range, /*is_write=*/true));
   RETURN_IF_ERROR(inode.machine.connection.send_request(
       fmt::format("WRITE {:x} direct offset={} bytes={}", inode.id, offset, data.size()),
       make_write(inode.id, add_lock_owner(file), offset, std::string(data))));
+  if (inode.machine.version >= kStableFixesVersion) {
+    invalidate_pages(inode, range);
+  }
   return {};
 }
 
@@ -180,9 +183,8 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
   inode.has_sent_write = false;
   for (const PagePointer& page : pages) {
     page->is_valid = page->is_valid && reply;
-    if (std::exchange(page->is_being_written, false) && !reply &&
-        (page->is_dirty || has_write_back(inode, {page->index, page->index}))) {
-      inode.machine.has_unreserved_store = true;
+    if (std::exchange(page->is_being_written, false) && !reply && page->stores) {
+      page->stores->lacks_lease = true;
     }
   }
   if (is_last_page_locked) {
@@ -310,6 +312,7 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
     result = write_directly(file, offset, data);
     written_bytes = result ? data.size() : 0;
   } else {
+    clear_gap(inode, inode.get_size_bytes(), offset);
     inode.is_size_unstable = inode.get_size_bytes() < offset + data.size();
     while (result && written_bytes < data.size()) {
       result = write_through_pages(file, offset + written_bytes, data.substr(written_bytes))
@@ -374,8 +377,10 @@ Result<PagePointer> access_mapping(const File& file, uint64_t page_index, bool i
       if (is_store) {
         PROBE("kernel.page_dirtied");
         wait_for_write_back(inode, {page_index, page_index});
-        page->is_dirty = true;
-        inode.machine.foreign_page_fault_count += page->is_filled_by_fault ? 0 : 1;
+        if (!std::exchange(page->is_dirty, true)) {
+          page->stores = std::make_shared<StoreGroup>(
+              StoreGroup{fmt::format("page {} of {:x}", page_index, inode.id), page->lacks_space});
+        }
         page->writer_ids.insert(file.mapping_id);
       }
       page->reader_ids.insert(file.mapping_id);

@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <cerrno>
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
@@ -25,9 +27,11 @@ inline constexpr uint64_t kPageBytes = 4 * kKiB;
 
 // The Linux versions at which a modeled behavior changes, as 100 * major + minor.
 inline constexpr int kOldestVersion = 601;
-inline constexpr int kExpireOnlyVersion = 602;        // FUSE_EXPIRE_ONLY.
-inline constexpr int kDirectMappingsVersion = 606;    // FUSE_DIRECT_IO_ALLOW_MMAP.
-inline constexpr int kFastCreateVersion = 612;        // O_CREAT first tries lookup_fast.
+inline constexpr int kExpireOnlyVersion = 602;      // FUSE_EXPIRE_ONLY.
+inline constexpr int kDirectMappingsVersion = 606;  // FUSE_DIRECT_IO_ALLOW_MMAP.
+inline constexpr int kFastCreateVersion = 612;      // O_CREAT first tries lookup_fast.
+// The fixes that Linux 6.12.124 has and 6.1.197 lacks.
+inline constexpr int kStableFixesVersion = 612;
 inline constexpr int kNoTemporaryPagesVersion = 616;  // A page is under write-back until the reply.
 inline constexpr int kPruneVersion = 618;             // FUSE_NOTIFY_PRUNE.
 
@@ -43,6 +47,22 @@ struct Inode;
 using InodePointer = std::shared_ptr<Inode>;
 using DentryPointer = std::shared_ptr<Dentry>;
 
+// The stores that made a page dirty, and the result of their write-back.
+struct StoreGroup {
+  [[nodiscard]] bool is_loss_excluded() const {
+    return lacks_lease || (lacks_space && error_number == ENOSPC);
+  }
+
+  std::string description;
+  // These are the cases of README.md in which the daemon has no means to keep the stores.
+  bool lacks_space = false;
+  bool lacks_lease = false;
+  int error_number = 0;
+  // Machine::recovery_count when the write-back was sent, and at its reply.
+  uint64_t first_recovery_count = 0;
+  uint64_t last_recovery_count = 0;
+};
+
 struct Page {
   uint64_t index = 0;
   std::string data = std::string(kPageBytes, '\0');
@@ -51,6 +71,8 @@ struct Page {
   bool is_dirty = false;
   bool is_removed = false;
   bool is_filled_by_fault = false;  // In a writable mapping of a visible thread.
+  bool lacks_space = false;  // Another READ has filled it after the daemon had reported ENOSPC.
+  std::shared_ptr<StoreGroup> stores;  // Those that last made it dirty.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   // The mappings that have a page table entry for it, and those whose entry is writable.
   std::set<uint64_t> reader_ids;
@@ -75,6 +97,7 @@ struct WriteBack {
   uint64_t page_index = 0;
   std::string data;
   HandlePointer handle;
+  std::shared_ptr<StoreGroup> stores;
   bool is_sent = false;
 };
 
@@ -145,10 +168,9 @@ struct Machine {
   Scheduler scheduler;
   FuseConnection connection{scheduler};
 
-  // A store has changed a page that the daemon had no means to reserve; see README.md.
-  bool has_unreserved_store = false;
-  // Counts the write faults that have made a page dirty which no writable mapping had filled.
-  uint64_t foreign_page_fault_count = 0;
+  std::function<bool(InodeId)> lacks_space;  // Whether the daemon could not reserve its pages.
+  std::vector<std::shared_ptr<StoreGroup>> lost_stores;
+  uint64_t recovery_count = 0;     // The runs of `epochfs recover`.
   uint64_t attribute_version = 1;  // fuse_conn::attr_version.
   uint64_t last_object_id = 0;     // Numbers dentries and mappings.
   std::map<InodeId, std::weak_ptr<Inode>> inodes;

@@ -76,6 +76,8 @@ void finish_read(Inode& inode, std::span<const PagePointer> pages, uint64_t requ
     data.resize(pages.size() * kPageBytes);
     for (size_t index = 0; index < pages.size(); ++index) {
       pages[index]->data = data.substr(index * kPageBytes, kPageBytes);
+      pages[index]->lacks_space =
+          !pages[index]->is_filled_by_fault && inode.machine.lacks_space(inode.id);
       pages[index]->is_valid = true;
     }
   }
@@ -124,6 +126,7 @@ void send_write_backs(Inode& inode) {
       continue;
     }
     entry->is_sent = true;
+    entry->stores->first_recovery_count = inode.machine.recovery_count;
     fuse_file_info info{.fh = entry->handle->info.fh};
     info.writepage = 1;
     const std::string data = entry->data.substr(0, inode.get_size_bytes() - offset);
@@ -134,6 +137,9 @@ void send_write_backs(Inode& inode) {
           if (!reply) {
             PROBE("kernel.write_back_failed");
             file->write_back_error = static_cast<int>(reply.error().code);
+            entry->stores->error_number = file->write_back_error;
+            entry->stores->last_recovery_count = file->machine.recovery_count;
+            file->machine.lost_stores.push_back(entry->stores);
           }
           file->invalid_mask |= kTimeFields;
           file->write_backs.erase(entry);
@@ -145,9 +151,10 @@ void send_write_backs(Inode& inode) {
 void queue_write_back(Inode& inode, Page& page) {
   page.is_dirty = false;
   page.writer_ids.clear();
-  inode.machine.has_unreserved_store |= page.is_being_written && !inode.has_sent_write;
+  page.stores->lacks_lease |= page.is_being_written && !inode.has_sent_write;
   CHECK(!inode.write_handles.empty(), "inode_id={} has a dirty page and no mapping", inode.id);
-  inode.write_backs.push_back({page.index, page.data, inode.write_handles.back().lock()});
+  inode.write_backs.push_back(
+      {page.index, page.data, inode.write_handles.back().lock(), page.stores});
   send_write_backs(inode);
 }
 
@@ -238,6 +245,31 @@ void truncate_pages(Inode& inode, uint64_t size_bytes) {
   }
 }
 
+// truncate_pagecache_range zeroes the parts of the pages at both ends of the range.
+void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset) {
+  if (inode.machine.version < kStableFixesVersion || end_offset <= previous_size_bytes) {
+    return;
+  }
+  for (const PagePointer& page :
+       list_pages(inode, get_page_range(previous_size_bytes, end_offset))) {
+    if (!lock_page(inode, *page)) {
+      continue;
+    }
+    wait_for_write_back_flag(inode, {page->index, page->index});
+    const uint64_t page_offset = page->index * kPageBytes;
+    const uint64_t offset = std::max(previous_size_bytes, page_offset);
+    const uint64_t size_bytes = std::min(end_offset, page_offset + kPageBytes) - offset;
+    if (size_bytes == kPageBytes) {
+      remove_locked_page(inode, *page);
+    } else {
+      inode.machine.scheduler.log_event("zero {} bytes at {} of {:x}", size_bytes, offset,
+                                        inode.id);
+      page->data.replace(offset - page_offset, size_bytes, size_bytes, '\0');
+      page->is_locked = false;
+    }
+  }
+}
+
 void write_back_pages(Inode& inode, const PageRange& range) {
   for (const PagePointer& page : list_pages(inode, range)) {
     if (page->is_dirty && lock_page(inode, *page)) {
@@ -274,7 +306,8 @@ void unblock_write_back(Inode& inode) {
 
 Result<void> take_write_back_error(Inode& inode) {
   const int error_number = std::exchange(inode.write_back_error, 0);
-  return error_number == 0 ? Result<void>() : make_failure(error_number);
+  return error_number == 0 ? Result<void>()
+                           : make_error(std::errc{error_number}, "{}", kWriteBackErrorMessage);
 }
 
 Dispatcher make_read(InodeId inode_id, const fuse_file_info& info, uint64_t offset,
