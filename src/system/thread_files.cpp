@@ -1,7 +1,11 @@
 #include "system/thread_files.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
 
 #include "system/detached_mount.h"
 
@@ -28,11 +32,39 @@ std::string find_proc_directory() {
   return fmt::format("/proc/self/fd/{}", kOwnMount ? kOwnMount->get() : -1);
 }
 
+const std::string& get_proc_directory() {
+  static const std::string kProcDirectory = find_proc_directory();
+  return kProcDirectory;
+}
+
+// Returns the names in `path` that are numbers.
+std::vector<pid_t> list_ids(const std::string& path) {
+  std::vector<pid_t> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error); entry != end(entry);
+       entry.increment(error)) {
+    if (pid_t id = 0; absl::SimpleAtoi(entry->path().filename().string(), &id)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
+std::vector<pid_t> list_foreign_threads() {
+  std::vector<pid_t> thread_ids;
+  for (const pid_t process_id : list_ids(get_proc_directory())) {
+    if (process_id != getpid()) {
+      std::ranges::copy(list_ids(fmt::format("{}/{}/task", get_proc_directory(), process_id)),
+                        std::back_inserter(thread_ids));
+    }
+  }
+  return thread_ids;
+}
+
 std::string get_thread_path(pid_t thread_id, std::string_view name) {
-  static const std::string kProcDirectory = find_proc_directory();
-  return fmt::format("{0}/{1}/task/{1}/{2}", kProcDirectory, thread_id, name);
+  return fmt::format("{0}/{1}/task/{1}/{2}", get_proc_directory(), thread_id, name);
 }
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace epochfs::system {
 
@@ -12,6 +13,9 @@ namespace epochfs::system {
 // process's PID namespace. The path is absent if the thread has exited, if `thread_id` is 0, or if
 // /proc shows another PID namespace and this process may not create a mount of its own namespace.
 [[nodiscard]] std::string get_thread_path(pid_t thread_id, std::string_view name);
+
+// Returns the threads of all other processes that /proc shows.
+[[nodiscard]] std::vector<pid_t> list_foreign_threads();
 
 [[nodiscard]] std::ifstream open_thread_file(pid_t thread_id, std::string_view name);
 

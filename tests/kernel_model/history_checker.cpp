@@ -196,7 +196,7 @@ class HistoryChecker {
                    has_loss(reader.mount_index, reader.start, kNever)) {
           continue;
         }
-        sources[0]->is_durable = true;
+        sources[0]->is_durable = !writer->is_unordered;
         observed_calls.insert(writer);
       }
     }

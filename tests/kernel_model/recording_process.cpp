@@ -75,6 +75,14 @@ Register RecordingProcess::find_entry(std::string_view path) const {
 // The arguments in /proc differ between two calls, and stay the same across a restart.
 Call RecordingProcess::start_call(int64_t number, std::string_view description, int flags) {
   Call call = mount_.start_call(description);
+  hidden_lock_instant_ = kNever;
+  for (const auto& [open_instant, locked] : state_.hidden_lock_handles) {
+    if (const HandlePointer handle = locked.lock();
+        handle && &handle->inode->machine == &machine_ &&
+        machine_.scheduler.get_current_thread().is_hidden) {
+      hidden_lock_instant_ = std::min(hidden_lock_instant_, open_instant);
+    }
+  }
   call.kind = is_final_ ? Call::Kind::kFinalRead : Call::Kind::kOther;
   machine_.scheduler.get_current_thread().paths.clear();
   machine_.scheduler.get_current_thread().system_call =
@@ -116,7 +124,8 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
         result.error().message == kWriteBackErrorMessage ||  // See SimulatedMount::check_losses.
         ((error == EIO || error == ESTALE || is_mapping) &&
-         mount_.has_failed_since(descriptor ? descriptor->open_instant : call.start));
+         mount_.has_failed_since(
+             std::min(hidden_lock_instant_, descriptor ? descriptor->open_instant : call.start)));
     if (!is_explained) {
       state_.history.violations.push_back(
           fmt::format("unexpected error: {} in {}", strerrorname_np(error), call.description));
@@ -402,6 +411,9 @@ bool RecordingProcess::run_under_lock(const Descriptor& descriptor,
   Call lock = start_call(SYS_flock, "lock", descriptor);
   if (!finish_call(std::move(lock), lock_file(descriptor.file, LOCK_EX), {EINTR}, &descriptor)) {
     return false;
+  }
+  if (machine_.scheduler.get_current_thread().is_hidden) {
+    state_.hidden_lock_handles[descriptor.open_instant] = descriptor.file.handle;
   }
   Call call = start_call(SYS_flock, "locked section", descriptor);
   const bool has_succeeded = section();

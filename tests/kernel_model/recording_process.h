@@ -20,6 +20,9 @@ struct SharedState {
   uint64_t last_value = 0;
   uint64_t append_count = 0;
   bool may_lack_space = false;
+  // The handles that hidden threads have locked, by the instant of their open. The daemon cannot
+  // tell those threads apart, so all of them on that mount fail once such a lock is lost.
+  std::map<Instant, std::weak_ptr<Handle>> hidden_lock_handles;
 };
 
 struct Descriptor {
@@ -90,6 +93,7 @@ class RecordingProcess {
   Machine& machine_;
   SharedState& state_;
   bool is_final_ = false;
+  Instant hidden_lock_instant_ = kNever;  // The earliest that concerns the current call.
 };
 
 }  // namespace epochfs::kernel_model

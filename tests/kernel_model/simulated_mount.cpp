@@ -18,6 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMonitorInterval = 200ms;
+constexpr Duration kStalePeriodInterval = 2ms;
 
 }  // namespace
 
@@ -95,7 +96,8 @@ void SimulatedMount::set_paused(bool is_paused) {
 }
 
 void SimulatedMount::set_suspended(bool is_suspended) {
-  suspend_period_.is_open = true;
+  suspend_period_.is_open |=
+      is_running() && client_->get_client().get_remaining_lease_duration() == Duration::zero();
   machine_.scheduler.set_suspended(is_suspended);
   set_paused(is_suspended);
 }
@@ -192,15 +194,26 @@ void SimulatedMount::update_state() {
       has_lapsed && (client_->get_process().is_paused() || notifier_.has_jobs());
   for (StalePeriod* period : {&suspend_period_, &mapping_period_}) {
     period->end = period->is_open ? history_.last_instant + 1 : period->end;
+    if (period->is_open && !std::exchange(is_closing_periods_, true)) {
+      close_stale_periods();
+    }
   }
 }
 
-// Runs as a task of the daemon, and so after the timers that became due in a pause.
+// Its timer fires after those of the daemon that became due in a pause.
+void SimulatedMount::close_stale_periods() {
+  runtime_->start_timer(kStalePeriodInterval, [this] {
+    update_state();
+    if (notifier_.has_jobs()) {
+      close_stale_periods();
+    } else {
+      is_closing_periods_ = suspend_period_.is_open = mapping_period_.is_open = false;
+    }
+  });
+}
+
 void SimulatedMount::monitor_client() {
   update_state();
-  if (!notifier_.has_jobs()) {
-    suspend_period_.is_open = mapping_period_.is_open = false;
-  }
   const client::ClientStatus status = client_->get_status();
   if (status.discarded) {
     PROBE("mount.loss_acknowledged");

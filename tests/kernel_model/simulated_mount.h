@@ -59,6 +59,7 @@ class SimulatedMount {
  private:
   class DaemonRuntime;
 
+  void close_stale_periods();
   void monitor_client();
   void reclaim_memory(Duration interval);
   void update_state();
@@ -88,6 +89,7 @@ class SimulatedMount {
   };
   StalePeriod suspend_period_;
   StalePeriod mapping_period_;
+  bool is_closing_periods_ = false;
 };
 
 }  // namespace epochfs::kernel_model

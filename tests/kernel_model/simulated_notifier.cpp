@@ -231,7 +231,9 @@ void SimulatedNotifier::enter_kernel() {
 
 void SimulatedNotifier::wait_for_threads(const std::vector<pid_t>& thread_ids) {
   machine_.connection.wait_for_replies();
-  for (const pid_t thread_id : thread_ids) {
+  for (const pid_t thread_id : thread_ids == std::vector{fuse::kAllThreads}
+                                   ? machine_.scheduler.list_visible_threads()
+                                   : thread_ids) {
     if (const Thread* thread = find_thread(thread_id); thread != nullptr && thread->is_runnable) {
       PROBE("kernel.daemon_waited_for_thread");
       machine_.scheduler.wait_until("runnable thread", [thread_id, count = thread->sleep_count] {

@@ -14,7 +14,6 @@ struct PageReservation {
   // The part of `total_bytes` that is held in the space grant. The file's own reservation, from
   // fallocate, covers the rest.
   uint64_t held_bytes = 0;
-  bool is_recalled = false;  // A recall is waiting for the UpperCache.
 };
 
 }  // namespace epochfs::client

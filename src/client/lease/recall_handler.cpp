@@ -101,13 +101,23 @@ void RecallHandler::write_back_upper_cache(RecallIterator pending) {
     return;
   }
   // A call that blocks the write-back must stop waiting for pins; see LeaseCheck.
+  bool has_reservation = false;
   for (const KeyRange& range : ranges) {
-    session_.cache.visit_inodes(range, [this](Inode& inode) {
-      if (inode.page_reservation && !std::exchange(inode.page_reservation->is_recalled, true)) {
-        session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
-      }
-    });
+    session_.cache.visit_inodes(
+        range, [&](const Inode& inode) { has_reservation |= inode.page_reservation != nullptr; });
   }
+  if (has_reservation) {
+    session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
+  }
+  pending->write_back_ranges = std::move(ranges);
+}
+
+bool RecallHandler::is_writing_back(InodeId inode_id) const {
+  return std::ranges::any_of(recalls_, [&](const PendingRecall& pending) {
+    return std::ranges::any_of(pending.write_back_ranges, [&](const KeyRange& range) {
+      return range.overlaps(make_object_range(inode_id));
+    });
+  });
 }
 
 void RecallHandler::recall_held_space(ShardId shard_id) {
@@ -124,6 +134,7 @@ void RecallHandler::recall_held_space(ShardId shard_id) {
 }
 
 void RecallHandler::stop_using_leases(RecallIterator pending) {
+  pending->write_back_ranges.clear();
   const proto::Recall& recall = pending->recall;
   std::vector<KeyRange> dropped_ranges;
   for (const proto::Lease& limit : recall.limits()) {

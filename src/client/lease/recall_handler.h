@@ -42,6 +42,8 @@ class RecallHandler {
   void recall_held_space(ShardId shard_id);
   // Call it when the result of `should_defer` may have changed.
   void start_ready_recalls();
+  // Whether a recall of the object is waiting for the write-back of the upper cache.
+  [[nodiscard]] bool is_writing_back(InodeId inode_id) const;
 
  private:
   struct PendingRecall {
@@ -50,6 +52,7 @@ class RecallHandler {
     std::vector<KeyRange> declined_ranges;
     std::vector<InodeId> shared_directory_ids;
     std::vector<InodeId> unshared_directory_ids;
+    std::vector<KeyRange> write_back_ranges;  // While the upper cache writes them back.
     TimePoint deferral_deadline;
     bool is_started = false;
     bool is_invalidated = false;

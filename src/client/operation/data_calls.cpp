@@ -161,10 +161,11 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   RETURN_IF_ERROR(authorize_write(session_->rights, inode->access, 0));
 
   // Only a cached block has a known stored length.
-  const uint64_t file_bytes = inode->status.size_bytes();
+  const bool is_in_file = offset < inode->status.size_bytes();
+  const uint64_t file_bytes = is_in_file ? inode->status.size_bytes() : offset + size_bytes;
   const uint64_t end_offset = std::min(file_bytes, offset + size_bytes);
   const BlockRun run{offset / kBlockBytes, offset < end_offset ? get_block_count(end_offset) : 0};
-  if (offset < end_offset) {
+  if (is_in_file && offset < end_offset) {
     const bool is_first_round = state_.block_round_count == 0;
     if (Result<void> loaded = wait_for_blocks(*inode, {&run, 1}); !loaded) {
       if (is_first_round) {

@@ -52,8 +52,8 @@ void LeaseCheck::require_entries(InodeId directory_id, const KeyRange& range) {
 void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
                                        InodeId directory_id) {
   if (const Inode* file = session_.cache.find_inode(inode_id);
-      file != nullptr && file->page_reservation && file->page_reservation->is_recalled &&
-      directory_id == 0 && !skips_missing_leases_) {
+      file != nullptr && file->page_reservation && directory_id == 0 && !skips_missing_leases_ &&
+      session_.recalls.is_writing_back(inode_id)) {
     require_write_back(inode_id, is_access_changed);
     return;
   }

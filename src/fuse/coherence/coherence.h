@@ -99,6 +99,9 @@ class Coherence final : public client::UpperCache {
   // Must succeed before a mutation that may extend the file to `size_bytes`, in the same attempt.
   Result<void> prepare_extension(Request& request, const client::Operation& operation,
                                  InodeId inode_id, uint64_t size_bytes);
+  // Must succeed before set_attributes in the same attempt, and again before a later reply.
+  Result<void> prepare_setattr(Request& request, client::Operation& operation, InodeId inode_id,
+                               std::optional<uint64_t> size_bytes);
   // Makes the change of a SETATTR, whose reply then comes from make_setattr_reply.
   Result<client::InodeView> set_attributes(client::Operation& operation, InodeId inode_id,
                                            const client::AttributeChanges& changes);
@@ -202,6 +205,8 @@ class Coherence final : public client::UpperCache {
     TimePoint start_time;
     Phase phase = Phase::kRefreshes;
     std::shared_ptr<absl::btree_set<InodeId>> locked_ids;  // Files whose lock it waits for.
+    TimePoint probe_time;                                  // Of the next probe_lock_holder.
+    absl::btree_set<uint64_t> truncation_sequences;        // The requests that have restarted it.
 
     [[nodiscard]] bool contains_inode(InodeId inode_id) const;
   };
@@ -253,6 +258,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool advance_drain(Drain& drain);
   [[nodiscard]] bool drop_reserved_pages(const Drain& drain);
   [[nodiscard]] bool pass_inode_locks(Drain& drain);
+  void probe_lock_holder(InodeId file_id, std::shared_ptr<absl::btree_set<InodeId>> locked_ids);
+  [[nodiscard]] bool restart_drains(InodeId inode_id, uint64_t truncation_sequence);
   [[nodiscard]] bool has_refresh(const Drain& drain, bool is_answered_only = false) const;
   [[nodiscard]] bool is_draining(InodeId inode_id, Drain::Phase min_phase) const;
 
@@ -284,6 +291,7 @@ class Coherence final : public client::UpperCache {
   // files.cpp
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
   Result<void> follow_mutation_replies(Request& request, InodeId inode_id);
+  Result<void> follow_fills(Request& request, client::Operation& operation, uint64_t size_bytes);
   static void end_truncating_opens(KernelInode& inode, uint32_t count);
   Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
   Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
@@ -301,6 +309,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool pass_split_writes(const Drain& drain, bool has_timed_out);
 
   // pages.cpp
+  [[nodiscard]] bool has_held_request(InodeId file_id,
+                                      const std::function<bool(const Request&)>& predicate);
   [[nodiscard]] bool may_have_pages(InodeId inode_id, const ByteRange& range = kAllPages);
   [[nodiscard]] std::optional<ByteRange> find_locked_page(const Request& request) const;
   [[nodiscard]] std::vector<InodeId> find_reserved_files(const std::vector<KeyRange>& ranges) const;

@@ -14,6 +14,11 @@
 #include "fuse/coherence/coherence.h"
 
 namespace epochfs::fuse {
+namespace {
+
+constexpr uint16_t kMaxJobPollCount = 50;
+
+}  // namespace
 
 // The page cache splits a write at a partial page, and stores an append at a stale offset. But a
 // direct read pins its buffer, and loses its data if that is a mapped page which is dropped
@@ -83,6 +88,74 @@ Result<void> Coherence::exclude_pages(Request& request, InodeId inode_id, const 
   return tl::unexpected(Error{kPostponed});
 }
 
+// If a SETATTR reply has a larger size than the kernel's copy, Linux 6.12 zeroes the cached data
+// between the two, although another client may have written it. A refresh does not.
+Result<void> Coherence::prepare_setattr(Request& request, client::Operation& operation,
+                                        InodeId inode_id, std::optional<uint64_t> size_bytes) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || operation.get_pending_mutation() != nullptr) {
+    return {};
+  }
+  if (size_bytes) {
+    RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, *size_bytes));
+    return follow_fills(request, operation, std::min(*size_bytes, inode->min_size_bytes));
+  }
+  if (inode->open_count == 0) {
+    return {};
+  }
+  request.file_id = inode_id;
+  request.holds_inode_lock = true;
+  if (request.is_held) {
+    track_request(request);
+  }
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
+  return inode->is_size_confirmed && inode->reported.size_bytes == view.get_size_bytes()
+             ? Result<void>()
+             : confirm_attributes(request, view);
+}
+
+// After its reply, a truncation would sleep on the page of a held fill beyond `size_bytes`, and
+// then zero or discard what other clients have written meanwhile. So those fills are answered
+// first.
+Result<void> Coherence::follow_fills(Request& request, client::Operation& operation,
+                                     uint64_t size_bytes) {
+  const InodeId inode_id = request.file_id;
+  const bool has_fill = has_held_request(inode_id, [&](const Request& other) {
+    return other.kind == RequestKind::kPageFill && other.range.end > size_bytes &&
+           (request.fill_sequence == 0 || other.arrival_sequence < request.fill_sequence);
+  });
+  if (!has_fill && request.fill_sequence == 0) {
+    return {};
+  }
+  const uint64_t fill_sequence = std::exchange(request.fill_sequence, 0);
+  RETURN_IF_ERROR(reserve_pages(operation, inode_id, {}));
+  if (!restart_drains(inode_id, request.arrival_sequence)) {
+    return {};
+  }
+  request.fill_sequence = fill_sequence != 0 ? fill_sequence : ++last_sequence_;
+  Activity& activity = activities_.at(inode_id);
+  if (has_fill) {
+    PROBE("fuse.truncation_follows_fills");
+    resume_requests(drain_waiters_);
+    resume_requests(activity.waiters);
+    return poll_request(request);
+  }
+  compare_attributes(operation, inode_id);
+  const KernelInode& inode = *inodes_.find_inode(inode_id);
+  if (inode.is_size_confirmed) {
+    return {};
+  }
+  // An extension zeroes the pages from the kernel's outdated size on. The job blocks at a dirty
+  // page, but has then saved its data.
+  if (inode.has_pages && !std::exchange(request.excludes_fills, true)) {
+    drop_pages(inode_id, kAllPages, nullptr);
+  }
+  return activity.job_id != 0 && !activity.is_job_complete &&
+                 ++request.extension_poll_count < kMaxJobPollCount
+             ? poll_request(request)
+             : Result<void>();
+}
+
 Result<client::InodeView> Coherence::truncate_file(client::Operation& operation, InodeId inode_id,
                                                    const client::AttributeChanges& changes) {
   compare_attributes(operation, inode_id);
@@ -107,7 +180,8 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
       truncating_opens_.emplace(thread_id, inode_id);
       ++inode->truncating_open_count;
     }
-    if (std::exchange(inode->has_long_timeout, false)) {
+    // The lookup of this call may have instantiated the inode with a size from before a change.
+    if (std::exchange(inode->has_long_timeout, false) || !inode->is_size_confirmed) {
       invalidate_attributes(inode_id);
     }
   }
@@ -136,7 +210,7 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
     std::erase_if(truncating_opens_, [&](const auto& entry) { return entry.second == inode_id; });
     end_truncating_opens(*inode, inode->truncating_open_count);
   }
-  --inode->open_count;
+  inode->has_extending_write &= --inode->open_count != 0;
   if (inode->open_count == 0 && std::exchange(inode->has_recalled_name, false)) {
     inodes_.release_file(inode_id);
     evict_unused_entries();
@@ -147,7 +221,15 @@ Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inod
                                       const ByteRange& range) {
   RETURN_IF_ERROR(operation.reserve_pages(inode_id, range.begin, range.end - range.begin));
   reserved_ids_.insert(inode_id);
-  return {};
+  // With an outdated size, the kernel also fills pages beyond the end, which an extension keeps.
+  const std::optional<client::InodeView> view =
+      range.end == 0 ? std::nullopt : operation.peek_attributes(inode_id);
+  const uint64_t page_bytes = options_.page_bytes;
+  const uint64_t offset = view ? std::max(range.begin, (view->get_size_bytes() + page_bytes - 1) /
+                                                           page_bytes * page_bytes)
+                               : range.end;
+  return offset < range.end ? operation.reserve_pages(inode_id, offset, range.end - offset)
+                            : Result<void>();
 }
 
 Result<std::string> Coherence::read_data(Request& request, client::Operation& operation,
@@ -165,9 +247,17 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
            (other->kind == RequestKind::kCachedWrite && other->range.begin < range.end &&
             range.begin < other->range.end);
   };
-  if (Activity* activity = find_activity(inode_id);
-      activity != nullptr && std::ranges::any_of(activity->held_requests, excludes_fill)) {
+  // A fill for which a truncation waits must not wait for a page job, nor for a refresh.
+  const bool precedes_truncation =
+      has_held_request(inode_id, [](const Request& other) { return other.fill_sequence != 0; });
+  if (Activity* activity = find_activity(inode_id); precedes_truncation) {
+    for (const RequestPointer& other : activity->held_requests) {
+      other->excludes_fills &= other->is_truncation;  // An open drops the pages again.
+    }
+  } else if (activity != nullptr && std::ranges::any_of(activity->held_requests, excludes_fill)) {
     return postpone_request(request, activity->waiters);
+  } else if (inode->mappable_count != 0 && is_draining(inode_id, Drain::Phase::kPages)) {
+    return postpone_request(request, drain_waiters_);
   }
   if (inode->mappable_count != 0) {
     RETURN_IF_ERROR(prepare_fill(request, operation, mode));
@@ -177,7 +267,8 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
   request.is_ready = true;
   const int64_t reported_time_ns = inode->reported_time_ns;  // A READ carries no attributes.
-  const Result<void> confirmation = confirm_attributes(request, view);
+  const Result<void> confirmation =
+      precedes_truncation ? Result<void>() : confirm_attributes(request, view);
   inode->reported_time_ns = reported_time_ns;
   RETURN_IF_ERROR(confirmation);
   inode->has_pages = true;
@@ -195,9 +286,6 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
 // process receives SIGBUS. A plain read still succeeds, and its pages are dropped after its reply.
 Result<void> Coherence::prepare_fill(Request& request, client::Operation& operation,
                                      const OpenMode& mode) {
-  if (is_draining(request.file_id, Drain::Phase::kPages)) {
-    return postpone_request(request, drain_waiters_);
-  }
   // Each refusal takes round trips, so after the first one a read does not ask again.
   KernelInode& inode = *inodes_.find_inode(request.file_id);
   if (!request.is_unreserved && !(inode.has_refused_pages && is_plain_read(request, mode))) {
@@ -267,6 +355,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
   request.is_written = true;
   ++inode->change_count;
+  inode->has_extending_write |= range.end > inode->reported.size_bytes;
   inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
   if (inode->open_count == 1) {  // No truncation by another open can take effect later.
     inode->min_size_bytes = std::max(inode->min_size_bytes, range.end);

@@ -72,6 +72,9 @@ struct SystemCall {
 // The range that covers every page of a file.
 inline constexpr ByteRange kAllPages{0, UINT64_MAX};
 
+// As the only element of `thread_ids`, it stands for every thread that the daemon can see.
+inline constexpr pid_t kAllThreads = -1;
+
 // The effects of Coherence on the kernel. Methods follow the threading rule of the mount's Runtime
 // and return at once. Each `on_done` runs as a later task. No effect waits for another effect.
 //

@@ -44,14 +44,18 @@ void add_range(std::vector<ByteRange>& ranges, const ByteRange& added) {
   ranges.push_back(added);
 }
 
-bool is_write_back(const RequestPointer& request) {
-  return request->kind == RequestKind::kWriteBack;
-}
-
 }  // namespace
 
 bool Coherence::Activity::blocks_reads() const {
   return has_wrong_pages || std::ranges::any_of(held_requests, &Request::has_skipped_pages);
+}
+
+bool Coherence::has_held_request(InodeId file_id,
+                                 const std::function<bool(const Request&)>& predicate) {
+  const Activity* activity = find_activity(file_id);
+  return activity != nullptr &&
+         std::ranges::any_of(activity->held_requests,
+                             [&](const RequestPointer& request) { return predicate(*request); });
 }
 
 bool Coherence::may_have_pages(InodeId inode_id, const ByteRange& range) {
@@ -140,12 +144,9 @@ void Coherence::start_page_job(InodeId inode_id) {
 // behind which the kernel queues them.
 void Coherence::finish_page_job(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
-  const auto delays_write_back = [](const RequestPointer& request) {
-    return is_write_back(request) || request->is_truncation;
-  };
   if (!activity.is_job_complete ||
       (reserved_ids_.contains(inode_id) &&
-       std::ranges::any_of(activity.held_requests, delays_write_back))) {
+       std::ranges::any_of(activity.held_requests, &Request::delays_write_back))) {
     return;
   }
   activity.job_id = 0;
@@ -210,7 +211,7 @@ void Coherence::lose_reservation(InodeId inode_id) {
     return;
   }
   for (const RequestPointer& request : activity->held_requests) {
-    if (is_write_back(request)) {
+    if (request->kind == RequestKind::kWriteBack) {
       report_lost_pages(inode_id, std::nullopt);
       post_task([this, request] { resume_request_(request, std::errc::io_error); });
     }

@@ -15,8 +15,9 @@ namespace {
 constexpr Duration kStallTimeout = std::chrono::milliseconds(2);
 // A drain waits this long for a refresh, so that its requests are answered under the current lease.
 constexpr Duration kRefreshTimeout = std::chrono::milliseconds(100);
-// After this long, a drain assumes that the holder of a file's lock is waiting for another lease.
+// After this long, a drain checks whether the holder of a file's lock is waiting for a request.
 constexpr Duration kLockTimeout = std::chrono::seconds(1);
+constexpr size_t kMaxDrainRestartCount = 4;
 
 }  // namespace
 
@@ -80,10 +81,12 @@ bool Coherence::advance_drain(Drain& drain) {
 
 // Before Linux 6.16, a page counts as clean while its write-back is queued behind a close, an fsync
 // or a truncation. Those hold the lock of the inode, for which the expiry of any name in a regular
-// file also waits. Another page job then waits for the write-back.
+// file also waits, unless another call is known to hold it. A page job then waits for the
+// write-back.
 bool Coherence::pass_inode_locks(Drain& drain) {
   if (std::exchange(drain.phase, Drain::Phase::kLocks) == Drain::Phase::kPages) {
     drain.start_time = runtime_.get_time();
+    drain.probe_time = drain.start_time + kLockTimeout;
     drain.locked_ids = std::make_shared<absl::btree_set<InodeId>>();
     for (const InodeId file_id : find_reserved_files(drain.ranges)) {
       if (const KernelInode* inode = inodes_.find_inode(file_id);
@@ -96,17 +99,19 @@ bool Coherence::pass_inode_locks(Drain& drain) {
       }
     }
   }
-  // The caller of a WRITE holds the lock itself.
-  const auto is_unsettled = [this](InodeId file_id) {
-    const Activity* activity = find_activity(file_id);
-    return activity == nullptr ||
-           std::ranges::none_of(activity->held_requests, [](const RequestPointer& request) {
-             return request->kind == RequestKind::kCachedWrite ||
-                    request->kind == RequestKind::kDirectWrite;
-           });
-  };
-  if (std::ranges::any_of(*drain.locked_ids, is_unsettled) &&
-      (held_request_count_ == 0 || runtime_.get_time() < drain.start_time + kLockTimeout)) {
+  absl::erase_if(*drain.locked_ids, [this](InodeId file_id) {
+    return has_held_request(file_id, [](const Request& request) {
+      return request.kind == RequestKind::kCachedWrite ||
+             request.kind == RequestKind::kDirectWrite || request.holds_inode_lock;
+    });
+  });
+  if (!drain.locked_ids->empty()) {
+    if (held_request_count_ != 0 && runtime_.get_time() >= drain.probe_time) {
+      drain.probe_time = runtime_.get_time() + kLockTimeout;
+      for (const InodeId file_id : *drain.locked_ids) {
+        probe_lock_holder(file_id, drain.locked_ids);
+      }
+    }
     schedule_poll();
     return false;
   }
@@ -114,6 +119,44 @@ bool Coherence::pass_inode_locks(Drain& drain) {
   for (const InodeId file_id : find_reserved_files(drain.ranges)) {
     if (KernelInode* inode = inodes_.find_inode(file_id); inode && inode->mappable_count != 0) {
       inode->has_pages = true;
+    }
+  }
+  return true;
+}
+
+// The holder of the lock may be waiting for another lease, so the drain cannot wait for it. But a
+// thread that delays write-back sleeps only for a write-back or its own truncation. If every
+// runnable thread has run and the file has had neither, there is no such thread.
+void Coherence::probe_lock_holder(InodeId file_id,
+                                  std::shared_ptr<absl::btree_set<InodeId>> locked_ids) {
+  const auto get_idle_change_count = [this, file_id]() -> std::optional<uint64_t> {
+    const KernelInode* inode = inodes_.find_inode(file_id);
+    if (inode == nullptr || has_held_request(file_id, &Request::delays_write_back)) {
+      return std::nullopt;
+    }
+    return inode->change_count;
+  };
+  if (const std::optional<uint64_t> change_count = get_idle_change_count()) {
+    PROBE("fuse.lock_holder_probed");
+    kernel_.invalidate_pages(file_id, {}, /*may_be_dirty=*/true, {kAllThreads},
+                             [=, locked_ids = std::move(locked_ids)] {
+                               if (get_idle_change_count() == change_count) {
+                                 locked_ids->erase(file_id);
+                               }
+                             });
+  }
+}
+
+// Makes the drains of the file wait for a truncation and drop its pages again. Returns false if one
+// of them has done so too often, because a series of truncations must not starve a recall.
+bool Coherence::restart_drains(InodeId inode_id, uint64_t truncation_sequence) {
+  for (Drain& drain : drains_) {
+    if (drain.phase >= Drain::Phase::kPages && drain.contains_inode(inode_id)) {
+      drain.truncation_sequences.insert(truncation_sequence);
+      if (drain.truncation_sequences.size() > kMaxDrainRestartCount) {
+        return false;
+      }
+      drain.phase = Drain::Phase::kPages;
     }
   }
   return true;
@@ -138,8 +181,13 @@ bool Coherence::drop_reserved_pages(const Drain& drain) {
 
 bool Coherence::has_refresh(const Drain& drain, bool is_answered_only) const {
   return own_call_count_ != 0 && std::ranges::any_of(activities_, [&](const auto& entry) {
-           return (is_answered_only ? entry.second.is_refresh_answered
-                                    : entry.second.is_refreshing) &&
+           const Activity& activity = entry.second;
+           // Its truncation of the page cache must precede an extension by another client.
+           const bool is_truncating =
+               activity.truncation_bytes.value_or(UINT64_MAX) != UINT64_MAX &&
+               activity.held_requests.empty();
+           return (is_truncating ||
+                   (is_answered_only ? activity.is_refresh_answered : activity.is_refreshing)) &&
                   drain.contains_inode(entry.first);
          });
 }
@@ -190,6 +238,9 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       // the attributes were invalidated. An expired name makes the path walk refresh it.
       if (has_access) {
         inodes_.expire_names_of_inode(inode_id, /*includes_expired=*/false, names);
+      }
+      if (has_status && inode.has_extending_write) {
+        inode.is_size_confirmed = inode.has_extending_write = false;
       }
       if (has_status && may_have_pages(inode_id)) {
         ++invalidations_.at(invalidation_id).pending_count;

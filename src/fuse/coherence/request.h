@@ -27,6 +27,10 @@ enum class RequestKind : uint8_t {
 
 // What Coherence knows about one kernel request. It must be owned by a shared_ptr.
 struct Request : std::enable_shared_from_this<Request> {
+  [[nodiscard]] bool delays_write_back() const {
+    return kind == RequestKind::kWriteBack || is_truncation;
+  }
+
   pid_t thread_id = 0;  // 0 for a kernel thread and for a caller in another PID namespace.
   RequestKind kind = RequestKind::kOther;
   InodeId file_id = 0;  // Of a READ, a WRITE or a truncation.
@@ -38,9 +42,11 @@ struct Request : std::enable_shared_from_this<Request> {
 
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
+  uint64_t fill_sequence = 0;  // This truncation waits for the page fills that arrived before it.
   std::function<void()> close_path;  // Set if the daemon has opened the inode for this request.
   bool is_held = false;              // It was not answered in its first attempt.
   bool is_tracked = false;           // It is listed with the activity of `file_id`.
+  bool holds_inode_lock = false;     // It is a SETATTR without a size.
   bool is_classified = false;
   bool has_passed_fence = false;
   bool needs_current_status = false;

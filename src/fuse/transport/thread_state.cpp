@@ -134,8 +134,11 @@ std::optional<SystemCallKind> classify_kernel_stack(const std::string& stack) {
 
 class RunnableThread {
  public:
-  explicit RunnableThread(pid_t thread_id)
-      : thread_id_(thread_id), start_cpu_time_(read_cpu_time()) {}
+  // An unrelated thread may never return to user mode, so its CPU time alone must count.
+  RunnableThread(pid_t thread_id, bool may_be_unrelated)
+      : thread_id_(thread_id),
+        may_be_unrelated_(may_be_unrelated),
+        start_cpu_time_(read_cpu_time()) {}
 
   [[nodiscard]] bool has_slept_or_returned() {
     const std::optional<ThreadStatus> status = read_thread_status(thread_id_);
@@ -143,6 +146,9 @@ class RunnableThread {
       return true;
     }
     const Duration cpu_time = read_cpu_time() - start_cpu_time_;
+    if (may_be_unrelated_) {
+      return cpu_time >= kMaxKernelCpuTime;
+    }
     if (!sampler_ && cpu_time >= kUnsampledCpuTime) {
       sampler_.emplace(thread_id_);
     }
@@ -156,6 +162,7 @@ class RunnableThread {
   }
 
   pid_t thread_id_;
+  bool may_be_unrelated_;
   Duration start_cpu_time_;
   std::optional<system::UserModeSampler> sampler_;
 };
@@ -165,10 +172,11 @@ class RunnableThread {
 void wait_for_sleep_or_return(const std::vector<pid_t>& thread_ids,
                               const std::atomic<bool>& is_cancelled) {
   std::list<RunnableThread> threads;
-  for (const pid_t thread_id : thread_ids) {
+  const bool is_all = thread_ids == std::vector{kAllThreads};
+  for (const pid_t thread_id : is_all ? system::list_foreign_threads() : thread_ids) {
     if (const std::optional<ThreadStatus> status = read_thread_status(thread_id);
         status && status->is_runnable) {
-      threads.emplace_back(thread_id);
+      threads.emplace_back(thread_id, is_all);
     }
   }
   while (!threads.empty() && !is_cancelled) {

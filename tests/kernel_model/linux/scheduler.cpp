@@ -127,6 +127,16 @@ uint64_t Scheduler::get_expiry_tick(double timeout_s) const {
              : get_tick() + static_cast<uint64_t>(std::ceil(timeout_s / kTickDuration.count()));
 }
 
+std::vector<pid_t> Scheduler::list_visible_threads() const {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, thread] : threads_) {
+    if (!thread.is_hidden && !thread.is_daemon) {
+      thread_ids.push_back(thread_id);
+    }
+  }
+  return thread_ids;
+}
+
 std::string Scheduler::describe_threads() const {
   std::string text;
   for (const auto& [thread_id, thread] : threads_) {

@@ -12,6 +12,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "kernel_model/linux/fiber.h"
 #include "support/simulated_world.h"
@@ -83,6 +84,8 @@ class Scheduler {
   [[nodiscard]] uint64_t get_expiry_tick(double timeout_s) const;
 
   [[nodiscard]] bool has_threads() const { return !threads_.empty(); }
+  // Returns those that /proc shows, without the daemon's own.
+  [[nodiscard]] std::vector<pid_t> list_visible_threads() const;
   [[nodiscard]] std::string describe_threads() const;
   [[nodiscard]] SeededRandom& get_random() { return random_; }
 
