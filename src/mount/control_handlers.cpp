@@ -103,7 +103,6 @@ void handle_fsck(fuse::FuseAdapter& adapter, const ControlRequest& request,
   });
 }
 
-// Replies with the sum over the labels of each metric. Runs outside a task, because it starts one.
 // `arguments` is {"ranges": [[INODE_ID, OFFSET, SIZE_BYTES], ...]}.
 Result<std::vector<client::DataRange>> decode_ranges(const json& arguments) {
   const auto is_range = [](const json& range) {
@@ -149,6 +148,7 @@ void handle_warmup(fuse::FuseAdapter& adapter, const ControlRequest& request,
       });
 }
 
+// Replies with the sum over the labels of each metric. Runs outside a task, because it starts one.
 void handle_metrics(const ControlRequest& /*request*/, const ControlReplyCallback& on_reply) {
   std::map<std::string, double> sums;
   for (const Metric& metric : collect_metrics()) {

@@ -4,10 +4,8 @@
 #include <sys/syscall.h>
 
 #include <array>
-#include <string>
 
 #include "fuse/process/call_registers.h"
-#include "system/thread_files.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -44,7 +42,7 @@ bool has_path_argument(int64_t number, const std::array<uint64_t, 5>& arguments)
 }  // namespace
 
 CallTarget parse_call_target(std::string_view text) {
-  if (text.starts_with("running")) {
+  if (text == kRunningCallText) {
     return CallTarget::kPending;
   }
   const std::optional<CallRegisters> call = parse_call_registers(text);
@@ -53,9 +51,7 @@ CallTarget parse_call_target(std::string_view text) {
 }
 
 CallTarget read_call_target(pid_t thread_id) {
-  std::string text;
-  std::getline(system::open_thread_file(thread_id, "syscall"), text);
-  return parse_call_target(text);
+  return parse_call_target(read_call_text(thread_id));
 }
 
 }  // namespace epochfs::fuse

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace epochfs::fuse {
@@ -15,6 +18,11 @@ struct CallRegisters {
   std::array<uint64_t, 5> arguments{};
 };
 
+// The text of a thread that is not asleep, whose system call the kernel does not show.
+inline constexpr std::string_view kRunningCallText = "running";
+
+// Returns the line of /proc/PID/syscall, which is empty if the thread cannot be inspected.
+[[nodiscard]] std::string read_call_text(pid_t thread_id);
 // Parses the format of /proc/PID/syscall. Returns nothing if `text` has no call number.
 [[nodiscard]] std::optional<CallRegisters> parse_call_registers(std::string_view text);
 

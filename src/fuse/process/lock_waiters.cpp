@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "system/thread_files.h"
+#include "fuse/process/call_registers.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -17,13 +17,11 @@ using Deadlock = LockWaiters::Deadlock;
 Deadlock classify_cycle(const std::vector<pid_t>& thread_ids) {
   constexpr uint64_t kLargeFileCommand = 14;  // F_SETLKW64 of a 32-bit program.
   for (const pid_t thread_id : thread_ids) {
-    std::string number;
-    uint64_t descriptor = 0;
-    uint64_t command = 0;
-    system::open_thread_file(thread_id, "syscall") >> number >> std::hex >> descriptor >> command;
-    if (number == "running") {
+    const std::string text = read_call_text(thread_id);
+    if (text == kRunningCallText) {
       return Deadlock::kPending;
     }
+    const uint64_t command = parse_call_registers(text).value_or(CallRegisters{}).arguments[1];
     if (command != F_SETLKW && command != kLargeFileCommand) {
       return Deadlock::kNone;
     }
