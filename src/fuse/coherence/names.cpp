@@ -88,9 +88,9 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
       is_cached = false;
     }
     reply.attribute_timeout = choose_attribute_timeout(request, *child, lease_timeout);
-    if (request.kind != RequestKind::kListing) {
-      record_reply(request, parent_id, child->inode_id);
-    }
+  }
+  if (request.kind != RequestKind::kListing) {
+    record_reply(request, parent_id, child ? child->inode_id : 0);
   }
   if (is_cached) {
     reply.entry_timeout = std::max(lease_timeout, options_.entry_timeout);
