@@ -170,3 +170,41 @@ def test_reply_that_a_starved_caller_applies_late_does_not_stay_cached(directori
             time.sleep(0.2)
             writer.write_bytes(b"old and new")
         assert reader.stat().st_size == len(b"old and new")
+
+
+# Keeps sending GETATTR, and applies each reply late if another process needs its CPU.
+SLOW_STAT_CALLER = """
+import ctypes, os, sys
+AT_FDCWD, AT_STATX_FORCE_SYNC, STATX_BASIC_STATS = -100, 0x2000, 0x7FF
+statx, buffer = ctypes.CDLL(None).statx, ctypes.create_string_buffer(256)
+print(flush=True)
+while True:
+    statx(AT_FDCWD, os.fsencode(sys.argv[1]), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, buffer)
+"""
+
+
+@pytest.mark.parametrize(
+    "change_directory",
+    [
+        lambda path, index: (path / str(index)).mkdir(),
+        lambda path, index: os.setxattr(path, "user.index", b"%d" % index),
+    ],
+    ids=["mkdir", "setxattr"],
+)
+def test_late_reply_does_not_hide_a_change_by_the_same_mount(directories, change_directory):
+    path = directories[0]
+    pin_command = ["taskset", "-c", str(max(os.sched_getaffinity(0))), "chrt", "--batch", "0"]
+    command = [*pin_command, sys.executable, "-Ic", SLOW_STAT_CALLER, path]
+    with ExitStack() as stack:
+        caller = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        stack.callback(caller.kill)
+        caller.stdout.readline()
+        busy = subprocess.Popen([*pin_command, "sh", "-c", "while :; do :; done"])
+        stack.enter_context(busy)
+        stack.callback(busy.kill)
+        for index in range(1000):
+            previous_time_ns = path.stat().st_ctime_ns
+            time.sleep(0.001)
+            change_directory(path, index)
+            time.sleep(0.001)
+            assert path.stat().st_ctime_ns > previous_time_ns

@@ -87,6 +87,14 @@ TEST_F(InodeTableTest, PathFollowsTheLatestDentryOfEachDirectory) {
   EXPECT_EQ(table.find_path(12), std::nullopt);
 }
 
+TEST_F(InodeTableTest, ParentStaysUnknownUntilTheNextLookup) {
+  ASSERT_FALSE(table.has_other_parent(kDirectoryId, kRootInodeId));
+  table.mark_parent_unknown(kDirectoryId);
+  EXPECT_TRUE(table.has_other_parent(kDirectoryId, kRootInodeId));
+  add_name(kRootInodeId, "directory", kDirectoryId, /*is_directory=*/true);
+  EXPECT_FALSE(table.has_other_parent(kDirectoryId, kRootInodeId));
+}
+
 TEST_F(InodeTableTest, FileWithARecalledNameIsReleasedOnlyWhenItIsClosed) {
   table.find_inode(kFileId)->open_count = 1;
   std::ignore = expire_names(kAllKeys);

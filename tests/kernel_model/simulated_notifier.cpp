@@ -162,7 +162,7 @@ void SimulatedNotifier::look_up_path(std::string path, PathCallback on_done) {
       dentry = open_path(path);
     }
     const auto descriptor = open_dentries_.insert(open_dentries_.end(), dentry.value_or(nullptr));
-    return std::bind_front(on_done, [=, this] {
+    return std::bind_front(on_done, dentry ? (*dentry)->inode->id : 0, [=, this] {
       start_job("close_path", [=, this]() -> Task {
         const DentryPointer last_reference = std::move(*descriptor);
         open_dentries_.erase(descriptor);

@@ -102,6 +102,17 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
   return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
 }
 
+// The kernel then only marks them invalid and keeps their version, so a thread that applies an
+// earlier reply late would make the old ones valid again. A notification advances the version.
+void Coherence::record_implicit_change(const Request& request, InodeId inode_id) {
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  const std::optional<pid_t> thread_id =
+      inode == nullptr ? std::nullopt : std::exchange(inode->attribute_thread_id, std::nullopt);
+  if (thread_id && (*thread_id == 0 || *thread_id != request.thread_id)) {
+    invalidate_attributes(inode_id);
+  }
+}
+
 void Coherence::record_acl_reply(InodeId inode_id) {
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     inode->has_attributes = true;
@@ -228,7 +239,7 @@ Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_i
   request.close_path = [] {};
   ++own_call_count_;
   kernel_.look_up_path(std::move(*path),
-                       [this, held = request.shared_from_this()](Task close_path) {
+                       [this, held = request.shared_from_this()](InodeId, Task close_path) {
                          --own_call_count_;
                          if (held->close_path) {
                            held->close_path = std::move(close_path);
@@ -348,6 +359,9 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
     return Duration::zero();
   }
   inode->has_attributes = true;
+  const bool is_only_thread =
+      inode->attribute_thread_id.value_or(request.thread_id) == request.thread_id;
+  inode->attribute_thread_id = is_only_thread ? request.thread_id : 0;
   // The reply to a mutation can take effect after the invalidation by a concurrent open.
   const proto::FileType type = view.access->type();
   if (options_.entry_timeout <= lease_timeout || is_mutation || inode->open_count != 0 ||

@@ -106,6 +106,8 @@ class Coherence final : public client::UpperCache {
   Result<client::InodeView> set_attributes(client::Operation& operation, InodeId inode_id,
                                            const client::AttributeChanges& changes);
   AttributeReply make_setattr_reply(const Request& request, const client::InodeView& view);
+  // Must precede the reply to a mutation that changes attributes which that reply does not carry.
+  void record_implicit_change(const Request& request, InodeId inode_id);
   // Reports the reply to a GETXATTR for an ACL, which the kernel caches without a timeout.
   void record_acl_reply(InodeId inode_id);
   // Succeeds once the kernel's copy of the owner is current, if the request belongs to a chown.
@@ -127,8 +129,8 @@ class Coherence final : public client::UpperCache {
                                               InodeId directory_id, const client::EntryView& entry);
   void record_listing(const Request& request, InodeId directory_id);
   void release_orphan(InodeId inode_id) override;
-  void record_removal(InodeId parent_id, std::string_view name);
-  void record_rename(InodeId source_parent_id, std::string_view source_name,
+  void record_removal(const Request& request, InodeId parent_id, std::string_view name);
+  void record_rename(const Request& request, InodeId source_parent_id, std::string_view source_name,
                      InodeId target_parent_id, std::string_view target_name, bool is_exchange);
 
   // Open files and pages; see files.cpp and pages.cpp. `flags` are those of open(2).

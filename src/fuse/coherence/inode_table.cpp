@@ -93,9 +93,10 @@ void InodeTable::remove_name(InodeId parent_id, std::string_view name) {
   std::ignore = take_name(parent_id, name);
 }
 
-void InodeTable::move_name(InodeId source_parent_id, std::string_view source_name,
-                           InodeId target_parent_id, std::string_view target_name,
-                           bool is_exchange) {
+std::pair<InodeId, InodeId> InodeTable::move_name(InodeId source_parent_id,
+                                                  std::string_view source_name,
+                                                  InodeId target_parent_id,
+                                                  std::string_view target_name, bool is_exchange) {
   const std::unique_ptr<CachedName> source = take_name(source_parent_id, source_name);
   const std::unique_ptr<CachedName> target = take_name(target_parent_id, target_name);
   if (source) {
@@ -104,6 +105,7 @@ void InodeTable::move_name(InodeId source_parent_id, std::string_view source_nam
   if (target && is_exchange) {
     record_name(source_parent_id, source_name, target->child_id, target->is_valid);
   }
+  return {source ? source->child_id : 0, target ? target->child_id : 0};
 }
 
 std::optional<InodeId> InodeTable::find_child(InodeId parent_id, std::string_view name) {
@@ -116,7 +118,14 @@ std::optional<InodeId> InodeTable::find_child(InodeId parent_id, std::string_vie
 
 bool InodeTable::has_other_parent(InodeId inode_id, InodeId parent_id) const {
   const auto alias = aliases_.find(inode_id);
-  return alias != aliases_.end() && alias->second.parent_id != parent_id;
+  return alias != aliases_.end() &&
+         (alias->second.parent_id != parent_id || alias->second.is_parent_unknown);
+}
+
+void InodeTable::mark_parent_unknown(InodeId directory_id) {
+  if (const auto alias = aliases_.find(directory_id); alias != aliases_.end()) {
+    alias->second.is_parent_unknown = true;
+  }
 }
 
 std::optional<std::string> InodeTable::find_path(InodeId inode_id) {

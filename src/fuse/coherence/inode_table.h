@@ -34,6 +34,8 @@ struct KernelInode {
   uint32_t acl_hash = 0;
   uint32_t notification_count = 0;  // Changes at the start and the end of each INVAL_INODE.
   pid_t last_thread_id = 0;         // Received its attributes after the last INVAL_INODE.
+  // The thread that has received them with a timeout since the last implicit change. 0 for several.
+  std::optional<pid_t> attribute_thread_id;
 
   uint32_t open_count = 0;
   uint32_t mappable_count = 0;     // Handles that allow a shared writable mapping.
@@ -79,12 +81,16 @@ class InodeTable {
   void record_name(InodeId parent_id, std::string_view name, InodeId child_id, bool is_valid);
   void remove_name(InodeId parent_id, std::string_view name);
   // The kernel moves a dentry together with its timeout.
-  void move_name(InodeId source_parent_id, std::string_view source_name, InodeId target_parent_id,
-                 std::string_view target_name, bool is_exchange);
+  // Returns the inodes that the two names had, or 0 for one that is absent or unknown.
+  std::pair<InodeId, InodeId> move_name(InodeId source_parent_id, std::string_view source_name,
+                                        InodeId target_parent_id, std::string_view target_name,
+                                        bool is_exchange);
   // Returns the target of a name that is valid in the kernel, which is 0 if the name is absent.
   [[nodiscard]] std::optional<InodeId> find_child(InodeId parent_id, std::string_view name);
-  // Whether `inode_id` is a directory whose dentry is under another parent than `parent_id`.
+  // Whether `inode_id` is a directory whose dentry may be under another parent than `parent_id`.
   [[nodiscard]] bool has_other_parent(InodeId inode_id, InodeId parent_id) const;
+  // Reports that the kernel may not have moved the directory's dentry to its last recorded name.
+  void mark_parent_unknown(InodeId directory_id);
   // Returns the path of the inode's newest dentry, without a leading slash.
   [[nodiscard]] std::optional<std::string> find_path(InodeId inode_id);
 
@@ -119,6 +125,7 @@ class InodeTable {
   struct DirectoryAlias {
     InodeId parent_id = 0;
     std::string name;
+    bool is_parent_unknown = false;
   };
 
   [[nodiscard]] Names::iterator find_name(const Key& key, std::string_view name);

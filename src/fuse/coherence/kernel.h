@@ -84,7 +84,7 @@ class Kernel {
  public:
   using InodeListCallback = std::function<void(std::vector<InodeId>)>;
   using AttributeCallback = std::function<void(std::optional<KernelAttributes>)>;
-  using PathCallback = std::function<void(Task close_path)>;
+  using PathCallback = std::function<void(InodeId found_id, Task close_path)>;
 
   virtual ~Kernel() = default;
 
@@ -117,7 +117,7 @@ class Kernel {
                                   Task on_returned) = 0;
 
   // Looks up `path`, which is relative to the root of the mount, until the result is not ESTALE.
-  // refresh_attributes can reach the inode until the task that `on_done` receives has run.
+  // `found_id` is 0 after an error. refresh_attributes can reach the inode until `close_path` runs.
   virtual void look_up_path(std::string path, PathCallback on_done) = 0;
   // Looks up each path argument of `call` once. `on_done` receives whether a result was ESTALE.
   virtual void look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) = 0;

@@ -92,6 +92,9 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
   if (request.kind != RequestKind::kListing) {
     record_reply(request, parent_id, child ? child->inode_id : 0);
   }
+  if (request.kind == RequestKind::kMutation) {
+    record_implicit_change(request, parent_id);
+  }
   if (is_cached) {
     reply.entry_timeout = std::max(lease_timeout, options_.entry_timeout);
     max_entry_timeout_ = std::max(max_entry_timeout_, reply.entry_timeout);
@@ -121,14 +124,19 @@ void Coherence::record_listing(const Request& request, InodeId directory_id) {
   record_reply(request, directory_id, 0);
 }
 
-void Coherence::record_removal(InodeId parent_id, std::string_view name) {
+void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
+  record_implicit_change(request, parent_id);
   inodes_.remove_name(parent_id, name);
 }
 
-void Coherence::record_rename(InodeId source_parent_id, std::string_view source_name,
-                              InodeId target_parent_id, std::string_view target_name,
-                              bool is_exchange) {
-  inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
+void Coherence::record_rename(const Request& request, InodeId source_parent_id,
+                              std::string_view source_name, InodeId target_parent_id,
+                              std::string_view target_name, bool is_exchange) {
+  const auto [source_id, target_id] =
+      inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
+  for (const InodeId inode_id : {source_parent_id, target_parent_id, source_id, target_id}) {
+    record_implicit_change(request, inode_id);
+  }
   // The kernel moves the dentry that it had before the request, and so would move a stale one out
   // of the reach of its pending expiry.
   const auto expire_moved_name = [this](InodeId old_parent_id, InodeId new_parent_id,
@@ -237,13 +245,17 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
 void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
   std::optional<std::string> path = inodes_.find_path(directory_id);
   if (!path) {
+    inodes_.mark_parent_unknown(directory_id);
     return;
   }
   PROBE("fuse.directory_moved");
   raise_move_fence(parent_id);
   moving_directory_ids_.insert(directory_id);
-  kernel_.look_up_path(std::move(*path), [this, parent_id, directory_id](const Task& close_path) {
+  kernel_.look_up_path(std::move(*path), [=, this](InodeId found_id, const Task& close_path) {
     close_path();
+    if (found_id != directory_id) {
+      inodes_.mark_parent_unknown(directory_id);
+    }
     moving_directory_ids_.erase(moving_directory_ids_.find(directory_id));
     lower_move_fence(parent_id);
     for (const Task& on_moved : std::exchange(move_callbacks_, {})) {
@@ -307,7 +319,7 @@ void Coherence::look_up_next_orphan() {
   for (; !orphan_ids_.empty(); orphan_ids_.pop_front()) {
     if (std::optional<std::string> path = inodes_.find_path(orphan_ids_.front())) {
       PROBE("fuse.orphan_looked_up");
-      kernel_.look_up_path(std::move(*path), [this](const Task& close_path) {
+      kernel_.look_up_path(std::move(*path), [this](InodeId, const Task& close_path) {
         close_path();
         orphan_ids_.pop_front();
         look_up_next_orphan();

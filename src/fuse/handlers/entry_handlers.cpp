@@ -100,7 +100,9 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
                                            client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(recheck_removal(request, operation, entry));
         RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
-        get_adapter(request.handle).get_coherence().record_removal(entry.parent_id, entry.name);
+        get_adapter(request.handle)
+            .get_coherence()
+            .record_removal(request, entry.parent_id, entry.name);
         return reply_with_success(request);
       });
 }
@@ -114,7 +116,7 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
       operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
   get_adapter(request.handle)
       .get_coherence()
-      .record_rename(source.parent_id, source.name, target.parent_id, target.name,
+      .record_rename(request, source.parent_id, source.name, target.parent_id, target.name,
                      mode == client::RenameMode::kExchange);
   return reply_with_success(request);
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -160,12 +161,14 @@ void KernelNotifier::look_up_path(std::string path, PathCallback on_done) {
       }
       std::this_thread::sleep_for(interval);
     }
+    struct statx status{};
+    statx(file->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
     // The last reference to an inode can wait for its pages.
     const Job close_file = [file]() -> Task {
       *file = {};
       return nullptr;
     };
-    return std::bind_front(on_done, [this, close_file] { submit_job(close_file); });
+    return std::bind_front(on_done, status.stx_ino, [this, close_file] { submit_job(close_file); });
   });
 }
 
