@@ -125,6 +125,23 @@ def test_listing_is_complete_while_entries_are_removed(directory):
     assert sorted(listed) == sorted(names)
 
 
+def test_listing_has_new_entries_although_an_earlier_listing_ends_meanwhile(directory):
+    old_names = [f"old-{index}" for index in range(3000)]
+    new_names = [f"new-{index}" for index in range(20)]
+    for name in old_names:
+        os.mknod(directory / name)
+    with os.scandir(directory) as earlier:
+        for _ in old_names:
+            next(earlier)
+        for name in new_names:
+            os.mknod(directory / name)
+        with os.scandir(directory) as later:
+            entries = [next(later)]
+            list(earlier)
+            entries += later
+    assert sorted(entry.name for entry in entries) == sorted(old_names + new_names)
+
+
 def test_times_keep_nanoseconds(directories):
     (directories[0] / "file").touch()
     os.utime(directories[0] / "file", ns=(-1_000_000_001, 1_234_567_890_123_456_789))

@@ -34,8 +34,11 @@ bool is_stale(const Result<DentryPointer>& result) {
 
 }  // namespace
 
-void SimulatedNotifier::invalidate_attributes(InodeId inode_id) {
-  notify_inode(machine_, inode_id, std::nullopt);
+// A task of the daemon cannot be preempted, as notify_inode with pages would be.
+void SimulatedNotifier::invalidate_inode(const fuse::InodeNotification& inode) {
+  if (notify_inode(machine_, inode.inode_id, std::nullopt) && inode.drops_listing) {
+    find_inode(machine_, inode.inode_id)->listing.has_page = false;
+  }
 }
 
 void SimulatedNotifier::invalidate_inodes(std::vector<fuse::InodeNotification> inodes,

@@ -259,9 +259,9 @@ void Coherence::record_notification(InodeId inode_id) {
   }
 }
 
-void Coherence::invalidate_attributes(InodeId inode_id) {
+void Coherence::invalidate_attributes(InodeId inode_id, bool drops_listing) {
   record_notification(inode_id);
-  kernel_.invalidate_attributes(inode_id);
+  kernel_.invalidate_inode({inode_id, drops_listing});
 }
 
 // Returns how long the kernel may rely on the lease for a reply that is made now.

@@ -245,7 +245,7 @@ class Coherence final : public client::UpperCache {
   void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
                          Kernel::InodeListCallback on_done);
   void record_notification(InodeId inode_id);
-  void invalidate_attributes(InodeId inode_id);
+  void invalidate_attributes(InodeId inode_id, bool drops_listing = false);
   [[nodiscard]] Duration begin_lease_timeout();
   void check_lease();
 
@@ -279,6 +279,7 @@ class Coherence final : public client::UpperCache {
                                                   Duration lease_timeout);
 
   // names.cpp
+  void record_entry_change(const Request& request, InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
   void raise_fence(InodeId directory_id);
   void lower_fence(InodeId directory_id);

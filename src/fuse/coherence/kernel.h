@@ -88,8 +88,9 @@ class Kernel {
 
   virtual ~Kernel() = default;
 
-  // Sends INVAL_INODE without pages, which takes effect before this method returns.
-  virtual void invalidate_attributes(InodeId inode_id) = 0;
+  // Sends INVAL_INODE, which takes effect before this method returns. `drops_listing` requires that
+  // an unanswered request holds the lock of the directory, because a reader can lock its pages.
+  virtual void invalidate_inode(const InodeNotification& inode) = 0;
 
   // Sends INVAL_INODE for each of `inodes`, which may be empty, and never waits for a request.
   // `on_done` receives the inodes that the kernel did not have.

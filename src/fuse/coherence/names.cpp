@@ -93,7 +93,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     record_reply(request, parent_id, child ? child->inode_id : 0);
   }
   if (request.kind == RequestKind::kMutation) {
-    record_implicit_change(request, parent_id);
+    record_entry_change(request, parent_id);
   }
   if (is_cached) {
     reply.entry_timeout = std::max(lease_timeout, options_.entry_timeout);
@@ -124,8 +124,18 @@ void Coherence::record_listing(const Request& request, InodeId directory_id) {
   record_reply(request, directory_id, 0);
 }
 
+// The kernel checks a cached listing only at offset 0, and only if it is complete. An earlier
+// reader could complete the old one, from which a later reader would then continue.
+void Coherence::record_entry_change(const Request& request, InodeId directory_id) {
+  record_implicit_change(request, directory_id);
+  KernelInode* directory = inodes_.find_inode(directory_id);
+  if (directory != nullptr && std::exchange(directory->has_listing, false)) {
+    invalidate_attributes(directory_id, /*drops_listing=*/true);
+  }
+}
+
 void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
-  record_implicit_change(request, parent_id);
+  record_entry_change(request, parent_id);
   inodes_.remove_name(parent_id, name);
 }
 
@@ -134,9 +144,10 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
                               std::string_view target_name, bool is_exchange) {
   const auto [source_id, target_id] =
       inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
-  for (const InodeId inode_id : {source_parent_id, target_parent_id, source_id, target_id}) {
-    record_implicit_change(request, inode_id);
-  }
+  record_entry_change(request, source_parent_id);
+  record_entry_change(request, target_parent_id);
+  record_implicit_change(request, source_id);
+  record_implicit_change(request, target_id);
   // The kernel moves the dentry that it had before the request, and so would move a stale one out
   // of the reach of its pending expiry.
   const auto expire_moved_name = [this](InodeId old_parent_id, InodeId new_parent_id,

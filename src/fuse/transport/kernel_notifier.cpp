@@ -33,6 +33,11 @@ constexpr Duration kBlockedPoolTimeout = 1ms;
 // the interval grows by this much with each attempt.
 constexpr Duration kRetryIntervalStep = 1us;
 
+bool send_inode_notification(int device_descriptor, const InodeNotification& inode) {
+  return send_inode_invalidation(device_descriptor, inode.inode_id,
+                                 inode.drops_listing ? std::optional(kAllPages) : std::nullopt);
+}
+
 }  // namespace
 
 KernelNotifier::KernelNotifier(net::ThreadedRuntime& runtime, const FuseChannel& channel)
@@ -60,8 +65,8 @@ void KernelNotifier::run_after_queued_requests(Task task) {
   });
 }
 
-void KernelNotifier::invalidate_attributes(InodeId inode_id) {
-  send_inode_invalidation(get_device(), inode_id, std::nullopt);
+void KernelNotifier::invalidate_inode(const InodeNotification& inode) {
+  send_inode_notification(get_device(), inode);
 }
 
 void KernelNotifier::invalidate_inodes(std::vector<InodeNotification> inodes,
@@ -71,8 +76,7 @@ void KernelNotifier::invalidate_inodes(std::vector<InodeNotification> inodes,
     wait_for_threads(thread_ids);
     std::vector<InodeId> missing_ids;
     for (const InodeNotification& inode : inodes) {
-      if (!send_inode_invalidation(get_device(), inode.inode_id,
-                                   inode.drops_listing ? std::optional(kAllPages) : std::nullopt)) {
+      if (!send_inode_notification(get_device(), inode)) {
         missing_ids.push_back(inode.inode_id);
       }
     }

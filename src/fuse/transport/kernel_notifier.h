@@ -27,7 +27,7 @@ class KernelNotifier final : public Kernel {
   // Runs `task` in the runtime once the requests that the kernel has queued so far are dispatched.
   void run_after_queued_requests(Task task);
 
-  void invalidate_attributes(InodeId inode_id) override;
+  void invalidate_inode(const InodeNotification& inode) override;
   void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
                          InodeListCallback on_done) override;
   void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
