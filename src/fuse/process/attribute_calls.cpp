@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include <array>
-
 #include "fuse/process/call_registers.h"
 
 namespace epochfs::fuse {
@@ -12,7 +10,7 @@ namespace {
 
 constexpr int64_t kFchmodat2Number = 452;  // On every architecture, since Linux 6.6.
 
-bool has_path_argument(int64_t number, const std::array<uint64_t, 5>& arguments) {
+bool has_path_argument(int64_t number, const CallArguments& arguments) {
   switch (number) {
 #ifdef SYS_chmod  // Newer architectures have only the calls that take a directory descriptor.
     case SYS_chmod:

@@ -13,9 +13,11 @@ namespace epochfs::fuse {
 // Descriptors are lower than the default of fs.nr_open, and the addresses of programs are higher.
 inline constexpr uint64_t kMinAddress = uint64_t{1} << 20U;
 
+using CallArguments = std::array<uint64_t, 6>;
+
 struct CallRegisters {
   int64_t number = 0;  // -1 for a thread that sleeps outside a system call, as in a page fault.
-  std::array<uint64_t, 5> arguments{};
+  CallArguments arguments{};
 };
 
 // The text of a thread that is not asleep, whose system call the kernel does not show.

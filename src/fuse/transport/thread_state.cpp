@@ -68,7 +68,7 @@ SystemCallKind classify_open(uint64_t flags) {
   return (flags & O_CREAT) != 0 ? SystemCallKind::kEntryMutation : SystemCallKind::kPathWalk;
 }
 
-SystemCallKind classify_system_call(int64_t number, const std::array<uint64_t, 5>& arguments) {
+SystemCallKind classify_system_call(int64_t number, const CallArguments& arguments) {
   switch (number) {
     case SYS_openat:
       return classify_open(arguments[2]);
@@ -221,7 +221,7 @@ int read_runnable_thread_count() {
 
 SystemCall read_system_call(pid_t thread_id) {
   SystemCall call{.thread_id = thread_id};
-  std::getline(open_thread_file(thread_id, "syscall"), call.registers);
+  call.registers = read_call_text(thread_id);
   const std::optional<CallRegisters> registers = parse_call_registers(call.registers);
   if (!registers) {
     call.kind = call.registers.empty() ? SystemCallKind::kUnknown : SystemCallKind::kRunning;
