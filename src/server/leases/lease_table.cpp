@@ -110,6 +110,19 @@ Key LeaseTable::consume_segments(const KeyRange& range, size_t& segment_count) c
   return end_key;
 }
 
+bool LeaseTable::is_grantable(SessionId session_id, const KeyRange& range, LeaseMode mode,
+                              size_t& segment_count) const {
+  bool is_possible = true;
+  visit_segments(range, [&](const LeaseSegment& segment, const KeyRange& overlap) {
+    const size_t crossed_count = overlap.end == range.end ? 0 : 1;
+    is_possible =
+        crossed_count <= segment_count && !segment.has_conflict(session_id, overlap, mode);
+    segment_count -= is_possible ? crossed_count : 0;
+    return is_possible;
+  });
+  return is_possible;
+}
+
 void LeaseTable::raise_leases(SessionId session_id, std::span<const LeaseRange> leases) {
   for (const LeaseRange& lease : leases) {
     if (const KeyRange range = intersect_ranges(lease.range, {{}, segments_.get_end_key()});

@@ -44,6 +44,10 @@ class LeaseTable {
   // Deducts one from `segment_count` for each segment that begins within `range`, after its first
   // key. Returns the end of the longest prefix of `range` for which the count suffices.
   [[nodiscard]] Key consume_segments(const KeyRange& range, size_t& segment_count) const;
+  // Whether `segment_count` suffices for all of `range`, and has_conflict is false. Deducts the
+  // segments that it visits in the same way.
+  [[nodiscard]] bool is_grantable(SessionId session_id, const KeyRange& range, LeaseMode mode,
+                                  size_t& segment_count) const;
   [[nodiscard]] size_t get_grant_segment_count() const { return options_.grant_segment_count; }
 
   // Raises the keys of each range to at least its mode. The ranges must be ascending and disjoint,
