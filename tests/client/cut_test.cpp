@@ -48,20 +48,41 @@ INSTANTIATE_TEST_SUITE_P(Leases, IsolationShorterThanTheLease,
 
 // With this lease and jitter, several probes are in flight during one handshake.
 TEST(Isolation, EndsWithOneReconnection) {
-  for (uint64_t seed = 0; seed < 20; ++seed) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
     SimulatedCluster cluster({.seed = seed,
                               .shard_count = 1,
                               .edge_count = 0,
                               .lease_duration = 2s,
                               .wan_link = {.latency = 20ms, .jitter = 40ms}});
     TestClient& writer = add_writer(cluster, "/d");
+    cluster.run_for(seed * 3ms);
     cluster.cut_site(0);
-    cluster.run_for(1900ms);
+    cluster.run_for(1950ms);
     cluster.heal_all_cuts();
     const uint64_t initial_count = get_probe_counter("client.probe_reconnect");
     cluster.run_for(3s);
     ASSERT_TRUE(writer.get_status().is_lease_valid);
     EXPECT_LE(get_probe_counter("client.probe_reconnect"), initial_count + 1) << "seed=" << seed;
+  }
+}
+
+TEST(Isolation, ThatBeginsWithALeaderChangeDiscardsNothing) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SimulatedCluster cluster({.seed = seed,
+                              .server_count = 5,
+                              .shard_count = 1,
+                              .edge_count = 0,
+                              .lease_duration = seed % 2 == 0 ? 3s : 20s,
+                              .wan_link = {.latency = 20ms, .jitter = 40ms}});
+    const Duration lease_duration = cluster.get_options().lease_duration;
+    TestClient& writer = add_writer(cluster, "/d");
+    cluster.run_for(lease_duration * seed / 320);
+    cluster.cut_site(0);
+    ASSERT_OK(writer.create_file("/d/file"));
+    cluster.wait_for_leader(kRootShardId).crash_host();
+    cluster.run_for(lease_duration * 99 / 100);
+    cluster.heal_all_cuts();
+    EXPECT_THAT(writer.flush_mutations(), Succeeds()) << "seed=" << seed;
   }
 }
 

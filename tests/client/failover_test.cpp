@@ -31,22 +31,18 @@ TEST(Failover, ARecallResumesSoonAfterAnyOfItsLeadersIsKilled) {
 }
 
 TEST(Failover, AnOrphanIsFreedAlthoughTheRecallOfItsLastReferenceIsLost) {
-  SimulatedCluster cluster({.shard_count = 1});
-  TestClient& writer = add_writer(cluster, "/d");
-  TestClient& holder = cluster.add_client();
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d", {.client = {.home_shard_id = 0}});
+  TestClient& holder = cluster.add_client({.client = {.home_shard_id = 1}});
   const InodeId inode_id = holder.get_attributes("/d")->inode_id;
   holder.get_client().add_reference(inode_id);
   ASSERT_OK(writer.remove_directory("/d"));
   ASSERT_OK(writer.shut_down());
 
-  bool is_recall_dropped = false;
-  cluster.get_network().set_message_filter(
-      [&](const auto&, const auto&, const proto::Message& message) {
-        return !message.shard_notification().has_recall() || std::exchange(is_recall_dropped, true);
-      });
+  const uint64_t initial_count = holder.get_status().recall_count;
   holder.get_client().drop_references(inode_id, 1);
-  cluster.run_for(200ms);
-  ASSERT_TRUE(is_recall_dropped);
+  ASSERT_TRUE(cluster.get_world().run_until(
+      [&] { return holder.get_status().recall_count > initial_count; }));
   cluster.wait_for_leader(kRootShardId).crash_host();
   cluster.run_for(10s);
   EXPECT_EQ(cluster.add_client().get_space_usage()->used.inodes, 1);

@@ -107,6 +107,17 @@ TEST_F(Session, EndAnswersEveryWaitingRequest) {
   }
 }
 
+TEST_F(Session, GetsTwoFurtherSecondsToFindANewLeader) {
+  session_.stop_renewals();
+  const ShardId shard_id = get_shard_id(session_.get_session_id());
+  cluster_.wait_for_leader(shard_id).crash_host();
+  cluster_.wait_for_leader(shard_id);
+  cluster_.run_for(seconds(26));
+  EXPECT_EQ(get_phase(), proto::SESSION_PHASE_ACTIVE);
+  cluster_.run_for(seconds(2));
+  EXPECT_EQ(get_phase(), proto::SESSION_PHASE_ENDED);
+}
+
 TEST_F(Session, ThatIgnoresARecallExpiresAfterItsLastGrantedRenewal) {
   session_.acquire_write_leases();
   WireSession waiter(cluster_, 0);

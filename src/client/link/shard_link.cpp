@@ -124,6 +124,7 @@ void ShardLink::send_probe(proto::Message request) {
             }
             PROBE("client.probe_reconnect");
             probe_answer_time_ = now;
+            adopt_cluster_map(reply.not_leader().cluster_map());
             const ServerId leader_id = reply.not_leader().has_leader_server_id()
                                            ? reply.not_leader().leader_server_id()
                                            : server_id;

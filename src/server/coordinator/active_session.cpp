@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxRefusedRenewalCount = 1024;
 // A notification beyond this limit is delivered when its shard repeats it.
 constexpr size_t kMaxUndeliveredNotificationCount = 1024;
+// After an isolation, a client may connect to several former leaders before it reaches this one.
+constexpr Duration kLeaderDiscoveryDuration = std::chrono::seconds(2);
 
 // Whether another session waits for the flush that `notification` causes.
 bool has_other_waiter(const proto::ShardNotification& notification) {
@@ -39,6 +41,10 @@ ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTrac
              }),
       lease_timer_(session.leader.get_runtime()) {
   restart_lease_timer();
+}
+
+void ActiveSession::extend_first_timeout() {
+  lease_timer_.start_once(kLeaderDiscoveryDuration, [this] { restart_lease_timer(); });
 }
 
 void ActiveSession::renew_lease(const Requester& requester) {

@@ -20,6 +20,8 @@ class ActiveSession {
   // Starts a full session timeout. `on_expired` may destroy this object.
   ActiveSession(SessionContext& session, Outbox& outbox, RecallTracker& recalls, Task on_expired);
 
+  // Postpones the first session timeout, because the client must find this leader first.
+  void extend_first_timeout();
   void renew_lease(const Requester& requester);
   void handle_commit_request(proto::CommitRequest request, const Requester& requester) {
     commit_queue_.handle_request(std::move(request), requester);

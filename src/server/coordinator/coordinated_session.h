@@ -21,6 +21,12 @@ class CoordinatedSession {
 
   [[nodiscard]] const proto::SessionRecord& get_record() const { return session_.record; }
 
+  // Call it at once if an earlier leader opened the session.
+  void extend_first_timeout() {
+    if (active_ != nullptr) {
+      active_->extend_first_timeout();
+    }
+  }
   // `message` is a request that names this session, from its owner.
   void handle_message(proto::Message message, const Requester& requester);
   [[nodiscard]] proto::NotifyReply handle_notification(

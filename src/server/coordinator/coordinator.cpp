@@ -89,7 +89,7 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
       record.mutable_state()->set_lease_duration_ms(context.get_cluster_map().lease_duration_ms());
       SessionContext{context, participant, flow_control_, record}.store_record();
     }
-    add_session(std::move(record));
+    add_session(std::move(record)).extend_first_timeout();
   }
 }
 
@@ -293,11 +293,12 @@ void Coordinator::expire_revoked_sessions() {
   }
 }
 
-void Coordinator::add_session(proto::SessionRecord record) {
+CoordinatedSession& Coordinator::add_session(proto::SessionRecord record) {
   const SessionId session_id = record.state().session_id();
   sessions_.try_emplace(session_id,
                         SessionContext{context_, participant_, flow_control_, std::move(record)},
                         [this, session_id] { replace_session_with_outcome(session_id); });
+  return sessions_.at(session_id);
 }
 
 void Coordinator::replace_session_with_outcome(SessionId session_id) {

@@ -50,7 +50,7 @@ class Coordinator {
   void start_status_query(proto::ClusterStatusRequest request, const proto::Credential& credential,
                           const Requester& requester);
   void expire_revoked_sessions();
-  void add_session(proto::SessionRecord record);
+  CoordinatedSession& add_session(proto::SessionRecord record);
   void replace_session_with_outcome(SessionId session_id);
   void erase_old_outcomes();
 
