@@ -205,8 +205,10 @@ class Simulation {
 
   Result<void> audit_cluster() {
     TRACE_SIMULATION(spdlog::level::debug, world_, "the audit starts");
-    RecordingClient& auditor = auditor_.emplace(cluster_, recording_, TestClientOptions(),
-                                                scenario_.workload.max_invalidation_delay);
+    // The timeout of expect_epochs_on_edges applies to these clients too.
+    const TestClientOptions options{.client = {.epoch_duration = scenario_.client.epoch_duration}};
+    RecordingClient& auditor =
+        auditor_.emplace(cluster_, recording_, options, scenario_.workload.max_invalidation_delay);
     auditor.get_test_client().set_timeout(liveness_timeout_);
     RETURN_IF_ERROR(read_and_delete_tree(auditor));
     ASSIGN_OR_RETURN(const ObjectAttributes root, auditor.get_test_client().get_attributes("/"));
@@ -221,7 +223,7 @@ class Simulation {
     }
     RETURN_IF_ERROR(end_all_sessions());
     RETURN_IF_ERROR(wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_));
-    TestClient& writer = cluster_.add_client();
+    TestClient& writer = cluster_.add_client(options);
     RETURN_IF_ERROR(check_usable_capacity(writer, scenario_.cluster.capacity_bytes));
     RETURN_IF_ERROR(writer.shut_down());
     writer.crash_client();

@@ -44,12 +44,13 @@ Result<TestClient*> create_tree(StressRun& run, uint64_t file_count, uint64_t di
   return owner;
 }
 
-// Returns the cost of all tasks from the crash of the leader until a commit succeeds.
+// Returns the cost of the tasks that read a store, as any loading of leases must, from the crash of
+// the leader until a commit succeeds. The cost of the others varies with the clients' redirections.
 Result<Duration> measure_failover(StressRun& run, SimulatedCluster& cluster, TestClient& writer) {
   SimulatedWorld& world = cluster.get_world();
   cluster.run_for(seconds(1));
   const Duration crash_time = world.get_elapsed_time();
-  const Duration initial_cost = run.get_monitor().get_total_task_duration();
+  const Duration initial_cost = run.get_monitor().get_reading_task_duration();
   run.crash_leader(kRootShardId, 2 * kMaxFailoverDuration);
   RETURN_IF_ERROR(writer.create_file(fmt::format("/work/{}", crash_time.count())));
   RETURN_IF_ERROR(writer.flush_mutations());
@@ -57,7 +58,7 @@ Result<Duration> measure_failover(StressRun& run, SimulatedCluster& cluster, Tes
       duration > kMaxFailoverDuration) {
     return make_violation("the failover took duration_ms={}", duration / milliseconds(1));
   }
-  const Duration cost = run.get_monitor().get_total_task_duration() - initial_cost;
+  const Duration cost = run.get_monitor().get_reading_task_duration() - initial_cost;
   cluster.run_for(3 * kMaxFailoverDuration);
   return cost;
 }
@@ -81,6 +82,9 @@ Result<void> run_many_leases(StressRun& run) {
   const uint64_t directory_count = file_count / 100 * 2;
   run.get_cluster_options().lease_duration = seconds(20);
   run.get_cluster_options().shard_count = 1;
+  // kMaxFailoverDuration holds for the default, and each step of a release takes one commit.
+  run.get_cluster_options().lease_table_options.step_segment_count =
+      server::LeaseTableOptions().step_segment_count;
   SimulatedCluster& cluster = run.start_cluster();
   ASSIGN_OR_RETURN(TestClient* const owner, create_tree(run, file_count, directory_count));
   RETURN_IF_ERROR(owner->shut_down());
