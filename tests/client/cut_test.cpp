@@ -57,6 +57,7 @@ TEST(Isolation, EndsWithOneReconnection) {
     TestClient& writer = add_writer(cluster, "/d");
     cluster.run_for(seed * 3ms);
     cluster.cut_site(0);
+    cluster.get_network().reset_connections(writer.get_address());
     cluster.run_for(1950ms);
     cluster.heal_all_cuts();
     const uint64_t initial_count = get_probe_counter("client.probe_reconnect");

@@ -95,7 +95,7 @@ Result<void> run_scattered_writes(StressRun& run) {
                    run.add_writer("/work", draw_writer_options(random, is_recovered)));
   // The servers compress blocks, so the content must be incompressible.
   const std::string content =
-      generate_data(random.draw_number(), is_sparse ? 0 : block_count * kBlockBytes);
+      generate_data(random.draw_number(), (is_sparse ? 64 : block_count) * kBlockBytes);
   RETURN_IF_ERROR(writer->create_file("/work/image", content));
   RETURN_IF_ERROR(writer->flush_mutations());
   cluster.run_for(seconds(1));
@@ -113,7 +113,8 @@ Result<void> run_scattered_writes(StressRun& run) {
   TestClient& reader = cluster.add_client();
   for (uint64_t count = 0; count < kCheckedWriteCount; ++count) {
     const uint64_t index = random.draw_below(block_count);
-    const char preceding_byte = is_sparse ? '\0' : content[offsets[index] - 1];
+    const char preceding_byte =
+        offsets[index] >= content.size() ? '\0' : content[offsets[index] - 1];
     RETURN_IF_ERROR(check_file_range(reader, "/work/image", offsets[index] - 1,
                                      preceding_byte + std::to_string(index)));
   }
@@ -171,7 +172,8 @@ Result<void> run_large_batch(StressRun& run) {
   RETURN_IF_ERROR(owner->create_file("/other/image"));
   RETURN_IF_ERROR(owner->shut_down());
   ASSIGN_OR_RETURN(TestClient* const writer,
-                   run.add_writer("/work", draw_writer_options(random, false)));
+                   run.add_writer("/work", {.client = {.epoch_bytes = 8 * kMiB,
+                                                       .epoch_duration = seconds(600)}}));
   const std::string content = generate_data(random.draw_number(), block_count * kBlockBytes);
   for (uint64_t offset = 0; offset < content.size(); offset += kBlockBytes) {
     RETURN_IF_ERROR(
