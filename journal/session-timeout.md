@@ -19,15 +19,31 @@ Once the client's own lease has run out, it sends a renewal to the last known le
 none in normal operation. The first answer makes it reconnect. Leases below 4 s get up to an eighth more,
 because the handshake takes round trips.
 
-The price is that a dead mount blocks others for up to 25 s instead of 20 s. If the leader also changes
-during the isolation, or the handshake takes longer than about a tenth of the lease, an isolation just below
+The price is that a dead mount blocks others for up to 25 s instead of 20 s. If the handshake
+takes longer than about a tenth of the lease, an isolation just below
 the lease can still end the session.
 
 ## A recall during the isolation
 
 One of 1,500 simulated runs still lost a mutation. A recall had begun with the isolation, and reached its
-limit of progress just after the reconnection, so the session was no longer renewed. A gap between renewals
-now does not count against a recall, up to one lease period.
+limit of progress just after the reconnection, so the session was no longer renewed.
+
+| Option | Result |
+|---|---|
+| Add the gaps between renewals to the recall's limit, up to one lease period | 1 of 14,000 seeds still expired a session: two isolations of 2.9 and 2.7 s, with a lease of 3 s. |
+| **Count at most two renewal intervals of each gap** | Chosen. A client that renews seldom and ignores a recall expires after five gaps. |
+
+The 1.7 s between those isolations should have sufficed for the release. The trace showed four reconnections
+in that time: with a probe every 94 ms, a later probe overtook the connection that an earlier answer had opened,
+and reset it. Each reset lost the repeated recall. An attempt that a probe has started now gets twice the
+duration of a later probe. Without that rule, 37 of 100 directed runs reconnected more than once.
+
+## A leader change at the start of the isolation
+
+In 4 of about 160,000 seeds a session ended although its isolation was shorter than its lease. All four moved
+replicas. In the two traces that were read, the leader changed as the isolation began, and the client needed two or three
+further handshakes to find its successor. It also ignored the cluster map in a probe's answer, so the hint named a
+server that it did not know. It now adopts that map, and a new leader adds 2 s to each session's first timeout.
 
 ## A cut during recovery
 
