@@ -31,7 +31,13 @@ duration became a wrong answer on a loaded machine. One state machine replaced t
 | A reader is done 20 ms after its last request | `lseek` returned the provisional size | No provisional size |
 | A moved dentry is dropped within 500 ms | `ESTALE` beside other renames | Move it for the caller |
 
-One bound remains: a thread that has used 500 µs of CPU time since its reply has applied it.
+Three more bounds were replaced later. [Kernel caches](../docs/kernel-caches.md#durations) lists the rest.
+
+| Assumption | Rejected | Replacement |
+|---|---|---|
+| A thread that has used 500 µs of CPU time has applied its reply | `utime` in `/proc` is scaled from the total, so it also grows in the kernel. A count of context switches misses a thread that never sleeps. | A perf event that samples only user mode |
+| The rename lock is free within 30 s | | No limit |
+| A thread sleeps within 50 ms of an empty SETATTR | | Postpone the request until it does |
 
 ## Names
 
@@ -77,6 +83,19 @@ two locks, and then fails with `ESTALE`.
 | A second node id for the directory | Two kernel inodes that local changes do not keep coherent. Not built. |
 | Fence the new parent, and repeat the lookup on the daemon's own thread | Chosen. The kernel's retry waits at the fence. 0 of 15 calls fail. |
 
+Each moved directory still cost one of the call's restarts, so a path with two of them failed in 38 of 48
+tries. The request does not carry the rest of the path. Only the last option was built:
+
+| Option | Outcome |
+|---|---|
+| Hold the LOOKUP, and move the dentry to a private name in the new parent | The caller holds that parent's lock, so any queued writer deadlocks it. `getcwd` would show the name. |
+| Answer with a symlink, whose READLINK holds no lock | `lstat` and `O_NOFOLLOW` would see it. |
+| Move every directory whose access key was recalled | After a lapse those are all, and each can wait for a disconnected office. |
+| Read the paths from `/proc/TID/mem`, and walk them while the restart waits | Chosen. With six moved directories, five kinds of call all failed before and now pass. Only the caller waits, because its path can lead to a file system that hangs. |
+
+The table recorded the new parent with the reply. If the directory moved again before the daemon's
+lookup succeeded, that record was wrong, and a later lookup got no help. It is now marked unknown.
+
 ## Pages
 
 Pages used to be fenced like names, which stops `read` but not a load from a mapping. But a READ that
@@ -105,6 +124,14 @@ A sleeping thread is no proof in two cases, and waiting longer would deadlock:
 A caller in another PID namespace cannot be observed, so its revalidations and mutations get no
 timeouts. Its path walks then send a LOOKUP per expired name. Revalidating on the daemon's own thread
 would restore the speed, and is untried.
+
+The same mount's changes were assumed to need no notification, because the kernel makes them. Both
+exceptions took tens of thousands of seeds to appear, and then under 100 tries on a real kernel:
+
+- `fuse_dir_changed` and `fuse_update_ctime` do not advance the attribute version, so a GETATTR reply
+  that is applied late makes the old times valid again.
+- An incomplete listing cache is not checked. An earlier reader completed it after a `mkdir`, and a later
+  reader continued from it.
 
 ## Replies that the kernel ignores
 
@@ -149,6 +176,9 @@ the end of the lease from shared memory, which costs an open no system call.
 ## Other findings
 
 - `fchmod` trusts the cached owner even after an invalidation, so the adapter checks non-owners.
+  `fchown` of a file first asks for its capabilities, and that request refreshes the owner.
+- Without `open_by_handle_at`, `access` used an old mode in 3 of 3 runs beside a local writer. The daemon
+  now opens the path first. That is not part of the refresh, for which holders of locks also wait.
 - WRITE carries `O_APPEND` even for `RWF_NOAPPEND`. An append starts at `i_size`, so an offset below
   every size that the kernel can have is no append. Comparing with the last reported size would turn
   an append that races with `O_TRUNC` into an overwrite.

@@ -37,6 +37,7 @@ The state machine had passed all tests on a real kernel before these.
 | A page of a held WRITE was filled with old data, and its write-back undid the WRITE | 1 in 6,000 | The fill waits. |
 | The first access to the root gave `EACCES` to a caller in another PID namespace | 1 in 3,000 | Its mode starts unconfirmed. |
 | A recall did not wait for the thread of a rename, whose old dentry stayed valid | 1 in 30,000 | It waits. |
+| After a fatal signal had cancelled a pending rename, a listing lagged behind a lookup | 1 in 12,000 | Its names stay blocked until the invalidation ends. Blocking all its keys deadlocked a write-back in 1 of 600 seeds. |
 
 The rates are rough: each is from one run of 1,500 to 30,000 seeds.
 
@@ -50,9 +51,6 @@ These found faults are open:
 
 - While a cached `write` that extends the file is between two requests, the kernel ignores every size. A
   `read` on that mount can then miss another mount's completed write within the range of that `write`.
-- In one of 12,000 seeds, a `stat` returned a directory's time from before another mount's rename.
-- After a fatal signal has cancelled a pending rename, a listing on the same mount can lag behind a
-  lookup until the invalidation has run.
 
 ## Planted bugs
 
