@@ -4,6 +4,7 @@
 
 #include "coordinator/cluster_helpers.h"
 #include "coordinator/wire_session.h"
+#include "model/limits.h"
 
 namespace epochfs::server {
 namespace {
@@ -85,6 +86,32 @@ TEST(SpaceCapacity, AddsUpAcrossServersThatShareNoShard) {
     EXPECT_EQ(session.request_space(shard_id, make_bytes(60), make_bytes(60)), make_bytes(60));
   }
   EXPECT_EQ(get_cluster_status(cluster).capacity().bytes(), 128 * kMiB);
+}
+
+// Shards 1 and 2 avoid the small server, and shard 4 shares only one large server with each.
+TEST(SpaceCapacity, GrowsWhenTheStoredDataExceedsTheSumOfTheShares) {
+  constexpr uint64_t kBlockCount = kMiB / kBlockBytes;
+  SimulatedCluster cluster({.server_count = 5,
+                            .shard_count = 5,
+                            .replica_count = 3,
+                            .server_capacity_bytes = 32 * kMiB,
+                            .server_capacity_overrides = {{0, 16 * kMiB}}});
+  cluster.run_for(seconds(5));
+  EXPECT_EQ(get_cluster_status(cluster).capacity().bytes() / kMiB, 42);
+  for (const ShardId shard_id : {1, 2, 4}) {
+    WireSession writer(cluster, shard_id);
+    writer.acquire_write_leases();
+    for (int index = 0; index < 15; ++index) {
+      const std::string name = fmt::format("{}-{}", shard_id, index);
+      const Space file_cost = WireSession::get_file_cost(kBlockCount);
+      writer.request_space(shard_id, file_cost, file_cost);
+      writer.request_space(kRootShardId, get_entry_cost(name), get_entry_cost(name));
+      ASSERT_EQ(writer.commit_batch(writer.make_creation(name, kBlockCount)).rejection(), "");
+    }
+    writer.close_session();
+  }
+  cluster.run_for(seconds(3));
+  EXPECT_EQ(get_cluster_status(cluster).capacity().bytes() / kMiB, 47);
 }
 
 TEST_F(SpaceTest, ConcurrentRequestsOnAllShardsShareTheCapacityExactly) {

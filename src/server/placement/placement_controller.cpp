@@ -101,6 +101,11 @@ void PlacementController::run_round(Duration interval) {
   for (int server_id = 0; server_id < status.servers_size(); ++server_id) {
     dependencies_.pool.set_server_capacity(server_id, status.servers(server_id).capacity_bytes());
   }
+  for (int shard_id = 0; shard_id < map_.shards_size(); ++shard_id) {
+    if (const proto::ShardReport& report = status.shards(shard_id); report.has_leader_server_id()) {
+      dependencies_.pool.set_used_bytes(shard_id, report.used_bytes());
+    }
+  }
   std::optional<proto::ClusterMap> map = plan_step(status);
   const bool is_busy = map || has_running_steps(map_);
   if (map) {

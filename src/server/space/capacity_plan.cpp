@@ -31,25 +31,30 @@ double get_unused_share_fraction(const ShardFill& shard) {
 }  // namespace
 
 std::vector<uint64_t> compute_shard_shares(const proto::ClusterMap& map,
-                                           absl::Span<const uint64_t> server_capacity_bytes) {
+                                           absl::Span<const uint64_t> server_capacity_bytes,
+                                           absl::Span<const uint64_t> used_bytes) {
   std::vector<ServerBudget> servers;
   for (const uint64_t capacity_bytes : server_capacity_bytes) {
     servers.push_back({capacity_bytes == 0 ? kUnlimitedCapacityBytes
                                            : std::min(capacity_bytes, kUnlimitedCapacityBytes)});
   }
+  std::vector<uint64_t> share_bytes(used_bytes.begin(), used_bytes.end());
+  share_bytes.resize(map.shards_size());
   for (int shard_id = 0; shard_id < map.shards_size(); ++shard_id) {
     for (const ServerId server_id : map.shards(shard_id).server_ids()) {
-      servers[server_id].unassigned_shard_ids.push_back(shard_id);
+      ServerBudget& server = servers[server_id];
+      server.unassigned_bytes -= std::min(server.unassigned_bytes, share_bytes[shard_id]);
+      server.unassigned_shard_ids.push_back(shard_id);
     }
   }
-  std::vector<uint64_t> share_bytes(map.shards_size());
   for (int step = 0; step < map.shards_size(); ++step) {
     const ServerBudget& fullest =
         *std::ranges::min_element(servers, {}, &ServerBudget::get_equal_share_bytes);
     const int shard_id = fullest.unassigned_shard_ids.back();
-    share_bytes[shard_id] = fullest.get_equal_share_bytes();
+    const uint64_t added_bytes = fullest.get_equal_share_bytes();
+    share_bytes[shard_id] += added_bytes;
     for (const ServerId server_id : map.shards(shard_id).server_ids()) {
-      servers[server_id].unassigned_bytes -= share_bytes[shard_id];
+      servers[server_id].unassigned_bytes -= added_bytes;
       std::erase(servers[server_id].unassigned_shard_ids, shard_id);
     }
   }

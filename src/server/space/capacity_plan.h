@@ -17,9 +17,11 @@ inline constexpr uint64_t kUnlimitedCapacityBytes = uint64_t{1} << 56U;
 // Divides the servers' capacities among the shards of `map`, and returns the share of each shard.
 // All shares grow equally, and each stops growing when one of its servers is full. The shards can
 // therefore hold their shares at the same time, and no shard can then take more.
-// `server_capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
+// `server_capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown. The shares
+// start at `used_bytes`, which is empty or indexed by shard_id.
 [[nodiscard]] std::vector<uint64_t> compute_shard_shares(
-    const proto::ClusterMap& map, absl::Span<const uint64_t> server_capacity_bytes);
+    const proto::ClusterMap& map, absl::Span<const uint64_t> server_capacity_bytes,
+    absl::Span<const uint64_t> used_bytes = {});
 
 struct ShardFill {
   uint64_t share_bytes = 0;      // From compute_shard_shares.

@@ -25,6 +25,7 @@ void SpacePool::handle_map_change() {
     record_.add_loans();
   }
   record_.mutable_server_capacity_bytes()->Resize(cluster_map_.server_addresses_size(), 0);
+  used_bytes_.resize(cluster_map_.shards_size());
   disk_headroom_bytes_.resize(cluster_map_.shards_size(), UINT64_MAX);
   share_bytes_ = compute_shard_shares(cluster_map_, record_.server_capacity_bytes());
 }
@@ -108,11 +109,16 @@ std::vector<ShardFill> SpacePool::list_shard_fills() const {
 }
 
 Space SpacePool::get_capacity() const {
-  uint64_t capacity_bytes = 0;
-  for (const uint64_t share_bytes : share_bytes_) {
-    capacity_bytes = std::min(capacity_bytes + share_bytes, get_configured_capacity_bytes());
-  }
-  return make_capacity(capacity_bytes);
+  const auto sum_shares = [this](const std::vector<uint64_t>& shares) {
+    uint64_t total_bytes = 0;
+    for (const uint64_t share_bytes : shares) {
+      total_bytes = std::min(total_bytes + share_bytes, get_configured_capacity_bytes());
+    }
+    return total_bytes;
+  };
+  const std::vector<uint64_t> reachable_bytes =
+      compute_shard_shares(cluster_map_, record_.server_capacity_bytes(), used_bytes_);
+  return make_capacity(std::max(sum_shares(share_bytes_), sum_shares(reachable_bytes)));
 }
 
 uint64_t SpacePool::get_configured_capacity_bytes() const {

@@ -39,11 +39,13 @@ class SpacePool {
   void handle_map_change();
   // 0 leaves the known capacity as it is.
   void set_server_capacity(int server_id, uint64_t capacity_bytes);
+  void set_used_bytes(ShardId shard_id, uint64_t used_bytes) { used_bytes_[shard_id] = used_bytes; }
   // Whether the server could hold the shard's allowance beside those of the shards that it hosts.
   [[nodiscard]] bool has_capacity(ServerId server_id, ShardId shard_id) const;
   // The open shards on which new objects should be created, in ascending order.
   [[nodiscard]] std::vector<ShardId> list_creation_shards() const;
-  // The size that the shards reach if new objects are created on list_creation_shards().
+  // The size that the shards reach if new objects are created on list_creation_shards(). It
+  // exceeds the sum of the shares if the stored data leaves less server capacity unusable.
   [[nodiscard]] Space get_capacity() const;
 
  private:
@@ -60,8 +62,9 @@ class SpacePool {
   const proto::ClusterMap& cluster_map_;
   proto::SpacePoolRecord record_;
   ReclaimSchedule reclaim_schedule_;
-  // Both are indexed by shard_id.
+  // These are indexed by shard_id.
   std::vector<uint64_t> share_bytes_;
+  std::vector<uint64_t> used_bytes_;
   std::vector<uint64_t> disk_headroom_bytes_;
 };
 
