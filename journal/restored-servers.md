@@ -53,8 +53,25 @@ Further faults appeared on the way:
 
 With k sessions lost and k opened afterwards, the chance of any reused id is about 2k / 2^30.
 
+## Bounding the records
+
+Each term adds a record, and its random id cannot be verified without it.
+
+| Option | Why not |
+|---|---|
+| Accept a position whose record is erased | It misses a restore that precedes many terms. |
+| Erase the terms before the oldest session | Mounts present the positions of ended sessions, and other shards hold positions too. |
+| Erase by age | It does not bound repeated elections, and it trusts the wall clock. |
+| Keep 65,536 terms, and treat an older position as lost | Chosen. |
+
+A position that a shard stores for a peer can stay unused for any time, and its expiry would fail that
+shard's clients. The reply to each term's ping therefore replaces it once it is half as old as the
+limit. Replacing it in every term would fail clients after a restore that lost nothing they had used.
+
 ## Limits
 
+- A mount fails without a restore if it presents a position that is 65,536 terms old. It was cut off
+  that long, or its session on an added shard has lasted as many terms of the root shard.
 - Until it reaches the restored servers, a mount answers from its cache for the rest of its lease.
 - A mount of release 0.1.0 presents no position.
 - Edges keep the uncommitted epochs of sessions that the copy does not know, until they are emptied.

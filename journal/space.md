@@ -131,6 +131,18 @@ first fill and after deleting everything.
 A real mount that wrote 4 MiB files to 6 servers reached 99%, against 51% before. One file that
 outgrows its servers still fails early, until file data can live on other shards.
 
+### The size beside the optimum
+
+Servers of 64, 128, 128, 128 and 128 MiB with 3 replicas report 171 MiB, although a third of their
+total is 192 MiB. A capacity that the pool had not learned yet was a wrong guess: the size was constant
+under load, and a writer got `ENOSPC` at 168 MiB. 192 MiB is the optimum of the linear program, and
+needs two of the five shards to stay empty. Their leaders would get no sessions, so the shares stay.
+
+The sum of the shares is no upper bound, however. On alternating servers of 64 and 128 MiB, writers
+stored 132 MiB while `df` showed 128 MiB as both size and usage. The pool now also divides the capacity
+that the shards' reported usage leaves, and reports the larger total. Using only that second total
+would shrink the size whenever a large file strands space, and so hide an early `ENOSPC`.
+
 ## Real disks
 
 ### Problem
