@@ -167,6 +167,8 @@ the attributes are invalid.
 | Refresh every open file after its recall | Stale for two round trips, and an idle reader takes the lease from the writer again and again. Not built. |
 | Raise the size to 2^62 with `NOTIFY_STORE`, so that the call sends a READ | Built and deleted. `lseek`, `FIONREAD` and `statx` could see that size. |
 | Refresh the size before any READ or GETATTR is answered | Chosen. Only a call that starts past the old end is wrong. |
+| Poll the committed size without a lease, and set it with an empty `NOTIFY_STORE` | Written and dropped. `fuse_write_update_attr` ignores a store of 0 bytes, and one byte would overwrite a cached page. |
+| The same poll, followed by the daemon's own `statx` | Added. A follower continues after the commit, and the writer gets no recall. A call right after the other mount's `close` still finds the old end, because only a writer that waited for every reader could prevent that. |
 
 The watchdog drops the pages of a paused daemon. I had rejected that, because an invalidation blocks at
 the first page whose request waits for the daemon. But that shields only the rest of one file, so the

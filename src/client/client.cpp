@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/lifetime.h"
+#include "client/cache/committed_status.h"
 #include "client/check/check_runner.h"
 #include "client/inspect/inspector.h"
 #include "client/link/cluster_status_query.h"
@@ -57,6 +58,13 @@ class SessionClient final : public Client {
 
   void report_lost_pages(InodeId inode_id, const std::optional<Error>& error) override {
     sessions_.report_lost_pages(inode_id, error);
+  }
+
+  void read_committed_statuses(const std::vector<InodeId>& inode_ids,
+                               const StatusCallback& on_status) override {
+    if (Session* session = sessions_.get_session()) {
+      query_committed_statuses(*session, inode_ids, on_status);
+    }
   }
 
   Result<void> unlock_range(const FileLock& lock) override {

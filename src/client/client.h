@@ -80,6 +80,7 @@ class Client {
  public:
   using OperationId = uint64_t;
   using Attempt = std::function<void(Operation&)>;
+  using StatusCallback = std::function<void(InodeId, const proto::Status&)>;
 
   virtual ~Client() = default;
 
@@ -99,6 +100,12 @@ class Client {
   // after discarded epochs, but open descriptors stay usable. `error` is that of the write-back, or
   // absent if the end of the session has ended the reservation of the pages.
   virtual void report_lost_pages(InodeId inode_id, const std::optional<Error>& error) = 0;
+
+  // Reads the committed status of files without a lease or a recall. Runs `on_status`, as a later
+  // task, for each that is still not leased then. Skips a shard that has not answered the previous
+  // call.
+  virtual void read_committed_statuses(const std::vector<InodeId>& inode_ids,
+                                       const StatusCallback& on_status) = 0;
 
   // Removes the owner's advisory locks within `lock.range`. Never waits. Fails with ENOLCK if that
   // would split a lock of a file that has too many.

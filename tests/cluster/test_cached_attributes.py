@@ -1,16 +1,20 @@
 """Calls that trust the kernel's cached size or mode still see another mount's changes."""
 
 import ctypes
+import fcntl
 import mmap
 import os
 import select
+import struct
 import subprocess
 import sys
+import termios
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from harness import wait_until
 from posix_support import make_user_command, needs_root
 
 
@@ -56,6 +60,27 @@ def test_copy_continues_past_the_old_size(directories, mode):
     with open(directories[1] / "file", mode, buffering=0) as source:
         (directories[0] / "file").write_bytes(content)
         assert copy_to_end(copy_with_sendfile, source, directories[1] / "copy", 0) == content
+
+
+@pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range, copy_with_splice])
+def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, directories, copy):
+    (directories[0] / "file").write_bytes(b"old")
+    with (
+        open(directories[1] / "file", "rb", buffering=0) as source,
+        open(directories[0] / "file", "ab", buffering=0) as writer,
+    ):
+
+        def count_unread_bytes():
+            return struct.unpack("i", fcntl.ioctl(source, termios.FIONREAD, bytes(4)))[0]
+
+        assert source.read() == b"old"
+        writer.write(b"new")
+        shared_cluster.flush(0)
+        recall_count = shared_cluster.get_status(0)["leases"]["recall_count"]
+        wait_until(lambda: count_unread_bytes() == 3)
+        assert shared_cluster.get_status(0)["leases"]["recall_count"] == recall_count
+        writer.write(b"er")
+        assert copy_to_end(copy, source, directories[1] / "copy", 3) == b"newer"
 
 
 def test_open_file_has_the_size_that_another_mount_set(directories):

@@ -61,6 +61,13 @@ class RestrictedCredential : public testing::Test {
     });
   }
 
+  uint64_t read_unleased_size() {
+    proto::ShardRequest request;
+    request.mutable_read_blocks()->add_status_inode_ids(file_id);
+    const proto::PeerReply reply = shard.send_request(kRestricted, request)->value();
+    return reply.shard().read_blocks().statuses().at(0).size_bytes();
+  }
+
   FakeShard shard;
   ChangeRecorder administrator{shard, kAdministrator};
   InodeId directory_id = administrator.create_directory(kRootInodeId, "directory");
@@ -77,6 +84,16 @@ TEST_F(RestrictedCredential, GetsTheAttributesButNotTheDataOfAPrivateFile) {
   EXPECT_EQ(find_mode(grant.leases(), {file_id, kStatusPosition}), kShared);
   EXPECT_EQ(shard.read_blocks(kRestricted, file_id, 0, 1).failure().error_number(), EACCES);
   EXPECT_EQ(get_error_number(make_key_range(file_id, kStatusPosition), kExclusive), EACCES);
+}
+
+TEST_F(RestrictedCredential, GetsTheStatusOfAReachableFileWithoutALease) {
+  commit_modes(0755, 0600);
+  EXPECT_EQ(read_unleased_size(), 6);
+}
+
+TEST_F(RestrictedCredential, GetsNoStatusBelowAPrivateDirectory) {
+  commit_modes(0700, 0644);
+  EXPECT_EQ(read_unleased_size(), 0);
 }
 
 TEST_F(RestrictedCredential, ReadsThroughAnAclEntryWithinTheMask) {

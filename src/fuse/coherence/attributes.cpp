@@ -53,8 +53,15 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     }
     RETURN_IF_ERROR(pass_fence(request, inode_id));
   }
+  client::InodeView view{.inode_id = inode_id,
+                         .status = is_own ? find_committed_status(operation, inode_id) : nullptr,
+                         .is_status_leased = false};
+  if (view.status != nullptr) {
+    ASSIGN_OR_RETURN(view.access, operation.get_access(inode_id));
+  } else {
+    ASSIGN_OR_RETURN(view, operation.get_access_attributes(inode_id));
+  }
   // The current status of a hot directory costs a round trip, which a path walk does not need.
-  ASSIGN_OR_RETURN(client::InodeView view, operation.get_access_attributes(inode_id));
   if (!view.is_status_leased && !is_own &&
       (request.needs_current_status || !kernel_.is_checking_permission(request.thread_id))) {
     request.needs_current_status = true;
@@ -290,20 +297,24 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     if (would_truncate_fill(view, /*skips_ready=*/is_fill)) {
       return postpone_request(request, activities_.at(inode_id).waiters);
     }
-    PROBE("fuse.attribute_refresh");
-    activities_[inode_id].is_refreshing = true;
-    ++own_call_count_;
-    kernel_.refresh_attributes(
-        inode_id, request.thread_id, inode->reported,
-        std::bind_front(&Coherence::finish_refresh, this, inode_id, request.thread_id,
-                        inode->notification_count, inode->reported),
-        [this, inode_id] {
-          --own_call_count_;
-          activities_.at(inode_id).truncation_bytes.reset();
-          update_activity(inode_id);
-        });
+    start_refresh(inode_id, request.thread_id, inode->reported);
   }
   return postpone_request(request, activities_.at(inode_id).refresh_waiters);
+}
+
+void Coherence::start_refresh(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected) {
+  PROBE("fuse.attribute_refresh");
+  activities_[inode_id].is_refreshing = true;
+  ++own_call_count_;
+  kernel_.refresh_attributes(
+      inode_id, thread_id, expected,
+      std::bind_front(&Coherence::finish_refresh, this, inode_id, thread_id,
+                      inodes_.find_inode(inode_id)->notification_count, expected),
+      [this, inode_id] {
+        --own_call_count_;
+        activities_.at(inode_id).truncation_bytes.reset();
+        update_activity(inode_id);
+      });
 }
 
 void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
@@ -312,6 +323,7 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
   Activity& activity = activities_.at(inode_id);
   const bool was_answered = std::exchange(activity.is_refresh_answered, false);
   activity.is_refreshing = false;
+  activity.committed_status.reset();
   activity.truncation_bytes = was_answered && attributes ? attributes->size_bytes : UINT64_MAX;
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode != nullptr && !attributes) {

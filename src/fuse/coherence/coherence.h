@@ -166,7 +166,8 @@ class Coherence final : public client::UpperCache {
     // The thread of the last refresh may still truncate the page cache to this size. UINT64_MAX if
     // it has received no attributes.
     std::optional<uint64_t> truncation_bytes;
-    bool is_refresh_answered = false;  // The refresh then waits for no lease.
+    bool is_refresh_answered = false;               // The refresh then waits for no lease.
+    std::optional<proto::Status> committed_status;  // For a refresh that no request has started.
 
     std::vector<ByteRange> stale_ranges;  // To be dropped by the next job.
     std::vector<ByteRange> job_ranges;    // Being dropped by the current job.
@@ -271,12 +272,20 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool would_truncate_fill(const client::InodeView& view, bool skips_ready = false);
   Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
   Result<void> confirm_attributes(Request& request, const client::InodeView& view);
+  void start_refresh(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected);
   void finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
                       const KernelAttributes& expected,
                       const std::optional<KernelAttributes>& attributes);
   [[nodiscard]] Duration choose_attribute_timeout(const Request& request,
                                                   const client::InodeView& view,
                                                   Duration lease_timeout);
+
+  // committed_sizes.cpp
+  void follow_committed_size(InodeId inode_id);
+  void poll_committed_sizes();
+  void raise_size(uint64_t poll_sequence, InodeId inode_id, const proto::Status& status);
+  [[nodiscard]] const proto::Status* find_committed_status(client::Operation& operation,
+                                                           InodeId inode_id);
 
   // names.cpp
   void record_entry_change(const Request& request, InodeId directory_id);
@@ -337,6 +346,7 @@ class Coherence final : public client::UpperCache {
   std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
   absl::btree_map<InodeId, SplitWrite> split_writes_;  // Only of reserved files.
+  absl::btree_set<InodeId> unleased_file_ids_;  // They were open when their status was recalled.
   absl::btree_multiset<InodeId> moving_directory_ids_;
   std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
@@ -359,6 +369,7 @@ class Coherence final : public client::UpperCache {
   Duration poll_clock_{};  // Advances only with the polls, so never faster than the kernel's clock.
   Timer poll_timer_;
   Timer lease_timer_;
+  Timer size_timer_{runtime_};
   Lifetime lifetime_;
 };
 

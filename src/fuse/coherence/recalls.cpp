@@ -242,6 +242,9 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       if (has_status && inode.has_extending_write) {
         inode.is_size_confirmed = inode.has_extending_write = false;
       }
+      if (has_status && inode.open_count != 0) {
+        follow_committed_size(inode_id);
+      }
       if (has_status && may_have_pages(inode_id)) {
         ++invalidations_.at(invalidation_id).pending_count;
         drop_pages(inode_id, kAllPages,

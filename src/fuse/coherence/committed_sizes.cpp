@@ -1,0 +1,72 @@
+// The size of an open file that another client is changing.
+//
+// sendfile, splice, copy_file_range and page faults stop at the kernel's size without a request.
+// Acquiring the lease again would take it from the writer. So while an open file is not leased, its
+// committed size is polled, and the kernel's size is raised to that. Such a call then sends a READ.
+
+#include <chrono>
+#include <functional>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kSizePollInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+void Coherence::follow_committed_size(InodeId inode_id) {
+  if (Activity* activity = find_activity(inode_id)) {
+    activity->committed_status.reset();  // It may predate the lease that has just ended.
+  }
+  unleased_file_ids_.insert(inode_id);
+  if (!size_timer_.is_pending()) {
+    size_timer_.start_periodic(kSizePollInterval, [this] { poll_committed_sizes(); });
+  }
+}
+
+void Coherence::poll_committed_sizes() {
+  absl::erase_if(unleased_file_ids_, [this](InodeId inode_id) {
+    const KernelInode* inode = inodes_.find_inode(inode_id);
+    return inode == nullptr || inode->open_count == 0 || inode->has_attributes;
+  });
+  if (unleased_file_ids_.empty()) {
+    size_timer_.cancel();
+    return;
+  }
+  client_->read_committed_statuses(
+      {unleased_file_ids_.begin(), unleased_file_ids_.end()},
+      lifetime_.guard_callback(std::bind_front(&Coherence::raise_size, this, last_sequence_)));
+}
+
+// `status` may be outdated, so the kernel gets it without a timeout, and only while it has no page.
+// Storing a size truncates the page cache without a lock, which must not race with a mapped store.
+void Coherence::raise_size(uint64_t poll_sequence, InodeId inode_id, const proto::Status& status) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || status.size_bytes() <= inode->reported.size_bytes ||
+      inode->has_attributes || inode->has_pages || inode->mappable_count != 0 ||
+      inode->invalidation_id > poll_sequence || invalidations_.contains(inode->invalidation_id) ||
+      find_activity(inode_id) != nullptr) {
+    return;
+  }
+  PROBE("fuse.size_raised");
+  activities_[inode_id].committed_status = status;
+  KernelAttributes expected = inode->reported;
+  expected.size_bytes = status.size_bytes();
+  start_refresh(inode_id, /*thread_id=*/0, expected);
+}
+
+// Returns the status for the GETATTR of raise_size, unless the client has or needs the lease
+// anyway.
+const proto::Status* Coherence::find_committed_status(client::Operation& operation,
+                                                      InodeId inode_id) {
+  const Activity* activity = find_activity(inode_id);
+  return activity != nullptr && activity->committed_status && activity->held_requests.empty() &&
+                 !operation.peek_attributes(inode_id)
+             ? &*activity->committed_status
+             : nullptr;
+}
+
+}  // namespace epochfs::fuse
