@@ -6,6 +6,8 @@
 
 #include "participant/change_recorder.h"
 #include "server/participant/grant_draft.h"
+#include "server/participant/lease_conflicts.h"
+#include "server/record_key.h"
 
 namespace epochfs::server {
 namespace {
@@ -61,6 +63,27 @@ TEST_F(FragmentedDirectory, IsPrefetchedWithoutItsEntries) {
   const auto& leases = (*reply)->shard().acquire().leases();
   EXPECT_EQ(find_mode(leases, {directory_id, kAccessPosition}), kShared);
   EXPECT_EQ(find_mode(leases, entries.begin), kNone);
+}
+
+TEST_F(FragmentedDirectory, IsNotRecalledByASpeculativePrefetch) {
+  create_directory(3, kExclusive);
+  proto::AcquireRequest request = make_prefetch(directory_id, kShared);
+  request.mutable_prefetch()->mutable_speculation();
+  const PendingReply reply = shard.send_acquire(kReader, request);
+  ASSERT_TRUE(*reply);
+  EXPECT_EQ(find_mode((*reply)->shard().acquire().leases(), entries.begin), kNone);
+  EXPECT_TRUE(shard.take_recalls(kHolder).empty());
+}
+
+TEST_F(FragmentedDirectory, IsNotReadForTheConflictsOfAnotherObject) {
+  create_directory(3, kExclusive);
+  // Reading the segment of the directory's last key would now abort the process.
+  shard.get_records().erase_record(encode_record_key(
+      RecordPrefix::kLeaseSegment, {kAllKeys.end.inode_id, kAllKeys.end.position}));
+  RangeMap<LeaseMode> modes;
+  modes.assign_value(make_object_range(kRootInodeId), kShared);
+  const auto conflicts = find_conflicts(LeaseTable(shard.get_records(), {}), kReader, modes);
+  EXPECT_TRUE(conflicts && conflicts->empty());
 }
 
 TEST_F(FragmentedDirectory, IsRecalledWithOneRange) {

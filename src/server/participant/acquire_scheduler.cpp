@@ -323,14 +323,15 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
 }
 
 bool AcquireScheduler::recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft) {
-  const LimitsByHolder conflicts =
+  const std::optional<LimitsByHolder> conflicts =
       find_conflicts(tables_.leases, waiter.get_session_id(), draft.get_modes());
-  if (conflicts.empty()) {
+  if (conflicts && conflicts->empty()) {
     return false;
   }
   PROBE("participant.prefetch_recall");
   PrefetchWait& wait = waiter.prefetch_wait.emplace(context_.get_runtime());
-  for (const auto& [holder_id, limits] : conflicts) {
+  // A draft that was too large to check recalls nothing. The next one takes what is available.
+  for (const auto& [holder_id, limits] : conflicts.value_or(LimitsByHolder{})) {
     recalls_.share_or_start_recall(holder_id, limits, waiter.id.origin,
                                    &waiter.request.prefetch().speculation());
     wait.holder_ids.push_back(holder_id);

@@ -126,7 +126,7 @@ class AcquireScheduler {
   // wakes the waiter.
   bool await_release(const WaiterId& waiter_id, SessionId holder_id, uint64_t generation);
   void recall_required_ranges(Waiter& waiter);
-  // Returns whether `draft` conflicts with leases, in which case the waiter awaits their recall.
+  // Returns whether `draft` may conflict with leases, in which case the waiter awaits their recall.
   bool recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft);
 
   // Returns whether the waiter's paths are decided.

@@ -245,8 +245,8 @@ bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool igno
                                    inputs_.tables.hot_directories.contains(range.begin.inode_id);
   return !is_in_hot_directory && !inputs_.recalls.overlaps_recall(session_id, range) &&
          !inputs_.claims.has_conflict(session_id, range, mode) &&
-         inputs_.tables.leases.is_grantable(
-             session_id, range, ignores_holders ? proto::LEASE_MODE_NONE : mode, segment_budget_);
+         (ignores_holders ||
+          inputs_.tables.leases.is_grantable(session_id, range, mode, segment_budget_));
 }
 
 LeaseMode GrantPlanner::choose_prefetch_mode(const KeyRange& range, LeaseMode mode) {

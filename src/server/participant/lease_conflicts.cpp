@@ -27,15 +27,24 @@ LimitsByHolder find_required_conflicts(const LeaseTable& leases, SessionId sessi
   return conflicts;
 }
 
-LimitsByHolder find_conflicts(const LeaseTable& leases, SessionId session_id,
-                              const RangeMap<LeaseMode>& modes) {
+std::optional<LimitsByHolder> find_conflicts(const LeaseTable& leases, SessionId session_id,
+                                             const RangeMap<LeaseMode>& modes) {
   LimitsByHolder conflicts;
+  size_t segment_budget = leases.get_grant_segment_count();
+  bool is_within_budget = true;
   modes.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
-    leases.visit_conflicts(session_id, range, mode, [&](SessionId holder_id, const KeyRange& run) {
-      conflicts[holder_id].add_limit(run, get_recall_limit(mode));
-    });
+    if (!is_readable(mode) || !is_within_budget) {
+      return;
+    }
+    is_within_budget = leases.consume_segments(range, segment_budget) == range.end;
+    if (is_within_budget) {
+      leases.visit_conflicts(session_id, range, mode,
+                             [&](SessionId holder_id, const KeyRange& run) {
+                               conflicts[holder_id].add_limit(run, get_recall_limit(mode));
+                             });
+    }
   });
-  return conflicts;
+  return is_within_budget ? std::optional(std::move(conflicts)) : std::nullopt;
 }
 
 void add_desired_downgrades(const proto::AcquireRequest& request, LimitsByHolder& conflicts) {
