@@ -1,5 +1,7 @@
 #include "client/locks/lock_table.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -15,16 +17,6 @@ static_assert(2 * LocalLocks::kMaxLockCount <= kMaxRetainedLockRangeCount);
 // Each request lists all ranges of its file, so further changes wait and then share one request.
 // The shard leaves only the latest request unanswered.
 constexpr size_t kMaxUnansweredRequestCount = 8;
-
-std::shared_ptr<LockClaim> find_undecided_claim(const std::vector<std::weak_ptr<LockClaim>>& claims,
-                                                uint64_t claim_id) {
-  for (const std::weak_ptr<LockClaim>& element : claims) {
-    if (auto claim = element.lock(); claim && claim->claim_id == claim_id && !claim->outcome) {
-      return claim;
-    }
-  }
-  return nullptr;
-}
 
 void remove_finished_claims(std::vector<std::weak_ptr<LockClaim>>& claims) {
   std::erase_if(claims, [](const std::weak_ptr<LockClaim>& element) {
@@ -296,11 +288,18 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
   }
   file.claim_waiters.wake_all_waiters();
   const proto::LockReply& body = reply ? reply->lock() : proto::LockReply::default_instance();
+  absl::flat_hash_map<uint64_t, const proto::LockClaimOutcome*> outcomes_by_claim_id;
   for (const proto::LockClaimOutcome& outcome : body.outcomes()) {
-    const std::shared_ptr<LockClaim> claim = find_undecided_claim(file.claims, outcome.claim_id());
-    if (claim && outcome.has_conflict()) {
-      claim->outcome.emplace(decode_lock_range(outcome.conflict()));
-    } else if (claim) {
+    outcomes_by_claim_id.emplace(outcome.claim_id(), &outcome);
+  }
+  for (const std::weak_ptr<LockClaim>& weak_claim : file.claims) {
+    const std::shared_ptr<LockClaim> claim = weak_claim.lock();
+    if (!claim || claim->outcome || !outcomes_by_claim_id.contains(claim->claim_id)) {
+      continue;
+    }
+    if (const auto* outcome = outcomes_by_claim_id.at(claim->claim_id); outcome->has_conflict()) {
+      claim->outcome.emplace(decode_lock_range(outcome->conflict()));
+    } else {
       claim->outcome.emplace(std::nullopt);
       file.delegation.add_range(claim->range);
     }
