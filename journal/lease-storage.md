@@ -53,9 +53,16 @@ A grant's 65,536 records did not bound its work, as a review found. The figures 
 | The same, with exclusive names | 1.6 s, and a recall of 28 MB; a message may have 64 MiB | One range from a holder's first conflict to its last | 0.04 s and 35 bytes |
 | A mount lists 8,000 files with 127 KiB of extended attributes each, which their creator holds | The leader grew from 152 to 1,199 MiB, because the prefetch kept every object that it could not grant. | A grant stops after reading 16 MiB, and so does a pass over the waiters. | 152 MiB |
 
+Every speculative prefetch also read the whole table, because its search for conflicts included the keys
+between its ranges. It now reads only the segments of those ranges.
+
 A shortened range keeps at least 64 entries, because a listing that receives none repeats its request.
 So the ranges on absent names between 64 entries still cost one task, about 2 µs and 47 bytes each.
 Mounts return the names of a hot directory after every 512.
+
+With prefixes of two entries, 6 of 300 simulated runs had a stuck operation. It listed a directory and then
+looked up a name beyond the prefix, and its request merged that name into the listing's range. A request now
+also names it separately, and all 300 pass.
 
 **What failed.** Raising the leases in steps, and planning the grant again for each, limited a batch to
 4.5 MB even without entries. But each step checked the whole range again, so the first case took 11 s.

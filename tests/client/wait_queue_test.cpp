@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "client/lock_fixture.h"
@@ -153,6 +155,36 @@ TEST_F(ManyBlockedOperations, AreNotRetriedByTheRepliesToOtherOperations) {
   EXPECT_EQ(attempt_count_, earlier_attempt_count);
   cluster_.heal_all_cuts();
   expect_success_after_few_attempts();
+}
+
+TEST(LeaseRequest, ReachesANameBeyondTheGrantedPrefixOfAListing) {
+  constexpr int kEntryCount = 5000;
+  SimulatedCluster cluster{
+      {.shard_count = 1,
+       .lease_table_options = {.segment_run_count = 4, .grant_segment_count = 0}}};
+  TestClient& writer = add_writer(cluster, "/tree");
+  std::vector<std::string> names;
+  for (int index = 0; index < kEntryCount; ++index) {
+    ASSERT_OK(writer.create_file("/tree/" + names.emplace_back(std::to_string(index))));
+  }
+  ASSERT_OK(writer.flush_mutations());
+  std::ranges::sort(names, {}, [](const std::string& name) { return get_entry_position(name); });
+  const InodeId directory_id = writer.get_attributes("/tree").value().inode_id;
+  // In so large a directory, the first lookup of a client leases only its name.
+  for (size_t index = 0; index < names.size(); index += 300) {
+    ASSERT_OK(cluster.add_client().run_attempt(
+        [&](Operation& operation) { return operation.look_up_entry(directory_id, names[index]); }));
+  }
+  TestClient& reader = cluster.add_client();
+  int attempt_count = 0;
+  ASSERT_OK(reader.run_attempt([&](Operation& operation) -> Result<void> {
+    ++attempt_count;
+    RETURN_IF_ERROR(operation.list_entries(directory_id, 0, [](const auto&) { return false; }));
+    RETURN_IF_ERROR(operation.look_up_entry(directory_id, names.back()));
+    return {};
+  }));
+  // Reaching the name through one prefix after another takes over 20 attempts.
+  EXPECT_LE(attempt_count, kMaxAttemptsPerOperation);
 }
 
 }  // namespace

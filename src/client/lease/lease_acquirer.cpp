@@ -150,6 +150,17 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
       }
     });
   }
+  // The shard may grant only a prefix of a range of entries, so a missing name is also required by
+  // itself.
+  for (const LeaseNeed& need : needs.needs) {
+    const Key key = need.range.begin;
+    if (!need.is_held && get_shard_id(key.inode_id) == shard_id &&
+        key.position >= kFirstEntryPosition &&
+        need.range == make_key_range(key.inode_id, key.position) &&
+        required_by_object.at(key.inode_id).get_run(key).first.begin != key) {
+      *request.add_required() = make_lease(need.range, need.mode);
+    }
+  }
   if (extent != Extent::kMissingKeys) {
     widen_request(needs.first_miss, extent, request);
   }
