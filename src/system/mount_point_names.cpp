@@ -1,12 +1,28 @@
 #include "system/mount_point_names.h"
 
-#include <mntent.h>
-
-#include <array>
-#include <climits>
 #include <filesystem>
+#include <string_view>
+
+#include "base/whole_file.h"
 
 namespace epochfs::system {
+
+// A table can omit a parent, whose type is then unknown.
+std::set<std::string> find_mount_point_names(const std::vector<MountEntry>& table) {
+  std::set<std::string_view> foreign_mount_ids;
+  for (const MountEntry& entry : table) {
+    if (!entry.is_epochfs()) {
+      foreign_mount_ids.insert(entry.mount_id);
+    }
+  }
+  std::set<std::string> names;
+  for (const MountEntry& entry : table) {
+    if (!foreign_mount_ids.contains(entry.parent_mount_id)) {
+      names.insert(entry.mount_path.filename());
+    }
+  }
+  return names;
+}
 
 std::set<std::string> list_mount_point_names() {
   std::set<std::string> names;
@@ -23,14 +39,8 @@ std::set<std::string> list_mount_point_names() {
              .second) {
       continue;
     }
-    if (FILE* table = setmntent((process->path() / "mounts").c_str(), "re")) {
-      mntent entry{};
-      std::array<char, size_t{4} * PATH_MAX> buffer{};
-      while (getmntent_r(table, &entry, buffer.data(), buffer.size()) != nullptr) {
-        names.insert(std::filesystem::path(entry.mnt_dir).filename());
-      }
-      endmntent(table);
-    }
+    const std::string text = read_whole_file(process->path() / "mountinfo").value_or("");
+    names.merge(find_mount_point_names(parse_mount_table(text)));
   }
   return names;
 }

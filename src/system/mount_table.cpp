@@ -43,8 +43,8 @@ std::vector<MountEntry> parse_mount_table(std::string_view text) {
     std::string mount_path;
     if (fields.end() - separator >= 4 && fields.size() > kMountPathFieldIndex &&
         absl::CUnescape(fields[kMountPathFieldIndex], &mount_path)) {
-      table.push_back(
-          {fields[kDeviceFieldIndex], mount_path, separator[1], parse_owner_id(separator[3])});
+      table.push_back({fields[kDeviceFieldIndex], mount_path, separator[1],
+                       parse_owner_id(separator[3]), fields[0], fields[1]});
     }
   }
   return table;

@@ -18,6 +18,8 @@ struct MountEntry {
   std::filesystem::path mount_path;
   std::string type;
   uid_t owner_id = 0;  // The user who mounted a FUSE file system.
+  std::string mount_id;
+  std::string parent_mount_id;
 
   [[nodiscard]] bool is_epochfs() const {
     return type == "fuse.epochfs" || type == "fuseblk.epochfs";

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/temporary_directory.h"
+#include "system/mount_point_names.h"
 
 namespace epochfs::system {
 namespace {
@@ -28,6 +29,12 @@ TEST(MountTable, FindsTheInnermostMountByWholeComponents) {
   EXPECT_EQ(find_mount_entry(table, "/mnt/a b/tmpfile"), &table[1]);
   EXPECT_EQ(find_mount_entry(table, "/mnt/a b/tmp/file"), &table[2]);
   EXPECT_EQ(find_mount_entry(table, "/mnt/a bc"), table.data());
+}
+
+TEST(MountTable, OmitsTheNamesOfMountPointsInOtherFileSystems) {
+  const std::vector<MountEntry> table =
+      parse_mount_table(std::string(kTable) + "32 9 0:41 / /unknown_parent rw - tmpfs tmpfs rw\n");
+  EXPECT_EQ(find_mount_point_names(table), (std::set<std::string>{"", "tmp", "unknown_parent"}));
 }
 
 TEST(MountTable, FollowsSymlinksOnlyOutsideOfEpochfs) {
