@@ -2,7 +2,12 @@
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include "system/thread_files.h"
 
 #include <atomic>
 #include <thread>
@@ -44,6 +49,21 @@ TEST(ThreadState, WaitOutlastsALongSystemCallOfAThreadThatNeverSleeps) {
   }
   wait_for_sleep_or_return({thread_id}, /*is_cancelled=*/false);
   EXPECT_NE(std::atomic_ref(words.back()).load(), 0);
+}
+
+TEST(ThreadState, WaitForAllThreadsLetsARunnableProcessRun) {
+  const pid_t process_id = fork();
+  ASSERT_GE(process_id, 0);
+  while (process_id == 0) {
+    std::this_thread::yield();
+  }
+  const std::optional<Duration> start_cpu_time = read_thread_cpu_time(process_id);
+  wait_for_sleep_or_return({kAllThreads}, /*is_cancelled=*/false);
+  EXPECT_GE(read_thread_cpu_time(process_id),
+            start_cpu_time.value_or(Duration()) + std::chrono::milliseconds(10));
+  EXPECT_EQ(std::ranges::count(system::list_foreign_threads(), process_id), 1);
+  kill(process_id, SIGKILL);
+  waitpid(process_id, nullptr, 0);
 }
 
 }  // namespace

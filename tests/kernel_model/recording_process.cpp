@@ -368,8 +368,22 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
   for (uint64_t index = 0; index < end_index; ++index) {
     call.writes.push_back({{Kind::kExistence, call.inode_id, index}, 1});
   }
+  std::vector<ByteRange>& zeroed_ranges =
+      descriptor.file.get_inode().zeroed_ranges[machine_.scheduler.get_current_thread().id];
+  zeroed_ranges.clear();
   const uint64_t overtaken_count = descriptor.file.get_inode().overtaken_write_count;
   const Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
+  for (const ByteRange& zeroed : zeroed_ranges) {
+    PROBE("check.excluded_gap");
+    Call gap{.mount_index = call.mount_index,
+             .start = call.start,
+             .description = call.description,
+             .is_unordered = true};
+    for (uint64_t offset = zeroed.begin; offset < zeroed.end; offset += kCellBytes) {
+      gap.writes.push_back({{Kind::kContent, call.inode_id, offset / kCellBytes}, 0});
+    }
+    mount_.finish_call(std::move(gap));
+  }
   if (descriptor.file.get_inode().overtaken_write_count != overtaken_count) {
     PROBE("check.excluded_write");
     call.is_unordered = true;

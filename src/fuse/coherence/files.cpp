@@ -179,6 +179,11 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
     if ((flags & O_TRUNC) != 0) {
       truncating_opens_.emplace(thread_id, inode_id);
       ++inode->truncating_open_count;
+      if (thread_id != 0 && !replies_.contains(thread_id)) {
+        replies_[thread_id] = {
+            .child_id = inode_id, .sequence = ++last_sequence_, .was_held = true};
+      }
+      resume_requests(drain_waiters_);
     }
     // The lookup of this call may have instantiated the inode with a size from before a change.
     if (std::exchange(inode->has_long_timeout, false) || !inode->is_size_confirmed) {
@@ -247,16 +252,21 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
            (other->kind == RequestKind::kCachedWrite && other->range.begin < range.end &&
             range.begin < other->range.end);
   };
-  // A fill for which a truncation waits must not wait for a page job, nor for a refresh.
+  // A fill for which a truncation waits must not wait for a page job, nor for a refresh. An open
+  // with O_TRUNC waits for it in the kernel, after its reply.
+  const std::optional<client::InodeView> opened =
+      inode->truncating_open_count != 0 ? operation.peek_attributes(inode_id) : std::nullopt;
   const bool precedes_truncation =
+      (opened && opened->get_size_bytes() == 0) ||
       has_held_request(inode_id, [](const Request& other) { return other.fill_sequence != 0; });
-  if (Activity* activity = find_activity(inode_id); precedes_truncation) {
+  if (Activity* activity = find_activity(inode_id); activity != nullptr && precedes_truncation) {
     for (const RequestPointer& other : activity->held_requests) {
       other->excludes_fills &= other->is_truncation;  // An open drops the pages again.
     }
   } else if (activity != nullptr && std::ranges::any_of(activity->held_requests, excludes_fill)) {
     return postpone_request(request, activity->waiters);
-  } else if (inode->mappable_count != 0 && is_draining(inode_id, Drain::Phase::kPages)) {
+  } else if (!precedes_truncation && inode->mappable_count != 0 &&
+             is_draining(inode_id, Drain::Phase::kPages)) {
     return postpone_request(request, drain_waiters_);
   }
   if (inode->mappable_count != 0) {

@@ -15,6 +15,7 @@
 
 #include "kernel_model/linux/fuse_connection.h"
 #include "kernel_model/linux/scheduler.h"
+#include "model/file_allocation.h"
 #include "model/identifiers.h"
 
 // The state of one kernel with one FUSE mount. The comments in this directory name the functions of
@@ -58,7 +59,8 @@ struct StoreGroup {
   bool lacks_space = false;
   bool lacks_lease = false;
   int error_number = 0;
-  // Machine::recovery_count when the write-back was sent, and at its reply.
+  // Machine::recovery_count when the write-back was sent, or at the fill if `lacks_space`, and at
+  // the reply.
   uint64_t first_recovery_count = 0;
   uint64_t last_recovery_count = 0;
 };
@@ -72,6 +74,7 @@ struct Page {
   bool is_removed = false;
   bool is_filled_by_fault = false;  // In a writable mapping of a visible thread.
   bool lacks_space = false;  // Another READ has filled it after the daemon had reported ENOSPC.
+  uint64_t fill_recovery_count = 0;    // Machine::recovery_count at that READ.
   std::shared_ptr<StoreGroup> stores;  // Those that last made it dirty.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   // The mappings that have a page table entry for it, and those whose entry is writable.
@@ -142,6 +145,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint64_t overtaken_write_count = 0;
   // The sizes that apply_attributes has stored, after which its thread was preempted.
   std::multiset<uint64_t> pending_truncations;
+  // By thread, the cached data that clear_gap has zeroed because its previous size was outdated.
+  std::map<pid_t, std::vector<ByteRange>> zeroed_ranges;
 
   std::weak_ptr<Dentry> directory_alias;
   ListingCache listing;

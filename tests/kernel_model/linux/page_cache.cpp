@@ -78,6 +78,7 @@ void finish_read(Inode& inode, std::span<const PagePointer> pages, uint64_t requ
       pages[index]->data = data.substr(index * kPageBytes, kPageBytes);
       pages[index]->lacks_space =
           !pages[index]->is_filled_by_fault && inode.machine.lacks_space(inode.id);
+      pages[index]->fill_recovery_count = inode.machine.recovery_count;
       pages[index]->is_valid = true;
     }
   }
@@ -126,7 +127,9 @@ void send_write_backs(Inode& inode) {
       continue;
     }
     entry->is_sent = true;
-    entry->stores->first_recovery_count = inode.machine.recovery_count;
+    if (!entry->stores->lacks_space) {
+      entry->stores->first_recovery_count = inode.machine.recovery_count;
+    }
     fuse_file_info info{.fh = entry->handle->info.fh};
     info.writepage = 1;
     const std::string data = entry->data.substr(0, inode.get_size_bytes() - offset);
@@ -264,6 +267,11 @@ void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset) 
     } else {
       inode.machine.scheduler.log_event("zero {} bytes at {} of {:x}", size_bytes, offset,
                                         inode.id);
+      if (page->is_valid && page->data.find_first_not_of('\0', offset - page_offset) <
+                                offset - page_offset + size_bytes) {
+        inode.zeroed_ranges[inode.machine.scheduler.get_current_thread().id].push_back(
+            {offset, offset + size_bytes});
+      }
       page->data.replace(offset - page_offset, size_bytes, size_bytes, '\0');
       page->is_locked = false;
     }
