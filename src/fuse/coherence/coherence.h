@@ -308,6 +308,7 @@ class Coherence final : public client::UpperCache {
   Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
   Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
                              const ByteRange& range);
+  [[nodiscard]] bool blocks_truncation(const Request& fill, client::Operation& operation);
   Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
   [[nodiscard]] bool is_plain_read(Request& request, const OpenMode& mode);
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);

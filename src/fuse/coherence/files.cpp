@@ -237,6 +237,22 @@ Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inod
                             : Result<void>();
 }
 
+// A SETATTR waits for the fill in follow_fills. An open with O_TRUNC and a refresh wait in the
+// kernel, to remove its pages beyond the end of the file.
+bool Coherence::blocks_truncation(const Request& fill, client::Operation& operation) {
+  const InodeId inode_id = fill.file_id;
+  if (has_held_request(inode_id, [](const Request& other) { return other.fill_sequence != 0; })) {
+    return true;
+  }
+  const Activity* activity = find_activity(inode_id);
+  if (inodes_.find_inode(inode_id)->truncating_open_count == 0 &&
+      (activity == nullptr || activity->truncation_bytes.value_or(UINT64_MAX) > fill.range.begin)) {
+    return false;
+  }
+  const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
+  return view && view->get_size_bytes() <= fill.range.begin;
+}
+
 Result<std::string> Coherence::read_data(Request& request, client::Operation& operation,
                                          const OpenMode& mode) {
   const InodeId inode_id = request.file_id;
@@ -252,13 +268,8 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
            (other->kind == RequestKind::kCachedWrite && other->range.begin < range.end &&
             range.begin < other->range.end);
   };
-  // A fill for which a truncation waits must not wait for a page job, nor for a refresh. An open
-  // with O_TRUNC waits for it in the kernel, after its reply.
-  const std::optional<client::InodeView> opened =
-      inode->truncating_open_count != 0 ? operation.peek_attributes(inode_id) : std::nullopt;
-  const bool precedes_truncation =
-      (opened && opened->get_size_bytes() == 0) ||
-      has_held_request(inode_id, [](const Request& other) { return other.fill_sequence != 0; });
+  // A fill for which a truncation waits must not wait for a page job, a WRITE or a refresh.
+  const bool precedes_truncation = blocks_truncation(request, operation);
   if (Activity* activity = find_activity(inode_id); activity != nullptr && precedes_truncation) {
     for (const RequestPointer& other : activity->held_requests) {
       other->excludes_fills &= other->is_truncation;  // An open drops the pages again.
