@@ -73,8 +73,8 @@ class Program {
 
   void change_mode() {
     // The groups of a hidden thread are unknown, so the group is never denied more than others.
-    const mode_t mode =
-        (random_.draw_below(0100) << 3) | draw_one_of(random_, {0, S_IRWXG | S_IRWXO});
+    mode_t mode = random_.draw_below(0100) << 3;
+    mode |= draw_one_of(random_, {0, S_IRWXG | S_IRWXO});
     process_.set_mode(draw_one_of(random_, {kFiles[0], kDirectories[1]}), mode);
   }
 

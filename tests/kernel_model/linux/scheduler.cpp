@@ -56,7 +56,9 @@ void Scheduler::make_runnable(Thread& thread) {
   if (random_.draw_chance(options_.starvation_percent)) {
     PROBE("kernel.thread_starved");
     const Duration max_delay = options_.max_starvation / (thread.is_daemon ? 4 : 1);
-    delay += random_.draw_duration(0us, max_delay) / draw_one_of(random_, {1, 4, 16});
+    // One draw per statement, because compilers evaluate operands in different orders.
+    const Duration starvation = random_.draw_duration(0us, max_delay);
+    delay += starvation / draw_one_of(random_, {1, 4, 16});
   }
   tasks_.schedule_task(delay, [this, &thread] {
     current_thread_ = &thread;
