@@ -404,15 +404,19 @@ bool RecordingProcess::access_cell(Descriptor& descriptor, uint64_t cell_index, 
                          descriptor);
   const uint64_t offset = cell_index * kCellBytes;
   const Result<PagePointer> page = access_mapping(descriptor.file, offset / kPageBytes, is_store);
+  const bool is_withdrawn = page && (*page)->has_withdrawn_write && !(*page)->is_valid;
   if (page && is_store) {
     (*page)->data.replace(offset % kPageBytes, kCellBytes, encode_cell(value));
     call.kind = Call::Kind::kStore;
     const auto& truncations = descriptor.file.get_inode().pending_truncations;
-    if ((*page)->is_being_written || (!truncations.empty() && *truncations.begin() <= offset)) {
+    if (is_withdrawn || (*page)->is_being_written ||
+        (!truncations.empty() && *truncations.begin() <= offset)) {
       PROBE("check.excluded_store");
       call.is_unordered = true;
     }
     call.writes.push_back({{Kind::kContent, call.inode_id, cell_index}, value});
+  } else if (is_withdrawn && (*page)->is_locked) {
+    PROBE("check.excluded_load");
   } else if (page) {
     record_data(call, cell_index, (*page)->data.substr(offset % kPageBytes, kCellBytes));
   }

@@ -180,8 +180,9 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
         inode.has_sent_write = true;
         write(operations, request);
       });
-  inode.has_sent_write = false;
+  const bool was_sent = std::exchange(inode.has_sent_write, false);
   for (const PagePointer& page : pages) {
+    page->has_withdrawn_write = !was_sent;
     page->is_valid = page->is_valid && reply;
     if (std::exchange(page->is_being_written, false) && !reply && page->stores) {
       page->stores->lacks_lease = true;

@@ -77,6 +77,7 @@ struct Page {
   uint64_t fill_recovery_count = 0;    // Machine::recovery_count at that READ.
   std::shared_ptr<StoreGroup> stores;  // Those that last made it dirty.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
+  bool has_withdrawn_write = false;  // A fatal signal kept its WRITE from the daemon.
   // The mappings that have a page table entry for it, and those whose entry is writable.
   std::set<uint64_t> reader_ids;
   std::set<uint64_t> writer_ids;
