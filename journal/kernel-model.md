@@ -15,9 +15,8 @@ twice. [`tests/kernel_model`](../tests/kernel_model/README.md) now runs that cod
 | Oracle | The reference model of `tests/simulation`. It needs the instant at which a call takes effect, and a system call spans several requests. | Registers with unique values, checked from the start and end of each call |
 | `upper_cache_stub` | Replacing it | Keeping it: it tests the client under disk and membership faults, which this simulation lacks |
 
-The model was written from the source of Linux 6.1. The look-up tool returned only older versions of
-`fs/fuse`, so the differences of 6.6 to 6.18 are from memory and are not checked against source. A seed
-takes about 65 ms of CPU time at `-O1`.
+The model was written from the source of Linux 6.1. The later versions were first written from memory, and
+then compared with 6.12.124, which showed three omissions. A seed takes about 65 ms of CPU time at `-O1`.
 
 ## What it found
 
@@ -47,10 +46,7 @@ discarded a later store without an error, in one of about 2,000 seeds. The kerne
 that thread has returned. The first version deadlocked in 0.7% of the seeds, because the thread's own late
 GETATTR waited for it. An extension waits at most 1 s, because it can block that thread itself.
 
-These found faults are open:
-
-- While a cached `write` that extends the file is between two requests, the kernel ignores every size. A
-  `read` on that mount can then miss another mount's completed write within the range of that `write`.
+[Truncations of the page cache](page-cache-truncation.md) has the faults that later sweeps found.
 
 ## Planted bugs
 

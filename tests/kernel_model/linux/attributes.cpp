@@ -136,9 +136,13 @@ Result<void> set_attributes(Inode& inode, const struct stat& values, int field_m
   const uint64_t request_version = inode.machine.attribute_version;
   Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("SETATTR {:x} size={} mode={:o}", inode.id, values.st_size, values.st_mode),
-      [inode_id = inode.id, arguments = values, field_mask, info = get_info(handle)](
+      [&inode, arguments = values, field_mask, info = get_info(handle)](
           const auto& operations, fuse_req_t request) mutable {
-        operations.setattr(request, inode_id, &arguments, field_mask, info ? &*info : nullptr);
+        inode.setattr_request_id = request->id;
+        for (const auto& entry : inode.pages) {
+          entry.second->follows_setattr = false;
+        }
+        operations.setattr(request, inode.id, &arguments, field_mask, info ? &*info : nullptr);
       });
   const off_t previous_size_bytes = inode.attributes.st_size;
   if (reply) {
@@ -154,7 +158,7 @@ Result<void> set_attributes(Inode& inode, const struct stat& values, int field_m
   }
   if (reply && !inode.is_directory() && reply->entry.attr.st_size != previous_size_bytes) {
     inode.machine.scheduler.allow_preemption();
-    clear_gap(inode, previous_size_bytes, reply->entry.attr.st_size);
+    clear_gap(inode, previous_size_bytes, reply->entry.attr.st_size, /*is_write=*/false);
     truncate_pages(inode, reply->entry.attr.st_size);
     invalidate_pages(inode, kAllPageIndexes);
   }

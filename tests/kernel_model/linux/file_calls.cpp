@@ -313,7 +313,7 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
     result = write_directly(file, offset, data);
     written_bytes = result ? data.size() : 0;
   } else {
-    clear_gap(inode, inode.get_size_bytes(), offset);
+    clear_gap(inode, inode.get_size_bytes(), offset, /*is_write=*/true);
     inode.is_size_unstable = inode.get_size_bytes() < offset + data.size();
     while (result && written_bytes < data.size()) {
       result = write_through_pages(file, offset + written_bytes, data.substr(written_bytes))

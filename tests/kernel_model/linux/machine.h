@@ -78,6 +78,7 @@ struct Page {
   std::shared_ptr<StoreGroup> stores;  // Those that last made it dirty.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   bool has_withdrawn_write = false;  // A fatal signal kept its WRITE from the daemon.
+  bool follows_setattr = false;      // It was added after the reply to the latest SETATTR.
   // The mappings that have a page table entry for it, and those whose entry is writable.
   std::set<uint64_t> reader_ids;
   std::set<uint64_t> writer_ids;
@@ -141,13 +142,15 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is_write_back_blocked = false;                // FUSE_NOWRITE.
   std::vector<std::weak_ptr<Handle>> write_handles;  // Those with a shared writable mapping.
   int write_back_error = 0;
-  bool has_sent_write = false;  // A cached WRITE has reached the daemon and has no reply yet.
+  uint64_t setattr_request_id = 0;  // The latest that has reached the daemon.
+  bool has_sent_write = false;      // A cached WRITE has reached the daemon and has no reply yet.
   // Counts the WRITEs before whose arrival another thread had replaced one of their pages.
   uint64_t overtaken_write_count = 0;
   // The sizes that apply_attributes has stored, after which its thread was preempted.
   std::multiset<uint64_t> pending_truncations;
-  // By thread, the cached data that clear_gap has zeroed because its previous size was outdated.
-  std::map<pid_t, std::vector<ByteRange>> zeroed_ranges;
+  // The cached data that the current call has zeroed in clear_gap, and the daemon could not
+  // protect.
+  std::vector<ByteRange> zeroed_ranges;
 
   std::weak_ptr<Dentry> directory_alias;
   ListingCache listing;

@@ -31,7 +31,10 @@ std::vector<PagePointer> list_pages(const Inode& inode, const PageRange& range) 
 }
 
 PagePointer add_locked_page(Inode& inode, uint64_t index) {
-  return inode.pages[index] = std::make_shared<Page>(Page{.index = index, .is_locked = true});
+  return inode.pages[index] = std::make_shared<Page>(Page{
+             .index = index,
+             .is_locked = true,
+             .follows_setattr = !inode.machine.connection.is_unanswered(inode.setattr_request_id)});
 }
 
 void unmap_page(Page& page) {
@@ -249,7 +252,7 @@ void truncate_pages(Inode& inode, uint64_t size_bytes) {
 }
 
 // truncate_pagecache_range zeroes the parts of the pages at both ends of the range.
-void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset) {
+void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset, bool is_write) {
   if (inode.machine.version < kStableFixesVersion || end_offset <= previous_size_bytes) {
     return;
   }
@@ -267,10 +270,10 @@ void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset) 
     } else {
       inode.machine.scheduler.log_event("zero {} bytes at {} of {:x}", size_bytes, offset,
                                         inode.id);
-      if (page->is_valid && page->data.find_first_not_of('\0', offset - page_offset) <
-                                offset - page_offset + size_bytes) {
-        inode.zeroed_ranges[inode.machine.scheduler.get_current_thread().id].push_back(
-            {offset, offset + size_bytes});
+      if ((is_write || page->follows_setattr) && page->is_valid &&
+          page->data.find_first_not_of('\0', offset - page_offset) <
+              offset - page_offset + size_bytes) {
+        inode.zeroed_ranges.push_back({offset, offset + size_bytes});
       }
       page->data.replace(offset - page_offset, size_bytes, size_bytes, '\0');
       page->is_locked = false;

@@ -1,0 +1,53 @@
+# Truncations of the page cache
+
+## Problem
+
+After it has stored a size, a kernel thread truncates the page cache without a request. It sleeps on each
+page whose READ the daemon holds. If another mount extends the file meanwhile, the thread then zeroes or
+discards current data, and a store saves those zeros.
+
+A comparison of the [kernel model](kernel-model.md) with Linux 6.12.124 showed that an extension also
+clears the gap from the cached size on. So does a `chmod` whose reply has a larger size. With that in
+the model, 14 of about 50,000 seeds failed, and 7 of them were of this kind.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Fail the held READ | The kernel repeats only read-ahead, which the request does not identify. |
+| Ignore trailing zeros in the write-back | Would silently drop a store of zeros. Not built. |
+| Reply with the old size | A fault after `ftruncate` would raise `SIGBUS`. Not built. |
+| Keep the lease until the thread has returned | Does not help if the kernel's size was outdated before. Not built. |
+| Answer the held fills before a truncation, and refresh the size before another SETATTR | Chosen. |
+
+A fill restarts the drain of a recall, so only four truncations per recall get this order. A `write` clears
+its gap before it sends any request, so that case remains.
+
+## The lock of the inode
+
+A drain waits for the lock of a file, because its holder may delay a write-back. It gave up after 1 s,
+because the holder may also wait for a lease.
+
+| Condition | Outcome |
+|---|---|
+| Identify the holder from the held requests | Impossible for a `write` whose buffer faults in another file. |
+| A direct read, which checks `fuse_range_is_writeback` | Exact, but needs a descriptor of the file. |
+| Every runnable thread has run, and the file had no write-back or truncation meanwhile | Chosen. It misses threads that `/proc` hides. |
+
+## Other faults from these sweeps
+
+Each appeared in one to three of 100,000 seeds.
+
+| Fault | Fix |
+|---|---|
+| A reservation that began during a recall did not count as recalled. Its WRITE waited for pins with a locked page, until the session expired. | The recall handler is asked, and the flag is deleted. |
+| A `read` missed another mount's data while an extending `write` was between two requests. | A recall unconfirms that size. |
+| A page beyond the end of the file had no space when an extension kept it. | It is reserved too. |
+
+## Wrong guesses
+
+- Dropping a page beyond the end after its fill was not enough, because the store came first.
+- The exclusion for a full file system excused every later failure of the mount, which hid the last fault
+  above. It now follows each write-back from the fill of its page.
+- The exclusion after a suspend ended at a 200 ms poll, which could precede the daemon's own timer. It also
+  covered suspends that were shorter than the lease.
