@@ -225,14 +225,38 @@ changes. Both builds precede 90f4f02.
 | Direct (ddd4aa3) | 1,305,876 | 3,885 | 1 of 4 | 9 | 2 |
 | Cached (the code of 56eb10b) | 1,433,898 | 3,987 | 1 of 4 | 3 | 1 |
 
-No other check reported a violation. Both kinds are open:
-
-- `ESTALE` in the phase with shared mappings and a shared directory. Most of the inspected cases follow
-  a session that expired with nothing lost, and one log says that the mapped inode no longer exists.
-  Inferred: another mount had removed the open file, which the guarantees allow after an expiry.
-  Nobody has checked that, so the check is unchanged.
-- "Stores to a shared mapping could not be written back", reported with `EIO` on a file system that was
-  not full. The check expects a discard to name an expiry. The cause is not diagnosed.
+No other check reported a violation. The next section explains both kinds.
 
 On 11 machines, 11 minutes with partitions, power loss, an old disk and lost mounts gave no violation in
 47,162 mutations.
+
+## The two violations of those runs
+
+Both need an expiry during the phase with mappings, which the random faults seldom hit. A directed run
+used only that phase, in 5 s of every 6, and only pauses and cuts beyond the lease. It gave up to nine
+cases in 8 minutes.
+
+| Violation | Cause | Change |
+|---|---|---|
+| `ESTALE` | A process had another mount's secret open when its session expired. The owner unlinked it, and the shard destroyed the orphan. The guarantees allow that, so the check was wrong. | The check accepts it only with proof; see below. |
+| Stores "could not be written back" | The session expired with a dirty page and no unsaved epoch. The discard was right, but its report named no cause, read "0 epochs (mutations 0 to 0 of session 0)", and raised no alert. | The report names the end of the session or the error of the write-back, and the metrics count it. The check is unchanged. |
+
+The histories of the one-hour runs were not examined again. These causes are those of the reproductions.
+
+| Proof for `ESTALE` | Outcome |
+|---|---|
+| A fault overlaps the phase | Not built. It would accept the error for any file. |
+| The session ids before and after each phase | Not built. A status query before each phase would change the timing of the load. |
+| The inode from `fstat` | Not built. It sends a request, and can itself fail. |
+| The inode from `/proc/self/fdinfo` at each open and unlink, and the session's age after a failure | Chosen. Each proof explains one error of one process. |
+
+A wrong guess: the first fix named the expiry only once the kernel's caches had learned of it. After
+write-backs of a lost lock's holder began to be reported, a run directed at the lock phase failed 9 times
+in 400 s. A held write-back is retried, and refused, before that notice. The client now names the
+expiry for any loss between two sessions.
+
+Sixteen runs of 8 minutes, each on 4 cores, then had no violation in 644,139 mutations. Eight preceded
+the change to lost locks. Six were directed, and gave 25 proven cases of `ESTALE`.
+
+A comparison of the guarantees with the tests found no test of the limits on hard links, symlink targets
+and offsets on a real mount. `test_size_limits.py` now has them.
