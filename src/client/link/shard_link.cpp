@@ -20,6 +20,10 @@ constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(300);
 // One attempt in this many goes to a server that is not a member, in case that all members changed.
 constexpr uint32_t kAttemptsPerFallback = 8;
 
+std::optional<ServerId> get_hinted_leader_id(const proto::NotLeader& hint) {
+  return hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt;
+}
+
 }  // namespace
 
 ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map, ShardId shard_id) {
@@ -106,15 +110,15 @@ uint64_t ShardLink::get_received_bytes() const {
 }
 
 void ShardLink::send_probe(proto::Message request) {
-  if (!last_leader_id_) {
+  if (!probe_target_id_) {
     return;
   }
   PROBE("client.leader_probed");
   Connection& connection =
-      *probe_connections_.emplace_back(connect_to_server(*last_leader_id_, false));
+      *probe_connections_.emplace_back(connect_to_server(*probe_target_id_, false));
   connection.set_handlers({
       .on_message =
-          [this, server_id = *last_leader_id_,
+          [this, server_id = *probe_target_id_,
            send_time = runtime_.get_time()](const proto::Message& reply) {
             // The attempt that an earlier answer has started is not stalled merely because this
             // probe overtook it. It gets twice the probe's duration.
@@ -125,9 +129,9 @@ void ShardLink::send_probe(proto::Message request) {
             PROBE("client.probe_reconnect");
             probe_answer_time_ = now;
             adopt_cluster_map(reply.not_leader().cluster_map());
-            const ServerId leader_id = reply.not_leader().has_leader_server_id()
-                                           ? reply.not_leader().leader_server_id()
-                                           : server_id;
+            probe_target_id_.reset();
+            const std::optional<ServerId> leader_id =
+                reply.has_not_leader() ? get_hinted_leader_id(reply.not_leader()) : server_id;
             failure_count_ = 0;
             handle_failure("it answered only on a new connection", leader_id);
             probe_connections_.clear();
@@ -209,9 +213,7 @@ void ShardLink::receive_message(proto::Message message) {
     adopt_cluster_map(message.not_leader().cluster_map());
     const proto::NotLeader& hint = message.not_leader();
     awaited_ids_.assign(hint.awaited_server_ids().begin(), hint.awaited_server_ids().end());
-    handle_failure(
-        "the server does not lead the shard",
-        hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt);
+    handle_failure("the server does not lead the shard", get_hinted_leader_id(hint));
     return;
   }
   if (message.has_history_loss()) {
@@ -247,7 +249,7 @@ void ShardLink::receive_message(proto::Message message) {
 
 void ShardLink::confirm_leader() {
   probe_connections_.clear();
-  last_leader_id_ = candidate_id_;
+  probe_target_id_ = last_leader_id_ = candidate_id_;
   if (std::exchange(is_leader_confirmed_, true)) {
     return;
   }
@@ -341,6 +343,9 @@ void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader
 
   const bool is_hint_usable = leader_id && contains_server(options_.member_ids, *leader_id);
   candidate_id_ = is_hint_usable ? *leader_id : choose_next_candidate();
+  if (is_hint_usable) {
+    probe_target_id_ = leader_id;
+  }
   const Duration delay = std::min(kReconnectDelayStep * failure_count_++, kMaxReconnectDelay);
   reconnect_timer_.start_once(delay, [this] {
     connect_to_candidate();

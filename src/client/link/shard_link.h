@@ -117,6 +117,7 @@ class ShardLink {
   LeaderWatch watch_;
   std::vector<Lane> lanes_;  // Empty between connection attempts.
   std::vector<std::unique_ptr<Connection>> probe_connections_;
+  std::optional<ServerId> probe_target_id_;         // The latest confirmed or hinted leader.
   TimePoint probe_answer_time_ = TimePoint::min();  // Of the latest one that caused a reconnection.
   std::optional<ServerId> last_leader_id_;
   std::map<uint64_t, Request> requests_;
