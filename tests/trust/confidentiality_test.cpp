@@ -170,6 +170,38 @@ TEST_F(Confidentiality, ALookupThatRacesWithAnUnlinkIsNotDenied) {
   }
 }
 
+TEST_F(Confidentiality, ADeniedReadOfARemovedFileFailsNoOtherCall) {
+  const InodeId top_id = commit_directory(1, "/top", 0777);
+  const InodeId file_id = commit_file(1, "/top/file", 0666, make_content(4 * kMiB));
+  const InodeId other_id = commit_directory(2, "/other", 0755);
+  administrators[1]->get_client().add_reference(file_id);
+  TestClient& user = add_user();
+  bool is_delayed = false;
+  cluster.get_network().set_hooks({.draw_fault = [&](const Transmission& transmission) {
+    const bool is_first_read =
+        transmission.message.shard_request().has_read_blocks() && !std::exchange(is_delayed, true);
+    return DeliveryFault{.delay = is_first_read ? 1s : 0s};
+  }});
+  const auto outcome = user.start_attempt([&](client::Operation& operation) -> Result<InodeId> {
+    const Result<InodeId> inode_id = resolve_path(operation, "/top/file");
+    if (!inode_id && inode_id.error().code == std::errc::no_such_file_or_directory) {
+      return resolve_path(operation, "/other");
+    }
+    RETURN_IF_ERROR(inode_id);
+    RETURN_IF_ERROR(operation.read_data(*inode_id, 2 * kMiB, kMiB));
+    return *inode_id;
+  });
+  ASSERT_TRUE(cluster.get_world().run_until([&] { return is_delayed; }));
+  // The second path then needs a lease.
+  ASSERT_OK(administrators[2]->set_attributes("/other", {.mode = 0555}));
+  ASSERT_OK(user.run_attempt(
+      [&](client::Operation& operation) { return operation.unlink_file(top_id, "file"); }));
+  ASSERT_OK(user.flush_mutations());
+  cluster.run_for(2s);
+  cluster.get_network().set_hooks({});
+  EXPECT_EQ(outcome->value(), other_id);
+}
+
 TEST_F(Confidentiality, StatusFollowsNoNameForARestrictedCredential) {
   commit_directory(0, "/private", 0700);
   commit_file(0, "/private/file", 0644);

@@ -80,11 +80,9 @@ OperationAttempt::OperationAttempt(const ClientGate& gate, ConditionQueues& cond
   state_.lease_needs.needs.clear();
   state_.lease_needs.first_miss = {};
   state_.lease_needs.blocking_sequence = 0;
-  for (const auto* requests : {&state_.requests, &state_.block_requests}) {
-    for (const SharedOutcome& request : *requests) {
-      if (request->error) {
-        request_error_ = request->error;
-      }
+  for (const SharedOutcome& request : state_.requests) {
+    if (request->error) {
+      request_error_ = request->error;
     }
   }
   state_.requests.clear();
@@ -227,6 +225,11 @@ Result<void> OperationAttempt::wait_for_blocks(Inode& inode, std::span<const Blo
   if (is_complete) {
     return {};
   }
+  // The operation's path may lead to another file now. An error concerns only the requested one.
+  if (std::exchange(state_.block_inode_id, inode.inode_id) != inode.inode_id) {
+    state_.block_requests.clear();
+  }
+  RETURN_IF_ERROR(state_.check_block_requests());
   if (!request_error_ && std::ranges::all_of(state_.block_requests, &RequestOutcome::is_finished)) {
     const bool includes_cached = ++state_.block_round_count > kMaxPartialBlockRoundCount;
     state_.block_requests = session_->fetcher.fetch_blocks(inode, runs, includes_cached);

@@ -18,6 +18,7 @@ struct OperationState {
   std::vector<LeaseNeed> earlier_needs;  // Of all attempts, without repeated or continued ones.
   std::vector<SharedOutcome> requests;  // For leases or ids. A failure fails the next call to wait.
   std::vector<SharedOutcome> block_requests;
+  InodeId block_inode_id = 0;  // The file of `block_requests`.
   int block_round_count = 0;
   SharedOutcome space_request;
   int space_request_count = 0;
@@ -28,6 +29,14 @@ struct OperationState {
   std::unique_ptr<MutationReplay> replay;  // Set once a pending mutation is applied.
 
   [[nodiscard]] bool has_missed() const { return !requests.empty() || !block_requests.empty(); }
+  [[nodiscard]] Result<void> check_block_requests() const {
+    for (const SharedOutcome& request : block_requests) {
+      if (request->error) {
+        return tl::unexpected(*request->error);
+      }
+    }
+    return {};
+  }
 };
 
 }  // namespace epochfs::client

@@ -230,6 +230,7 @@ Result<CacheCapacity> OperationAttempt::prefetch_data(std::span<const DataRange>
     ++state_.block_round_count;
     request_ranges(ranges);
   }
+  RETURN_IF_ERROR(state_.check_block_requests());
   if (request_error_ || !std::ranges::all_of(state_.block_requests, &RequestOutcome::is_finished)) {
     return wait_for_retry();
   }
