@@ -8,7 +8,7 @@ discards current data, and a store saves those zeros.
 
 A comparison of the [kernel model](kernel-model.md) with Linux 6.12.124 showed that an extension also
 clears the gap from the cached size on. So does a `chmod` whose reply has a larger size. With that in
-the model, 14 of about 50,000 seeds failed, and 7 of them were of this kind.
+the model, 19 of 60,000 seeds failed. Half of the 14 that were traced were of this kind.
 
 ## Options
 
@@ -34,6 +34,9 @@ because the holder may also wait for a lease.
 | A direct read, which checks `fuse_range_is_writeback` | Exact, but needs a descriptor of the file. |
 | Every runnable thread has run, and the file had no write-back or truncation meanwhile | Chosen. It misses threads that `/proc` hides. |
 
+With the delay set to 0 and only stores, `close` and `fsync` in the workload, 2 of 6,000 seeds lost a store
+without the wait for threads, and none with it. The normal workload showed no such loss in 15,000 seeds.
+
 ## Other faults from these sweeps
 
 Each appeared in one to three of 100,000 seeds.
@@ -42,6 +45,8 @@ Each appeared in one to three of 100,000 seeds.
 |---|---|
 | A reservation that began during a recall did not count as recalled. Its WRITE waited for pins with a locked page, until the session expired. | The recall handler is asked, and the flag is deleted. |
 | A `read` missed another mount's data while an extending `write` was between two requests. | A recall unconfirms that size. |
+| A drain outlived its session, because no event followed the loss of its reservation. Calls on its files then hung. | Every incomplete drain is polled. |
+| An extension stopped waiting for the preempted thread of a refresh, which then discarded a store. | Only polls that find the thread asleep count. |
 | A page beyond the end of the file had no space when an extension kept it. | It is reserved too. |
 
 ## Wrong guesses

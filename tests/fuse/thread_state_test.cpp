@@ -54,8 +54,10 @@ TEST(ThreadState, WaitOutlastsALongSystemCallOfAThreadThatNeverSleeps) {
 TEST(ThreadState, WaitForAllThreadsLetsARunnableProcessRun) {
   const pid_t process_id = fork();
   ASSERT_GE(process_id, 0);
-  while (process_id == 0) {
-    std::this_thread::yield();
+  if (process_id == 0) {
+    while (true) {
+      std::this_thread::yield();
+    }
   }
   const std::optional<Duration> start_cpu_time = read_thread_cpu_time(process_id);
   wait_for_sleep_or_return({kAllThreads}, /*is_cancelled=*/false);

@@ -162,6 +162,7 @@ Result<void> SimulatedMount::check_losses(bool may_end_session) const {
                                         strerrorname_np(stores->error_number),
                                         stores->description));
     }
+    explained_counts.insert(stores->last_recovery_count);
   }
   for (uint64_t count = 0; count < recovery_reasons_.size() && !may_end_session; ++count) {
     if (!explained_counts.contains(count)) {

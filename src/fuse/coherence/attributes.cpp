@@ -22,8 +22,9 @@ namespace {
 constexpr uint8_t kMaxIgnoredRefreshCount = 3;
 constexpr uint8_t kRefreshImpossible = UINT8_MAX;
 // The thread of a refresh can also wait for the extension itself: for its locked page, or for a
-// write-back that it delays. So an extension waits only for this many polls, or for
-// kMaxExtensionPollCount / kUnblockedPollWeight if no fill can be blocking that thread.
+// write-back that it delays. So an extension waits only for this many polls that find that thread
+// asleep, or for kMaxExtensionPollCount / kUnblockedPollWeight if no fill can be blocking that
+// thread.
 constexpr uint16_t kMaxExtensionPollCount = 500;
 constexpr uint16_t kUnblockedPollWeight = 10;
 
@@ -75,6 +76,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     }
     if (Activity* activity = find_activity(inode_id)) {
       activity->is_refresh_answered = activity->is_refreshing;
+      activity->refresh_thread_id = request.thread_id;
     }
     record_attributes(*inode, view);
   } else {
@@ -225,7 +227,9 @@ Result<void> Coherence::prepare_extension(Request& request, const client::Operat
   const bool has_fill = std::ranges::any_of(
       activity->held_requests,
       [](const RequestPointer& held) { return held->kind == RequestKind::kPageFill; });
-  request.extension_poll_count += has_fill ? 1 : kUnblockedPollWeight;
+  if (kernel_.read_system_call(activity->refresh_thread_id).kind != SystemCallKind::kRunning) {
+    request.extension_poll_count += has_fill ? 1 : kUnblockedPollWeight;
+  }
   return poll_request(request);
 }
 

@@ -41,6 +41,9 @@ bool Coherence::write_back_ranges(const std::vector<KeyRange>& ranges, Task on_d
 void Coherence::review_drains() {
   const auto drain = std::ranges::find_if(drains_, [this](Drain& d) { return advance_drain(d); });
   if (drain == drains_.end()) {
+    if (!drains_.empty()) {
+      schedule_poll();
+    }
     return;
   }
   for (const InodeId file_id : find_reserved_files(drain->ranges)) {
@@ -58,7 +61,6 @@ void Coherence::review_drains() {
 bool Coherence::advance_drain(Drain& drain) {
   if (drain.phase == Drain::Phase::kRefreshes) {
     if (has_refresh(drain, runtime_.get_time() >= drain.start_time + kRefreshTimeout)) {
-      schedule_poll();
       return false;
     }
     drain.phase = Drain::Phase::kThreads;
@@ -112,7 +114,6 @@ bool Coherence::pass_inode_locks(Drain& drain) {
         probe_lock_holder(file_id, drain.locked_ids);
       }
     }
-    schedule_poll();
     return false;
   }
   drain.phase = Drain::Phase::kWriteBacks;

@@ -47,9 +47,6 @@ bool Coherence::pass_split_writes(const Drain& drain, bool has_timed_out) {
         (activity == nullptr || std::ranges::count(activity->held_requests,
                                                    RequestKind::kCachedWrite, &Request::kind) == 0);
   }
-  if (!is_complete) {
-    schedule_poll();
-  }
   return is_complete;
 }
 
