@@ -36,6 +36,7 @@ The state machine had passed all tests on a real kernel before these.
 | A page of a held WRITE was filled with old data, and its write-back undid the WRITE | 1 in 6,000 | The fill waits. |
 | The first access to the root gave `EACCES` to a caller in another PID namespace | 1 in 3,000 | Its mode starts unconfirmed. |
 | A recall did not wait for the thread of a rename, whose old dentry stayed valid | 1 in 30,000 | It waits. |
+| Another mount saw a new file while its creator was preempted, and the name was still absent in the creator's kernel | 1 in 50,000 | A downgrade waits for that thread too. |
 | After a fatal signal had cancelled a pending rename, a listing lagged behind a lookup | 1 in 12,000 | Its names stay blocked until the invalidation ends. Blocking all its keys deadlocked a write-back in 1 of 600 seeds. |
 
 The rates are rough: each is from one run of 1,500 to 30,000 seeds.

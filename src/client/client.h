@@ -68,6 +68,13 @@ class UpperCache {
   // recall need not wait.
   virtual bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) = 0;
 
+  // Runs `on_done` as a later task, once this cache shows the mutations of `ranges` that have been
+  // answered. Other clients may see them afterwards. Returns false instead if it already does.
+  virtual bool wait_for_mutations(const std::vector<KeyRange>& /*ranges*/,
+                                  const Task& /*on_done*/) {
+    return false;
+  }
+
   // Should drop the references to an object without a name, unless a program uses it. Called every
   // few seconds while the servers keep such an object for this client.
   virtual void release_orphan(InodeId /*inode_id*/) {}

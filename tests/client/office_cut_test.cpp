@@ -30,6 +30,12 @@ class RecordingUpperCache final : public client::UpperCache {
   bool write_back_ranges(const std::vector<KeyRange>& /*ranges*/, Task /*on_done*/) override {
     return false;
   }
+  bool wait_for_mutations(const std::vector<KeyRange>& /*ranges*/, const Task& on_done) override {
+    if (lacks_mutations) {
+      blocked_callbacks.push_back(on_done);
+    }
+    return lacks_mutations;
+  }
 
   [[nodiscard]] bool has_dropped(Key key) const {
     return std::ranges::any_of(dropped_ranges,
@@ -39,6 +45,7 @@ class RecordingUpperCache final : public client::UpperCache {
   Runtime* runtime = nullptr;
   std::vector<KeyRange> dropped_ranges;
   bool is_blocked = false;
+  bool lacks_mutations = false;
   std::vector<Task> blocked_callbacks;
 };
 
@@ -284,6 +291,18 @@ TEST_F(OfficeCut, ACancelledPendingCallInvalidatesTheUpperCache) {
   EXPECT_TRUE(upper_cache_.has_dropped(name_key));
   builder_.set_timeout(1s);
   ASSERT_OK(builder_.get_attributes("/builds/tree"));
+}
+
+TEST_F(OfficeCut, OtherClientsSeeAMutationOnlyAfterTheUpperCache) {
+  ASSERT_OK(builder_.create_file("/builds/own/second"));
+  upper_cache_.lacks_mutations = true;
+  other_.set_timeout(2s);
+  EXPECT_THAT(other_.get_attributes("/builds/own/second"), FailsWith(std::errc::timed_out));
+  upper_cache_.lacks_mutations = false;
+  for (Task& on_done : upper_cache_.blocked_callbacks) {
+    upper_cache_.runtime->post_task(std::move(on_done));
+  }
+  ASSERT_OK(other_.get_attributes("/builds/own/second"));
 }
 
 TEST_F(OfficeCut, ACancelledPendingCallIsHiddenUntilTheUpperCacheIsInvalidated) {

@@ -24,6 +24,16 @@ bool are_overlapping(const proto::Recall& first, const proto::Recall& second) {
   return false;
 }
 
+std::vector<KeyRange> list_nonexclusive_ranges(const proto::Recall& recall) {
+  std::vector<KeyRange> ranges;
+  for (const proto::Lease& limit : recall.limits()) {
+    if (!is_exclusive(limit.mode())) {
+      ranges.push_back(get_range(limit));
+    }
+  }
+  return ranges;
+}
+
 }  // namespace
 
 void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall) {
@@ -88,12 +98,7 @@ bool RecallHandler::is_ready(RecallIterator pending) const {
 }
 
 void RecallHandler::write_back_upper_cache(RecallIterator pending) {
-  std::vector<KeyRange> ranges;
-  for (const proto::Lease& limit : pending->recall.limits()) {
-    if (!is_exclusive(limit.mode())) {
-      ranges.push_back(get_range(limit));
-    }
-  }
+  std::vector<KeyRange> ranges = list_nonexclusive_ranges(pending->recall);
   if (ranges.empty() || session_.upper_cache == nullptr ||
       !session_.upper_cache->write_back_ranges(
           ranges, lifetime_.guard_callback([this, pending] { stop_using_leases(pending); }))) {
@@ -151,17 +156,33 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
     }
   }
   session_.pipeline.request_flush(pending->flush_sequence);
-  if (dropped_ranges.empty() || session_.upper_cache == nullptr) {
+  const std::vector<KeyRange> ranges = list_nonexclusive_ranges(recall);
+  if (ranges.empty() || session_.upper_cache == nullptr) {
     send_release(pending);
     return;
   }
-  session_.pending_mutations.run_after_replies(dropped_ranges, [this, pending, dropped_ranges] {
+  session_.pending_mutations.run_after_replies(ranges, [this, pending, dropped_ranges] {
+    if (dropped_ranges.empty()) {
+      release_after_mutations(pending);
+      return;
+    }
     session_.upper_cache->invalidate_ranges(dropped_ranges,
                                             lifetime_.guard_callback([this, pending] {
-                                              send_release(pending);
+                                              release_after_mutations(pending);
                                               start_ready_recalls();
                                             }));
   });
+}
+
+// Even if the lease stays shared, no other client may see a mutation that the upper cache lacks.
+void RecallHandler::release_after_mutations(RecallIterator pending) {
+  if (!session_.upper_cache->wait_for_mutations(list_nonexclusive_ranges(pending->recall),
+                                                lifetime_.guard_callback([this, pending] {
+                                                  send_release(pending);
+                                                  start_ready_recalls();
+                                                }))) {
+    send_release(pending);
+  }
 }
 
 Sequence RecallHandler::get_flush_sequence(const KeyRange& range) const {

@@ -66,6 +66,7 @@ class RecallHandler {
   void write_back_upper_cache(RecallIterator pending);
   void stop_using_leases(RecallIterator pending);
   [[nodiscard]] Sequence get_flush_sequence(const KeyRange& range) const;
+  void release_after_mutations(RecallIterator pending);
   void send_release(RecallIterator pending);
 
   Dependencies session_;

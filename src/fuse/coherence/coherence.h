@@ -90,6 +90,7 @@ class Coherence final : public client::UpperCache {
   // Recalls; see recalls.cpp.
   bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override;
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
+  bool wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) override;
   // Invalidates everything that the kernel caches, while the session may continue.
   void drop_all_caches();
 

@@ -208,6 +208,18 @@ void Coherence::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
   start_invalidation(ranges, std::move(on_done));
 }
 
+// Until its thread has applied the reply, a created name stays absent and a removed one present.
+bool Coherence::wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) {
+  std::vector<pid_t> thread_ids = find_threads(ranges);
+  std::erase_if(thread_ids, [this](pid_t id) { return !replies_.at(id).is_mutation; });
+  if (thread_ids.empty()) {
+    return false;
+  }
+  invalidate_inodes({}, std::move(thread_ids),
+                    [on_done](const std::vector<InodeId>&) { on_done(); });
+  return true;
+}
+
 void Coherence::drop_all_caches() {
   start_invalidation({kAllKeys}, [] {});
 }
