@@ -37,6 +37,11 @@ KernelAttributes make_kernel_attributes(const client::InodeView& view) {
   return make_kernel_attributes(*view.access, view.get_size_bytes());
 }
 
+// Whether a pending truncation of the page cache cannot reach the data of a file of `size_bytes`.
+bool is_below_truncation(uint64_t size_bytes, uint64_t truncation_bytes) {
+  return truncation_bytes != UINT64_MAX && size_bytes < truncation_bytes;
+}
+
 uint32_t hash_acl(const proto::Access& access) {
   const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
   return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));
@@ -200,7 +205,8 @@ bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_re
   if (inode == nullptr || (inode->is_size_confirmed && inode->reported.size_bytes == size_bytes)) {
     return false;
   }
-  if (activity->truncation_bytes) {
+  if (activity->truncation_bytes &&
+      !(skips_ready && is_below_truncation(size_bytes, *activity->truncation_bytes))) {
     return true;
   }
   return std::ranges::any_of(activity->held_requests, [&](const RequestPointer& request) {
@@ -290,7 +296,11 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     return {};
   }
   const Activity* activity = find_activity(inode_id);
-  if (activity != nullptr && activity->truncation_bytes) {
+  // If the file has shrunk since the last refresh, the kernel would pad a short fill with zeros.
+  const uint64_t size_bytes = inode->reported.size_bytes;
+  if (activity != nullptr && activity->truncation_bytes &&
+      !(is_fill && size_bytes < request.range.end &&
+        is_below_truncation(size_bytes, *activity->truncation_bytes))) {
     // The thread of the last refresh may be waiting for this fill, and drops its pages afterwards.
     return is_fill ? Result<void>() : postpone_request(request, activities_.at(inode_id).waiters);
   }
@@ -316,7 +326,9 @@ void Coherence::start_refresh(InodeId inode_id, pid_t thread_id, const KernelAtt
                       inodes_.find_inode(inode_id)->notification_count, expected),
       [this, inode_id] {
         --own_call_count_;
-        activities_.at(inode_id).truncation_bytes.reset();
+        if (Activity& activity = activities_.at(inode_id); --activity.truncation_count == 0) {
+          activity.truncation_bytes.reset();
+        }
         update_activity(inode_id);
       });
 }
@@ -328,7 +340,12 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
   const bool was_answered = std::exchange(activity.is_refresh_answered, false);
   activity.is_refreshing = false;
   activity.committed_status.reset();
-  activity.truncation_bytes = was_answered && attributes ? attributes->size_bytes : UINT64_MAX;
+  if (++activity.truncation_count > 1) {
+    PROBE("fuse.overlapping_refresh");
+  }
+  activity.truncation_bytes =
+      std::min(activity.truncation_bytes.value_or(UINT64_MAX),
+               was_answered && attributes ? attributes->size_bytes : UINT64_MAX);
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode != nullptr && !attributes) {
     PROBE("fuse.attribute_refresh_impossible");

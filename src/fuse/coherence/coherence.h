@@ -167,6 +167,7 @@ class Coherence final : public client::UpperCache {
     // The thread of the last refresh may still truncate the page cache to this size. UINT64_MAX if
     // it has received no attributes.
     std::optional<uint64_t> truncation_bytes;
+    uint32_t truncation_count = 0;  // Of such threads. `truncation_bytes` is their minimum.
     pid_t refresh_thread_id = 0;
     bool is_refresh_answered = false;               // The refresh then waits for no lease.
     std::optional<proto::Status> committed_status;  // For a refresh that no request has started.
