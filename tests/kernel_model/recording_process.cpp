@@ -64,6 +64,16 @@ void record_truncation(Call& call, uint64_t cell_count) {
   }
 }
 
+// The cases of README.md in which the kernel alone discards or delays a store.
+bool may_lose_store(const Inode& inode, const Page& page, uint64_t offset) {
+  const auto covers_offset = [offset](const std::multiset<uint64_t>& truncations) {
+    return !truncations.empty() && *truncations.begin() <= offset;
+  };
+  return page.is_being_written || covers_offset(inode.pending_truncations) ||
+         (page.follows_extension && covers_offset(inode.running_truncations)) ||
+         (inode.is_size_unstable && offset >= inode.get_size_bytes());
+}
+
 }  // namespace
 
 Register RecordingProcess::find_entry(std::string_view path) const {
@@ -410,9 +420,7 @@ bool RecordingProcess::access_cell(Descriptor& descriptor, uint64_t cell_index, 
   if (page && is_store) {
     (*page)->data.replace(offset % kPageBytes, kCellBytes, encode_cell(value));
     call.kind = Call::Kind::kStore;
-    const auto& truncations = descriptor.file.get_inode().pending_truncations;
-    if (is_withdrawn || (*page)->is_being_written ||
-        (!truncations.empty() && *truncations.begin() <= offset)) {
+    if (is_withdrawn || may_lose_store(descriptor.file.get_inode(), **page, offset)) {
       PROBE("check.excluded_store");
       call.is_unordered = true;
     }

@@ -79,6 +79,7 @@ struct Page {
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   bool has_withdrawn_write = false;  // A fatal signal kept its WRITE from the daemon.
   bool follows_setattr = false;      // It was added after the reply to the latest SETATTR.
+  bool follows_extension = false;  // It was added after the size had outgrown a running truncation.
   // The mappings that have a page table entry for it, and those whose entry is writable.
   std::set<uint64_t> reader_ids;
   std::set<uint64_t> writer_ids;
@@ -148,6 +149,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint64_t overtaken_write_count = 0;
   // The sizes that apply_attributes has stored, after which its thread was preempted.
   std::multiset<uint64_t> pending_truncations;
+  std::multiset<uint64_t> running_truncations;  // Those at which it is truncating the pages.
   // The cached data that the current call has zeroed in clear_gap, and the daemon could not
   // protect.
   std::vector<ByteRange> zeroed_ranges;

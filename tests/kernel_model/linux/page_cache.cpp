@@ -34,7 +34,9 @@ PagePointer add_locked_page(Inode& inode, uint64_t index) {
   return inode.pages[index] = std::make_shared<Page>(Page{
              .index = index,
              .is_locked = true,
-             .follows_setattr = !inode.machine.connection.is_unanswered(inode.setattr_request_id)});
+             .follows_setattr = !inode.machine.connection.is_unanswered(inode.setattr_request_id),
+             .follows_extension = !inode.running_truncations.empty() &&
+                                  *inode.running_truncations.begin() < inode.get_size_bytes()});
 }
 
 void unmap_page(Page& page) {
