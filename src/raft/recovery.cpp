@@ -150,7 +150,9 @@ void Recovery::evaluate_replies() {
   is_vote_indispensable_ = have_all_replied && !has_complete_quorum();
   LogPosition position;
   for (const auto& [peer_id, status] : replies_) {
-    position = std::max(position, status.last_position);
+    if (may_lead(peer_id, status)) {
+      position = std::max(position, status.last_position);
+    }
   }
   adopt_evidence(get_highest_term(), position);
 }
@@ -229,6 +231,15 @@ bool Recovery::has_replied_with(ServerId peer_id, bool PeerStatus::* flag) const
   return reply != replies_.end() && reply->second.*flag;
 }
 
+// A learner that votes only in another member's pending membership cannot campaign, so nobody may
+// wait for its log. Even without it, a quorum of that membership exceeds a minority of the earlier
+// voters, so one of them reports each committed entry.
+bool Recovery::may_lead(ServerId peer_id, const PeerStatus& status) const {
+  return status.has_committed_in_term ||
+         contains_server(context_.get_committed_membership().voter_ids(), peer_id) ||
+         contains_server(status.pending_membership.voter_ids(), peer_id);
+}
+
 bool Recovery::has_verified_quorum() const {
   return std::ranges::none_of(list_possible_memberships(), [this](const auto* membership) {
     return has_present_majority(*membership, [this](ServerId voter_id) {
@@ -250,16 +261,18 @@ bool Recovery::has_complete_quorum() const {
   const proto::ShardMembership* membership = &context_.get_membership();
   LogPosition best_position = is_complete ? log.get_last_position() : LogPosition{};
   for (const auto& [peer_id, status] : replies_) {
-    if (status.is_complete && status.last_position > best_position) {
+    if (status.is_complete && may_lead(peer_id, status) && status.last_position > best_position) {
       best_position = status.last_position;
       const bool is_pending = status.pending_membership.version() > committed.version();
       membership = is_pending ? &status.pending_membership : &committed;
     }
   }
+  // A learner whose log is ahead votes for no candidate.
   return context_.has_quorum(*membership, [&](ServerId voter_id) {
     return voter_id == context_.get_server_id()
                ? is_complete
-               : has_replied_with(voter_id, &PeerStatus::is_complete);
+               : has_replied_with(voter_id, &PeerStatus::is_complete) &&
+                     replies_.at(voter_id).last_position <= best_position;
   });
 }
 

@@ -73,6 +73,7 @@ class Recovery {
   [[nodiscard]] std::vector<const proto::ShardMembership*> list_possible_memberships() const;
   [[nodiscard]] std::set<ServerId> list_peer_ids() const;
   [[nodiscard]] bool has_replied_with(ServerId peer_id, bool PeerStatus::* flag) const;
+  [[nodiscard]] bool may_lead(ServerId peer_id, const PeerStatus& status) const;
   [[nodiscard]] bool has_verified_quorum() const;
   [[nodiscard]] bool has_current_leader_replied() const;
   [[nodiscard]] bool has_complete_quorum() const;

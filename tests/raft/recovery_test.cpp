@@ -118,6 +118,38 @@ TEST(RaftRecovery, OldMemberAndTwoLaggingMembersOfFiveWait) {
   EXPECT_THAT(group.get_replica(2).get_awaited_server_ids(), ElementsAre());
 }
 
+// Member 0 holds an uncommitted membership in which the learner votes, so recovery asks the
+// learner.
+TEST(RaftRecovery, UncommittedEntriesOfALearnerDoNotBlockRestart) {
+  ReplicaGroup group({.spare_count = 1});
+  ASSERT_TRUE(group.commit_batches(3));
+  ASSERT_TRUE(group.wait_for_convergence());
+  bool is_promotion_proposed = false;
+  std::optional<ServerId> leader_id;  // The next one, whose entries reach only the learner.
+  group.set_message_filter([&](ServerId destination, proto::RaftMessage& message) {
+    for (const proto::RaftEntry& entry : message.append_request().entries()) {
+      is_promotion_proposed |= entry.membership().voter_ids_size() == 4;
+    }
+    if (is_promotion_proposed && message.has_append_request() && message.sender_id() != 0) {
+      leader_id = message.sender_id();
+    }
+    return !is_promotion_proposed || (destination != 0 && message.sender_id() != 0 &&
+                                      (destination == 3 || !message.has_append_request()));
+  });
+  group.move_replicas({0, 1, 3});
+  ASSERT_TRUE(group.get_world().run_until([&] { return leader_id.has_value(); }));
+  group.get_world().run_for(300ms);
+  group.crash_all_members();
+  group.replace_disk(*leader_id, {});
+  group.isolate_members({});
+  for (ServerId member_id = 0; member_id < 4; ++member_id) {
+    group.start_member(member_id);
+  }
+  ASSERT_TRUE(group.wait_for_placement());
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_EQ(group.get_batch_number(3), 3);
+}
+
 // The parameter says whether the one member that remembers the new term can report it.
 class RaftForgottenTerm : public ::testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Raft, RaftForgottenTerm, ::testing::Bool());
