@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "simulation/trace.h"
+#include "support/allocation_counter.h"
 
 namespace epochfs {
 
@@ -138,6 +139,7 @@ TestClientOptions RecordingClient::add_callbacks(TestClientOptions options) {
 
 void RecordingClient::record_event(SessionId session_id, Sequence saved_sequence,
                                    decltype(HistoryEvent::body) body) {
+  const UncountedAllocationScope uncounted;
   recording_.history.push_back({world_.get_elapsed_time(), client_.get_address(), session_id,
                                 saved_sequence, std::move(body)});
   TRACE_SIMULATION(spdlog::level::debug, world_, "{}", describe_event(recording_.history.back()));
