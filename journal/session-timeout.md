@@ -44,6 +44,8 @@ In 4 of about 160,000 seeds a session ended although its isolation was shorter t
 replicas. In the two traces that were read, the leader changed as the isolation began, and the client needed two or three
 further handshakes to find its successor. It also ignored the cluster map in a probe's answer, so the hint named a
 server that it did not know. It now adopts that map, and a new leader adds 2 s to each session's first timeout.
+One of about 80,000 further seeds still failed: the former leader answered each probe without a hint, and each answer
+reset the connection to the new one. Probes now go to the latest hinted leader, and stop after an answer without a hint.
 
 ## A cut during recovery
 

@@ -147,8 +147,8 @@ The unit costs are estimates, not measurements. The bounds are meant to detect g
 
 Large sizes are not part of the random workload, because the reference model holds each file as a string
 and copies itself at each loss. One seed in ten runs a stress scenario instead: a script with random
-sizes, topology and timing, under the same invariants. `simulate 9 COUNT --step 70` runs only the first
-of the seven, `simulate 19 COUNT --step 70` the second, and so on.
+sizes, topology and timing, under the same invariants. `simulate 9 COUNT --step 90` runs only the first
+of the nine, `simulate 19 COUNT --step 90` the second, and so on.
 
 ## Invariants and targeted faults
 
@@ -181,8 +181,7 @@ The table shows the 12 independent bugs, each switched on alone at commit de455a
 
 ### The faults of 0.1.0
 
-Each draw ran on e783d9c, the last commit before the fixes. The fixes were not reverted one by one on
-later code.
+Each draw ran on e783d9c, the last commit before the fixes.
 
 | Fault | Draw and check | Failing seeds | First seed |
 |---|---|---|---|
@@ -198,6 +197,38 @@ later code.
 | `ENOSPC` far below the size in `df` | 80% of the reported capacity is writable | 6 of 30 | 139 |
 | Unequal disks put all sessions on one shard | No shard gets more than half | 7 of 30 | 69 |
 
+### Each fix disabled by itself
+
+An uncommitted build of 2d0db8a disabled one fix at a time through an environment variable. Each ran
+the seeds 0 to 399, which all pass with no fix disabled.
+
+| Fault | Disabled fix | Caught by | Failing seeds | First seed |
+|---|---|---|---|---|
+| Old disk | A restarted replica accepts a majority's replies after 15 s | A leader replaces a committed entry | 14 | 16 |
+| Lost server | No voter is recorded as absent | A restart without the lost server | 9 | 35 |
+| Lost server | A restart waits for absent voters | The same | 10 | 35 |
+| Lowered lease | A leader takes the lease from its cluster map | An expiry during the client's lease | 17 | 3 |
+| Restored servers | A client's history position is not checked | An old mount lists a lost file | 3 | 59 |
+| Scattered writes | No block patches | Log bytes per write | 5 | 9 |
+| Long tasks | No slices | A task's cost | 9 | 19 |
+| Oversized proposal | A large batch is not staged | The size of a Raft batch | 4 | 89 |
+| Oversized proposal | A group commit is not split at 4 MiB | | 0, also of 4,000 | |
+| Lease loading | Leases stay in the records of format version 1 | The extrapolated work of a failover | 5 | 29 |
+| Blocked threads | Each event retries all operations | Attempts per operation | 5 | 39 |
+| Cut shorter than the lease | A session expires after one lease | An expiry before the session timeout | 274 | 0 |
+| Cut shorter than the lease | No probes over new connections | A lost mutation | 0, and 1 of 4,000 | 2,855 |
+| Cut during a recovery | No revocation follows a recovered part | A write from another site is blocked | 1 | 229 |
+| `ENOSPC` at 51% | Objects are created only on the home shard | 80% of the capacity is writable | 3 | 159 |
+| Deleted directories | Shards report no orphans | The space is not freed | 4 | 79 |
+
+The simulator first missed three of the faults:
+
+- Deleted directories had no draw. A scenario now keeps references until a shard reports the orphans.
+- The scattered writes of these seeds went to sparse files, whose rewritten blocks compress. Each file
+  now has at least 64 incompressible blocks.
+- No batch approached the limit of 16 MiB. A scenario now commits 3 to 6 MiB under a limit of 2 MiB.
+  Its first version detected nothing, because a client prefers batches of 2 MiB; it now writes one epoch.
+
 No seed builds a proposal of 2 GiB. The bounds on a batch and on amplification stand in for it.
 
 ### What the new draws found in the fixed code
@@ -208,8 +239,13 @@ No seed builds a proposal of 2 GiB. The bounds on a batch and on amplification s
 | A task of a new leader exceeded its bound, in 3 of 40 long batches | It read and parsed the outboxes of all sessions at once. |
 | A slow store caused an election, in 2 of about 140 long batches | A stalled leader handed over to a follower that was as far behind. A successor must now have applied what was committed a second earlier. |
 | `ENOSPC` at 75%, in 1 of about 240 runs | Four writers shared the servers, and a file was created on a shard that was almost full. |
-| An operation waited 21 s without a fault, in 1 of 12,000 seeds | An idle client repeats the downgrade of its leases on each check, here every 75 ms, while earlier ones are unfinished. The resulting recalls probably delay those of other sessions. Not fixed. |
-| A session expired after two isolations of 2.9 and 2.7 s, with a lease of 3 s, in 1 of 14,000 seeds | The session was no longer renewed, because a recall had made no progress. A recall is extended by at most one lease for the time that its holder is unreachable. Nothing was lost in this run. Not fixed. |
+| An operation waited 21 s without a fault, in 1 of 12,000 seeds | A client whose mutations all waited for leases counted as idle, and gave up the leases that they had acquired. The fix reduced the seed's relinquish requests from 1,811 to 508. |
+| Requests were stuck for over 80 s after an outage, in 1 of 60,000 seeds | A client had queued 499 downgrades of its idle leases, and each started a release of the whole shard. |
+| Isolations shorter than the lease ended a session | Repeated isolations, or a leader change; see `session-timeout.md`. |
+| `EEXIST` for a name that never existed, in 2 of 16,000 seeds | A creation that lacked its preferred lease mode read an entry of a pending mutation, which was later dropped. |
+| `EACCES` from a lookup, in 2 of about 80,000 seeds | A block request for a file that was removed meanwhile was denied, and that error failed the operation's next call that had to wait. |
+| Removed directories stayed allocated, in 2 of about 840 runs of that scenario | A leader change lost the recall that a client had asked for. The client now asks again when the orphan is reported. |
+| A shard never elected a leader although all servers ran, in 1 of 60,000 seeds | After a restart of all voters, each required the log position of a learner with uncommitted entries. A directed test then showed a second deadlock: that learner's vote was counted on, although it refuses every candidate. |
 
 A fault's duration must follow the session timeout. When that timeout grew beyond the lease, faults that
 were measured in leases would have expired fewer sessions without failing any test. Each group of seeds
@@ -222,12 +258,10 @@ machine.
 
 - Edges always return, if only with an empty disk.
 - Disks lose unsynced writes, but do not corrupt data.
-- A server that is lost for good is declared lost once the faults end, so no seed shows that a restart
-  succeeds without that command.
+- A restart without the lost servers is checked only for a `rebuild_delay` of up to 10 s.
 - The largest sizes are 8,000 mutations in a batch, 3,000 patched blocks, 25,000 lease ranges and 600
   blocked operations. Processing that neither allocates nor uses a simulated component is free.
-- The scenario of a long batch shrinks an edge's reply along with the slices. A recovery parses and
-  folds a whole reply in one task, which costs an estimated 46 ms for 740 KB.
+- A recovery parses at least one epoch in a task, so the scenarios shrink its epochs with the slices.
 - Sanitizer builds do not count allocations.
 - Only `lease` and `rebuild_delay` change between restarts.
 - Locks are taken on the root directory only, and a refused lock is not checked for a real conflict.
@@ -240,3 +274,29 @@ A model that did not write the checker reviewed its first three relaxations and 
 discarded directory is what a removed one answers. An orphan ends with its session, which
 `docs/guarantees.md` states. `EACCES` and fsck's `ETIMEDOUT` on the wire are specified replies, and what
 the calls return is still checked.
+
+## Strictness that was lost and restored
+
+A model that had not written them compared the fault tests with those of 0.1.0.
+
+| Test | Weaker because | Now |
+|---|---|---|
+| Simulator | Every lost server was declared lost, which hid a needless wait. | A shard gets the declaration only if it names the server as awaited, the server may be a present voter, and the verified voters may be no majority. That held in 297 of 627 seeds with a lost server. After `rebuild_delay`, all servers restart without any declaration. |
+| Simulator | Runs lasted 2 to 3 session timeouts instead of 2 to 4, and locks 2 instead of 3. | The earlier factors. |
+| Long batch | An edge's reply was shrunk until the task limit held. | The default reply. A recovery folds one slice at a time. |
+| Raft recovery | The case of an old member that was alone was removed. | Restored, with outages of an hour. |
+| Raft random faults | 4 of 17 draws healed all faults, instead of 2 of 14. | Both mixes run. |
+| Lease table | It was reloaded after 5% of the steps, and its boundary records were not counted. | Reloaded after each step, and counted. |
+
+The first rule for a declaration used only delivered messages. It failed 5 of 76,000 seeds wrongly,
+because a leader's proposed membership had reached no follower. It now reads the logs too.
+
+Longer sweeps showed five checks to be wrong. No limit changed.
+
+| False failure | Change |
+|---|---|
+| Replicas disagreed, because a removed one keeps its copy while a lost destination delays the move. | A leaving server is compared only while its leader reports it as healthy. |
+| The audit's writer sent an epoch late. The timeout assumed the workload's `epoch_duration`. | The audit's clients use that duration. |
+| Lease ranges seemed to raise a failover's work from 2.5 to 4.2 ms. The cheapest baseline had half as many messages. | Only tasks that read a store count. The baseline fell to about 0.2 ms, and loading all leases costs 2.1 to 3.6 ms. |
+| A failover took 2.1 s behind a release that advanced 4 segments per commit. | That scenario uses the default of 256. |
+| A client's task was charged 212 MB when the recorded history grew. | The recording is not counted. |
