@@ -201,6 +201,8 @@ descriptor = os.open(sys.argv[1], os.O_RDWR)
 fcntl.flock(descriptor, getattr(fcntl, sys.argv[4]))
 mapping = mmap.mmap(descriptor, 0)
 mapping[0:1] = b"1"
+mapping.flush()  # Saves any write-back that overlapped the first page fault.
+mapping[0:1] = b"2"
 os.kill(int(sys.argv[3]), signal.SIGSTOP)
 try:
     with open(sys.argv[2], "wb") as file:
