@@ -155,6 +155,16 @@ READ. If the file had grown before the READ was answered, the truncation zeroed 
 mapping wrote the zeros back. The simulator found this in about one of 3,000 seeds. While such a READ is
 held, only its own refresh may now change the size, once its data and lease are ready.
 
+The thread of a refresh can also sleep on the page of a READ that arrives after it. That READ was answered
+without another refresh, so after a truncation by another mount the kernel padded it with zeros. In an
+emulated 6.1 guest, 4 of 18 runs of 80 truncations returned zeros once. A second refresh may now lower the
+size meanwhile, and 0 of 54 runs did. The simulator reaches that state, but reported no violation for it
+in 4,000 seeds, so `refresh_test.cpp` fixes the order of events.
+
+Several hangs in that guest looked like deadlocks of the daemon. All its CPUs were looping on an `int3` in
+`finish_task_switch`, under QEMU 7.2. Opening the first perf event patches that function, and the hangs
+ended once one event stayed open.
+
 ## Calls that send no GETATTR
 
 `splice`, `sendfile`, `copy_file_range` and page faults compare with `i_size` and stop there, even if
