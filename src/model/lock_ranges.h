@@ -38,7 +38,7 @@ struct LockRange {
            other.mode != proto::LOCK_MODE_NONE &&
            (mode == proto::LOCK_MODE_EXCLUSIVE || other.mode == proto::LOCK_MODE_EXCLUSIVE);
   }
-  friend constexpr bool operator==(const LockRange&, const LockRange&) = default;
+  friend constexpr auto operator<=>(const LockRange&, const LockRange&) = default;
 };
 
 [[nodiscard]] proto::LockTarget encode_lock_target(const LockTarget& target);

@@ -177,6 +177,25 @@ TEST_F(Locks, ACancelledWaiterHoldsNothing) {
   EXPECT_TRUE(try_lock(creator_, get_lock(kWholeExclusive)));
 }
 
+TEST_F(Locks, WaitersBehindACancelledWaiterAreGranted) {
+  ASSERT_TRUE(try_lock(first_, get_lock(kWholeExclusive)));
+  const Client::OperationId operation_id =
+      second_.get_client().run_operation([&](Operation& operation) {
+        std::ignore = operation.lock_range(get_lock(kWholeShared), LockAction::kWait);
+      });
+  cluster_.run_for(1s);
+  const auto next_waiter = start_lock(second_, get_lock(kWholeShared, 2), LockAction::kWait);
+  const auto last_waiter = start_lock(second_, get_lock(kWholeShared, 3), LockAction::kWait);
+  cluster_.run_for(1s);
+  ASSERT_TRUE(second_.get_client().cancel_operation(operation_id));
+  cluster_.run_for(1s);
+  EXPECT_FALSE(next_waiter->has_value());
+  remove_locks(first_, get_lock({}));
+  cluster_.run_for(1s);
+  EXPECT_TRUE(is_granted(next_waiter));
+  EXPECT_TRUE(is_granted(last_waiter));
+}
+
 TEST_F(Locks, LocksAndWaitersSurviveARestartOfAllServers) {
   const FileLock new_lock = make_lock(creator_.create_file("/d/new").value(), 1, kWholeExclusive);
   ASSERT_TRUE(try_lock(creator_, new_lock));

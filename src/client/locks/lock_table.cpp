@@ -54,7 +54,7 @@ Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, Lock
     // flock(2) gives up a shared lock before it converts it, so two conversions cannot deadlock.
     RETURN_IF_ERROR(unlock_range(lock));
   }
-  if (!conflict) {
+  if (!conflict && (claim || action != LockAction::kWait || !is_behind_claim(file, lock.range))) {
     return wait_for_claim(file, lock, action, claim);
   }
   claim.reset();
@@ -65,12 +65,11 @@ Result<std::optional<FileLock>> LockTable::lock_range(const FileLock& lock, Lock
   return tl::unexpected(Error{kWouldBlock, {}});
 }
 
-WaitQueue& LockTable::get_wait_queue(const FileLock& lock, bool has_claim) {
-  File& file = files_.at(lock.target);
-  if (has_claim) {
-    return file.claim_waiters;
+WaitQueue& LockTable::get_wait_queue(const FileLock& lock, LockClaim* claim) {
+  if (claim != nullptr) {
+    return claim->waiters;
   }
-  LocalWaiter& waiter = file.local_waiters.emplace_back();
+  LocalWaiter& waiter = files_.at(lock.target).local_waiters.emplace_back();
   waiter.lock = lock;
   return waiter.queue;
 }
@@ -169,13 +168,51 @@ Result<std::optional<FileLock>> LockTable::wait_for_claim(File& file, const File
     claim.reset();
   }
   if (!claim) {
-    claim = std::make_shared<LockClaim>(LockClaim{.claim_id = ++last_claim_id_,
-                                                  .range = lock.range,
-                                                  .is_blocking = action == LockAction::kWait});
-    file.claims.push_back(claim);
-    schedule_request(lock.target);
+    claim = add_claim(file, lock, action == LockAction::kWait);
   }
   return tl::unexpected(Error{kWouldBlock, {}});
+}
+
+std::shared_ptr<LockClaim> LockTable::add_claim(File& file, const FileLock& lock,
+                                                bool is_blocking) {
+  auto on_destroyed =
+      lifetime_.guard_callback([this, target = lock.target](const LockClaim& claim) {
+        remove_blocking_claim(target, claim);
+      });
+  std::shared_ptr<LockClaim> claim(
+      new LockClaim{.claim_id = ++last_claim_id_, .range = lock.range, .is_blocking = is_blocking},
+      [on_destroyed](LockClaim* pointer) mutable {
+        const std::unique_ptr<LockClaim> owner(pointer);
+        on_destroyed(*owner);
+      });
+  file.claims.push_back(claim);
+  if (is_blocking) {
+    file.blocking_claims[lock.range] = claim.get();
+  }
+  schedule_request(lock.target);
+  return claim;
+}
+
+void LockTable::finish_claim(const LockTarget& target, LockClaim& claim) {
+  claim.waiters.wake_all_waiters();
+  remove_blocking_claim(target, claim);
+}
+
+void LockTable::remove_blocking_claim(const LockTarget& target, const LockClaim& claim) {
+  const auto file = files_.find(target);
+  if (file == files_.end()) {
+    return;
+  }
+  auto& claims = file->second.blocking_claims;
+  if (const auto element = claims.find(claim.range);
+      element != claims.end() && element->second == &claim) {
+    claims.erase(element);
+    schedule_local_waiters(target, file->second);
+  }
+}
+
+bool LockTable::is_behind_claim(const File& file, const LockRange& range) {
+  return file.blocking_claims.contains(range) && !file.delegation.covers_range(range);
 }
 
 // After a recall, a local waiter must claim the range, which queues it behind the other sessions.
@@ -183,6 +220,10 @@ void LockTable::handle_unlock(const LockTarget& target, File& file) {
   if (file.recall_generation != 0) {
     return_unused_ranges(target, file);
   }
+  schedule_local_waiters(target, file);
+}
+
+void LockTable::schedule_local_waiters(const LockTarget& target, const File& file) {
   if (!file.local_waiters.empty()) {
     unlocked_targets_.insert(target);
     retry_timer_.start_once(Duration::zero(), [this] { wake_local_waiters(); });
@@ -198,7 +239,8 @@ void LockTable::wake_local_waiters() {
     }
     std::list<LocalWaiter>& waiters = file->second.local_waiters;
     const auto waiter = std::ranges::find_if(waiters, [&](const LocalWaiter& candidate) {
-      return !find_local_conflict(candidate.lock);
+      return !is_behind_claim(file->second, candidate.lock.range) &&
+             !find_local_conflict(candidate.lock);
     });
     if (waiter == waiters.end()) {
       return true;
@@ -286,7 +328,6 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
   if (changed_targets_.contains(target)) {
     schedule_request(target);
   }
-  file.claim_waiters.wake_all_waiters();
   const proto::LockReply& body = reply ? reply->lock() : proto::LockReply::default_instance();
   absl::flat_hash_map<uint64_t, const proto::LockClaimOutcome*> outcomes_by_claim_id;
   for (const proto::LockClaimOutcome& outcome : body.outcomes()) {
@@ -303,6 +344,7 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
       claim->outcome.emplace(std::nullopt);
       file.delegation.add_range(claim->range);
     }
+    finish_claim(target, *claim);
   }
   if (request_number != file.request_number || changed_targets_.contains(target)) {
     PROBE("locks.reply_to_outdated_request");
@@ -311,13 +353,20 @@ void LockTable::receive_reply(const LockTarget& target, uint64_t request_number,
   file.is_request_pending = false;
   remove_finished_claims(file.claims);
   if (!reply) {
-    for (const std::weak_ptr<LockClaim>& claim : std::exchange(file.claims, {})) {
-      claim.lock()->outcome.emplace(tl::unexpected(reply.error()));
+    for (const std::weak_ptr<LockClaim>& weak_claim : std::exchange(file.claims, {})) {
+      const std::shared_ptr<LockClaim> claim = weak_claim.lock();
+      claim->outcome.emplace(tl::unexpected(reply.error()));
+      finish_claim(target, *claim);
     }
     file.recall_generation = 0;
   } else if (!body.delegation().empty()) {
     file.delegation.add_ranges(body.delegation());
     file.recall_generation = 0;
+    for (const std::weak_ptr<LockClaim>& weak_claim : file.claims) {
+      if (const auto claim = weak_claim.lock(); file.delegation.covers_range(claim->range)) {
+        claim->waiters.wake_all_waiters();
+      }
+    }
   }
   // The shard keeps the undecided claims, even abandoned ones, until the next request.
   if (!file.claims.empty() || (reply && body.outcomes_size() < claim_count)) {

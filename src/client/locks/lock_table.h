@@ -25,6 +25,7 @@ struct LockClaim {
   LockRange range;
   bool is_blocking = false;
   std::optional<Result<std::optional<LockRange>>> outcome;  // The conflict, or none for a grant.
+  WaitQueue waiters;
 };
 
 // The advisory locks of one session, and the delegations that cover them; see proto/lock.proto.
@@ -46,13 +47,13 @@ class LockTable {
 
   [[nodiscard]] bool has_target(const LockTarget& target) const { return files_.contains(target); }
   // Returns the queue in which an operation waits after lock_range has failed with kWouldBlock.
-  [[nodiscard]] WaitQueue& get_wait_queue(const FileLock& lock, bool has_claim);
+  [[nodiscard]] WaitQueue& get_wait_queue(const FileLock& lock, LockClaim* claim);
   [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const;
   // Returns the handle of each flock and fcntl lock.
   [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
 
  private:
-  // An operation that waits for an unlock on this client.
+  // An operation that waits for an unlock on this client, or behind the claim of another operation.
   struct LocalWaiter {
     FileLock lock;
     WaitQueue queue;
@@ -65,7 +66,8 @@ class LockTable {
     uint64_t request_number = 0;                   // Of the latest request, or 0.
     bool is_request_pending = false;
     std::vector<uint64_t> unanswered_request_numbers;
-    WaitQueue claim_waiters;
+    // The latest blocking claim of each range. Further calls for that range are local waiters.
+    std::map<LockRange, const LockClaim*> blocking_claims;
     std::list<LocalWaiter> local_waiters;  // Oldest first.
   };
 
@@ -75,8 +77,14 @@ class LockTable {
   Result<std::optional<FileLock>> wait_for_claim(File& file, const FileLock& lock,
                                                  LockAction action,
                                                  std::shared_ptr<LockClaim>& claim);
+  std::shared_ptr<LockClaim> add_claim(File& file, const FileLock& lock, bool is_blocking);
+  // Wakes the operation of a claim that has received its outcome, and the waiters behind it.
+  void finish_claim(const LockTarget& target, LockClaim& claim);
+  void remove_blocking_claim(const LockTarget& target, const LockClaim& claim);
+  [[nodiscard]] static bool is_behind_claim(const File& file, const LockRange& range);
   void handle_unlock(const LockTarget& target, File& file);
-  // Runs the oldest local waiter of each unlocked file that no longer has a conflict.
+  void schedule_local_waiters(const LockTarget& target, const File& file);
+  // Runs the oldest local waiter of each unlocked file that is no longer blocked.
   void wake_local_waiters();
   void return_unused_ranges(const LockTarget& target, File& file);
   void schedule_request(const LockTarget& target);
@@ -94,7 +102,7 @@ class LockTable {
   std::function<void(Task)> run_after_pending_unlocks_;  // Optional. See ClientCallbacks.
   std::map<LockTarget, File> files_;
   std::set<LockTarget> changed_targets_;   // Their latest request is outdated.
-  std::set<LockTarget> unlocked_targets_;  // A local waiter of theirs may have no conflict.
+  std::set<LockTarget> unlocked_targets_;  // A local waiter of theirs may be unblocked.
   uint64_t last_claim_id_ = 0;
   uint64_t last_request_number_ = 0;
   Timer request_timer_;

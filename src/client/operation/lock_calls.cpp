@@ -10,8 +10,9 @@ Result<std::optional<FileLock>> OperationAttempt::lock_range(const FileLock& loc
     RETURN_IF_ERROR(get_access(lock.target.inode_id));
   }
   auto conflict = session_->locks.lock_range(lock, action, state_.lock_claim);
-  if (!conflict && conflict.error().code == kWouldBlock) {
-    return wait_in_queue(session_->locks.get_wait_queue(lock, state_.lock_claim != nullptr));
+  state_.is_waiting_for_lock = !conflict && conflict.error().code == kWouldBlock;
+  if (state_.is_waiting_for_lock) {
+    return wait_in_queue(session_->locks.get_wait_queue(lock, state_.lock_claim.get()));
   }
   return conflict;
 }

@@ -26,6 +26,7 @@ struct OperationState {
   SharedOutcome usage_request;
   std::optional<Sequence> save_sequence;
   std::shared_ptr<LockClaim> lock_claim;
+  bool is_waiting_for_lock = false;
   std::unique_ptr<MutationReplay> replay;  // Set once a pending mutation is applied.
 
   [[nodiscard]] bool has_missed() const { return !requests.empty() || !block_requests.empty(); }
