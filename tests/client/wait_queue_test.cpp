@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <memory>
 #include <string>
@@ -138,6 +139,30 @@ TEST_F(ManyBlockedOperations, WaitForOneFileLock) {
   expect_success_after_few_attempts();
 }
 
+TEST_F(ManyBlockedOperations, WaitForOneFileLockThatAlternatesBetweenClients) {
+  const std::array lockers = {&add_writer(cluster_, "/tree"), &add_writer(cluster_, "/other")};
+  const InodeId inode_id = lockers[0]->create_file("/tree/file").value();
+  const auto make_owner_lock = [&](int index) {
+    return client::make_lock(inode_id, index + 1, {.mode = client::kExclusive});
+  };
+  for (TestClient* locker : lockers) {
+    ASSERT_OK(locker->get_attributes("/tree/file"));
+    locker->get_client().add_reference(inode_id);
+    start_operations(*locker, 1ms, [=](Operation& operation, int index) {
+      return operation.lock_range(make_owner_lock(index), client::LockAction::kWait)
+          .map([](const auto&) {});
+    });
+  }
+  for (int index = 0; index < kOperationCount; ++index) {
+    for (size_t locker_index = 0; locker_index < lockers.size(); ++locker_index) {
+      ASSERT_TRUE(outcomes_[(locker_index * kOperationCount) + index]->has_value()) << index;
+      ASSERT_OK(lockers.at(locker_index)->get_client().unlock_range(make_owner_lock(index)));
+      cluster_.run_for(300ms);
+    }
+  }
+  expect_success_after_few_attempts();
+}
+
 TEST_F(ManyBlockedOperations, AreNotRetriedByTheRepliesToOtherOperations) {
   TestClient& owner = add_writer(cluster_, "/tree");
   const std::vector<InodeId> inode_ids = create_files(owner, "");
@@ -155,6 +180,19 @@ TEST_F(ManyBlockedOperations, AreNotRetriedByTheRepliesToOtherOperations) {
   EXPECT_EQ(attempt_count_, earlier_attempt_count);
   cluster_.heal_all_cuts();
   expect_success_after_few_attempts();
+}
+
+TEST(LeaseRequest, ListsADirectoryAfterTheRecallOfItsOwnNames) {
+  constexpr int kEntryCount = 100;
+  SimulatedCluster cluster{
+      {.shard_count = 1, .lease_table_options = {.segment_run_count = 4, .max_segment_count = 2}}};
+  const std::array writers = {&add_writer(cluster, "/tree"), &add_writer(cluster, "/other")};
+  for (int index = 0; index < kEntryCount; ++index) {
+    ASSERT_OK(writers.at(index % 2)->create_file(fmt::format("/tree/{}", index)));
+  }
+  for (TestClient* writer : writers) {
+    EXPECT_EQ(writer->list_directory("/tree").value().size(), kEntryCount);
+  }
 }
 
 TEST(LeaseRequest, ReachesANameBeyondTheGrantedPrefixOfAListing) {

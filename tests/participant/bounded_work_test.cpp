@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "participant/change_recorder.h"
@@ -21,6 +24,12 @@ class FragmentedDirectory : public testing::Test {
  protected:
   static constexpr uint64_t kRangeCount = 500;
 
+  explicit FragmentedDirectory(size_t max_segment_count = LeaseTableOptions{}.max_segment_count)
+      : shard({.segment_run_count = 8,
+               .step_segment_count = 4,
+               .grant_segment_count = 10,
+               .max_segment_count = max_segment_count}) {}
+
   void create_directory(int entry_count, LeaseMode held_mode) {
     ChangeRecorder writer(shard, kWriter);
     directory_id = writer.create_directory(kRootInodeId, "directory");
@@ -37,7 +46,7 @@ class FragmentedDirectory : public testing::Test {
     entries = make_object_range(directory_id, kFirstEntryPosition);
   }
 
-  FakeShard shard{{.segment_run_count = 8, .grant_segment_count = 10}};
+  FakeShard shard;
   InodeId directory_id = 0;
   KeyRange entries;
 };
@@ -94,6 +103,133 @@ TEST_F(FragmentedDirectory, IsRecalledWithOneRange) {
   shard.send_release(kHolder, recall.generation());
   EXPECT_TRUE(*reply);
   EXPECT_EQ(shard.count_lease_runs(kHolder), 0);
+}
+
+// The names of kHolder span more segments than one task may visit.
+class OverlyFragmentedDirectory : public FragmentedDirectory {
+ protected:
+  OverlyFragmentedDirectory() : FragmentedDirectory(20) {}
+};
+
+TEST_F(OverlyFragmentedDirectory, IsListedAfterItsSharedNamesAreRecalled) {
+  create_directory(3, kShared);
+  const PendingReply reply = shard.send_acquire(kReader, entries, kShared);
+  EXPECT_FALSE(*reply);
+  shard.release_recalled_leases();
+  ASSERT_TRUE(*reply);
+  EXPECT_EQ((*reply)->shard().acquire().objects(0).entries_size(), 3);
+  EXPECT_EQ(shard.count_lease_runs(kHolder), 0);
+  EXPECT_LT(shard.count_records(RecordPrefix::kLeaseSegment), 5);
+}
+
+TEST_F(OverlyFragmentedDirectory, IsListedByTheHolderOfItsNames) {
+  create_directory(3, kExclusive);
+  const proto::AcquireReply grant = shard.acquire_range(kHolder, entries, kShared);
+  EXPECT_EQ(grant.leases_size(), 1);
+  EXPECT_EQ(grant.objects(0).entries_size(), 3);
+}
+
+TEST_F(OverlyFragmentedDirectory, IsListedAfterTheNamesOfAnEndedSessionAreErased) {
+  create_directory(3, kShared);
+  shard.get_participant().end_session(kHolder);
+  const PendingReply reply = shard.send_acquire(kReader, entries, kShared);
+  EXPECT_FALSE(*reply);
+  shard.run_for(std::chrono::seconds(1));
+  EXPECT_TRUE(*reply);
+}
+
+TEST_F(OverlyFragmentedDirectory, IsRevokedInSteps) {
+  create_directory(3, kShared);
+  const PendingReply reply = shard.send_acquire(kReader, entries, kExclusive);
+  for (size_t run_count = kRangeCount; !*reply;) {
+    shard.revoke_recall(kHolder, shard.take_recalls(kHolder).at(0).generation());
+    const size_t earlier_run_count = std::exchange(run_count, shard.count_lease_runs(kHolder));
+    ASSERT_LT(earlier_run_count - run_count, kRangeCount / 4);
+  }
+  EXPECT_EQ(shard.count_lease_runs(kHolder), 0);
+}
+
+TEST_F(OverlyFragmentedDirectory, ReportsTheHoldersOfItsAttributesAndFirstNames) {
+  create_directory(3, kShared);
+  shard.acquire_range(kReader, make_key_range(directory_id, kAccessPosition), kShared);
+  uint64_t last_position = 0;
+  for (uint64_t index = 0; index < kRangeCount; ++index) {
+    last_position = std::max(last_position, get_entry_position(std::to_string(index)));
+  }
+  shard.acquire_range(kReader + 1, make_key_range(directory_id, last_position), kShared);
+  proto::PathQuery query;
+  query.set_inode_id(directory_id);
+  const proto::PathReport report = shard.get_participant().report_path(query);
+  ASSERT_EQ(report.holders_size(), 2);
+  EXPECT_EQ(report.holders(0).session_id(), kHolder);
+  EXPECT_EQ(report.holders(1).session_id(), kReader);
+}
+
+TEST(SearchOnlyDirectory, LookupSucceedsWithMoreLeasedNamesThanOneWalkVisits) {
+  FakeShard shard{{.segment_run_count = 8, .max_segment_count = 2}};
+  shard.credentials[kReader].add_user_ids(100);
+  ChangeRecorder writer(shard, kWriter);
+  writer.change_access(kRootInodeId).set_mode(0711);
+  std::map<uint64_t, InodeId> file_ids_by_position;
+  for (int index = 0; index < 100; ++index) {
+    const std::string name = std::to_string(index);
+    file_ids_by_position[get_entry_position(name)] = writer.create_object(kRootInodeId, name);
+  }
+  writer.commit_changes();
+  shard.end_session(kWriter);
+  for (const auto& [position, file_id] : file_ids_by_position) {
+    shard.acquire_range(kReader, make_key_range(kRootInodeId, position), kShared);
+  }
+  const auto& [last_position, last_file_id] = *file_ids_by_position.rbegin();
+  proto::AcquireRequest request =
+      make_acquire(make_key_range(last_file_id, kAccessPosition), kShared);
+  EXPECT_EQ(shard.await_acquire(kReader, request).failure().error_number(), EACCES);
+  *request.add_required() = make_lease(make_key_range(kRootInodeId, last_position), kShared);
+  EXPECT_TRUE(shard.await_acquire(kReader, request).shard().has_acquire());
+}
+
+// Returns the directories of a new path, outermost first. Each has an attribute of `value_bytes`.
+std::vector<InodeId> create_nested_directories(FakeShard& shard, uint32_t depth,
+                                               size_t value_bytes) {
+  std::vector<InodeId> directory_ids;
+  ChangeRecorder writer(shard, kWriter, depth);
+  for (InodeId inode_id = kRootInodeId; directory_ids.size() < depth;) {
+    inode_id = directory_ids.emplace_back(writer.create_directory(inode_id, "directory"));
+    writer.change_access(inode_id).set_mode(0755);
+    auto& attribute = *writer.change_access(inode_id).add_extended_attributes();
+    attribute.set_name("user.large");
+    attribute.set_value(std::string(value_bytes, 'x'));
+    writer.commit_changes();
+  }
+  return directory_ids;
+}
+
+TEST(DeepDirectory, IsDeniedToARestrictedCredentialBeyondTheLimitOfOneWalk) {
+  FakeShard shard;
+  shard.credentials[kReader].add_user_ids(100);
+  const std::vector<InodeId> directory_ids = create_nested_directories(shard, 520, 64 * kKiB);
+  shard.end_session(kWriter);
+  const auto get_error_number = [&](InodeId inode_id) {
+    const auto request = make_acquire(make_key_range(inode_id, kAccessPosition), kShared);
+    return shard.await_acquire(kReader, request).failure().error_number();
+  };
+  EXPECT_EQ(get_error_number(directory_ids[500]), 0);
+  EXPECT_EQ(get_error_number(directory_ids.back()), EACCES);
+}
+
+TEST(DeepDirectory, HasItsAncestorsListedInParts) {
+  constexpr int kDepth = 4100;
+  FakeShard shard;
+  proto::AncestorRequest request;
+  request.set_session_id(kWriter);
+  request.add_directory_ids(create_nested_directories(shard, kDepth, 1).back());
+  std::vector<int> link_counts;
+  while (request.directory_ids(0) != kRootInodeId) {
+    const proto::AncestorReply reply = shard.get_participant().list_ancestors(request);
+    ASSERT_NE(link_counts.emplace_back(reply.links_size()), 0);
+    request.set_directory_ids(0, reply.links().rbegin()->parent_id());
+  }
+  EXPECT_EQ(link_counts, (std::vector{4096, kDepth - 4096}));
 }
 
 // kWriter holds files whose extended attributes total twice GrantDraft::kMaxLoadedBytes.

@@ -48,7 +48,7 @@ class LeaseTable {
   // segments that it visits in the same way.
   [[nodiscard]] bool is_grantable(SessionId session_id, const KeyRange& range, LeaseMode mode,
                                   size_t& segment_count) const;
-  [[nodiscard]] size_t get_grant_segment_count() const { return options_.grant_segment_count; }
+  [[nodiscard]] const LeaseTableOptions& get_options() const { return options_; }
 
   // Raises the keys of each range to at least its mode. The ranges must be ascending and disjoint,
   // and no other session may hold a conflicting lease.

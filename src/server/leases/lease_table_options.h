@@ -18,6 +18,10 @@ struct LeaseTableOptions {
   // The segment boundaries that the required ranges of one grant may cross, and likewise its
   // optional ranges. The leases of kMaxGrantRecordCount scattered objects fit.
   size_t grant_segment_count = 4096;
+  // The same for required ranges that cannot be shortened, because they have too few entries. The
+  // leases on the names of a longer range are recalled before it is granted. It also limits a path
+  // report and one step of a revocation.
+  size_t max_segment_count = 8192;
 };
 
 }  // namespace epochfs::server

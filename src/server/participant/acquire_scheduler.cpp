@@ -13,6 +13,7 @@ namespace epochfs::server {
 namespace {
 
 constexpr Duration kPrefetchRecallTimeout = std::chrono::seconds(1);
+constexpr Duration kErasurePollInterval = std::chrono::milliseconds(200);
 // The grants of one pass share kMaxGrantRecordCount, so that many waiters with a large prefetch do
 // not stall the shard. Each may still have this many records.
 constexpr uint64_t kMinGrantRecordLimit = 512;
@@ -25,11 +26,10 @@ constexpr uint64_t kMinPrefixEntryCount = 64;
 // so that it is checked and recalled in parts. The prefix keeps entries, because a listing that
 // receives none repeats its request.
 void shorten_required_ranges(const ShardTables& tables, proto::AcquireRequest& request) {
-  size_t segment_budget = tables.leases.get_grant_segment_count();
+  size_t segment_budget = tables.leases.get_options().grant_segment_count;
   for (proto::Lease& lease : *request.mutable_required()) {
     const KeyRange range = get_range(lease);
-    const KeyRange entries{std::max(range.begin, Key{range.begin.inode_id, kFirstEntryPosition}),
-                           range.end};
+    const KeyRange entries = get_entry_keys(range);
     const Key end_key = tables.leases.consume_segments(entries, segment_budget);
     if (end_key == range.end) {
       continue;
@@ -254,23 +254,24 @@ bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
 bool AcquireScheduler::prepare_grant(Waiter& waiter) {
   hot_directories_.switch_directories(waiter.id.origin, waiter.request);
   const SessionId session_id = waiter.get_session_id();
-  return std::ranges::none_of(waiter.request.required(), [&](const proto::Lease& lease) {
-    const KeyRange range = get_range(lease);
-    return recalls_.overlaps_recall(session_id, range) ||
-           tables_.leases.has_conflict(session_id, range, lease.mode());
-  });
+  return std::ranges::none_of(waiter.request.required(),
+                              [&](const proto::Lease& lease) {
+                                return recalls_.overlaps_recall(session_id, get_range(lease));
+                              }) &&
+         !has_required_conflict(tables_.leases, session_id, waiter.request);
 }
 
 bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) {
   for (const SessionId holder_id : recalls_.get_stalled_sessions()) {
     bool is_waiting = false;
-    for (const proto::Lease& lease : waiter.request.required()) {
-      tables_.leases.visit_leases(
-          holder_id, get_range(lease), [&](const KeyRange&, LeaseMode held_mode) {
+    find_required_prefix(
+        tables_.leases, waiter.request, [&](const proto::Lease& lease, const KeyRange& prefix) {
+          tables_.leases.visit_leases(holder_id, prefix, [&](const KeyRange&, LeaseMode held_mode) {
             is_waiting = is_waiting ||
                          (survives_expiry(held_mode) && are_conflicting(held_mode, lease.mode()));
           });
-    }
+          return is_waiting;
+        });
     if (is_waiting) {
       waiter_ids_by_holder_.emplace(holder_id, waiter.id);
       return true;
@@ -305,6 +306,11 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   const TimePoint now = context_.get_runtime().get_time();
   LimitsByHolder conflicts =
       find_required_conflicts(tables_.leases, waiter.get_session_id(), waiter.request);
+  if (conflicts.empty() && tables_.leases.has_ended_leases()) {
+    waiter.erasure_timer.emplace(context_.get_runtime())
+        .start_once(kErasurePollInterval,
+                    [this, waiter_id = waiter.id] { wake_waiter(waiter_id); });
+  }
   add_desired_downgrades(waiter.request, conflicts);
   for (auto& [holder_id, limits] : conflicts) {
     hot_directories_.adapt_recall(holder_id, limits);

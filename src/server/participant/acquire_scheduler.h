@@ -87,6 +87,7 @@ class AcquireScheduler {
     PeerResponder responder;
     TimePoint start_time;
     std::optional<PrefetchWait> prefetch_wait;
+    std::optional<Timer> erasure_timer;  // Polls while leases of ended sessions fragment a range.
     // The last of many holders that were recalled, and the last generation at that time.
     std::optional<std::pair<SessionId, uint64_t>> last_recall;
     std::unique_ptr<PathCheck> paths;  // Null for a credential that may act as root.

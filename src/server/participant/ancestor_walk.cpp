@@ -3,6 +3,28 @@
 #include <algorithm>
 
 namespace epochfs::server {
+namespace {
+
+// Charged against kMaxLoadedBytes, in addition to the size of an access record.
+constexpr uint64_t kNodeBytes = 256;
+constexpr uint64_t kParentLinkBytes = 32;
+// The entries that one walk reads in directories that the session cannot list.
+constexpr uint64_t kMaxNamedChildCount = 262144;
+// Beyond this many links, a reply has only those of the requested directories themselves.
+constexpr int kMaxAncestorLinkCount = 4096;
+
+}  // namespace
+
+void AncestorWalk::add_known_name(const KeyRange& range) {
+  const Key key = range.begin;
+  if (key.position >= kFirstEntryPosition && range == make_key_range(key.inode_id, key.position) &&
+      is_readable(tables_.leases.get_mode(session_id_, key))) {
+    tables_.objects.visit_entries(range, [&](const EntryRecord& entry) {
+      known_links_.emplace(key.inode_id, entry.child_id);
+      return true;
+    });
+  }
+}
 
 AncestorWalk::Verdict AncestorWalk::judge_object(InodeId inode_id) {
   // Without recursion, because a client chooses the depth of the tree.
@@ -60,6 +82,10 @@ std::vector<InodeId> AncestorWalk::list_visited_ids() const {
 }
 
 AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
+  if (loaded_bytes_ >= kMaxLoadedBytes) {
+    return {.verdict = Verdict::kUnreachable};
+  }
+  loaded_bytes_ += kNodeBytes;
   if (tables_.leases.has_conflict(session_id_, make_key_range(inode_id, kAccessPosition),
                                   proto::LEASE_MODE_SHARED)) {
     contested_ids_.push_back(inode_id);
@@ -74,6 +100,7 @@ AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
             .is_listable = is_own_directory};
   }
   const proto::Access& access = record.access();
+  loaded_bytes_ += access.ByteSizeLong() + (kParentLinkBytes * access.parent_ids_size());
   Node node{
       .is_searchable = access.type() == proto::FILE_TYPE_DIRECTORY && rights_.may_search(access),
       .is_listable = rights_.may_read(access)};
@@ -95,7 +122,7 @@ AncestorWalk::Verdict AncestorWalk::judge_link(InodeId parent_id, InodeId child_
       return parent.verdict;
     }
     is_named = parent.is_searchable &&
-               (is_named || parent.is_listable ||
+               (is_named || parent.is_listable || known_links_.contains({parent_id, child_id}) ||
                 std::ranges::binary_search(get_named_child_ids(parent_id), child_id));
   } else {
     const auto answer = remote_directories_.find(parent_id);
@@ -118,14 +145,15 @@ const std::vector<InodeId>& AncestorWalk::get_named_child_ids(InodeId directory_
   std::vector<InodeId>& loaded_ids = child_ids.emplace();
   const auto add_child = [&](const EntryRecord& entry) {
     loaded_ids.push_back(entry.child_id);
-    return true;
+    return ++named_child_count_ < kMaxNamedChildCount;
   };
-  tables_.leases.visit_leases(session_id_, make_object_range(directory_id, kFirstEntryPosition),
-                              [&](const KeyRange& run, LeaseMode mode) {
-                                if (is_readable(mode)) {
-                                  tables_.objects.visit_entries(run, add_child);
-                                }
-                              });
+  KeyRange entries = make_object_range(directory_id, kFirstEntryPosition);
+  entries.end = tables_.leases.consume_segments(entries, segment_budget_);
+  tables_.leases.visit_leases(session_id_, entries, [&](const KeyRange& run, LeaseMode mode) {
+    if (is_readable(mode) && named_child_count_ < kMaxNamedChildCount) {
+      tables_.objects.visit_entries(run, add_child);
+    }
+  });
   std::ranges::sort(loaded_ids);
   return loaded_ids;
 }
@@ -148,6 +176,9 @@ proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
       link.set_directory_id(inode_id);
       inode_id = record.access().parent_ids(0);
       link.set_parent_id(inode_id);
+      if (reply.links_size() >= kMaxAncestorLinkCount) {
+        break;
+      }
     }
   }
   return reply;

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "model/credential_rights.h"
@@ -23,6 +24,9 @@ class AncestorWalk {
   // The answers of other shards, by directory. Empty for one that is not searchable.
   using RemoteDirectories = absl::btree_map<InodeId, std::optional<proto::SearchableDirectory>>;
 
+  // The limit on what one walk reads. An object whose verdict needs more is unreachable.
+  static constexpr uint64_t kMaxLoadedBytes = 32 * kMiB;
+
   AncestorWalk(const ShardTables& tables, ShardId shard_id, SessionId session_id,
                CredentialRights rights, const RemoteDirectories& remote_directories)
       : tables_(tables),
@@ -31,6 +35,9 @@ class AncestorWalk {
         rights_(rights),
         remote_directories_(remote_directories) {}
 
+  // If `range` is a name that the session holds, its child needs no search of the directory's
+  // leases.
+  void add_known_name(const KeyRange& range);
   // An id without an object is reachable, and so is an orphan that the session has open.
   Verdict judge_object(InodeId inode_id);
   // Whether an earlier judgment found the object reachable.
@@ -66,11 +73,16 @@ class AncestorWalk {
   CredentialRights rights_;
   const RemoteDirectories& remote_directories_;
   absl::btree_map<InodeId, Node> nodes_;
+  absl::btree_set<std::pair<InodeId, InodeId>> known_links_;  // Parent and child.
+  uint64_t loaded_bytes_ = 0;
+  size_t segment_budget_ = tables_.leases.get_options().max_segment_count;
+  uint64_t named_child_count_ = 0;
   std::vector<InodeId> contested_ids_;
   absl::btree_set<InodeId> unknown_ids_;
 };
 
-// Answers `request` from the directories whose access keys its session holds.
+// Answers `request` from the directories whose access keys its session holds. A long chain of
+// ancestors is truncated, and the caller requests the rest.
 [[nodiscard]] proto::AncestorReply list_leased_ancestors(const ShardTables& tables,
                                                          const proto::AncestorRequest& request);
 

@@ -76,7 +76,9 @@ Result<void> GrantPlanner::add_required_range(const proto::AcquireRequest& reque
   const InodeId inode_id = range.begin.inode_id;
   if (inputs_.paths != nullptr && !inputs_.paths->is_reachable(inode_id)) {
     return make_error(std::errc::permission_denied,
-                      "the credential may not search a path to inode_id={}", inode_id);
+                      "the credential may not search a path to inode_id={}, or checking one "
+                      "exceeds the limits on ancestors and leased names",
+                      inode_id);
   }
   const proto::Object* object = draft_.load_object(inode_id);
   if (range.overlaps(ObjectParts(inode_id).entries) && !may_list(object)) {

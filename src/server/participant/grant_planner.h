@@ -39,7 +39,7 @@ class GrantPlanner {
   GrantPlanner(const Inputs& inputs, GrantDraft& draft)
       : inputs_(inputs),
         draft_(draft),
-        segment_budget_(inputs.tables.leases.get_grant_segment_count()) {}
+        segment_budget_(inputs.tables.leases.get_options().grant_segment_count) {}
 
   // The required ranges of `request` must be available. Fails if their records exceed a message, or
   // the rights do not allow them.

@@ -12,6 +12,16 @@ namespace epochfs::server {
 
 using LimitsByHolder = std::map<SessionId, LeaseLimits>;
 
+// Returns the keys of directory entries in `range`, which must be within one object.
+[[nodiscard]] KeyRange get_entry_keys(const KeyRange& range);
+// Calls `predicate` with each required lease and the prefix of its range that one task may visit,
+// until it returns true. A range that exceeds its prefix is fragmented by leases on single names.
+bool find_required_prefix(const LeaseTable& leases, const proto::AcquireRequest& request,
+                          absl::FunctionRef<bool(const proto::Lease&, const KeyRange&)> predicate);
+// Whether a lease blocks a required range. Any lease on a name blocks a fragmented range, even one
+// of `session_id`, and so do the leases of ended sessions until they are erased.
+[[nodiscard]] bool has_required_conflict(const LeaseTable& leases, SessionId session_id,
+                                         const proto::AcquireRequest& request);
 [[nodiscard]] LimitsByHolder find_required_conflicts(const LeaseTable& leases, SessionId session_id,
                                                      const proto::AcquireRequest& request);
 // Returns nullopt if the ranges cross more segments than those of one grant may.

@@ -35,6 +35,22 @@ InodeId round_up_to_object(Key key) {
   return key.inode_id + (key.position == kAccessPosition ? 0 : 1);
 }
 
+// Returns the part of `limits` from `next_key` on that one step may visit. Advances `next_key`, to
+// kAllKeys.end after the last step.
+LeaseLimits take_step_limits(const LeaseTable& leases, const LeaseLimits& limits, Key& next_key) {
+  LeaseLimits step_limits;
+  size_t segment_budget = leases.get_options().max_segment_count;
+  const KeyRange remainder{std::exchange(next_key, kAllKeys.end), kAllKeys.end};
+  limits.visit_limits(remainder, [&](const KeyRange& range, LeaseMode limit) {
+    if (next_key == kAllKeys.end) {
+      const Key end_key = leases.consume_segments(range, segment_budget);
+      step_limits.add_limit({range.begin, end_key}, limit);
+      next_key = end_key == range.end ? kAllKeys.end : end_key;
+    }
+  });
+  return step_limits;
+}
+
 }  // namespace
 
 LeaseService::LeaseService(ShardContext& context, ShardTables& tables, OrphanCollector& orphans,
@@ -148,13 +164,14 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
     return;
   }
   PROBE("participant.revoke");
-  lower_directories_to_pins(session_id, *limits);
+  RevocationProgress& progress = recalls_.get_revocation(session_id, request.generation());
+  const LeaseLimits step_limits = take_step_limits(tables_.leases, *limits, progress.next_key);
+  lower_directories_to_pins(session_id, step_limits);
   std::vector<LeaseRange> revoked;
-  bool is_stalled = false;
-  limits->visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
+  step_limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     tables_.leases.visit_leases(session_id, range, [&](const KeyRange& run, LeaseMode held_mode) {
       if (survives_expiry(held_mode)) {
-        is_stalled = true;
+        progress.has_surviving_lease = true;
       } else if (contains_access_key(run)) {
         // The edge logs may change any object that the session had open.
         revoked.push_back({run, std::max(limit, proto::LEASE_MODE_REFERENCED)});
@@ -164,7 +181,10 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
     });
   });
   tables_.leases.lower_leases(session_id, revoked);
-  if (is_stalled) {
+  if (progress.next_key != kAllKeys.end) {
+    // The coordinator requests each step, so that none overtakes a recovery that has begun.
+    recalls_.repeat_recall(session_id, request.generation());
+  } else if (progress.has_surviving_lease) {
     recalls_.mark_stalled(session_id, request.generation());
     scheduler_.handle_release(session_id, limits->list_ranges());
   } else {

@@ -86,6 +86,9 @@ bool PathCheck::is_unchanged(InodeId inode_id) const {
 bool PathCheck::judge_required_objects() {
   walk_ = std::make_unique<AncestorWalk>(tables_, context_.get_shard_id(), query_.session_id,
                                          CredentialRights(query_.credential), answers_);
+  for (const KeyRange& range : query_.required_ranges) {
+    walk_->add_known_name(range);
+  }
   bool is_decided = true;
   for (const KeyRange& range : query_.required_ranges) {
     is_decided = walk_->judge_object(range.begin.inode_id) != Verdict::kUndecided && is_decided;

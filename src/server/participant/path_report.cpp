@@ -7,8 +7,12 @@
 namespace epochfs::server {
 namespace {
 
+// Omits the names of a directory beyond max_segment_count. A session that uses one of them also
+// holds the access key.
 void add_holders(const LeaseTable& leases, proto::PathReport& report) {
-  const KeyRange range = make_object_range(report.inode_id());
+  KeyRange range = make_object_range(report.inode_id());
+  size_t segment_budget = leases.get_options().max_segment_count;
+  range.end = leases.consume_segments(range, segment_budget);
   std::map<SessionId, bool> is_writer_by_session;
   leases.visit_conflicts(lease::kNoSessionId, range, proto::LEASE_MODE_EXCLUSIVE,
                          [&](SessionId holder_id, const KeyRange&) {

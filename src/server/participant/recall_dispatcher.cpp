@@ -109,6 +109,14 @@ void RecallDispatcher::mark_stalled(SessionId holder_id, uint64_t generation) {
   stalled_session_ids_.insert(holder_id);
 }
 
+void RecallDispatcher::repeat_recall(SessionId holder_id, uint64_t generation) {
+  Recall& recall = holders_.at(holder_id).recalls.at(generation);
+  recall.call.reset();
+  recall.repeat_timer.start_once(Duration::zero(), [this, holder_id, generation, &recall] {
+    send_recall(holder_id, generation, recall);
+  });
+}
+
 void RecallDispatcher::remove_session(SessionId holder_id) {
   holders_.erase(holder_id);
   stalled_session_ids_.erase(holder_id);

@@ -26,6 +26,12 @@ struct RecallOrigin {
   friend auto operator<=>(const RecallOrigin&, const RecallOrigin&) = default;
 };
 
+// How far a recall of an expired session has been revoked.
+struct RevocationProgress {
+  Key next_key;
+  bool has_surviving_lease = false;
+};
+
 // The outstanding recalls of one term, and the counter of generations. Repeats each recall until it
 // is completed.
 class RecallDispatcher {
@@ -68,6 +74,12 @@ class RecallDispatcher {
   [[nodiscard]] std::vector<KeyRange> complete_recall(SessionId holder_id, uint64_t generation);
   // Records that the outstanding recall cannot complete before the holder's edges are recovered.
   void mark_stalled(SessionId holder_id, uint64_t generation);
+  // The recall must be outstanding.
+  [[nodiscard]] RevocationProgress& get_revocation(SessionId holder_id, uint64_t generation) {
+    return holders_.at(holder_id).recalls.at(generation).revocation;
+  }
+  // Sends the outstanding recall again in a later task.
+  void repeat_recall(SessionId holder_id, uint64_t generation);
   void remove_session(SessionId holder_id);
 
   [[nodiscard]] bool overlaps_recall(SessionId holder_id, const KeyRange& range) const;
@@ -87,6 +99,7 @@ class RecallDispatcher {
     bool is_voluntary = false;
     bool is_answered = false;
     bool is_stalled = false;
+    RevocationProgress revocation;
     Timer repeat_timer;
     std::unique_ptr<PeerCall> call;
   };
