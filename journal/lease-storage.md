@@ -57,8 +57,13 @@ Every speculative prefetch also read the whole table, because its search for con
 between its ranges. It now reads only the segments of those ranges.
 
 A shortened range keeps at least 64 entries, because a listing that receives none repeats its request.
-So the ranges on absent names between 64 entries still cost one task, about 2 µs and 47 bytes each.
-Mounts return the names of a hot directory after every 512.
+The ranges on absent names between 64 entries cost about 2 µs and 47 bytes each. Beyond 8,192 segments,
+they count as conflicts: the shard recalls them, their release proceeds in steps, and the segments merge.
+
+| Option that was not built | Why not |
+|---|---|
+| A cap on each session's names | Mounts already return the names of a hot directory after every 512, and 600 of them still hold 300,000. |
+| Prefixes without entries | A 0.1.0 mount would repeat its request forever, and each recall would restart the listing. |
 
 With prefixes of two entries, 6 of 300 simulated runs had a stuck operation. It listed a directory and then
 looked up a name beyond the prefix, and its request merged that name into the listing's range. A request now
@@ -66,6 +71,30 @@ also names it separately, and all 300 pass.
 
 **What failed.** Raising the leases in steps, and planning the grant again for each, limited a batch to
 4.5 MB even without entries. But each step checked the whole range again, so the first case took 11 s.
+
+## Other long tasks
+
+| Work | Bound |
+|---|---|
+| Revocation | Steps of 8,192 segments. The shard repeats the recall after each, so the coordinator still orders every step against a recovery. |
+| `status PATH` | The first 8,192 segments |
+| A restricted credential's path check | 32 MiB of ancestors, 8,192 segments and 262,144 entries; then `EACCES`. A name in the request itself needs no search. |
+| The ancestors of a moved directory | Replies of 4,096 links, plus one for each requested directory |
+| Sending a Raft snapshot | No change. One chunk of 1 to 4 MiB is in flight for each follower, and the scan runs in the background. |
+| Installing one | No change. One range deletion, the chunks and the flush run in the background, one at a time. |
+| Erasing a replica | No change. It is one rename, and the collector thread deletes the files. |
+
+**Lock waiters.** Each reply woke all claimants of the file, and after each recall every waiter claimed the
+range again. Waking only the decided claims would have left the second cost, which is quadratic. So a
+mount has one blocking claim for each range, and the other calls wait behind it. 4,500 threads on two
+mounts passed one `flock` around in 20 s instead of 46 s (one run each, `-O1`, a busy machine, no added delay).
+
+**A wrong guess.** Hard links from many directories looked superlinear. But creating 30,000 takes the same
+time for each sixth, and so does opening them. The time goes to a reader on another mount, which needs
+two round trips for each directory while the creator declines prefetches of its subtrees, for 30 s. The
+creator gives them up earlier only after recalls of two files, and here all names are one file. With
+a round trip of 40 ms, looking up one name in each of 3,000 new directories took 39 s with hard links, 37 s
+with empty directories, and 1.5 s with separate files. 30,000 links took 20 and 37 s.
 
 ## Migration
 
