@@ -184,6 +184,27 @@ TEST(RaftReplication, FollowerThatCrashesDuringSnapshotCatchesUpWithoutOldLeader
   }
 }
 
+TEST(RaftReplication, SnapshotHasOneBoundedChunkInFlight) {
+  constexpr uint64_t kValueBytes = 200;
+  const ReplicaOptions options = make_small_replica_options();
+  const uint64_t max_chunk_bytes =
+      std::max(options.fragment_bytes, options.window_bytes / 4) + (2 * kValueBytes);
+  ReplicaGroup group({.replica = options});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(2);
+  ASSERT_TRUE(group.commit_batches(1000, kValueBytes));
+  uint64_t acknowledged_count = 0;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    acknowledged_count = std::max(acknowledged_count, message.snapshot_reply().next_sequence());
+    EXPECT_LE(message.snapshot_chunk().sequence(), acknowledged_count);
+    EXPECT_LE(message.snapshot_chunk().batch().ByteSizeLong(), max_chunk_bytes);
+    return true;
+  });
+  group.start_member(2);
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_GT(acknowledged_count, 10);
+}
+
 TEST(RaftReplication, SnapshotResumesAfterFollowerWasSilentForSeconds) {
   ReplicaGroup group({.replica = make_small_replica_options()});
   ASSERT_TRUE(group.wait_for_convergence());
