@@ -96,6 +96,9 @@ creator gives them up earlier only after recalls of two files, and here all name
 a round trip of 40 ms, looking up one name in each of 3,000 new directories took 39 s with hard links, 37 s
 with empty directories, and 1.5 s with separate files. 30,000 links took 20 and 37 s.
 
+One case is unexplained. In two runs whose reader already cached about 300,000 objects, it stayed at 80 ms
+for each directory after those 30 s. No session expired, and no leader changed.
+
 ## Migration
 
 Until every server reads format version 2, a shard keeps the old records, and loads them as before. They
