@@ -83,6 +83,22 @@ def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, direc
         assert copy_to_end(copy, source, directories[1] / "copy", 3) == b"newer"
 
 
+def test_an_idle_recalled_file_is_polled_less_often(start_cluster):
+    cluster = start_cluster(servers=1, edges=0, rtt="1ms")
+    (cluster.mounts[0] / "file").write_bytes(b"old")
+
+    def get_poll_count():
+        return cluster.get_status(1)["probes"].get("fuse.size_polled", 0)
+
+    with open(cluster.mounts[1] / "file", "rb"):
+        (cluster.mounts[0] / "file").write_bytes(b"newer")
+        wait_until(lambda: get_poll_count() >= 16)
+        start_time = time.monotonic()
+        start_count = get_poll_count()
+        wait_until(lambda: get_poll_count() >= start_count + 3)
+        assert time.monotonic() - start_time > 3.5  # Two periods of 2 s.
+
+
 def test_open_file_has_the_size_that_another_mount_set(directories):
     (directories[0] / "file").touch()
     with open(directories[1] / "file", "rb", buffering=0) as source:

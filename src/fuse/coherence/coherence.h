@@ -350,7 +350,9 @@ class Coherence final : public client::UpperCache {
   std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
   absl::btree_map<InodeId, SplitWrite> split_writes_;  // Only of reserved files.
-  absl::btree_set<InodeId> unleased_file_ids_;  // They were open when their status was recalled.
+  // The files that were open when their status was recalled, with `size_poll_count_` at that time.
+  absl::btree_map<InodeId, uint64_t> unleased_files_;
+  uint64_t size_poll_count_ = 0;
   absl::btree_multiset<InodeId> moving_directory_ids_;
   std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.

@@ -4,8 +4,11 @@
 // Acquiring the lease again would take it from the writer. So while an open file is not leased, its
 // committed size is polled, and the kernel's size is raised to that. Such a call then sends a READ.
 
+#include <algorithm>
+#include <bit>
 #include <chrono>
 #include <functional>
+#include <vector>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
@@ -15,30 +18,46 @@ namespace {
 
 constexpr Duration kSizePollInterval = std::chrono::seconds(1);
 
+// A program that uses the new size acquires the lease, and the next recall resets `age_in_polls`.
+// So only idle files back off. The periods are powers of two, so that those files share requests.
+uint64_t get_poll_period(uint64_t age_in_polls) {
+  constexpr uint64_t kMinPollCountPerPeriod = 8;
+  constexpr uint64_t kMaxPeriod = 64;
+  return std::bit_floor(std::clamp<uint64_t>(age_in_polls / kMinPollCountPerPeriod, 1, kMaxPeriod));
+}
+
 }  // namespace
 
 void Coherence::follow_committed_size(InodeId inode_id) {
   if (Activity* activity = find_activity(inode_id)) {
     activity->committed_status.reset();  // It may predate the lease that has just ended.
   }
-  unleased_file_ids_.insert(inode_id);
+  unleased_files_[inode_id] = size_poll_count_;
   if (!size_timer_.is_pending()) {
     size_timer_.start_periodic(kSizePollInterval, [this] { poll_committed_sizes(); });
   }
 }
 
 void Coherence::poll_committed_sizes() {
-  absl::erase_if(unleased_file_ids_, [this](InodeId inode_id) {
-    const KernelInode* inode = inodes_.find_inode(inode_id);
+  absl::erase_if(unleased_files_, [this](const auto& entry) {
+    const KernelInode* inode = inodes_.find_inode(entry.first);
     return inode == nullptr || inode->open_count == 0 || inode->has_attributes;
   });
-  if (unleased_file_ids_.empty()) {
+  if (unleased_files_.empty()) {
     size_timer_.cancel();
     return;
   }
-  client_->read_committed_statuses(
-      {unleased_file_ids_.begin(), unleased_file_ids_.end()},
-      lifetime_.guard_callback(std::bind_front(&Coherence::raise_size, this, last_sequence_)));
+  ++size_poll_count_;
+  std::vector<InodeId> due_ids;
+  for (const auto& [inode_id, recall_poll_count] : unleased_files_) {
+    if (size_poll_count_ % get_poll_period(size_poll_count_ - recall_poll_count) == 0 &&
+        inodes_.find_inode(inode_id)->mappable_count == 0) {
+      PROBE("fuse.size_polled");
+      due_ids.push_back(inode_id);
+    }
+  }
+  client_->read_committed_statuses(due_ids, lifetime_.guard_callback(std::bind_front(
+                                                &Coherence::raise_size, this, last_sequence_)));
 }
 
 // `status` may be outdated, so the kernel gets it without a timeout, and only while it has no page.
