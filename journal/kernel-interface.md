@@ -179,11 +179,14 @@ the attributes are invalid.
 | Refresh the size before any READ or GETATTR is answered | Chosen. Only a call that starts past the old end is wrong. |
 | Poll the committed size without a lease, and set it with an empty `NOTIFY_STORE` | Written and dropped. `fuse_write_update_attr` ignores a store of 0 bytes, and one byte would overwrite a cached page. |
 | The same poll, followed by the daemon's own `statx` | Added. A follower continues after the commit, and the writer gets no recall. A call right after the other mount's `close` still finds the old end, because only a writer that waited for every reader could prevent that. |
+| The same, with an interval that grows with the time since the recall | Added. At a fixed second, an idle open file was polled for ever: 6 million status reads per second for 600 mounts with 10,000 such files each, and now a 64th of that. Growth of the file does not reset the interval, or every idle appender of a shared log would keep polling. |
 
 The watchdog drops the pages of a paused daemon. I had rejected that, because an invalidation blocks at
 the first page whose request waits for the daemon. But that shields only the rest of one file, so the
 watchdog forks another process for the next file after 5 ms without progress. It reads the open files and
-the end of the lease from shared memory, which costs an open no system call.
+the end of the lease from shared memory, which costs an open no system call. With 400 dirty mapped files,
+one fork per timeout left a clean file readable for 3.8 s after another mount had replaced its data. So files
+without a read-write handle now come first, and the number of processes doubles. No old load remained.
 
 ## Other findings
 

@@ -126,6 +126,44 @@ def test_a_load_waits_while_the_daemon_is_stopped_for_longer_than_its_lease(star
     run_epochfs("recover", cluster.mounts[0])
 
 
+# Keeps a dirty page in each file until the end of its input.
+MAPPED_WRITER = """
+import mmap, os, sys
+mappings = [mmap.mmap(os.open(path, os.O_RDWR), 0) for path in sys.argv[1:]]
+for mapping in mappings:
+    mapping[0] = 1
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+@needs_root
+def test_blocked_invalidations_delay_neither_a_clean_file_nor_the_abort(start_cluster):
+    cluster = start_cluster(servers=1, edges=0, rtt="1ms", lease="3s")
+    dirty_paths = [cluster.mounts[0] / str(index) for index in range(400)]
+    for path in dirty_paths:
+        os.mknod(path)
+        os.truncate(path, 1)
+    (cluster.mounts[1] / "clean").write_text("old")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with ExitStack() as stack:
+        command = [sys.executable, "-c", MAPPED_WRITER, *dirty_paths]
+        assert stack.enter_context(subprocess.Popen(command, **pipes)).stdout.readline() == b"\n"
+        command = [sys.executable, "-c", MAPPED_READER, cluster.mounts[0] / "clean", "rb"]
+        reader = stack.enter_context(subprocess.Popen(command, **pipes))
+        resource.prlimit(reader.pid, resource.RLIMIT_CORE, (0, 0))
+        reader.stdin.write(b"\n")
+        assert reader.stdout.readline() == b"old\n"
+        cluster.signal_node("mount-0", signal.SIGSTOP)
+        try:
+            (cluster.mounts[1] / "clean").write_text("new")  # Waits for the expiry of mount 0.
+            reader.stdin.write(b"\n")
+            assert not select.select([reader.stdout], [], [], 0.5)[0]
+        finally:
+            cluster.kill_node("mount-0")
+        assert reader.wait(TIMEOUT_SECONDS) == -signal.SIGBUS
+
+
 def run_automounter(target, mount_command):
     """Serves one request, as automount(8) does: the helper runs in its process group."""
     os.setpgid(0, 0)

@@ -99,7 +99,7 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
   open_files_.emplace(info.fh, file);
   process_checks_->add_handle(handle, inode_id, info);
   if (options_.page_expiry != nullptr) {
-    options_.page_expiry->add_handle(inode_id);
+    options_.page_expiry->add_handle(inode_id, file.mode.is_mappable);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
@@ -30,8 +31,9 @@ constexpr Duration kDeadlinePollInterval = 100ms;
 struct PageExpiry::SharedState {
   std::atomic<TimePoint> deadline;
   std::atomic<uint32_t> slot_count;
-  std::atomic<uint32_t> next_index;                           // Of the slot to invalidate next.
+  std::atomic<uint32_t> next_index;                           // Counts the slots of both passes.
   std::array<std::atomic<InodeId>, kMaxSlotCount> inode_ids;  // 0 in a free slot.
+  std::array<std::atomic<bool>, kMaxSlotCount> may_be_dirty;
 };
 
 Result<std::unique_ptr<PageExpiry>> PageExpiry::create() {
@@ -47,9 +49,12 @@ Result<std::unique_ptr<PageExpiry>> PageExpiry::create() {
 
 PageExpiry::~PageExpiry() { munmap(state_, sizeof(SharedState)); }
 
-void PageExpiry::add_handle(InodeId inode_id) {
+void PageExpiry::add_handle(InodeId inode_id, bool may_dirty_pages) {
   if (const auto slot = slots_.find(inode_id); slot != slots_.end()) {
     ++slot->second.handle_count;
+    if (may_dirty_pages) {
+      state_->may_be_dirty[slot->second.index] = true;
+    }
     return;
   }
   if (free_slot_indexes_.empty()) {
@@ -61,6 +66,7 @@ void PageExpiry::add_handle(InodeId inode_id) {
   const uint32_t index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
   state_->inode_ids[index] = inode_id;
+  state_->may_be_dirty[index] = may_dirty_pages;
   slots_[inode_id] = {.index = index, .handle_count = 1};
 }
 
@@ -75,10 +81,11 @@ void PageExpiry::remove_handle(InodeId inode_id) {
 
 void PageExpiry::set_deadline(TimePoint deadline) { state_->deadline = deadline; }
 
-// An invalidation blocks at a page whose READ or write-back waits for the daemon. So it runs in a
-// child process, and another one continues with the next file whenever no progress is made.
+// An invalidation blocks at a page whose READ or write-back waits for the daemon. So it runs in
+// child processes, whose number doubles whenever none of them makes progress.
 Duration PageExpiry::drop_expired_pages(int device_descriptor) {
   while (waitpid(-1, nullptr, WNOHANG) > 0) {
+    --child_count_;
   }
   const TimePoint deadline = state_->deadline;
   if (const Duration remaining = deadline - net::get_boot_time(); remaining > Duration::zero()) {
@@ -88,19 +95,31 @@ Duration PageExpiry::drop_expired_pages(int device_descriptor) {
     state_->next_index = observed_index_ = 0;
   }
   const uint32_t next_index = state_->next_index;
-  if (next_index >= state_->slot_count) {
+  const uint32_t end_index = 2 * state_->slot_count;
+  if (next_index >= end_index) {
     return kDeadlinePollInterval;
   }
-  if (std::exchange(observed_index_, next_index) == next_index && _Fork() == 0) {
-    invalidate_files(device_descriptor);
+  if (std::exchange(observed_index_, next_index) == next_index) {
+    for (uint32_t count = std::clamp(child_count_, 1U, end_index - next_index); count != 0;
+         --count) {
+      const pid_t child_id = _Fork();
+      if (child_id == 0) {
+        invalidate_files(device_descriptor);
+      }
+      child_count_ += child_id > 0 ? 1 : 0;
+    }
   }
   return kBlockedFileTimeout;
 }
 
+// Files that may have dirty pages are left to a second pass, so that they delay no other file.
 void PageExpiry::invalidate_files(int device_descriptor) const {
-  for (uint32_t index = state_->next_index++; index < state_->slot_count;
+  const uint32_t slot_count = state_->slot_count;
+  for (uint32_t index = state_->next_index++; index < 2 * slot_count;
        index = state_->next_index++) {
-    if (const InodeId inode_id = state_->inode_ids[index]; inode_id != 0) {
+    const bool is_second_pass = index >= slot_count;
+    const InodeId inode_id = state_->inode_ids[index % slot_count];
+    if (inode_id != 0 && state_->may_be_dirty[index % slot_count] == is_second_pass) {
       send_inode_invalidation(device_descriptor, inode_id, kAllPages);
     }
   }

@@ -23,7 +23,7 @@ class PageExpiry {
   ~PageExpiry();
 
   // For the daemon, from one thread at a time.
-  void add_handle(InodeId inode_id);
+  void add_handle(InodeId inode_id, bool may_dirty_pages);
   void remove_handle(InodeId inode_id);
   void set_deadline(TimePoint deadline);  // On the clock of net::get_boot_time.
 
@@ -47,6 +47,7 @@ class PageExpiry {
   std::vector<uint32_t> free_slot_indexes_;
   TimePoint expired_deadline_;   // The one for which the last invalidation was started.
   uint32_t observed_index_ = 0;  // SharedState::next_index at the last drop_expired_pages.
+  uint32_t child_count_ = 0;
 };
 
 }  // namespace epochfs::fuse
