@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
+#include <array>
 #include <vector>
 
 #include "fuse/process/lost_locks.h"
@@ -75,7 +75,7 @@ Result<void> ProcessChecks::check_write(FuseRequest& request, client::Operation&
 Result<void> ProcessChecks::check_mutation(const FuseRequest& request) const {
   return request.is_replayed
              ? Result<void>()
-             : check_no_lost_lock(client_, handles_, request.caller.get_thread_id());
+             : check_no_lost_lock(client_, handles_, std::array{request.caller.get_thread_id()});
 }
 
 // The kernel does not say which process has changed a page, so each read-write handle counts. The
@@ -91,9 +91,7 @@ bool ProcessChecks::is_mappable_after_lost_lock(const FuseRequest& request,
       handle != nullptr && handle->is_read_write && request.kind == RequestKind::kPageFill) {
     thread_ids.push_back(request.thread_id);
   }
-  return std::ranges::any_of(thread_ids, [this](pid_t thread_id) {
-    return !check_no_lost_lock(client_, handles_, thread_id);
-  });
+  return !thread_ids.empty() && !check_no_lost_lock(client_, handles_, thread_ids);
 }
 
 // The kernel sends FLUSH only for regular files. A symlink has no descriptor that can change it.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -59,15 +60,23 @@ std::optional<bool> has_descriptor(pid_t process_id, InodeId inode_id) {
   return error == std::errc::permission_denied ? std::nullopt : std::optional(false);
 }
 
-bool may_rely_on_handle(const std::vector<pid_t>& process_ids, const FileHandle& handle) {
+// Returns the process that opened the handle, unless it has exited or closed the file.
+std::optional<pid_t> find_opener(const FileHandle& handle) {
+  const std::optional<ThreadStatus> opener = read_thread_status(handle.opener_thread_id);
+  return opener && has_descriptor(opener->process_id, handle.inode_id).value_or(true)
+             ? std::optional(opener->process_id)
+             : std::nullopt;
+}
+
+bool may_rely_on_handle(const std::vector<pid_t>& process_ids, const FileHandle& handle,
+                        std::optional<pid_t> opener_id) {
   if (process_ids.empty()) {
     return handle.opener_thread_id == 0;  // No process descends from one of an inner namespace.
   }
-  const std::optional<ThreadStatus> opener = read_thread_status(handle.opener_thread_id);
-  if (opener && has_descriptor(opener->process_id, handle.inode_id).value_or(true)) {
-    return std::ranges::count(process_ids, opener->process_id) != 0;
+  if (opener_id) {
+    return std::ranges::count(process_ids, *opener_id) != 0;
   }
-  // The opener has exited or closed the file, so only the descriptors identify the holders.
+  // Without the opener, only the descriptors identify the holders.
   return std::ranges::any_of(process_ids, [&](pid_t process_id) {
     return has_descriptor(process_id, handle.inode_id).value_or(process_id == process_ids.front());
   });
@@ -76,18 +85,29 @@ bool may_rely_on_handle(const std::vector<pid_t>& process_ids, const FileHandle&
 }  // namespace
 
 Result<void> check_no_lost_lock(const client::Client& client, const HandleTable& handles,
-                                pid_t thread_id) {
+                                std::span<const pid_t> thread_ids) {
   const auto& lost_handles = client.get_lost_lock_handles();
   if (lost_handles.empty()) {
     return {};
   }
-  const std::vector<pid_t> process_ids = list_process_and_ancestors(thread_id);
+  std::map<pid_t, std::vector<pid_t>> process_ids_by_thread;
+  for (const pid_t thread_id : thread_ids) {
+    if (!process_ids_by_thread.contains(thread_id)) {
+      process_ids_by_thread[thread_id] = list_process_and_ancestors(thread_id);
+    }
+  }
   for (const uint64_t file_handle : lost_handles) {
     const FileHandle* handle = handles.find_handle(file_handle);
-    if (handle != nullptr && may_rely_on_handle(process_ids, *handle)) {
-      PROBE("fuse.mutation_after_lost_lock");
-      return make_error(std::errc::io_error, "thread_id={} has lost its lock on inode_id={}",
-                        thread_id, handle->inode_id);
+    if (handle == nullptr) {
+      continue;
+    }
+    const std::optional<pid_t> opener_id = find_opener(*handle);
+    for (const auto& [thread_id, process_ids] : process_ids_by_thread) {
+      if (may_rely_on_handle(process_ids, *handle, opener_id)) {
+        PROBE("fuse.mutation_after_lost_lock");
+        return make_error(std::errc::io_error, "thread_id={} has lost its lock on inode_id={}",
+                          thread_id, handle->inode_id);
+      }
     }
   }
   return {};
