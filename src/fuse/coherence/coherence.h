@@ -331,6 +331,7 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] std::optional<ByteRange> find_locked_page(const Request& request) const;
   [[nodiscard]] std::vector<InodeId> find_reserved_files(const std::vector<KeyRange>& ranges) const;
   void drop_pages(InodeId inode_id, const ByteRange& range, Task on_done);
+  void discard_pages(InodeId inode_id, const ByteRange& range);
   void start_page_job(InodeId inode_id);
   void finish_page_job(InodeId inode_id);
   void end_reservation(InodeId inode_id);
@@ -349,6 +350,7 @@ class Coherence final : public client::UpperCache {
   absl::btree_set<InodeId> reserved_ids_;           // The files with reserved pages.
   std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
+  absl::btree_multiset<InodeId> discarding_ids_;       // One for each running discard_pages.
   absl::btree_map<InodeId, SplitWrite> split_writes_;  // Only of reserved files.
   // The files that were open when their status was recalled, with `size_poll_count_` at that time.
   absl::btree_map<InodeId, uint64_t> unleased_files_;

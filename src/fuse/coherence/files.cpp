@@ -297,7 +297,9 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   if (request.is_held || inode->mappable_count != 0) {
     record_reply(request, 0, inode_id);
   }
-  if (request.is_unreserved) {
+  if (request.refuses_stores) {
+    discard_pages(inode_id, range);
+  } else if (request.is_unreserved) {
     post_task([this, inode_id, range] { drop_pages(inode_id, range, nullptr); });
   }
   return data;
@@ -309,7 +311,8 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
                                      const OpenMode& mode) {
   // Each refusal takes round trips, so after the first one a read does not ask again.
   KernelInode& inode = *inodes_.find_inode(request.file_id);
-  if (!request.is_unreserved && !(inode.has_refused_pages && is_plain_read(request, mode))) {
+  if (!request.is_unreserved && !request.refuses_stores &&
+      !(inode.has_refused_pages && is_plain_read(request, mode))) {
     const Result<void> result = reserve_pages(operation, request.file_id, request.range);
     if (result || result.error().code == client::kWouldBlock) {
       return result;
@@ -423,11 +426,13 @@ void Coherence::finish_cached_write(const Request& request, KernelInode& inode, 
   const InodeId inode_id = request.file_id;
   const Activity* activity = find_activity(inode_id);
   std::ignore = begin_lease_timeout();
+  if (request.refuses_stores) {
+    discard_pages(inode_id, request.range);
+  }
   if (offset != request.range.begin) {
     PROBE("fuse.append_at_stale_offset");
     drop_pages(inode_id, kAllPages, nullptr);
-  } else if (request.is_held || request.is_unreserved ||
-             (activity != nullptr && activity->job_id != 0) ||
+  } else if (request.is_held || (activity != nullptr && activity->job_id != 0) ||
              is_draining(inode_id, Drain::Phase::kPages)) {
     // A job may have dropped one of those pages, and a READ filled it with the previous data.
     drop_pages(inode_id, request.range, nullptr);
@@ -450,7 +455,7 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
   };
   Result<uint64_t> result =
       make_error(std::errc::io_error, "the pages of inode_id={} are not reserved", inode_id);
-  if (!request.is_unreserved &&
+  if (!request.refuses_stores && !discarding_ids_.contains(inode_id) &&
       (reserved_ids_.contains(inode_id) ||
        (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages)))) {
     result = operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true});

@@ -102,6 +102,16 @@ void Coherence::drop_pages(InodeId inode_id, const ByteRange& range, Task on_don
   }
 }
 
+// Drops the pages of a request after its reply. Until then each write-back of the file fails, even
+// if the reason for refusing its stores has ended.
+void Coherence::discard_pages(InodeId inode_id, const ByteRange& range) {
+  discarding_ids_.insert(inode_id);
+  post_task([this, inode_id, range] {
+    drop_pages(inode_id, range,
+               [this, inode_id] { discarding_ids_.erase(discarding_ids_.find(inode_id)); });
+  });
+}
+
 // Starts a job for the stale ranges, which also replaces the current job.
 void Coherence::start_page_job(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);

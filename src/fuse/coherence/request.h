@@ -37,8 +37,7 @@ struct Request : std::enable_shared_from_this<Request> {
   ByteRange range;      // Of a READ or WRITE.
   // A SETATTR with a size. The kernel sends no write-back until it has applied the reply.
   bool is_truncation = false;
-  // No store to its pages may take effect. Coherence also sets this if it cannot reserve them.
-  bool is_unreserved = false;
+  bool refuses_stores = false;  // No store to its pages may take effect.
 
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
@@ -57,6 +56,7 @@ struct Request : std::enable_shared_from_this<Request> {
   bool is_plain_read = false;
   bool is_pending = false;  // This WRITE is applied, and waits for its commit.
   bool is_written = false;
+  bool is_unreserved = false;      // Its pages are not reserved.
   bool excludes_fills = false;     // No page of `file_id` is filled until it is answered.
   bool has_absent_page = false;    // The last page of this cached WRITE holds no valid data.
   bool has_skipped_pages = false;  // An invalidation has skipped the pages of this cached WRITE.

@@ -34,7 +34,7 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
   const auto read_data = [&adapter, file_handle = info->fh](
                              FuseRequest& request, client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const OpenFile* file, adapter.find_open_file(file_handle));
-    request.is_unreserved |=
+    request.refuses_stores |=
         adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
     ASSIGN_OR_RETURN(const std::string data,
                      adapter.get_coherence().read_data(request, operation, file->mode));
@@ -69,7 +69,7 @@ struct DataWriter {
   // A write-back names any handle that has mapped the file.
   Result<void> write_data(FuseAdapter& adapter, FuseRequest& request,
                           client::Operation& operation) {
-    request.is_unreserved |=
+    request.refuses_stores |=
         adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
     if (request.kind != RequestKind::kWriteBack) {
       RETURN_IF_ERROR(check_file_handle(request, file_handle));
