@@ -107,6 +107,28 @@ def test_moved_directory_is_found_while_a_rename_is_blocked(start_cluster, is_in
     os.close(descriptor)
 
 
+@needs_root
+def test_repeated_walk_stays_on_the_mount_and_within_the_rights_of_its_caller(start_cluster):
+    cluster = start_cluster(servers=1, edges=0, mounts=3, rtt="1ms")
+    mover, observer, other_mount = cluster.mounts
+    depth = 20
+    private_path = "second/private" + "/child" * depth
+    for name in ("old/first", f"old/{private_path}", "new"):
+        (mover / name).mkdir(parents=True)
+    (mover / "old/second/private").chmod(0o700)
+    (mover / "old/first/link").symlink_to(other_mount / "absent")
+    with ExitStack() as stack:
+        for name in ("first", "second"):
+            stack.callback(os.close, os.open(observer / "old" / name, os.O_RDONLY))
+            (mover / "old" / name).rename(mover / "new" / name)
+        name_count = cluster.get_status(2)["kernel"]["name_count"]
+        assert (observer / "new/first/link").is_symlink()
+        assert "Permission denied" in run_as_user(observer, f"stat new/{private_path}").stderr
+        time.sleep(1)  # The daemon's walk can follow the return of the call.
+        assert cluster.get_status(1)["kernel"]["inode_count"] < depth
+        assert cluster.get_status(2)["kernel"]["name_count"] == name_count
+
+
 RENAME_FOR_EVER = """
 import os
 while True:

@@ -8,6 +8,7 @@
 #include <climits>
 
 #include "fuse/process/call_registers.h"
+#include "fuse/process/path_walk.h"
 #include "system/thread_files.h"
 
 namespace epochfs::fuse {
@@ -48,23 +49,25 @@ std::vector<PathArgument> find_path_arguments(const CallRegisters& call) {
 
 }  // namespace
 
-std::vector<std::string> read_path_arguments(pid_t thread_id, const std::string& registers) {
+bool walk_path_arguments(const std::string& mount_path, pid_t thread_id,
+                         const std::string& registers) {
   const std::optional<CallRegisters> call = parse_call_registers(registers);
   if (!call) {
-    return {};
+    return false;
   }
-  std::vector<std::string> paths;
   std::ifstream memory = system::open_thread_file(thread_id, "mem");
   for (const auto& [address, descriptor] : find_path_arguments(*call)) {
     std::array<char, PATH_MAX> path{};
     if (memory.seekg(static_cast<std::streamoff>(address)).getline(path.data(), PATH_MAX, '\0')) {
       const std::string directory = path[0] == '/'           ? "root"
-                                    : descriptor == AT_FDCWD ? "cwd/"
-                                                             : fmt::format("fd/{}/", descriptor);
-      paths.push_back(system::get_thread_path(thread_id, directory + path.data()));
+                                    : descriptor == AT_FDCWD ? "cwd"
+                                                             : fmt::format("fd/{}", descriptor);
+      if (walk_path(mount_path, thread_id, directory, path.data())) {
+        return true;
+      }
     }
   }
-  return paths;
+  return false;
 }
 
 }  // namespace epochfs::fuse

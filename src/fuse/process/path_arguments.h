@@ -3,14 +3,13 @@
 #include <sys/types.h>
 
 #include <string>
-#include <vector>
 
 namespace epochfs::fuse {
 
-// Returns the paths that a system call looks up, as paths below the thread's directory in /proc.
+// Calls walk_path for the paths of a system call, and returns whether one failed with ESTALE.
 // `registers` has the format of /proc/PID/syscall, and must describe a call that takes a path. The
-// result is only a hint, because the thread can change its memory. Blocks on a page fault.
-[[nodiscard]] std::vector<std::string> read_path_arguments(pid_t thread_id,
-                                                           const std::string& registers);
+// paths are untrusted, because the thread can change its memory. Blocks on a page fault.
+[[nodiscard]] bool walk_path_arguments(const std::string& mount_path, pid_t thread_id,
+                                       const std::string& registers);
 
 }  // namespace epochfs::fuse

@@ -71,6 +71,9 @@ ThreadStatus parse_thread_status(std::istream& stream) {
     } else if (field == "Uid:") {
       while (values >> status.file_system_user_id) {  // It is the last of four ids.
       }
+    } else if (field == "Gid:") {
+      while (values >> status.file_system_group_id) {
+      }
     } else if (field == "Groups:") {
       status.group_ids.assign(std::istream_iterator<uint32_t>(values), {});
     } else if (field == "SigPnd:" || field == "ShdPnd:") {

@@ -21,6 +21,7 @@ struct ThreadStatus {
   pid_t parent_process_id = 0;  // 0 if the parent is outside this PID namespace.
   bool is_runnable = false;
   uint32_t file_system_user_id = 0;
+  uint32_t file_system_group_id = 0;
   std::vector<uint32_t> group_ids;  // Supplementary groups.
   // Bit N is effective capability N, within the user namespace of the thread.
   uint64_t capability_mask = 0;

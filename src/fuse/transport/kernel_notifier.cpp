@@ -177,13 +177,9 @@ void KernelNotifier::look_up_path(std::string path, PathCallback on_done) {
 }
 
 void KernelNotifier::look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) {
-  submit_job([call, on_done = std::move(on_done)]() -> Task {
-    const auto is_stale = [](const std::string& path) {
-      return !FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC)).is_valid() && errno == ESTALE;
-    };
+  submit_job([this, call, on_done = std::move(on_done)]() -> Task {
     return std::bind_front(
-        on_done,
-        std::ranges::any_of(read_path_arguments(call.thread_id, call.registers), is_stale));
+        on_done, walk_path_arguments(channel_.get_mount_path(), call.thread_id, call.registers));
   });
 }
 
