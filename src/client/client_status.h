@@ -43,6 +43,7 @@ struct ClientStatus {
   Sequence accepted_sequence = 0;
   Sequence saved_sequence = 0;
   Sequence committed_sequence = 0;
+  Sequence last_user_sequence = 0;  // Later mutations only free what the end of the session frees.
   uint64_t backlog_epoch_count = 0;
   uint64_t backlog_bytes = 0;
 

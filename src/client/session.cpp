@@ -80,6 +80,7 @@ void Session::add_status(ClientStatus& status) const {
   status.accepted_sequence = pipeline.get_accepted_sequence();
   status.saved_sequence = pipeline.get_saved_sequence();
   status.committed_sequence = pipeline.get_committed_sequence();
+  status.last_user_sequence = pipeline.get_last_user_sequence();
   status.backlog_epoch_count = pipeline.get_backlog().get_epochs().size();
   status.backlog_bytes = pipeline.get_backlog().get_size_bytes();
   status.edge_count = pipeline.get_edges().get_edge_count();

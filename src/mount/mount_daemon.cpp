@@ -31,6 +31,10 @@ using Outcome = EventWaiter::Outcome;
 using CompletionCallback = std::function<void(Result<void>)>;
 
 constexpr Duration kStateLockTimeout = 10s;
+// Follows one kStatusPollInterval. The sum exceeds the duration of a failover.
+constexpr Duration kShutdownStepTimeout = 3s;
+constexpr Duration kStatusPollInterval = 2s;
+constexpr Duration kFlushReportInterval = 60s;
 // While the daemon runs, it drops the pages of a lapsed lease itself.
 constexpr Duration kMinPageTimeout = 200ms;
 
@@ -50,6 +54,14 @@ bool has_syncfs_support() {
   char separator = 0;
   std::istringstream(system.release) >> release.first >> separator >> release.second;
   return release >= kFirstSyncfsRelease;
+}
+
+bool is_timeout(const Result<void>& result) {
+  return !result && result.error().code == std::errc::timed_out;
+}
+
+Sequence count_mutations_after(const client::ClientStatus& status, Sequence sequence) {
+  return status.last_user_sequence - std::min(status.last_user_sequence, sequence);
 }
 
 class MountDaemon {
@@ -74,8 +86,11 @@ class MountDaemon {
   Result<fuse::FuseChannelOptions> make_channel_options();
   Result<client::ClientOptions> make_client_options() const;
   client::ClientCallbacks make_client_callbacks();
-  // Runs `start` as a task, and waits for its completion or a signal.
-  Result<void> run_step(const std::function<void(CompletionCallback)>& start);
+  // Runs `start` as a task, and waits for its completion or a signal. Fails with timed_out after
+  // `timeout`, which starts only once ClientStatus::last_user_sequence is committed.
+  Result<void> run_step(const std::function<void(CompletionCallback)>& start,
+                        std::optional<Duration> timeout = std::nullopt);
+  client::ClientStatus get_client_status();
   bool evaluate_serialized(const std::function<bool()>& condition);
   void renew_page_deadline();
   void stop_requests();
@@ -219,15 +234,28 @@ void MountDaemon::wait_for_termination() {
 
 // The first flush runs while saves are still served.
 Result<void> MountDaemon::shut_down() {
+  // Dirty pages are no mutations yet, so their write-back has no timeout.
+  RETURN_IF_ERROR(run_step([this](CompletionCallback on_done) {
+    adapter_->get_coherence().run_after_write_back(
+        kAllKeys, std::bind_front(std::move(on_done), Result<void>()));
+  }));
   Result<void> flush_result =
-      run_step([this](CompletionCallback on_done) { flush_mount(*adapter_, std::move(on_done)); });
+      run_step([this](CompletionCallback on_done) { flush_mount(*adapter_, std::move(on_done)); },
+               kShutdownStepTimeout);
   if (!flush_result && flush_result.error().code == std::errc::interrupted) {
     return flush_result;
   }
   control_server_.reset();
   stop_requests();
-  RETURN_IF_ERROR(
-      run_step([this](CompletionCallback on_done) { client_->shut_down(std::move(on_done)); }));
+  Result<void> result =
+      run_step([this](CompletionCallback on_done) { client_->shut_down(std::move(on_done)); },
+               kShutdownStepTimeout);
+  if (is_timeout(result)) {
+    spdlog::warn("exiting without closing the session, whose leases remain until it expires: {}",
+                 result.error().message);
+    result = is_timeout(flush_result) ? Result<void>() : flush_result;  // Reports a discard.
+  }
+  RETURN_IF_ERROR(result);
   return state_.write_session_id(0);
 }
 
@@ -305,7 +333,8 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
               std::bind_front(&fuse::KernelNotifier::run_after_queued_requests, notifier_.get())};
 }
 
-Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>& start) {
+Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>& start,
+                                   std::optional<Duration> timeout) {
   const auto result = std::make_shared<std::optional<Result<void>>>();
   runtime_->run_serialized([&] {
     start([this, result](Result<void> value) {
@@ -313,12 +342,37 @@ Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>
       waiter_.notify_waiter();
     });
   });
-  if (waiter_.wait_until([&] {
-        return evaluate_serialized([&] { return result->has_value(); });
-      }) == Outcome::kSignal) {
+  const auto is_done = [&] { return evaluate_serialized([&] { return result->has_value(); }); };
+  Outcome outcome = waiter_.wait_until(is_done, kStatusPollInterval);
+  TimePoint next_report_time = runtime_->get_time();
+  while (outcome == Outcome::kTimeout) {
+    const client::ClientStatus status = get_client_status();
+    const Sequence mutation_count = count_mutations_after(status, status.committed_sequence);
+    if (mutation_count != 0 && runtime_->get_time() >= next_report_time) {
+      next_report_time = runtime_->get_time() + kFlushReportInterval;
+      spdlog::warn(
+          "waiting for the commit of {} mutations of session_id={}, of which {} are unsaved; "
+          "connection_error={:?}. SIGTERM to pid={} abandons the flush",
+          mutation_count, status.session_id, count_mutations_after(status, status.saved_sequence),
+          status.connection_error, getpid());
+    }
+    const bool is_last_wait = timeout && mutation_count == 0;
+    outcome = waiter_.wait_until(is_done, is_last_wait ? timeout : kStatusPollInterval);
+    if (is_last_wait && outcome == Outcome::kTimeout) {
+      return make_error(std::errc::timed_out, "no reply for session_id={}; connection_error={:?}",
+                        status.session_id, get_client_status().connection_error);
+    }
+  }
+  if (outcome == Outcome::kSignal) {
     return make_error(std::errc::interrupted, "a signal abandoned the flush; unsaved work is lost");
   }
   return **result;
+}
+
+client::ClientStatus MountDaemon::get_client_status() {
+  client::ClientStatus status;
+  runtime_->run_serialized([&] { status = client_->get_status(); });
+  return status;
 }
 
 bool MountDaemon::evaluate_serialized(const std::function<bool()>& condition) {

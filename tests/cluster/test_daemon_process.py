@@ -195,3 +195,53 @@ def test_an_automounter_can_run_the_mount_command(shared_cluster, tmp_path):
     for _ in list_mount_points(target):
         call_libc("umount2", bytes(target), MNT_DETACH)
     assert automounter.exitcode == 0
+
+
+def request_shutdown(cluster, method):
+    if method == "umount":
+        subprocess.run(["fusermount3", "-u", cluster.mounts[0]], check=True, timeout=60)
+    else:
+        cluster.signal_node("mount-0", signal.SIGTERM)
+
+
+@pytest.mark.parametrize("method", ["umount", "SIGTERM"])
+@pytest.mark.parametrize("has_orphan", [False, True])
+def test_a_flushed_daemon_exits_during_an_outage(start_cluster, method, has_orphan):
+    cluster = start_cluster(servers=1, edges=1, mounts=1, rtt="0ms", lease="3s")
+    (cluster.mounts[0] / "file").write_text("content")
+    daemon_id = cluster.get_pid("mount-0")
+    # Closing an orphan adds an epoch that only frees its space.
+    with open(cluster.mounts[0] / "open_file", "w"):
+        if has_orphan:
+            (cluster.mounts[0] / "open_file").unlink()
+        cluster.flush(0)
+        cluster.kill_node("server-0")
+
+    request_shutdown(cluster, method)
+
+    wait_until(lambda: not is_running(daemon_id), timeout_seconds=30)
+    assert list_mount_points(cluster.directory) == []
+    cluster.up()
+    assert (cluster.mounts[0] / "file").read_text() == "content"
+
+
+@pytest.mark.parametrize("method", ["umount", "SIGTERM"])
+def test_a_daemon_reports_its_uncommitted_epochs_and_waits_for_them(start_cluster, method):
+    cluster = start_cluster(servers=1, edges=1, mounts=1, rtt="0ms")
+    (cluster.mounts[0] / "file").write_text("old")
+    wait_until(lambda: cluster.get_status(0)["edges"]["is_attached"])
+    cluster.flush(0)
+    daemon_id = cluster.get_pid("mount-0")
+    log_path = cluster.directory / "log" / "mount-0.log"
+    cluster.kill_node("server-0")
+    (cluster.mounts[0] / "file").write_text("new")
+
+    request_shutdown(cluster, method)
+
+    wait_until(lambda: "waiting for the commit" in log_path.read_text(), timeout_seconds=30)
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: not is_running(daemon_id), timeout_seconds=12)
+    cluster.up()
+    wait_until(lambda: not is_running(daemon_id))
+    cluster.up()
+    assert (cluster.mounts[0] / "file").read_text() == "new"
