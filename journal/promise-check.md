@@ -255,8 +255,8 @@ write-backs of a lost lock's holder began to be reported, a run directed at the 
 in 400 s. A held write-back is retried, and refused, before that notice. The client now names the
 expiry for any loss between two sessions.
 
-Sixteen runs of 8 minutes, each on 4 cores, then had no violation in 644,139 mutations. Eight preceded
-the change to lost locks. Six were directed, and gave 25 proven cases of `ESTALE`.
+Thirty-two runs of 8 minutes, each on 4 cores, then had no violation in 1,268,560 mutations. Eight preceded
+the change to lost locks. Twelve were directed, and gave 35 proven cases of `ESTALE`.
 
 A comparison of the guarantees with the tests found no test of the limits on hard links, symlink targets
 and offsets on a real mount. `test_size_limits.py` now has them.
