@@ -63,7 +63,8 @@ One failure was the workload's own: it locked the root directory without holding
 
 Seeds 0 to 99,999 passed on the working tree at commit 2c702b2. They took 16 minutes with 12 jobs on
 a machine shared with other builds, and checked 271 million recorded answers. Seeds 100,000 to
-109,999 passed at b744f86, with locks that may outlast a session.
+109,999 passed at b744f86, with locks that may outlast a session. With all later draws and checks,
+104,000 new seeds between 7,000,000 and 7,323,999 passed at 0b8103b, built with clang at `-O1`.
 
 | Rare path | Seeds that reached it |
 |---|---|
