@@ -56,3 +56,20 @@ Each appeared in one to three of 100,000 seeds.
   above. It now follows each write-back from the fill of its page.
 - The exclusion after a suspend ended at a 200 ms poll, which could precede the daemon's own timer. It also
   covered suspends that were shorter than the lease.
+
+## Open faults
+
+At commit 0b8103b, 3 of seeds 0 to 99,999 fail. No exclusion covers them.
+
+| Seed | Fault |
+|---|---|
+| 6825 | The truncation by a refresh sleeps on a fill that arrives after its reply and waits for the exclusive lease. It then zeroes what another mount has appended to the last page. |
+| 74696 | While a preempted `ftruncate` makes the kernel ignore sizes, a `read` returns zeros beyond the end of the file. |
+| 90886 | An open with `O_TRUNC` sets the size to 0 a second time after another mount's write, and a concurrent `read` finds the end of the file. |
+
+With an added stall of the refresh thread, one more appeared. Before Linux 6.16, a write-back that is
+queued behind a preempted `ftruncate` can arrive after an open with `O_TRUNC`, and restore the old data.
+That open would have to wait for the lock of the inode, as a drain does.
+
+The checker tests the content and the existence of a cell separately. So it accepts zeros from a `read`
+that is concurrent with a truncation.
