@@ -41,6 +41,7 @@ REQUIRED_EVIDENCE = [
     check_mappings.SAVED_STORE_CHECK,
     check_mappings.SECRET_CHECK,
     check_locks.EXCLUSION_CHECK,
+    check_locks.SHARED_EXCLUSION_CHECK,
     *map(check_locks.format_counter_check, COUNTER_NAMES),
     check_directory.LINK_COUNT_CHECK,
     check_directory.NEW_TIMES_CHECK,

@@ -193,11 +193,15 @@ class LockedIncrement(Record):
     """Starts once the lock is acquired, and is saved unless it has an error.
 
     `change_ns` is the start of the write under the lock, or 0 if that write did not succeed.
+    A lock has one record for each counter in its range, at `counter_index` in the file `name`.
+    With `is_shared`, the counter is only read, and the write goes to another file.
     """
 
     name: str = ""
     old_value: int = 0
     change_ns: int = 0
+    counter_index: int = 0
+    is_shared: bool = False
 
 
 @dataclass(frozen=True)

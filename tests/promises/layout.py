@@ -32,7 +32,9 @@ SECTOR_OFFSETS = (0, 512, 1024, 4096, 61440, 65536, 131072)
 UNPRIVILEGED_ID = 65534
 SHARD_ID_SHIFT = 48
 SHARED, REGISTER_FILE, CONTENDED_DIRECTORY = "shared", "registers", "directory"
-COUNTER_NAMES = ("flock-written", "fcntl-written", "flock-mapped", "fcntl-mapped")
+EXCLUSIVE_COUNTER_NAMES = ("flock-written", "fcntl-written", "flock-mapped", "fcntl-mapped")
+SHARED_FLOCK_COUNTER, RANGE_COUNTERS = "flock-shared", "fcntl-ranges"
+COUNTER_NAMES = (*EXCLUSIVE_COUNTER_NAMES, SHARED_FLOCK_COUNTER, RANGE_COUNTERS)
 INTEGER_BYTES = 8
 PROTECTED = "protected"
 # The mode and the content. Root owns all of them.

@@ -21,7 +21,7 @@ from random import Random
 from promises import activity_mappings, layout
 from promises.activity import Activity, ActivityFunction
 from promises.activity_directory import change_directory, read_status
-from promises.activity_locks import increment_counter, read_counter
+from promises.activity_locks import access_counter_ranges, increment_counter, read_counter
 from promises.history import (
     LOCK_PHASE,
     SECRET_MAPPING_ACTIVITY,
@@ -37,7 +37,11 @@ PERIOD_SECONDS, WINDOW_SECONDS = 12, 5
 # Each mount starts with one phase of each kind, so that the shortest run judges all checks.
 INITIAL_PHASE_SECONDS = 3
 ACTIVITIES: dict[str, dict[str, ActivityFunction]] = {
-    LOCK_PHASE: {name: partial(increment_counter, name) for name in COUNTER_NAMES},
+    LOCK_PHASE: {
+        **{name: partial(increment_counter, name) for name in layout.EXCLUSIVE_COUNTER_NAMES},
+        layout.SHARED_FLOCK_COUNTER: partial(access_counter_ranges, layout.SHARED_FLOCK_COUNTER),
+        layout.RANGE_COUNTERS: partial(access_counter_ranges, layout.RANGE_COUNTERS),
+    },
     "mappings and directory": {
         "update_registers": activity_mappings.update_registers,
         "erase_secrets": activity_mappings.erase_secrets,

@@ -29,7 +29,7 @@ from promises.history import (
     SecretRemoval,
     SharingPhase,
 )
-from promises.layout import COUNTER_NAMES, PROTECTED_OBJECTS
+from promises.layout import COUNTER_NAMES, PROTECTED_OBJECTS, RANGE_COUNTERS
 from promises.test_checker import (
     COMPLETED,
     DISCARDED,
@@ -100,6 +100,34 @@ def test_lock_must_exclude_other_mounts():
     valid_records = [first, make_increment(21, 30, 1, 1)]
     assert_check_decides(check_locks.EXCLUSION_CHECK, valid_records, [first, overlapping])
     assert list_violations(first, overlapping, clock_error_ns=5) == []
+
+
+def make_range_access(start_ns, change_ns, mount_index, old_value, **fields):
+    increment = make_increment(start_ns, change_ns, mount_index, old_value, RANGE_COUNTERS)
+    return replace(increment, **fields)
+
+
+def test_shared_lock_must_exclude_only_exclusive_locks():
+    reader, writer = make_range_access(10, 20, 0, 0, is_shared=True), make_range_access(
+        15, 30, 1, 0
+    )
+    valid_records = [reader, replace(writer, is_shared=True)]
+    assert_check_decides(check_locks.SHARED_EXCLUSION_CHECK, valid_records, [reader, writer])
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_exclusive_range_must_exclude_only_overlapping_ranges(is_shared):
+    first = make_range_access(10, 20, 0, 0, counter_index=1)
+    overlapping = make_range_access(15, 30, 1, 1, counter_index=1, is_shared=is_shared)
+    disjoint = replace(overlapping, counter_index=2)
+    assert_check_decides(check_locks.EXCLUSION_CHECK, [first, disjoint], [first, overlapping])
+
+
+def test_shared_holder_must_read_saved_increments():
+    first, second = make_range_access(10, 20, 0, 5), make_range_access(50, 60, 0, 6)
+    current, stale = (make_range_access(30, 40, 1, value, is_shared=True) for value in (6, 5))
+    check = check_locks.format_counter_check(RANGE_COUNTERS)
+    assert_check_decides(check, [first, current, second], [first, stale, second])
 
 
 def test_process_that_lost_its_lock_must_get_an_error():
