@@ -296,8 +296,8 @@ Longer sweeps showed five checks to be wrong. No limit changed.
 
 | False failure | Change |
 |---|---|
-| Replicas disagreed, because a removed one keeps its copy while a lost destination delays the move. | A leaving server is compared only while its leader reports it as healthy. |
+| Replicas disagreed, because a removed one keeps its copy while a lost destination delays the move. | A leaving server is skipped if the latest membership omits it. |
 | The audit's writer sent an epoch late. The timeout assumed the workload's `epoch_duration`. | The audit's clients use that duration. |
-| Lease ranges seemed to raise a failover's work from 2.5 to 4.2 ms. The cheapest baseline had half as many messages. | Only tasks that read a store count. The baseline fell to about 0.2 ms, and loading all leases costs 2.1 to 3.6 ms. |
-| A failover took 2.1 s behind a release that advanced 4 segments per commit. | That scenario uses the default of 256. |
+| Lease ranges seemed to raise a failover's work from 2.5 to 4.2 ms. The cheapest baseline had half as many messages. | All tasks within 2 s of the crash count, so every reconnection does. The tasks that read a store are also checked by themselves. |
+| A failover took 2.1 s behind a release that advanced 4 segments per commit. | Half of those runs use the default of 256. The others keep 4, and their writer never downgrades idle leases. |
 | A client's task was charged 212 MB when the recorded history grew. | The recording is not counted. |

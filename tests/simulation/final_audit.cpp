@@ -186,12 +186,10 @@ Result<void> wait_until_space_is_free(SimulatedCluster& cluster, Space root_cost
   });
 }
 
-Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, Duration timeout) {
-  proto::Message request;
-  request.mutable_cluster_status_request();
+Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, const RaftChecker& raft_checker,
+                                       Duration timeout) {
   return poll_until_success(cluster, timeout, [&]() -> Result<void> {
     ASSIGN_OR_RETURN(const proto::MembershipStatus status, cluster.change_membership({}));
-    ASSIGN_OR_RETURN(const proto::Message reply, cluster.send_request(kRootShardId, request));
     for (int shard_id = 0; shard_id < status.cluster_map().shards_size(); ++shard_id) {
       std::set<std::map<std::string, std::string>> contents;
       for (ServerId server_id = 0; server_id < cluster.get_server_count(); ++server_id) {
@@ -199,9 +197,7 @@ Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, Duration timeo
         // which a lost destination delays.
         if (contains_server(status.cluster_map().shards(shard_id).leaving_server_ids(),
                             server_id) &&
-            !contains_server(
-                reply.cluster_status_reply().shards().at(shard_id).healthy_server_ids(),
-                server_id)) {
+            raft_checker.is_removed(shard_id, server_id)) {
           continue;
         }
         if (const HostedService* service = cluster.get_server(server_id).find_service(shard_id)) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "simulation/invariants/raft_checker.h"
 #include "simulation/recording_client.h"
 
 namespace epochfs {
@@ -33,6 +34,7 @@ Result<proto::SessionState> wait_until_session_ends(SimulatedCluster& cluster, S
 Result<void> wait_until_space_is_free(SimulatedCluster& cluster, Space root_cost, Duration timeout);
 
 // Waits until the running replicas of each shard hold the same records.
-Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, Duration timeout);
+Result<void> wait_until_replicas_agree(SimulatedCluster& cluster, const RaftChecker& raft_checker,
+                                       Duration timeout);
 
 }  // namespace epochfs

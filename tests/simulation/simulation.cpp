@@ -84,7 +84,8 @@ class Simulation {
     RETURN_IF_ERROR(wait_until_space_is_free(cluster_, root_cost_, liveness_timeout_));
     RETURN_IF_ERROR(finish_membership_changes());
     RETURN_IF_ERROR(check_restart_without_lost_servers());
-    RETURN_IF_ERROR(wait_until_replicas_agree(cluster_, liveness_timeout_));
+    RETURN_IF_ERROR(
+        wait_until_replicas_agree(cluster_, monitor_.get_raft_checker(), liveness_timeout_));
     RETURN_IF_ERROR(monitor_.get_result());
     const EventScheduler& scheduler = world_.get_scheduler();
     return SimulationSummary{scheduler.get_trace_hash(), scheduler.get_event_count(),

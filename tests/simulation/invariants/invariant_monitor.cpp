@@ -128,6 +128,7 @@ void InvariantMonitor::check_task(const TaskGroup& group, const Work& work) {
   if (group.get_name() == kWorldTaskGroupName) {
     return;
   }
+  total_task_duration_ += duration;
   if (work.read_count + work.scanned_count != 0) {
     reading_task_duration_ += duration;
   }

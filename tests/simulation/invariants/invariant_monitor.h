@@ -44,7 +44,9 @@ class InvariantMonitor {
   void record_result(const Result<void>& result);
 
   [[nodiscard]] const Result<void>& get_result() const { return result_; }
-  // The cost, as InvariantOptions defines it, of all tasks so far that have read from a store.
+  // The cost of all tasks so far, as InvariantOptions defines it.
+  [[nodiscard]] Duration get_total_task_duration() const { return total_task_duration_; }
+  // The same for the tasks that have read from a store.
   [[nodiscard]] Duration get_reading_task_duration() const { return reading_task_duration_; }
   [[nodiscard]] const RaftChecker& get_raft_checker() const { return raft_checker_; }
 
@@ -62,6 +64,7 @@ class InvariantMonitor {
   PeerChecker peer_checker_;
   std::vector<MessageChecker*> checkers_;
   Duration longest_task_duration_{0};
+  Duration total_task_duration_{0};
   Duration reading_task_duration_{0};
   Result<void> result_;
 };

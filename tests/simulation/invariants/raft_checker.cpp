@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "raft/membership.h"
 #include "simulation/violation.h"
 
 namespace epochfs {
@@ -35,6 +36,12 @@ void RaftChecker::observe_delivery(const Transmission& transmission) {
   }
 }
 
+bool RaftChecker::is_removed(ShardId shard_id, ServerId server_id) const {
+  const auto shard = memberships_.find(shard_id);
+  return shard != memberships_.end() &&
+         !contains_server(raft::list_member_ids(shard->second.rbegin()->second), server_id);
+}
+
 Result<void> RaftChecker::check_append_request(ShardId shard_id,
                                                const proto::RaftMessage& message) {
   const proto::RaftAppendRequest& request = message.append_request();
@@ -42,6 +49,9 @@ Result<void> RaftChecker::check_append_request(ShardId shard_id,
   uint64_t index = request.previous_position().index();
   for (const proto::RaftEntry& entry : request.entries()) {
     ++index;
+    if (entry.has_membership()) {
+      memberships_[shard_id][{entry.term(), index}] = entry.membership();
+    }
     if (entry.term() != message.term()) {
       continue;
     }

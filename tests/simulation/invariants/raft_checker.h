@@ -28,6 +28,9 @@ class RaftChecker final : public MessageChecker {
   // The number of terms, on all shards, whose leader has sent an entry.
   [[nodiscard]] uint64_t get_term_count() const { return terms_.size(); }
 
+  // Whether the latest membership that a leader has sent omits the server.
+  [[nodiscard]] bool is_removed(ShardId shard_id, ServerId server_id) const;
+
  private:
   struct Term {
     // The first and the last entry of this term that its leader has sent.
@@ -50,6 +53,8 @@ class RaftChecker final : public MessageChecker {
   uint64_t max_batch_bytes_;
   std::map<std::pair<ShardId, uint64_t>, Term> terms_;
   std::map<const SimulatedProcess*, Member> members_;  // Only looked up, never iterated.
+  std::map<ShardId, std::map<std::pair<uint64_t, uint64_t>, proto::ShardMembership>>
+      memberships_;  // By term and index.
   uint64_t log_bytes_ = 0;
 };
 

@@ -44,13 +44,21 @@ Result<TestClient*> create_tree(StressRun& run, uint64_t file_count, uint64_t di
   return owner;
 }
 
-// Returns the cost of the tasks that read a store, as any loading of leases must, from the crash of
-// the leader until a commit succeeds. The cost of the others varies with the clients' redirections.
-Result<Duration> measure_failover(StressRun& run, SimulatedCluster& cluster, TestClient& writer) {
+struct FailoverCost {
+  Duration total = Duration::max();
+  Duration reading = Duration::max();  // Of the tasks that read a store. It varies far less.
+};
+
+// Returns the cost of all tasks within kMaxFailoverDuration of the leader's crash. A measurement
+// that ended with the first commit would include a varying number of reconnections.
+Result<FailoverCost> measure_failover(StressRun& run, SimulatedCluster& cluster,
+                                      TestClient& writer) {
   SimulatedWorld& world = cluster.get_world();
   cluster.run_for(seconds(1));
   const Duration crash_time = world.get_elapsed_time();
-  const Duration initial_cost = run.get_monitor().get_reading_task_duration();
+  const InvariantMonitor& monitor = run.get_monitor();
+  const FailoverCost initial_cost{monitor.get_total_task_duration(),
+                                  monitor.get_reading_task_duration()};
   run.crash_leader(kRootShardId, 2 * kMaxFailoverDuration);
   RETURN_IF_ERROR(writer.create_file(fmt::format("/work/{}", crash_time.count())));
   RETURN_IF_ERROR(writer.flush_mutations());
@@ -58,18 +66,20 @@ Result<Duration> measure_failover(StressRun& run, SimulatedCluster& cluster, Tes
       duration > kMaxFailoverDuration) {
     return make_violation("the failover took duration_ms={}", duration / milliseconds(1));
   }
-  const Duration cost = run.get_monitor().get_reading_task_duration() - initial_cost;
+  cluster.run_for(crash_time + kMaxFailoverDuration - world.get_elapsed_time());
+  const FailoverCost cost{monitor.get_total_task_duration() - initial_cost.total,
+                          monitor.get_reading_task_duration() - initial_cost.reading};
   cluster.run_for(3 * kMaxFailoverDuration);
   return cost;
 }
 
 // An election that needs a second round costs more, whatever the number of ranges.
-Result<Duration> measure_cheapest_failover(StressRun& run, SimulatedCluster& cluster,
-                                           TestClient& writer) {
-  Duration min_cost = Duration::max();
+Result<FailoverCost> measure_cheapest_failover(StressRun& run, SimulatedCluster& cluster,
+                                               TestClient& writer) {
+  FailoverCost min_cost;
   for (int index = 0; index < kFailoverCount; ++index) {
-    ASSIGN_OR_RETURN(const Duration cost, measure_failover(run, cluster, writer));
-    min_cost = std::min(min_cost, cost);
+    ASSIGN_OR_RETURN(const FailoverCost cost, measure_failover(run, cluster, writer));
+    min_cost = {std::min(min_cost.total, cost.total), std::min(min_cost.reading, cost.reading)};
   }
   return min_cost;
 }
@@ -82,19 +92,25 @@ Result<void> run_many_leases(StressRun& run) {
   const uint64_t directory_count = file_count / 100 * 2;
   run.get_cluster_options().lease_duration = seconds(20);
   run.get_cluster_options().shard_count = 1;
-  // kMaxFailoverDuration holds for the default, and each step of a release takes one commit.
-  run.get_cluster_options().lease_table_options.step_segment_count =
-      server::LeaseTableOptions().step_segment_count;
+  // Each step of a release takes one commit, so only the default step size can complete a downgrade
+  // of the writer's idle leases within kMaxFailoverDuration.
+  TestClientOptions writer_options;
+  if (random.draw_chance(50)) {
+    run.get_cluster_options().lease_table_options.step_segment_count =
+        server::LeaseTableOptions().step_segment_count;
+  } else {
+    writer_options.client.exclusive_idle_timeout = std::chrono::hours(1);
+  }
   SimulatedCluster& cluster = run.start_cluster();
   ASSIGN_OR_RETURN(TestClient* const owner, create_tree(run, file_count, directory_count));
   RETURN_IF_ERROR(owner->shut_down());
-  ASSIGN_OR_RETURN(TestClient* const writer, run.add_writer("/work"));
+  ASSIGN_OR_RETURN(TestClient* const writer, run.add_writer("/work", writer_options));
   std::vector<TestClient*> readers(random.draw_between(6, 10));
   for (TestClient*& reader : readers) {
     reader = &cluster.add_client({.client = {.prefetches_trees = false}});
     RETURN_IF_ERROR(reader->get_attributes("/tree"));
   }
-  ASSIGN_OR_RETURN(const Duration base_cost, measure_cheapest_failover(run, cluster, *writer));
+  ASSIGN_OR_RETURN(const FailoverCost base_costs, measure_cheapest_failover(run, cluster, *writer));
 
   uint64_t range_count = 0;
   for (TestClient* reader : readers) {
@@ -104,12 +120,16 @@ Result<void> run_many_leases(StressRun& run) {
     }
     range_count += reader->get_status().shared_lease_count;
   }
-  ASSIGN_OR_RETURN(const Duration cost, measure_cheapest_failover(run, cluster, *writer));
-  if (range_count < file_count ||
-      (cost - base_cost) * (kModeledRangeCount / static_cast<int64_t>(range_count)) >
-          kMaxFailoverDuration) {
-    return make_violation("range_count={} raises the work of a failover from duration_us={} to {}",
-                          range_count, base_cost / microseconds(1), cost / microseconds(1));
+  ASSIGN_OR_RETURN(const FailoverCost costs, measure_cheapest_failover(run, cluster, *writer));
+  for (const auto& [base_cost, cost] :
+       {std::pair(base_costs.total, costs.total), std::pair(base_costs.reading, costs.reading)}) {
+    if (range_count < file_count ||
+        (cost - base_cost) * (kModeledRangeCount / static_cast<int64_t>(range_count)) >
+            kMaxFailoverDuration) {
+      return make_violation(
+          "range_count={} raises the work of a failover from duration_us={} to {}", range_count,
+          base_cost / microseconds(1), cost / microseconds(1));
+    }
   }
 
   // The new leader recalls the leases of the running readers, and ends the session of a dead one.
