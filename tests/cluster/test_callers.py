@@ -54,6 +54,22 @@ def test_a_change_through_a_read_only_descriptor_is_saved_by_its_close(
     assert is_saved(holding_cluster)
 
 
+@pytest.mark.parametrize("access_mode", [os.O_RDONLY, os.O_WRONLY, os.O_RDWR])
+def test_a_truncating_open_is_saved_by_its_close(holding_cluster, access_mode):
+    path = holding_cluster.mounts[0] / uuid4().hex
+    path.write_text("data")
+    os.close(os.open(path, access_mode | os.O_TRUNC))
+    assert is_saved(holding_cluster)
+    assert path.read_text() == ""
+
+
+def test_a_truncating_open_for_writing_waits_for_no_save_while_a_reader_is_open(holding_cluster):
+    path = holding_cluster.mounts[0] / uuid4().hex
+    path.write_text("data")
+    with path.open(), path.open("w"):
+        assert not is_saved(holding_cluster)
+
+
 @needs_root
 @pytest.mark.parametrize("create_object", [os.mknod, os.mkdir])
 def test_a_change_through_a_path_waits_for_no_save(holding_cluster, create_object):

@@ -126,9 +126,12 @@ class Program {
   }
 
   void rewrite_file() {
-    const int flags = O_TRUNC | draw_one_of(random_, {O_WRONLY, O_RDWR});
+    const int flags =
+        O_TRUNC | draw_one_of(random_, {O_WRONLY, O_RDWR, O_WRONLY, O_RDWR, O_RDONLY});
     if (auto descriptor = process_.open_descriptor(draw_file(), flags)) {
-      process_.write_cells(*descriptor, draw_range());
+      if ((flags & O_ACCMODE) != O_RDONLY) {
+        process_.write_cells(*descriptor, draw_range());
+      }
       process_.close_descriptor(std::move(*descriptor));
     }
   }

@@ -86,7 +86,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     record_attributes(*inode, view);
   } else {
     RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
-    RETURN_IF_ERROR(confirm_attributes(request, view));
+    RETURN_IF_ERROR(confirm_attributes(request, operation, view));
   }
   if (request.is_held && !is_own) {
     record_reply(request, 0, inode_id);
@@ -94,10 +94,12 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
 }
 
-Result<client::InodeView> Coherence::set_attributes(client::Operation& operation, InodeId inode_id,
+Result<client::InodeView> Coherence::set_attributes(Request& request, client::Operation& operation,
+                                                    InodeId inode_id,
                                                     const client::AttributeChanges& changes) {
   compare_attributes(operation, inode_id);
   ASSIGN_OR_RETURN(const client::InodeView view, operation.set_attributes(inode_id, changes));
+  request.is_written = true;
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->change_count;
     inode->reported = make_kernel_attributes(view);  // The kernel never ignores this reply.
@@ -111,6 +113,10 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
                                              const client::InodeView& view) {
   if (KernelInode* inode = inodes_.find_inode(view.inode_id)) {
     record_attributes(*inode, view);
+    if (request.is_truncation && request.thread_id == 0) {  // No fill can wait for that thread.
+      inode->unapplied_size_bytes = view.get_size_bytes();
+      inode->is_size_confirmed = false;
+    }
   }
   record_reply(request, 0, view.inode_id);
   return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
@@ -146,7 +152,7 @@ Result<void> Coherence::confirm_owner(Request& request, client::Operation& opera
     return {};
   }
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
-  return confirm_attributes(request, view);
+  return confirm_attributes(request, operation, view);
 }
 
 bool Coherence::has_uncertain_access(InodeId inode_id) {
@@ -178,6 +184,9 @@ void Coherence::record_attributes(KernelInode& inode, const client::InodeView& v
   }
   inode.are_permissions_confirmed &= has_same_permissions;
   inode.is_size_confirmed &= attributes.size_bytes == inode.reported.size_bytes;
+  if (inode.unapplied_size_bytes != attributes.size_bytes) {
+    inode.unapplied_size_bytes.reset();
+  }
   inode.reported = attributes;
   inode.reported_time_ns = view.status->modification_time_ns();
   inode.min_size_bytes = std::min(inode.min_size_bytes, attributes.size_bytes);
@@ -270,7 +279,8 @@ Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_i
 }
 
 // Succeeds once the kernel's copy of the attributes equals `view`.
-Result<void> Coherence::confirm_attributes(Request& request, const client::InodeView& view) {
+Result<void> Coherence::confirm_attributes(Request& request, client::Operation& operation,
+                                           const client::InodeView& view) {
   const InodeId inode_id = view.inode_id;
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr) {
@@ -279,9 +289,6 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
   // The root starts with mode 0, and no invalidation can wait for an unknown thread to replace it.
   inode->are_permissions_confirmed &= inode->is_reported || request.thread_id != 0;
   record_attributes(*inode, view);
-  if (inode->truncating_open_count != 0 && !std::exchange(request.has_doubted_size, true)) {
-    inode->is_size_confirmed &= inode->reported.size_bytes == 0;
-  }
   const bool is_fill = request.kind == RequestKind::kPageFill;
   if (is_fill ? inode->is_size_confirmed || request.ignored_refresh_count >= kMaxIgnoredRefreshCount
               : inode->is_size_confirmed && inode->are_permissions_confirmed) {
@@ -311,9 +318,31 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     if (would_truncate_fill(view, /*skips_ready=*/is_fill)) {
       return postpone_request(request, activities_.at(inode_id).waiters);
     }
+    if (!is_fill) {
+      RETURN_IF_ERROR(prefetch_last_page(operation, inode_id));
+    }
     start_refresh(inode_id, request.thread_id, inode->reported);
   }
   return postpone_request(request, activities_.at(inode_id).refresh_waiters);
+}
+
+// The truncation by a refresh zeroes the end of the last page, and can sleep on a fill of it that
+// has not arrived yet. If that fill had to wait for a lease or for data, another client could
+// append to the page first.
+Result<void> Coherence::prefetch_last_page(client::Operation& operation, InodeId inode_id) {
+  const KernelInode& inode = *inodes_.find_inode(inode_id);
+  const uint64_t size_bytes = inode.reported.size_bytes;
+  const uint64_t tail_bytes = size_bytes % options_.page_bytes;
+  if (inode.is_size_confirmed || inode.open_count == 0 || tail_bytes == 0) {
+    return {};
+  }
+  const Result<void> result =
+      (inode.mappable_count != 0 ? reserve_pages(operation, inode_id, {}) : Result<void>())
+          .and_then(
+              [&] { return operation.read_data(inode_id, size_bytes - tail_bytes, tail_bytes); })
+          .map([](const std::string&) {});
+  // The fill reports any other error itself.
+  return !result && result.error().code == client::kWouldBlock ? result : Result<void>();
 }
 
 void Coherence::start_refresh(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected) {
@@ -362,11 +391,15 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
   } else if (inode != nullptr) {
     inode->is_size_confirmed = attributes->size_bytes == inode->reported.size_bytes;
     inode->are_permissions_confirmed = attributes->has_same_permissions(inode->reported);
+    if (inode->is_size_confirmed) {
+      inode->unapplied_size_bytes.reset();
+    }
     if (*attributes != expected && expected == inode->reported &&
         notification_count == inode->notification_count) {
       PROBE("fuse.attribute_refresh_ignored");
       for (const RequestPointer& request : std::exchange(activity.refresh_waiters, {})) {
-        if (was_answered && request->ignored_refresh_count < kMaxIgnoredRefreshCount) {
+        if (was_answered && !inode->unapplied_size_bytes &&
+            request->ignored_refresh_count < kMaxIgnoredRefreshCount) {
           ++request->ignored_refresh_count;
         }
         std::ignore = poll_request(*request);
@@ -387,7 +420,7 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
   // No invalidation can wait for an unknown thread to apply a reply.
   if (lease_timeout == Duration::zero() || !view.is_status_leased || inode == nullptr ||
       !inode->are_permissions_confirmed || invalidations_.contains(inode->invalidation_id) ||
-      (is_mutation && request.thread_id == 0) || inode->truncating_open_count != 0 ||
+      (is_mutation && request.thread_id == 0) ||
       (activity != nullptr && (activity->fence_count != 0 || activity->blocks_reads()))) {
     return Duration::zero();
   }

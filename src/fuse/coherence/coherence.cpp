@@ -39,15 +39,6 @@ void Coherence::attach_client(client::Client& client, ResumeCallback resume_requ
 void Coherence::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
   replies_.erase(request.thread_id);  // The thread has applied its previous reply.
-  if (const auto open = request.thread_id == 0 ? truncating_opens_.end()
-                                               : truncating_opens_.find(request.thread_id);
-      open != truncating_opens_.end()) {
-    if (KernelInode* inode = inodes_.find_inode(open->second);
-        inode && inode->truncating_open_count != 0) {
-      end_truncating_opens(*inode, 1);
-    }
-    truncating_opens_.erase(open);
-  }
 }
 
 void Coherence::hold_request(Request& request) {
@@ -82,7 +73,9 @@ void Coherence::finish_request(Request& request) {
     close_path();
   }
   if (request.kind == RequestKind::kMutation) {
-    restarted_calls_.erase(request.thread_id);
+    if (!request.restarts_call) {
+      restarted_calls_.erase(request.thread_id);
+    }
     if (!replies_.contains(request.thread_id)) {
       record_reply(request, 0,
                    0);  // A removed or renamed dentry stays valid until its thread runs.
@@ -114,6 +107,7 @@ void Coherence::finish_request(Request& request) {
 void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
   if (inodes_.drop_lookups(inode_id, lookup_count)) {
     end_reservation(inode_id);
+    recent_fills_.erase(inode_id);
     client_->drop_references(inode_id, 1);
   } else if (KernelInode* inode = inodes_.find_inode(inode_id); inode && inode_id != kRootInodeId) {
     // A reply that is not applied yet can instantiate the inode again, with attributes from before
@@ -202,6 +196,7 @@ void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId 
       ++last_sequence_,
       request.is_held || request.kind == RequestKind::kPageFill || request.is_truncation,
       request.kind == RequestKind::kMutation,
+      request.is_truncation,
       request.kind == RequestKind::kListing || (parent_id == 0 && child_id == 0)};
   if (replies_.size() > kMaxReplyCount && !std::exchange(is_trimming_replies_, true)) {
     post_task([this] {

@@ -104,7 +104,8 @@ class Coherence final : public client::UpperCache {
   Result<void> prepare_setattr(Request& request, client::Operation& operation, InodeId inode_id,
                                std::optional<uint64_t> size_bytes);
   // Makes the change of a SETATTR, whose reply then comes from make_setattr_reply.
-  Result<client::InodeView> set_attributes(client::Operation& operation, InodeId inode_id,
+  Result<client::InodeView> set_attributes(Request& request, client::Operation& operation,
+                                           InodeId inode_id,
                                            const client::AttributeChanges& changes);
   AttributeReply make_setattr_reply(const Request& request, const client::InodeView& view);
   // Must precede the reply to a mutation that changes attributes which that reply does not carry.
@@ -135,11 +136,9 @@ class Coherence final : public client::UpperCache {
                      InodeId target_parent_id, std::string_view target_name, bool is_exchange);
 
   // Open files and pages; see files.cpp and pages.cpp. `flags` are those of open(2).
-  // For a writable handle, it must succeed before truncate_file and open_file, in the same attempt.
+  // For a writable handle, it must succeed before a truncation and open_file, in the same attempt.
   Result<void> prepare_open(Request& request, const client::Operation& operation, InodeId inode_id,
                             int flags);
-  Result<client::InodeView> truncate_file(client::Operation& operation, InodeId inode_id,
-                                          const client::AttributeChanges& changes);
   OpenMode open_file(pid_t thread_id, InodeId inode_id, int flags);
   void close_file(InodeId inode_id, const OpenMode& mode);
   // Each serves `request.range` of `request.file_id`, for a handle that was opened with `mode`.
@@ -223,6 +222,12 @@ class Coherence final : public client::UpperCache {
     bool is_lock_awaited = false;
   };
 
+  // The page fills of a mappable file since its last cached WRITE.
+  struct RecentFills {
+    ByteRange range;      // Contains all of them.
+    pid_t thread_id = 0;  // 0 for several.
+  };
+
   // The last reply to one thread, which that thread may not have applied yet.
   struct Reply {
     InodeId parent_id = 0;
@@ -231,6 +236,7 @@ class Coherence final : public client::UpperCache {
     // Or it filled or truncated pages. Its thread gets the time to use the lease once.
     bool was_held = false;
     bool is_mutation = false;
+    bool is_truncation = false;
     bool affects_all = false;  // A listing, a removal or a rename.
   };
 
@@ -274,7 +280,9 @@ class Coherence final : public client::UpperCache {
   void compare_attributes(client::Operation& operation, InodeId inode_id);
   [[nodiscard]] bool would_truncate_fill(const client::InodeView& view, bool skips_ready = false);
   Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
-  Result<void> confirm_attributes(Request& request, const client::InodeView& view);
+  Result<void> confirm_attributes(Request& request, client::Operation& operation,
+                                  const client::InodeView& view);
+  Result<void> prefetch_last_page(client::Operation& operation, InodeId inode_id);
   void start_refresh(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected);
   void finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
                       const KernelAttributes& expected,
@@ -305,9 +313,9 @@ class Coherence final : public client::UpperCache {
 
   // files.cpp
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
-  Result<void> follow_mutation_replies(Request& request, InodeId inode_id);
+  Result<void> restart_truncating_create(Request& request, InodeId inode_id);
+  Result<void> follow_truncation_replies(Request& fill);
   Result<void> follow_fills(Request& request, client::Operation& operation, uint64_t size_bytes);
-  static void end_truncating_opens(KernelInode& inode, uint32_t count);
   Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
   Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
                              const ByteRange& range);
@@ -316,6 +324,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool is_plain_read(Request& request, const OpenMode& mode);
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
   Result<void> prepare_cached_write(Request& request, client::Operation& operation);
+  void record_fill(const Request& fill, const KernelInode& inode);
+  [[nodiscard]] bool may_have_refilled_page(const Request& write);
   void finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset);
   Result<void> write_back_pages(Request& request, client::Operation& operation,
                                 std::string_view data);
@@ -361,8 +371,7 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<pid_t, Reply> replies_;
   // The kernel restarts a call only once, so a second ESTALE would reach the application.
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;
-  // The files of the opens with O_TRUNC that may not have returned, by thread.
-  std::multimap<pid_t, InodeId> truncating_opens_;
+  absl::flat_hash_map<InodeId, RecentFills> recent_fills_;
   // Until these times, the names of a directory that was fenced are not cached.
   absl::btree_map<InodeId, TimePoint> contention_end_times_;
   std::deque<InodeId> orphan_ids_;  // Directories to look up. The lookup of the first is running.

@@ -40,30 +40,56 @@ Result<void> Coherence::prepare_open(Request& request, const client::Operation& 
   }
   const bool truncates = (flags & O_TRUNC) != 0;
   if (truncates) {
-    RETURN_IF_ERROR(follow_mutation_replies(request, inode_id));
+    RETURN_IF_ERROR(restart_truncating_create(request, inode_id));
   }
-  // After a truncation and an extension, the write-back of an old page would restore its data.
-  const bool needs_drop =
-      inode->mappable_count != 0 ? truncates : choose_open_mode(flags).is_mappable;
-  return needs_drop ? exclude_pages(request, inode_id, kAllPages) : Result<void>();
+  const bool is_first_mappable = inode->mappable_count == 0 && choose_open_mode(flags).is_mappable;
+  // A refresh that has already started has not acquired the lease that the fills will need.
+  if (Activity* activity = find_activity(inode_id);
+      is_first_mappable && activity != nullptr && !request.excludes_fills &&
+      (activity->is_refreshing || activity->truncation_bytes)) {
+    return postpone_request(request, activity->waiters);
+  }
+  return truncates || is_first_mappable ? exclude_pages(request, inode_id, kAllPages)
+                                        : Result<void>();
 }
 
-// An open with O_TRUNC holds no lock of the inode. So the reply to an earlier mutation could
-// restore the old attributes after it.
-Result<void> Coherence::follow_mutation_replies(Request& request, InodeId inode_id) {
+// Only a CREATE carries O_TRUNC, and it does not lock the existing file. After ESTALE the kernel
+// repeats the call once, and truncates with a SETATTR. Succeeds if that restart is used up.
+Result<void> Coherence::restart_truncating_create(Request& request, InodeId inode_id) {
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  const auto [entry, is_new] = restarted_calls_.try_emplace(request.thread_id);
+  if (std::exchange(entry->second, call.registers) == call.registers && !is_new) {
+    return {};
+  }
+  PROBE("fuse.truncating_create_restarted");
+  request.restarts_call = true;
+  return make_error(std::errc{ESTALE}, "O_TRUNC needs the lock of inode_id={}", inode_id);
+}
+
+// Until a thread has applied the reply to its truncation, the kernel keeps the previous size and
+// pads a short fill with zeros up to it.
+Result<void> Coherence::follow_truncation_replies(Request& fill) {
+  if (has_held_request(fill.file_id, [](const Request& other) {
+        return other.is_truncation && other.is_written;
+      })) {
+    return postpone_request(fill, activities_.at(fill.file_id).waiters);
+  }
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, reply] : replies_) {
-    if (reply.is_mutation && reply.child_id == inode_id) {
+    if (reply.is_truncation && reply.child_id == fill.file_id) {
       thread_ids.push_back(thread_id);
     }
   }
   if (thread_ids.empty()) {
     return {};
   }
+  PROBE("fuse.fill_follows_truncation");
   std::ranges::sort(thread_ids);
-  hold_request(request);
+  hold_request(fill);
+  fill.follows_truncation = true;
   invalidate_inodes({}, std::move(thread_ids),
-                    [this, held = request.shared_from_this()](const std::vector<InodeId>&) {
+                    [this, held = fill.shared_from_this()](const std::vector<InodeId>&) {
+                      held->follows_truncation = false;
                       resume_request_(held, {});
                     });
   return tl::unexpected(Error{kPostponed});
@@ -111,7 +137,7 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
   return inode->is_size_confirmed && inode->reported.size_bytes == view.get_size_bytes()
              ? Result<void>()
-             : confirm_attributes(request, view);
+             : confirm_attributes(request, operation, view);
 }
 
 // After its reply, a truncation would sleep on the page of a held fill beyond `size_bytes`, and
@@ -156,19 +182,6 @@ Result<void> Coherence::follow_fills(Request& request, client::Operation& operat
              : Result<void>();
 }
 
-Result<client::InodeView> Coherence::truncate_file(client::Operation& operation, InodeId inode_id,
-                                                   const client::AttributeChanges& changes) {
-  compare_attributes(operation, inode_id);
-  ASSIGN_OR_RETURN(const client::InodeView view, operation.set_attributes(inode_id, changes));
-  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
-    inode->reported.size_bytes = inode->min_size_bytes = 0;
-  }
-  if (changes.mode) {
-    invalidate_attributes(inode_id);
-  }
-  return view;
-}
-
 OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
   restarted_calls_.erase(thread_id);
   const OpenMode mode = choose_open_mode(flags);
@@ -176,28 +189,12 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
     ++inode->open_count;
     ++inode->recent_open_count;
     inode->mappable_count += mode.is_mappable ? 1 : 0;
-    if ((flags & O_TRUNC) != 0) {
-      truncating_opens_.emplace(thread_id, inode_id);
-      ++inode->truncating_open_count;
-      if (thread_id != 0 && !replies_.contains(thread_id)) {
-        replies_[thread_id] = {
-            .child_id = inode_id, .sequence = ++last_sequence_, .was_held = true};
-      }
-      resume_requests(drain_waiters_);
-    }
     // The lookup of this call may have instantiated the inode with a size from before a change.
     if (std::exchange(inode->has_long_timeout, false) || !inode->is_size_confirmed) {
       invalidate_attributes(inode_id);
     }
   }
   return mode;
-}
-
-// After the reply to an open with O_TRUNC, the kernel waits for the lock of the inode. It then sets
-// its size to 0 without a request, even if the file has grown meanwhile.
-void Coherence::end_truncating_opens(KernelInode& inode, uint32_t count) {
-  inode.truncating_open_count -= count;
-  inode.is_size_confirmed &= inode.reported.size_bytes == 0;
 }
 
 // The kernel has written back the pages of a mapping before it releases the handle.
@@ -209,11 +206,8 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   inode->mappable_count -= mode.is_mappable && inode->mappable_count != 0 ? 1 : 0;
   if (mode.is_mappable && inode->mappable_count == 0) {
     inode->has_refused_pages = false;
+    recent_fills_.erase(inode_id);
     end_reservation(inode_id);
-  }
-  if (inode->open_count == 1 && inode->truncating_open_count != 0) {
-    std::erase_if(truncating_opens_, [&](const auto& entry) { return entry.second == inode_id; });
-    end_truncating_opens(*inode, inode->truncating_open_count);
   }
   inode->has_extending_write &= --inode->open_count != 0;
   if (inode->open_count == 0 && std::exchange(inode->has_recalled_name, false)) {
@@ -237,7 +231,7 @@ Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inod
                             : Result<void>();
 }
 
-// A SETATTR waits for the fill in follow_fills. An open with O_TRUNC and a refresh wait in the
+// A SETATTR waits for the fill in follow_fills. A refresh waits in the
 // kernel, to remove its pages beyond the end of the file.
 bool Coherence::blocks_truncation(const Request& fill, client::Operation& operation) {
   const InodeId inode_id = fill.file_id;
@@ -245,8 +239,7 @@ bool Coherence::blocks_truncation(const Request& fill, client::Operation& operat
     return true;
   }
   const Activity* activity = find_activity(inode_id);
-  if (inodes_.find_inode(inode_id)->truncating_open_count == 0 &&
-      (activity == nullptr || activity->truncation_bytes.value_or(UINT64_MAX) > fill.range.begin)) {
+  if (activity == nullptr || activity->truncation_bytes.value_or(UINT64_MAX) > fill.range.begin) {
     return false;
   }
   const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
@@ -286,12 +279,16 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   ASSIGN_OR_RETURN(std::string data,
                    operation.read_data(inode_id, range.begin, range.end - range.begin));
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
+  if (range.end > view.get_size_bytes()) {
+    RETURN_IF_ERROR(follow_truncation_replies(request));
+  }
   request.is_ready = true;
   const int64_t reported_time_ns = inode->reported_time_ns;  // A READ carries no attributes.
   const Result<void> confirmation =
-      precedes_truncation ? Result<void>() : confirm_attributes(request, view);
+      precedes_truncation ? Result<void>() : confirm_attributes(request, operation, view);
   inode->reported_time_ns = reported_time_ns;
   RETURN_IF_ERROR(confirmation);
+  record_fill(request, *inode);
   inode->has_pages = true;
   std::ignore = begin_lease_timeout();
   if (request.is_held || inode->mappable_count != 0) {
@@ -381,7 +378,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   ++inode->change_count;
   inode->has_extending_write |= range.end > inode->reported.size_bytes;
   inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
-  if (inode->open_count == 1) {  // No truncation by another open can take effect later.
+  if (inode->open_count == 1) {  // No call on another handle can lower the size later.
     inode->min_size_bytes = std::max(inode->min_size_bytes, range.end);
   }
   if (request.kind == RequestKind::kCachedWrite) {
@@ -418,13 +415,44 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
       return postpone_request(request, activity->waiters);
     }
   }
-  return reserve_pages(operation, inode_id, {});
+  RETURN_IF_ERROR(reserve_pages(operation, inode_id, {}));
+  return !page && may_have_refilled_page(request) ? exclude_pages(request, inode_id, request.range)
+                                                  : Result<void>();
+}
+
+// Only a mappable handle writes through the page cache.
+void Coherence::record_fill(const Request& fill, const KernelInode& inode) {
+  if (inode.mappable_count == 0) {
+    return;
+  }
+  RecentFills& fills =
+      recent_fills_.try_emplace(fill.file_id, RecentFills{fill.range, fill.thread_id})
+          .first->second;
+  fills.range = {std::min(fills.range.begin, fill.range.begin),
+                 std::max(fills.range.end, fill.range.end)};
+  fills.thread_id = fills.thread_id == fill.thread_id ? fill.thread_id : 0;
+}
+
+// The kernel unlocks the valid pages of a WRITE before it sends the request. If it then drops one,
+// a fill restores the previous data. The writer itself fills a page only by a fault in its buffer,
+// which precedes the copy into its last page.
+bool Coherence::may_have_refilled_page(const Request& write) {
+  const auto fills = recent_fills_.find(write.file_id);
+  const ByteRange& range = write.range;
+  if (fills == recent_fills_.end() || range.end <= fills->second.range.begin ||
+      fills->second.range.end <= range.begin || !may_have_pages(write.file_id, range)) {
+    return false;
+  }
+  return write.thread_id == 0 || write.thread_id != fills->second.thread_id ||
+         range.begin / options_.page_bytes != (range.end - 1) / options_.page_bytes;
 }
 
 // The kernel has copied the data into its pages before it sent the request.
 void Coherence::finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset) {
   const InodeId inode_id = request.file_id;
   const Activity* activity = find_activity(inode_id);
+  const bool may_be_refilled = may_have_refilled_page(request);
+  recent_fills_.erase(inode_id);
   std::ignore = begin_lease_timeout();
   if (request.refuses_stores) {
     discard_pages(inode_id, request.range);
@@ -432,7 +460,7 @@ void Coherence::finish_cached_write(const Request& request, KernelInode& inode, 
   if (offset != request.range.begin) {
     PROBE("fuse.append_at_stale_offset");
     drop_pages(inode_id, kAllPages, nullptr);
-  } else if (request.is_held || (activity != nullptr && activity->job_id != 0) ||
+  } else if (request.is_held || may_be_refilled || (activity != nullptr && activity->job_id != 0) ||
              is_draining(inode_id, Drain::Phase::kPages)) {
     // A job may have dropped one of those pages, and a READ filled it with the previous data.
     drop_pages(inode_id, request.range, nullptr);

@@ -31,6 +31,8 @@ struct KernelInode {
   int64_t reported_time_ns = 0;  // The modification time.
   uint64_t min_size_bytes = 0;   // The kernel's size is not below this.
   uint64_t access_sequence = 0;  // Of the last request before its permissions or ACL changed.
+  // The size in the reply to a truncation by an unknown thread, until a refresh has found it.
+  std::optional<uint64_t> unapplied_size_bytes;
   uint32_t acl_hash = 0;
   uint32_t notification_count = 0;  // Changes at the start and the end of each INVAL_INODE.
   pid_t last_thread_id = 0;         // Received its attributes after the last INVAL_INODE.
@@ -41,7 +43,6 @@ struct KernelInode {
   uint32_t mappable_count = 0;     // Handles that allow a shared writable mapping.
   uint32_t recent_open_count = 0;  // Since the last reply that found it closed.
   uint32_t orphan_report_count = 0;
-  uint32_t truncating_open_count = 0;  // Each may still set the kernel's size to 0.
   bool is_directory = false;
   bool is_reported = false;
   bool is_size_confirmed = true;

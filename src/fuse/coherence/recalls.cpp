@@ -181,16 +181,18 @@ bool Coherence::drop_reserved_pages(const Drain& drain) {
 }
 
 bool Coherence::has_refresh(const Drain& drain, bool is_answered_only) const {
-  return own_call_count_ != 0 && std::ranges::any_of(activities_, [&](const auto& entry) {
-           const Activity& activity = entry.second;
-           // Its truncation of the page cache must precede an extension by another client.
-           const bool is_truncating =
-               activity.truncation_bytes.value_or(UINT64_MAX) != UINT64_MAX &&
-               activity.held_requests.empty();
-           return (is_truncating ||
-                   (is_answered_only ? activity.is_refresh_answered : activity.is_refreshing)) &&
-                  drain.contains_inode(entry.first);
-         });
+  return std::ranges::any_of(activities_, [&](const auto& entry) {
+    const Activity& activity = entry.second;
+    // Its truncation of the page cache must precede an extension by another client.
+    const bool is_truncating =
+        activity.truncation_bytes.value_or(UINT64_MAX) != UINT64_MAX &&
+        (activity.held_requests.empty() ||
+         kernel_.read_system_call(activity.refresh_thread_id).kind == SystemCallKind::kRunning);
+    return (is_truncating ||
+            std::ranges::any_of(activity.held_requests, &Request::follows_truncation) ||
+            (is_answered_only ? activity.is_refresh_answered : activity.is_refreshing)) &&
+           drain.contains_inode(entry.first);
+  });
 }
 
 bool Coherence::is_draining(InodeId inode_id, Drain::Phase min_phase) const {

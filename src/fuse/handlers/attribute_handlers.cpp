@@ -126,12 +126,14 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   Coherence& coherence = adapter.get_coherence();
   RETURN_IF_ERROR(coherence.prepare_setattr(request, operation, inode_id, changes.size_bytes));
   ASSIGN_OR_RETURN(const client::InodeView inode,
-                   coherence.set_attributes(operation, inode_id, changes));
-  if (!changes.size_bytes) {
+                   coherence.set_attributes(request, operation, inode_id, changes));
+  if (!changes.size_bytes || !file_handle) {
     RETURN_IF_ERROR(save_descriptor_change(
         request, inode,
         [&coherence, inode_id](FuseRequest& saved, client::Operation& next) -> Result<void> {
-          RETURN_IF_ERROR(coherence.prepare_setattr(saved, next, inode_id, std::nullopt));
+          if (!saved.is_truncation) {  // The kernel would ignore a refresh.
+            RETURN_IF_ERROR(coherence.prepare_setattr(saved, next, inode_id, std::nullopt));
+          }
           return next.get_attributes(inode_id).map([&](const client::InodeView& view) {
             reply_with_attributes(saved, coherence.make_setattr_reply(saved, view));
           });

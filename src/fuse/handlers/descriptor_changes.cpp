@@ -42,7 +42,7 @@ Result<void> save_descriptor_change(FuseRequest& request, const client::InodeVie
                                     const FuseRequest::Body& reply) {
   FuseAdapter& adapter = get_adapter(request.handle);
   if (!adapter.get_options().is_close_durable ||
-      !adapter.get_process_checks().may_close_without_flush(inode) ||
+      !adapter.get_process_checks().may_close_without_flush(request, inode) ||
       read_call_target(request.caller.get_thread_id()) == CallTarget::kPath) {
     return {};
   }

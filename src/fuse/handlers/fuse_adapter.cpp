@@ -93,7 +93,7 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
   info.keep_cache = 1;
   info.direct_io = file.mode.is_direct ? 1 : 0;
   // FLUSH saves changes, and removes the fcntl locks of the closing process.
-  const bool needs_flush = access_mode != O_RDONLY || (info.flags & (O_CREAT | O_TRUNC)) != 0 ||
+  const bool needs_flush = access_mode != O_RDONLY || (info.flags & O_CREAT) != 0 ||
                            client_->is_lock_target({inode_id, proto::LOCK_FAMILY_FCNTL});
   info.noflush = needs_flush ? 0 : 1;
   open_files_.emplace(info.fh, file);

@@ -31,7 +31,7 @@ Result<client::InodeView> truncate_file(const FuseRequest& request, client::Oper
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     clear_set_id_bits(request.caller, *access, changes);
   }
-  return get_adapter(request.handle).get_coherence().truncate_file(operation, inode_id, changes);
+  return operation.set_attributes(inode_id, changes);
 }
 
 // Most opens need no lease, because the kernel has just checked valid attributes.
@@ -45,21 +45,14 @@ void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_inf
   }
   adapter.run_request(
       handle,
-      [&adapter, inode_id, info = *raw_info, clears_bits = FuseChannel::must_clear_set_id_bits()](
-          FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
+      [&adapter, inode_id, info = *raw_info](FuseRequest& request,
+                                             client::Operation& operation) mutable -> Result<void> {
         RETURN_IF_ERROR(recheck_access(request, operation, inode_id, get_access_mask(info.flags)));
         RETURN_IF_ERROR(
             adapter.get_process_checks().check_open(request, operation, inode_id, info.flags));
         RETURN_IF_ERROR(
             adapter.get_coherence().prepare_open(request, operation, inode_id, info.flags));
-        const bool truncates = (info.flags & O_TRUNC) != 0;
-        if (truncates) {
-          RETURN_IF_ERROR(truncate_file(request, operation, inode_id, clears_bits));
-        }
         adapter.open_file(request.handle, inode_id, info);
-        if (truncates) {
-          adapter.record_change(inode_id);
-        }
         fuse_reply_open(request.handle, &info);
         return {};
       });

@@ -95,10 +95,18 @@ bool ProcessChecks::is_mappable_after_lost_lock(const FuseRequest& request,
 }
 
 // The kernel sends FLUSH only for regular files. A symlink has no descriptor that can change it.
-bool ProcessChecks::may_close_without_flush(const client::InodeView& inode) const {
-  const proto::FileType type = inode.access->type();
-  return type == proto::FILE_TYPE_REGULAR ? handles_.has_handle_without_flush(inode.inode_id)
-                                          : type != proto::FILE_TYPE_SYMLINK;
+// A truncation through a read-only handle is the O_TRUNC of the caller's last open.
+bool ProcessChecks::may_close_without_flush(const FuseRequest& request,
+                                            const client::InodeView& inode) const {
+  if (const proto::FileType type = inode.access->type(); type != proto::FILE_TYPE_REGULAR) {
+    return type != proto::FILE_TYPE_SYMLINK;
+  }
+  const bool has_handle = handles_.has_handle_without_flush(inode.inode_id);
+  if (!has_handle || !request.is_truncation) {
+    return has_handle;
+  }
+  const FileHandle* handle = handles_.find_last_handle(inode.inode_id, request.thread_id);
+  return handle != nullptr && !handle->has_flush;
 }
 
 }  // namespace epochfs::fuse

@@ -47,7 +47,8 @@ class ProcessChecks {
                                                  uint64_t file_handle) const;
 
   // Whether the object may have a descriptor whose close sends no request.
-  [[nodiscard]] bool may_close_without_flush(const client::InodeView& inode) const;
+  [[nodiscard]] bool may_close_without_flush(const FuseRequest& request,
+                                             const client::InodeView& inode) const;
 
   [[nodiscard]] LockWaiters& get_lock_waiters() { return lock_waiters_; }
 

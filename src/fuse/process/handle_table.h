@@ -36,6 +36,8 @@ class HandleTable {
   [[nodiscard]] const FileHandle* find_handle(uint64_t file_handle) const;
   [[nodiscard]] bool has_handle(InodeId inode_id, FileUse use) const;
   [[nodiscard]] bool has_handle_without_flush(InodeId inode_id) const;
+  // Returns the last handle of the file that the thread has opened, or null. Visits every handle.
+  [[nodiscard]] const FileHandle* find_last_handle(InodeId inode_id, pid_t opener_thread_id) const;
   // Returns the opener of each read-write handle of the file. Visits every handle of the mount.
   [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const;
 

@@ -78,10 +78,11 @@ void add_init_flags(const char* request, std::span<iovec> reply_parts) {
 }  // namespace
 
 void negotiate_capabilities(void* /*context*/, fuse_conn_info* connection) {
-  // AUTO_INVAL_DATA makes each read check the attributes.
+  // AUTO_INVAL_DATA makes each read check the attributes. Without ATOMIC_O_TRUNC, an open
+  // truncates with a SETATTR, under the lock of the inode and with write-back suspended.
   connection->want = connection->capable &
-                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-                      FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_CACHE_SYMLINKS |
+                      FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO);
   connection->want |= connection->capable & (FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   // A default ACL replaces the umask, so the adapter applies both.
   connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK);
@@ -158,8 +159,6 @@ void DispatchScope::refuse_request() {
 bool DispatchScope::has_clear_set_id_flag() {
   const char* request = current_scope->buffer_;
   switch (current_scope->get_opcode()) {
-    case FUSE_OPEN:
-      return (load_arguments<fuse_open_in>(request).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
     case FUSE_CREATE:
       return (load_arguments<fuse_create_in>(request).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
     case FUSE_WRITE:

@@ -1,6 +1,7 @@
 #include "kernel_model/linux/attributes.h"
 
 #include <cerrno>
+#include <chrono>
 #include <optional>
 
 #include "base/probe.h"
@@ -84,7 +85,14 @@ void apply_attributes(Inode& inode, const fuse_entry_param& reply, uint64_t requ
     truncate_pages(inode, reply.attr.st_size);
     inode.running_truncations.erase(running);
   }
-  inode.machine.scheduler.allow_preemption();
+  Scheduler& scheduler = inode.machine.scheduler;
+  scheduler.allow_preemption();
+  // The thread of a refresh then meets the page of the READ that follows that refresh.
+  if (scheduler.get_current_thread().is_daemon &&
+      scheduler.get_random().draw_chance(scheduler.get_options().refresh_stall_percent)) {
+    PROBE("kernel.refresh_stalled");
+    scheduler.sleep_for(std::chrono::milliseconds(2));
+  }
   invalidate_pages(inode, kAllPageIndexes);
 }
 

@@ -18,47 +18,41 @@ namespace {
 
 Semaphore::Guard lock_inode(Inode& inode) { return {inode.machine.scheduler, inode.lock, true}; }
 
-// fuse_finish_open and its callers. With O_TRUNC they set the size to 0 without the inode lock.
+// fuse_finish_open and its callers.
 File finish_open(const DentryPointer& dentry, const fuse_file_info& reply, int flags) {
   Inode& inode = *dentry->inode;
   File file{dentry,
             std::make_shared<Handle>(dentry->inode, reply, flags & ~(O_CREAT | O_EXCL | O_TRUNC))};
-  if ((flags & O_TRUNC) != 0) {
-    advance_version(inode);
-    inode.attributes.st_size = 0;
-    inode.invalid_mask |= kSizeField | kTimeFields;
-    inode.machine.scheduler.allow_preemption();
-    truncate_pages(inode, 0);
-  } else if (reply.keep_cache == 0) {
+  if (reply.keep_cache == 0) {
     invalidate_pages(inode, kAllPageIndexes);
   }
   return file;
 }
 
 // do_open and fuse_open_common. For O_TRUNC, handle_truncate then takes the inode lock, and
-// fuse_do_setattr sets the size to 0 once more, without a request or an invalidation.
+// fuse_do_setattr sends a SETATTR without the file handle.
 Result<File> open_existing_file(const DentryPointer& dentry, int flags) {
   if (!dentry->inode || (flags & O_EXCL) != 0) {
     return make_failure(dentry->inode ? EEXIST : ENOENT);
   }
   Inode& inode = *dentry->inode;
   const int access_mode = flags & O_ACCMODE;
-  RETURN_IF_ERROR(check_permission(
-      inode, (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0)));
+  RETURN_IF_ERROR(
+      check_permission(inode, (access_mode != O_WRONLY ? R_OK : 0) |
+                                  (access_mode != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0)));
   ASSIGN_OR_RETURN(const FuseReply reply,
                    inode.machine.connection.send_request(
                        fmt::format("OPEN {:x} flags={:o}", inode.id, flags),
                        [flags, inode_id = inode.id](const auto& operations, fuse_req_t request) {
-                         fuse_file_info info{.flags = flags & ~O_CREAT};
+                         fuse_file_info info{.flags = flags & ~(O_CREAT | O_TRUNC)};
                          operations.open(request, inode_id, &info);
                        }));
   File file = finish_open(dentry, reply.info, flags);
   if ((flags & O_TRUNC) != 0) {
     inode.machine.scheduler.allow_preemption();
     const Semaphore::Guard lock = lock_inode(inode);
-    inode.machine.scheduler.log_event("set the size of {:x} to 0 again", inode.id);
-    inode.attributes.st_size = 0;
-    truncate_pages(inode, 0);
+    RETURN_IF_ERROR(set_attributes(
+        inode, {}, FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_MTIME | FUSE_SET_ATTR_MTIME_NOW, nullptr));
   }
   return file;
 }
@@ -169,13 +163,15 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
     size_bytes += part.size();
   }
   wait_for_write_back(inode, get_page_range(offset, offset + size_bytes));
+  const bool ends_in_partial_page =
+      size_bytes < kPageBytes || (offset + size_bytes) % kPageBytes != 0;
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("WRITE {:x} cached offset={} bytes={}", inode.id, offset, size_bytes),
       [&, write = make_write(inode.id, file.handle->info, offset,
                              std::string(data.substr(0, size_bytes)))](const auto& operations,
                                                                        fuse_req_t request) {
         inode.overtaken_write_count += std::ranges::count_if(pages, [&](const PagePointer& page) {
-          return page->is_removed && inode.pages.contains(page->index);
+          return ends_in_partial_page && page->is_removed && inode.pages.contains(page->index);
         });
         inode.has_sent_write = true;
         write(operations, request);

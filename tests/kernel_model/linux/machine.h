@@ -20,8 +20,9 @@
 
 // The state of one kernel with one FUSE mount. The comments in this directory name the functions of
 // Linux whose behavior they describe. The mount has the options that the daemon negotiates:
-// default_permissions, ASYNC_READ, ATOMIC_O_TRUNC, AUTO_INVAL_DATA, PARALLEL_DIROPS and
-// READDIRPLUS_AUTO, and no WRITEBACK_CACHE. A shared_ptr stands for a reference count.
+// default_permissions, ASYNC_READ, AUTO_INVAL_DATA, PARALLEL_DIROPS and
+// READDIRPLUS_AUTO, and no WRITEBACK_CACHE or ATOMIC_O_TRUNC. A shared_ptr stands for a reference
+// count.
 namespace epochfs::kernel_model {
 
 inline constexpr uint64_t kPageBytes = 4 * kKiB;

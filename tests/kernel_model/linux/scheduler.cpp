@@ -60,7 +60,7 @@ void Scheduler::make_runnable(Thread& thread) {
     const Duration starvation = random_.draw_duration(0us, max_delay);
     delay += starvation / draw_one_of(random_, {1, 4, 16});
   }
-  tasks_.schedule_task(delay, [this, &thread] {
+  tasks_.schedule_task(delay + thread.scheduling_delay, [this, &thread] {
     current_thread_ = &thread;
     thread.fiber.resume_execution();
     current_thread_ = nullptr;
@@ -111,7 +111,7 @@ void Scheduler::sleep_for(Duration duration) {
 }
 
 void Scheduler::allow_preemption() {
-  if (random_.draw_chance(options_.preemption_percent)) {
+  if (random_.draw_chance(options_.preemption_percent) || current_thread_->scheduling_delay != 0s) {
     Thread& thread = *current_thread_;
     make_runnable(thread);
     thread.fiber.suspend_execution();

@@ -33,6 +33,8 @@ struct Thread {
   bool is_hidden = false;  // It is outside the PID namespace of the daemon.
   uid_t user_id = 0;
   Signal signal = Signal::kNone;
+  // If nonzero, the thread is preempted wherever possible, and stays runnable for this long.
+  Duration scheduling_delay{};
 
   // What /proc shows.
   bool has_visible_stack = true;
@@ -57,6 +59,7 @@ struct SchedulerOptions {
   uint64_t preemption_percent = 0;  // At each call of allow_preemption.
   uint64_t starvation_percent = 0;  // Of the times that a thread becomes runnable.
   Duration max_starvation{};
+  uint64_t refresh_stall_percent = 0;  // Of the refreshes that invalidate pages.
 };
 
 // The threads and the tick counter of one machine. A thread runs without interruption and in zero
@@ -87,6 +90,7 @@ class Scheduler {
   // Returns those that /proc shows, without the daemon's own.
   [[nodiscard]] std::vector<pid_t> list_visible_threads() const;
   [[nodiscard]] std::string describe_threads() const;
+  [[nodiscard]] const SchedulerOptions& get_options() const { return options_; }
   [[nodiscard]] SeededRandom& get_random() { return random_; }
 
   template <typename... Arguments>

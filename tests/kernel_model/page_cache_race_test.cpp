@@ -1,0 +1,210 @@
+// Directed workloads, in which one thread is preempted for a fixed duration inside a system call.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <chrono>
+#include <functional>
+#include <string>
+
+#include "base/probe.h"
+#include "client/client_fixture.h"
+#include "fuse/transport/kernel_protocol.h"
+#include "kernel_model/linux/file_calls.h"
+#include "kernel_model/linux/page_cache.h"
+#include "kernel_model/simulated_mount.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSchedulingDelay = 40ms;
+
+// The parameter is the kernel version. `file_` is mapped, has two pages, and none is cached.
+class PageCacheRace : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(remote_.create_file("/d/file", std::string(2 * kPageBytes, 'a')));
+    start_thread(0ms, [&](Thread&) {
+      file_ = open_file(mount_.get_machine(), "d/file", O_RDWR).value();
+      ASSERT_OK(map_file(file_));
+      ASSERT_OK(stat_file(file_));
+    });
+    join_threads();
+  }
+
+  void TearDown() override {
+    start_thread(0ms, [&](Thread&) {
+      unmap_file(file_);
+      file_ = {};
+    });
+    join_threads();
+    Machine& machine = mount_.get_machine();
+    ASSERT_TRUE(cluster_.get_world().run_until(
+        [&] {
+          mount_.drop_dentries();
+          return !machine.scheduler.has_threads() && !machine.connection.has_requests();
+        },
+        60s));
+  }
+
+  void start_thread(Duration start_delay, const std::function<void(Thread&)>& body) {
+    ++thread_count_;
+    get_scheduler().start_thread("program", [=, this] {
+      get_scheduler().sleep_for(start_delay);
+      body(get_scheduler().get_current_thread());
+      --thread_count_;
+    });
+  }
+
+  void join_threads() {
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return thread_count_ == 0; }, 5s));
+  }
+
+  char load_byte(uint64_t offset) {
+    return access_mapping(file_, offset / kPageBytes, /*is_store=*/false)
+        .value()
+        ->data[offset % kPageBytes];
+  }
+
+  void fill_first_page() {
+    start_thread(0ms, [&](Thread&) { EXPECT_EQ(load_byte(0), 'a'); });
+    join_threads();
+  }
+
+  // Drops and fills the first page while a preempted write has yet to send its request.
+  void start_refill() {
+    start_thread(kSchedulingDelay / 4, [&](Thread&) {
+      invalidate_pages(file_.get_inode(), kAllPageIndexes);
+      EXPECT_EQ(load_byte(0), 'a');
+    });
+  }
+
+  // Reads while the truncating thread has received its reply and has not applied it.
+  void check_read_during_truncation(bool is_hidden) {
+    start_thread(0ms, [&](Thread& thread) {
+      thread.scheduling_delay = kSchedulingDelay;
+      thread.is_hidden = is_hidden;
+      ASSERT_OK(truncate_file(file_, 0));
+    });
+    start_thread(kSchedulingDelay * 3 / 2, [&](Thread&) {
+      EXPECT_THAT(read_file(file_, 0, 4).value(), testing::AnyOf("", "aaaa"));
+    });
+    join_threads();
+  }
+
+  Scheduler& get_scheduler() { return mount_.get_machine().scheduler; }
+
+  SimulatedCluster cluster_;
+  TestClient& remote_ = add_writer(cluster_, "/d");
+  History history_;
+  SimulatedMount mount_{cluster_,
+                        0,
+                        {.kernel_version = GetParam(),
+                         .scheduler = {.refresh_stall_percent = 100},
+                         .reclaim_interval = 10s},
+                        history_};
+  File file_;
+  uint64_t thread_count_ = 0;
+};
+
+TEST_P(PageCacheRace, AReadReturnsNoZerosDuringAPreemptedTruncation) {
+  check_read_during_truncation(/*is_hidden=*/false);
+}
+
+TEST_P(PageCacheRace, AReadReturnsNoZerosDuringATruncationFromAnotherPidNamespace) {
+  check_read_during_truncation(/*is_hidden=*/true);
+}
+
+// With that capability, the kernel sets the size to 0 without the lock of the inode, and once more
+// without a request. The model omits that path.
+TEST(TruncatingOpen, IsNotNegotiatedAsAtomic) {
+  fuse_conn_info connection{.capable = ~0U};
+  fuse::negotiate_capabilities(nullptr, &connection);
+  EXPECT_EQ(connection.want & FUSE_CAP_ATOMIC_O_TRUNC, 0);
+}
+
+TEST_P(PageCacheRace, AWriteBackBehindAPreemptedTruncationDoesNotUndoATruncatingOpen) {
+  start_thread(
+      0ms, [&](Thread&) { access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'b'; });
+  join_threads();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(truncate_file(file_, 2 * kPageBytes));
+  });
+  start_thread(1ms, [&](Thread&) {
+    write_back_pages(file_.get_inode(), kAllPageIndexes);
+    ASSERT_OK(open_file(mount_.get_machine(), "d/file", O_WRONLY | O_TRUNC));
+  });
+  join_threads();
+  start_thread(kSchedulingDelay, [&](Thread&) { EXPECT_NE(read_file(file_, 0, 1).value(), "b"); });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, ACreateThatFindsAnOpenFileTruncatesItWithASetattr) {
+  const uint64_t restart_count = get_probe_counter("fuse.truncating_create_restarted");
+  start_thread(0ms, [&](Thread& thread) {
+    EXPECT_FALSE(open_file(mount_.get_machine(), "d/new", O_RDONLY));
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(open_file(mount_.get_machine(), "d/new", O_WRONLY | O_CREAT | O_TRUNC));
+    EXPECT_EQ(read_file(file_, 0, 4), "");
+  });
+  ASSERT_TRUE(cluster_.get_world().run_until(
+      [&] { return file_.dentry->parent->inode->lock.has_writer(); }, 5s));
+  ASSERT_OK(remote_.rename_path("/d/file", "/d/new"));
+  join_threads();
+  EXPECT_EQ(get_probe_counter("fuse.truncating_create_restarted"), restart_count + 1);
+}
+
+TEST_P(PageCacheRace, ARefreshZeroesNoAppendedData) {
+  constexpr uint64_t kSizeBytes = kPageBytes * 3 / 2;
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kSizeBytes}));
+  // The fault locks the last page, and sends its READ only after the refresh and the recall.
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    EXPECT_EQ(load_byte(kPageBytes), 'a');
+  });
+  start_thread(1ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+  cluster_.run_for(kSchedulingDelay / 2);
+  ASSERT_OK(remote_.write_file("/d/file", kSizeBytes, "b"));
+  start_thread(0ms, [&](Thread&) {
+    for (int index = 0; index < 200; ++index) {
+      ASSERT_EQ(load_byte(kSizeBytes), 'b');
+      get_scheduler().sleep_for(500us);
+    }
+  });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, AWriteOfAWholePageDropsItsRefilledPageBeforeItReturns) {
+  fill_first_page();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(file_, 0, std::string(kPageBytes, 'b')));
+    EXPECT_EQ(load_byte(0), 'b');
+  });
+  start_refill();
+  // The write-back of this store must not undo the write.
+  start_thread(kSchedulingDelay * 3 / 4, [&](Thread&) {
+    access_mapping(file_, 0, /*is_store=*/true).value()->data[1] = 'c';
+  });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, AWriteOfAPartialPageDropsItsRefilledPage) {
+  fill_first_page();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(file_, 0, "b"));
+    EXPECT_EQ(load_byte(0), 'b');
+  });
+  start_refill();
+  join_threads();
+}
+
+INSTANTIATE_TEST_SUITE_P(KernelVersion, PageCacheRace,
+                         testing::Values(kOldestVersion, kPruneVersion));
+
+}  // namespace
+}  // namespace epochfs::kernel_model
