@@ -203,6 +203,24 @@ TEST_P(PageCacheRace, AWriteOfAPartialPageDropsItsRefilledPage) {
   join_threads();
 }
 
+TEST_P(PageCacheRace, ARecallStopsWaitingForTheInodeLockAfterTheLastMappableHandleIsClosed) {
+  fill_first_page();
+  bool is_written = false;
+  start_thread(0ms, [&](Thread&) {
+    const InodePointer inode = file_.handle->inode;
+    const Semaphore::Guard lock(get_scheduler(), inode->lock, /*is_exclusive=*/true);
+    get_scheduler().sleep_for(kSchedulingDelay);
+    unmap_file(file_);
+    file_ = {};
+    get_scheduler().sleep_for(10 * kSchedulingDelay);
+    EXPECT_TRUE(is_written);
+  });
+  cluster_.run_for(1ms);
+  ASSERT_OK(remote_.write_file("/d/file", 0, "b"));
+  is_written = true;
+  join_threads();
+}
+
 INSTANTIATE_TEST_SUITE_P(KernelVersion, PageCacheRace,
                          testing::Values(kOldestVersion, kPruneVersion));
 

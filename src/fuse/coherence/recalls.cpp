@@ -101,11 +101,13 @@ bool Coherence::pass_inode_locks(Drain& drain) {
       }
     }
   }
+  // Without a reservation no write-back is left, and a truncation may wait for this recall.
   absl::erase_if(*drain.locked_ids, [this](InodeId file_id) {
-    return has_held_request(file_id, [](const Request& request) {
-      return request.kind == RequestKind::kCachedWrite ||
-             request.kind == RequestKind::kDirectWrite || request.holds_inode_lock;
-    });
+    return !reserved_ids_.contains(file_id) ||
+           has_held_request(file_id, [](const Request& request) {
+             return request.kind == RequestKind::kCachedWrite ||
+                    request.kind == RequestKind::kDirectWrite || request.holds_inode_lock;
+           });
   });
   if (!drain.locked_ids->empty()) {
     if (held_request_count_ != 0 && runtime_.get_time() >= drain.probe_time) {
