@@ -66,7 +66,10 @@ def test_a_truncating_open_is_saved_by_its_close(holding_cluster, access_mode):
 def test_a_truncating_open_for_writing_waits_for_no_save_while_a_reader_is_open(holding_cluster):
     path = holding_cluster.mounts[0] / uuid4().hex
     path.write_text("data")
-    with path.open(), path.open("w"):
+    # Another process holds the descriptors, because each child of this one would close a copy.
+    command = ["sh", "-c", 'exec 3<"$0" 4>"$0"; echo; read -r line', path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"\n"
         assert not is_saved(holding_cluster)
 
 

@@ -96,7 +96,7 @@ class PageCacheRace : public testing::TestWithParam<int> {
 
   Scheduler& get_scheduler() { return mount_.get_machine().scheduler; }
 
-  SimulatedCluster cluster_;
+  SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};  // Far below kSchedulingDelay.
   TestClient& remote_ = add_writer(cluster_, "/d");
   History history_;
   SimulatedMount mount_{cluster_,

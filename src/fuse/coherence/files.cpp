@@ -434,8 +434,7 @@ void Coherence::record_fill(const Request& fill, const KernelInode& inode) {
 }
 
 // The kernel unlocks the valid pages of a WRITE before it sends the request. If it then drops one,
-// a fill restores the previous data. The writer itself fills a page only by a fault in its buffer,
-// which precedes the copy into its last page.
+// a fill restores the previous data. The fills of the writer itself precede its call.
 bool Coherence::may_have_refilled_page(const Request& write) {
   const auto fills = recent_fills_.find(write.file_id);
   const ByteRange& range = write.range;
@@ -443,8 +442,7 @@ bool Coherence::may_have_refilled_page(const Request& write) {
       fills->second.range.end <= range.begin || !may_have_pages(write.file_id, range)) {
     return false;
   }
-  return write.thread_id == 0 || write.thread_id != fills->second.thread_id ||
-         range.begin / options_.page_bytes != (range.end - 1) / options_.page_bytes;
+  return write.thread_id == 0 || write.thread_id != fills->second.thread_id;
 }
 
 // The kernel has copied the data into its pages before it sent the request.
