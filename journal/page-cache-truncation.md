@@ -57,19 +57,17 @@ Each appeared in one to three of 100,000 seeds.
 - The exclusion after a suspend ended at a 200 ms poll, which could precede the daemon's own timer. It also
   covered suspends that were shorter than the lease.
 
-## Open faults
+## One path for truncations
 
-At commit 0b8103b, 3 of seeds 0 to 99,999 fail. No exclusion covers them.
+At commit 0b8103b, 3 of 100,000 seeds failed, and more with a stall of the refresh thread.
 
-| Seed | Fault |
+| Fault | Fix |
 |---|---|
-| 6825 | The truncation by a refresh sleeps on a fill that arrives after its reply and waits for the exclusive lease. It then zeroes what another mount has appended to the last page. |
-| 74696 | While a preempted `ftruncate` makes the kernel ignore sizes, a `read` returns zeros beyond the end of the file. |
-| 90886 | An open with `O_TRUNC` sets the size to 0 a second time after another mount's write, and a concurrent `read` finds the end of the file. |
+| An open with `O_TRUNC` set the size to 0 a second time, after another mount's write. A write-back that was queued behind a preempted `ftruncate` undid it. | `FUSE_ATOMIC_O_TRUNC` is off. A truncating open took 308 to 332 µs before and takes 369 to 381 µs (medians, loaded machine). |
+| A `read` returned zeros beyond the end of the file during a preempted `ftruncate`. | A short fill waits for that thread, or reads the kernel's size if the thread is unknown. |
+| The truncation by a refresh slept on a fill that waited for the exclusive lease, and then zeroed another mount's append. | The lease and the last page are acquired before the refresh. |
+| A page was dropped and filled again between the copy of a `write` and its request. | The page is dropped if another thread has filled it since the last write. Counting the writer's own fills too raised a 16 KiB read and write from 120 to 330 µs. |
+| A drain waited for the lock of a file that was no longer reserved, whose holder waited for the recall. | It stops waiting when the reservation ends. |
 
-With an added stall of the refresh thread, one more appeared. Before Linux 6.16, a write-back that is
-queued behind a preempted `ftruncate` can arrive after an open with `O_TRUNC`, and restore the old data.
-That open would have to wait for the lock of the inode, as a drain does.
-
-The checker tests the content and the existence of a cell separately. So it accepts zeros from a `read`
-that is concurrent with a truncation.
+A `write` that ends inside a page may hold the lock of that page, so its invalidation must follow the
+reply. `FUSE_NOTIFY_RETRIEVE` takes no page lock, and might tell the two cases apart. It was not tried.
