@@ -13,6 +13,7 @@
 #include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/page_cache.h"
 #include "kernel_model/simulated_mount.h"
+#include "model/session_timing.h"
 
 namespace epochfs::kernel_model {
 namespace {
@@ -219,6 +220,25 @@ TEST_P(PageCacheRace, ARecallStopsWaitingForTheInodeLockAfterTheLastMappableHand
   ASSERT_OK(remote_.write_file("/d/file", 0, "b"));
   is_written = true;
   join_threads();
+}
+
+TEST_P(PageCacheRace, AWriteBackBehindATruncationDoesNotReachTheNextSession) {
+  start_thread(0ms, [&](Thread&) {
+    access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'b';
+    invalidate_pages(file_.get_inode(), {1, 1});
+  });
+  join_threads();
+  mount_.set_paused(true);
+  start_thread(0ms, [&](Thread&) { std::ignore = truncate_file(file_, 3 * kPageBytes); });
+  start_thread(1ms, [&](Thread&) { write_back_pages(file_.get_inode(), kAllPageIndexes); });
+  // This fill reserves the file in the next session.
+  start_thread(1ms, [&](Thread&) { std::ignore = access_mapping(file_, 1, /*is_store=*/false); });
+  cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  ASSERT_OK(remote_.write_file("/d/file", 0, "c"));
+  mount_.set_paused(false);
+  join_threads();
+  cluster_.run_for(1s);
+  EXPECT_THAT(remote_.read_file("/d/file").value(), testing::StartsWith("c"));
 }
 
 INSTANTIATE_TEST_SUITE_P(KernelVersion, PageCacheRace,

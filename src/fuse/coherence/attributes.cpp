@@ -318,9 +318,9 @@ Result<void> Coherence::confirm_attributes(Request& request, client::Operation& 
     if (would_truncate_fill(view, /*skips_ready=*/is_fill)) {
       return postpone_request(request, activities_.at(inode_id).waiters);
     }
-    if (!is_fill) {
-      RETURN_IF_ERROR(prefetch_last_page(operation, inode_id));
-    }
+    const bool was_ready = std::exchange(request.is_ready, false);
+    RETURN_IF_ERROR(prefetch_last_page(operation, inode_id));
+    request.is_ready = was_ready;
     start_refresh(inode_id, request.thread_id, inode->reported);
   }
   return postpone_request(request, activities_.at(inode_id).refresh_waiters);

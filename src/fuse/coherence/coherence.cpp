@@ -91,6 +91,15 @@ void Coherence::finish_request(Request& request) {
     // A mapping keeps even the pages of a WRITE that has failed.
     drop_pages(request.file_id, request.range, nullptr);
     activities_.at(request.file_id).has_wrong_pages = true;
+    // Their write-back would block that job, and so a recall, while it waits for the lease.
+    if (!reserved_ids_.contains(request.file_id)) {
+      fail_write_backs(request.file_id, request.range,
+                       make_unreserved_error(request.file_id).value());
+    }
+  }
+  if (request.is_truncation && request.refuses_stores) {  // See lose_reservation.
+    discard_pages(request.file_id, kAllPages);
+    discarding_ids_.erase(discarding_ids_.find(request.file_id));
   }
   const Activity* activity =
       was_tracked || request.is_truncation ? find_activity(request.file_id) : nullptr;

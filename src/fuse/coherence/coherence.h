@@ -327,6 +327,7 @@ class Coherence final : public client::UpperCache {
   void record_fill(const Request& fill, const KernelInode& inode);
   [[nodiscard]] bool may_have_refilled_page(const Request& write);
   void finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset);
+  static tl::unexpected<Error> make_unreserved_error(InodeId inode_id);
   Result<void> write_back_pages(Request& request, client::Operation& operation,
                                 std::string_view data);
 
@@ -346,6 +347,8 @@ class Coherence final : public client::UpperCache {
   void finish_page_job(InodeId inode_id);
   void end_reservation(InodeId inode_id);
   void lose_reservation(InodeId inode_id);
+  void fail_write_backs(InodeId inode_id, const ByteRange& range,
+                        const std::optional<Error>& error);
   void watch_truncation(const RequestPointer& request, uint64_t previous_job_id = 0);
   void report_lost_pages(InodeId inode_id, std::optional<Error> error);
 

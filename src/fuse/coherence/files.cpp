@@ -470,6 +470,10 @@ void Coherence::finish_cached_write(const Request& request, KernelInode& inode, 
   invalidate_attributes(inode_id);
 }
 
+tl::unexpected<Error> Coherence::make_unreserved_error(InodeId inode_id) {
+  return make_error(std::errc::io_error, "the pages of inode_id={} are not reserved", inode_id);
+}
+
 // Without a reservation, only the pages that a held WRITE has filled can be dirty and current.
 Result<void> Coherence::write_back_pages(Request& request, client::Operation& operation,
                                          std::string_view data) {
@@ -479,8 +483,7 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
     return write->kind == RequestKind::kCachedWrite && write->range.begin <= request.range.begin &&
            request.range.end <= write->range.end;
   };
-  Result<uint64_t> result =
-      make_error(std::errc::io_error, "the pages of inode_id={} are not reserved", inode_id);
+  Result<uint64_t> result = make_unreserved_error(inode_id);
   if (!request.refuses_stores && !discarding_ids_.contains(inode_id) &&
       (reserved_ids_.contains(inode_id) ||
        (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages)))) {

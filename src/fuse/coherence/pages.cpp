@@ -221,13 +221,24 @@ void Coherence::lose_reservation(InodeId inode_id) {
     return;
   }
   for (const RequestPointer& request : activity->held_requests) {
-    if (request->kind == RequestKind::kWriteBack) {
-      report_lost_pages(inode_id, std::nullopt);
-      post_task([this, request] { resume_request_(request, std::errc::io_error); });
+    // A write-back that is queued behind it must fail even if the next session reserves the file.
+    if (request->is_truncation && !std::exchange(request->refuses_stores, true)) {
+      discarding_ids_.insert(inode_id);
     }
   }
+  fail_write_backs(inode_id, kAllPages, std::nullopt);
   if (activity->job_id != 0) {
     start_page_job(inode_id);
+  }
+}
+
+void Coherence::fail_write_backs(InodeId inode_id, const ByteRange& range,
+                                 const std::optional<Error>& error) {
+  for (const RequestPointer& request : activities_.at(inode_id).held_requests) {
+    if (request->kind == RequestKind::kWriteBack && are_overlapping(request->range, range)) {
+      report_lost_pages(inode_id, error);
+      post_task([this, request] { resume_request_(request, std::errc::io_error); });
+    }
   }
 }
 

@@ -185,10 +185,12 @@ bool Coherence::drop_reserved_pages(const Drain& drain) {
 bool Coherence::has_refresh(const Drain& drain, bool is_answered_only) const {
   return std::ranges::any_of(activities_, [&](const auto& entry) {
     const Activity& activity = entry.second;
-    // Its truncation of the page cache must precede an extension by another client.
+    // Its truncation of the page cache must precede an extension by another client. But it may
+    // sleep on a request that waits for this recall.
     const bool is_truncating =
         activity.truncation_bytes.value_or(UINT64_MAX) != UINT64_MAX &&
         (activity.held_requests.empty() ||
+         (!is_answered_only && reserved_ids_.contains(entry.first)) ||
          kernel_.read_system_call(activity.refresh_thread_id).kind == SystemCallKind::kRunning);
     return (is_truncating ||
             std::ranges::any_of(activity.held_requests, &Request::follows_truncation) ||
