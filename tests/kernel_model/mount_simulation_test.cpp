@@ -55,7 +55,6 @@ TEST_P(MountSimulation, GivesOnlyRightAnswers) {
                                  "kernel.daemon_waited_for_thread",
                                  "kernel.page_laundered",
                                  "kernel.refresh_stalled",
-                                 "kernel.size_lowered_by_read",
                                  "mount.loss_acknowledged"}) {
     EXPECT_NE(get_probe_counter(name), 0) << "no seed has reached probe " << name;
   }

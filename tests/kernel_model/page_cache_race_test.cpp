@@ -25,6 +25,8 @@ constexpr Duration kSchedulingDelay = 40ms;
 // The parameter is the kernel version. `file_` is mapped, has two pages, and none is cached.
 class PageCacheRace : public testing::TestWithParam<int> {
  protected:
+  explicit PageCacheRace(bool is_daemon_root = true) : is_daemon_root_(is_daemon_root) {}
+
   void SetUp() override {
     ASSERT_OK(remote_.create_file("/d/file", std::string(2 * kPageBytes, 'a')));
     start_thread(0ms, [&](Thread&) {
@@ -95,14 +97,33 @@ class PageCacheRace : public testing::TestWithParam<int> {
     join_threads();
   }
 
+  void check_append_during_refresh(uint64_t size_bytes) {
+    // The fault locks the last page, and sends its READ only after the refresh and the recall.
+    start_thread(0ms, [&](Thread& thread) {
+      thread.scheduling_delay = kSchedulingDelay;
+      EXPECT_EQ(load_byte(size_bytes - 1), 'a');
+    });
+    cluster_.run_for(kSchedulingDelay / 2);
+    ASSERT_OK(remote_.write_file("/d/file", size_bytes, "b"));
+    start_thread(0ms, [&](Thread&) {
+      for (int index = 0; index < 200; ++index) {
+        ASSERT_EQ(load_byte(size_bytes), 'b');
+        get_scheduler().sleep_for(500us);
+      }
+    });
+    join_threads();
+  }
+
   Scheduler& get_scheduler() { return mount_.get_machine().scheduler; }
 
+  bool is_daemon_root_;
   SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};  // Far below kSchedulingDelay.
   TestClient& remote_ = add_writer(cluster_, "/d");
   History history_;
   SimulatedMount mount_{cluster_,
                         0,
                         {.kernel_version = GetParam(),
+                         .is_daemon_root = is_daemon_root_,
                          .scheduler = {.refresh_stall_percent = 100},
                          .reclaim_interval = 10s},
                         history_};
@@ -161,21 +182,8 @@ TEST_P(PageCacheRace, ACreateThatFindsAnOpenFileTruncatesItWithASetattr) {
 TEST_P(PageCacheRace, ARefreshZeroesNoAppendedData) {
   constexpr uint64_t kSizeBytes = kPageBytes * 3 / 2;
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kSizeBytes}));
-  // The fault locks the last page, and sends its READ only after the refresh and the recall.
-  start_thread(0ms, [&](Thread& thread) {
-    thread.scheduling_delay = kSchedulingDelay;
-    EXPECT_EQ(load_byte(kPageBytes), 'a');
-  });
   start_thread(1ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
-  cluster_.run_for(kSchedulingDelay / 2);
-  ASSERT_OK(remote_.write_file("/d/file", kSizeBytes, "b"));
-  start_thread(0ms, [&](Thread&) {
-    for (int index = 0; index < 200; ++index) {
-      ASSERT_EQ(load_byte(kSizeBytes), 'b');
-      get_scheduler().sleep_for(500us);
-    }
-  });
-  join_threads();
+  check_append_during_refresh(kSizeBytes);
 }
 
 TEST_P(PageCacheRace, AWriteOfAWholePageDropsItsRefilledPageBeforeItReturns) {
@@ -229,7 +237,10 @@ TEST_P(PageCacheRace, AWriteBackBehindATruncationDoesNotReachTheNextSession) {
   });
   join_threads();
   mount_.set_paused(true);
-  start_thread(0ms, [&](Thread&) { std::ignore = truncate_file(file_, 3 * kPageBytes); });
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    std::ignore = truncate_file(file_, 3 * kPageBytes);
+  });
   start_thread(1ms, [&](Thread&) { write_back_pages(file_.get_inode(), kAllPageIndexes); });
   // This fill reserves the file in the next session.
   start_thread(1ms, [&](Thread&) { std::ignore = access_mapping(file_, 1, /*is_store=*/false); });
@@ -241,6 +252,49 @@ TEST_P(PageCacheRace, AWriteBackBehindATruncationDoesNotReachTheNextSession) {
   EXPECT_THAT(remote_.read_file("/d/file").value(), testing::StartsWith("c"));
 }
 
+TEST_P(PageCacheRace, AWriteBackStopsWaitingForTheLeaseWhenItsWriteFails) {
+  cluster_.isolate_host(mount_.get_client().get_address());
+  Thread* writer = nullptr;
+  start_thread(0ms, [&](Thread& thread) {
+    writer = &thread;
+    EXPECT_FALSE(write_file(file_, 0, std::string(kPageBytes, 'b')));
+  });
+  start_thread(kSchedulingDelay, [&](Thread&) {
+    access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c';
+    write_back_pages(file_.get_inode(), kAllPageIndexes);
+  });
+  start_thread(2 * kSchedulingDelay, [&](Thread&) { writer->signal = Signal::kFatal; });
+  cluster_.run_for(1s);
+  EXPECT_FALSE(has_write_back(file_.get_inode(), kAllPageIndexes));
+  EXPECT_THAT(take_write_back_error(file_.get_inode()), FailsWith(std::errc::io_error));
+  cluster_.heal_all_cuts();
+  join_threads();
+}
+
+TEST_P(PageCacheRace, ARefreshForAFillZeroesNoAppendedData) {
+  constexpr uint64_t kSizeBytes = kPageBytes / 2;
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kSizeBytes}));
+  start_thread(1ms, [&](Thread&) { EXPECT_FALSE(access_mapping(file_, 1, /*is_store=*/false)); });
+  check_append_during_refresh(kSizeBytes);
+}
+
+class UnprivilegedDaemon : public PageCacheRace {
+ protected:
+  UnprivilegedDaemon() : PageCacheRace(/*is_daemon_root=*/false) {}
+};
+
+// The caller has no descriptor through which the daemon could refresh the size.
+TEST_P(UnprivilegedDaemon, AShortFillLowersTheSize) {
+  const uint64_t previous_count = get_probe_counter("kernel.size_lowered_by_read");
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kPageBytes}));
+  start_thread(0ms, [&](Thread&) { EXPECT_FALSE(access_mapping(file_, 1, /*is_store=*/false)); });
+  join_threads();
+  EXPECT_EQ(file_.get_inode().get_size_bytes(), kPageBytes);
+  EXPECT_EQ(get_probe_counter("kernel.size_lowered_by_read"), previous_count + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(KernelVersion, UnprivilegedDaemon,
+                         testing::Values(kOldestVersion, kPruneVersion));
 INSTANTIATE_TEST_SUITE_P(KernelVersion, PageCacheRace,
                          testing::Values(kOldestVersion, kPruneVersion));
 
