@@ -68,6 +68,9 @@ At commit 0b8103b, 3 of 100,000 seeds failed, and more with a stall of the refre
 | The truncation by a refresh slept on a fill that waited for the exclusive lease, and then zeroed another mount's append. | The lease and the last page are acquired before the refresh. |
 | A page was dropped and filled again between the copy of a `write` and its request. | The page is dropped if another thread has filled it since the last write. Counting the writer's own fills too raised a 16 KiB read and write from 120 to 330 µs. |
 | A drain waited for the lock of a file that was no longer reserved, whose holder waited for the recall. | It stops waiting when the reservation ends. |
+| A write-back that was queued behind a truncation was accepted in the next session. | The file's write-backs fail until that truncation has returned. |
+| The write-back of an interrupted WRITE waited for the lease, and blocked a recall. | It fails with that WRITE. |
+| A drain overtook a refresh that slept on a write-back, and a store beyond the outdated size was lost. | The drain of a reserved file waits for that thread, for up to `kRefreshTimeout`. |
 
 A `write` that ends inside a page may hold the lock of that page, so its invalidation must follow the
 reply. `FUSE_NOTIFY_RETRIEVE` takes no page lock, and might tell the two cases apart. It was not tried.

@@ -273,6 +273,12 @@ TEST_P(PageCacheRace, AWriteBackStopsWaitingForTheLeaseWhenItsWriteFails) {
 
 TEST_P(PageCacheRace, ARefreshForAFillZeroesNoAppendedData) {
   constexpr uint64_t kSizeBytes = kPageBytes / 2;
+  start_thread(0ms, [&](Thread&) {
+    unmap_file(file_);
+    file_ = open_file(mount_.get_machine(), "d/file", O_RDONLY).value();
+    ASSERT_OK(map_file(file_));
+  });
+  join_threads();
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kSizeBytes}));
   start_thread(1ms, [&](Thread&) { EXPECT_FALSE(access_mapping(file_, 1, /*is_store=*/false)); });
   check_append_during_refresh(kSizeBytes);
