@@ -260,3 +260,40 @@ the change to lost locks. Twelve were directed, and gave 35 proven cases of `EST
 
 A comparison of the guarantees with the tests found no test of the limits on hard links, symlink targets
 and offsets on a real mount. `test_size_limits.py` now has them.
+
+## Shared and byte-range locks
+
+Two more loads take shared and exclusive locks at random: `flock` on one counter, and `fcntl` on ranges
+of four counters in one page. A lock is recorded once for each counter in its range, so the checks of
+whole-file locks apply to each counter. Upgrades and partial unlocks are not covered.
+
+| Local run | Shared holders judged | Shared holder overtaken | Exclusive holder overtaken | Write after a lost lock | Wrong counter value |
+|---|---|---|---|---|---|
+| d5019f2, all kinds of faults, 150 s | 194 | 0 | 0 | 0 | 0 |
+| Control, server outages only, 35 s | 99 | 0 | 0 | 0 | 0 |
+| The same with a planted bug: a shared lock sets no lock | 135 | 39 | 23 | 0 | 0 |
+| The same with a planted bug: a range locks only its first byte | 103 | 12 | 21 | 2 | 5 |
+
+The first run had 52 overlaps of shared holders and 4 of exclusive holders of disjoint ranges. The report
+counts them but requires none, so a lock that excludes too much passes this check.
+
+## Separate machines on d5019f2
+
+Five servers were 40 ms from three edges and three clients. The lease was 5 s, and the assumed clock error 100 ms.
+
+| Run | Minutes | Mutations | Saves | Values read | Losses | Violations | `fsck` |
+|---|---|---|---|---|---|---|---|
+| All faults below | 10 | 43,730 | 2,742 | 139,510 | 1 | none | clean |
+| With shared and byte-range locks: 4 partitions, and power loss of a server | 3 | 10,277 | 676 | 23,898 | 0 | none | clean |
+
+The first run had 12 partitions, 5 of them one-way: of the office, of servers, of clients, and between clients
+and edges. Single servers, one edge, all servers (twice) and all edges (three times) lost power. One server
+returned with a disk that was 3 minutes old, and a mount was killed and erased three times.
+
+Power loss of a client would end its recorder, so a directed test preceded the audit. A client closed
+files, for the last 3 s in a partitioned office. Then it and all edges lost power. Another client read all
+269 closed files intact.
+
+These runs are weak evidence for losses. The faults came at fixed times, so only one generation lost a suffix
+and no holder of a lost lock was judged. The histories contain no faults, so the check that an office
+cut loses nothing in an uncontended tree did not apply.
