@@ -74,3 +74,12 @@ At commit 0b8103b, 3 of 100,000 seeds failed, and more with a stall of the refre
 
 A `write` that ends inside a page may hold the lock of that page, so its invalidation must follow the
 reply. `FUSE_NOTIFY_RETRIEVE` takes no page lock, and might tell the two cases apart. It was not tried.
+
+## Review of the exclusions
+
+| Exclusion | Finding |
+|---|---|
+| Zeros from a `read` during a truncation | The checker tested the content and the existence of a cell separately. The check `false hole` joins them, and failed 165 of 12,000 seeds before `O_TRUNC` used SETATTR. It also finds the fault that 5051d8d fixed. Beside `O_TRUNC`, ext4 returned zeros in none of 2.8 million reads, and a real mount in 4 of 3.0 million. Beside a truncation to 1 KiB, ext4 did in 764 of 2.4 million. |
+| Stores that the kernel may discard | They were exempt from their condition alone. The kernel function must now also discard them. Without any such exemption, 1 of 20,000 seeds had a `stale read`. |
+| An excluded store stays undurable after another mount has seen it | Needed in 2 of 27,000 seeds. In the traced one, the store became visible only after the concurrent `write`. |
+| A load from a page whose `write` was withdrawn | Kept. Linux 6.1 unmaps a range before it waits for a page lock, so an invalidation of the held page might serve as a hook. It would block a thread for each held fill. Not built. |

@@ -16,6 +16,7 @@ inline constexpr Instant kNever = UINT64_MAX;
 
 // Programs read and write files in cells. Each write fills a cell with a value that is unique.
 inline constexpr uint64_t kCellBytes = 1024;
+inline constexpr uint64_t kCellsPerPage = 4;
 inline constexpr uint64_t kMaxCellCount = 48;
 
 // The file system is checked as a set of registers.
@@ -70,6 +71,8 @@ struct Call {
   bool has_failed = false;  // Each of its writes may or may not have taken effect.
   // The kernel may discard or undo its data, or write it back at any later time.
   bool is_unordered = false;
+  // It has copied the zeros that pad a page beyond the end of the file; see README.md.
+  bool has_read_padding = false;
   std::vector<Access> reads;
   std::vector<Access> writes;
   // For a failed open with O_TRUNC: it may have truncated the file that this entry named.

@@ -54,6 +54,11 @@ std::string describe_register(const Register& target) {
                      target.kind == Kind::kEntry ? target.name : std::to_string(target.cell_index));
 }
 
+const Access* find_access(const std::vector<Access>& accesses, const Register& target) {
+  const auto access = std::ranges::find(accesses, target, &Access::target);
+  return access == accesses.end() ? nullptr : &*access;
+}
+
 class HistoryChecker {
  public:
   explicit HistoryChecker(const History& history) : calls_(history.calls) {
@@ -76,6 +81,7 @@ class HistoryChecker {
     for (const Call& call : calls_) {
       for (const Access& read : call.reads) {
         RETURN_IF_ERROR(check_read(call, read));
+        RETURN_IF_ERROR(check_hole(call, read));
       }
       RETURN_IF_ERROR(check_modification_time(call));
       RETURN_IF_ERROR(check_locked_section(call));
@@ -273,6 +279,71 @@ class HistoryChecker {
     return make_violation("stale read: {} was {:x} in {}, after {}", describe_register(read.target),
                           read.value, reader.description,
                           latest.call == nullptr ? "no write" : latest.call->description);
+  }
+
+  // filemap_read copies a page without its lock, while a truncation zeroes the rest of the new last
+  // page. So a concurrent read returns these zeros on ext4 too.
+  static bool may_zero_during_copy(const Write& truncation, const Call& reader) {
+    Register first_cell = truncation.access.target;
+    first_cell.cell_index -= first_cell.cell_index % kCellsPerPage;
+    return truncation.call != nullptr && truncation.get_end(reader) > reader.start &&
+           find_access(truncation.call->writes, first_cell) == nullptr &&
+           !truncation.call->truncated_entry;
+  }
+
+  // A cached write can take several requests, between which another mount can truncate the file.
+  static bool may_split_write(const Write& truncation, const Call& write) {
+    Register next_cell = truncation.access.target;
+    next_cell.cell_index += kCellsPerPage - (next_cell.cell_index % kCellsPerPage);
+    return truncation.call != nullptr && truncation.call->mount_index != write.mount_index &&
+           truncation.remote_end > write.start && write.kind == Call::Kind::kCachedWrite &&
+           find_access(write.writes, next_cell) != nullptr;
+  }
+
+  // The known fault of README.md. Only a truncation writes 0 to the existence of the last cell.
+  bool overlaps_local_truncation(const Call& reader) {
+    const Register last_cell{Kind::kExistence, reader.inode_id, kMaxCellCount - 1};
+    return std::ranges::any_of(get_writes(last_cell), [&](const Write& write) {
+      return write.call != nullptr && write.access.value == 0 &&
+             write.call->mount_index == reader.mount_index && write.call->start < reader.end &&
+             reader.start < write.call->end;
+    });
+  }
+
+  // A cell that exists and is 0 needs an extension that skipped it, after the cell became 0.
+  Result<void> check_hole(const Call& reader, const Access& read) {
+    if (read.target.kind != Kind::kExistence || read.value == 0) {
+      return {};
+    }
+    const Register cell{Kind::kContent, read.target.inode_id, read.target.cell_index};
+    const Access* content = find_access(reader.reads, cell);
+    if (content == nullptr || content->value != 0) {
+      return {};
+    }
+    PROBE("check.hole");
+    for (const Write* zeroing : find_sources(reader, *content)) {
+      const auto creates_hole = [&](const Write& extension) {
+        return extension.access.value != 0 && extension.get_start() < reader.end &&
+               extension.call->kind != Call::Kind::kAppend && !extension.is_replaced_by(*zeroing) &&
+               (find_access(extension.call->writes, cell) == nullptr ||
+                may_split_write(*zeroing, *extension.call));
+      };
+      if (zeroing->is_unordered || may_zero_during_copy(*zeroing, reader) ||
+          std::ranges::any_of(get_writes(read.target), creates_hole)) {
+        return {};
+      }
+      if (zeroing->call != nullptr && zeroing->call->mount_index != reader.mount_index &&
+          overlaps_local_truncation(reader)) {
+        PROBE("check.known_false_hole");
+        return {};
+      }
+    }
+    if (reader.has_read_padding) {
+      PROBE("check.excluded_padding");
+      return {};
+    }
+    return make_violation("false hole: {} was 0 in {}, but no extension has skipped it",
+                          describe_register(cell), reader.description);
   }
 
   Result<void> check_modification_time(const Call& reader) {

@@ -11,6 +11,7 @@ using Kind = Call::Kind;
 constexpr InodeId kFileId = 7;
 
 Register make_cell(uint64_t index) { return {Register::Kind::kContent, kFileId, index}; }
+Register make_existence(uint64_t index) { return {Register::Kind::kExistence, kFileId, index}; }
 Register make_entry(const std::string& name) { return {Register::Kind::kEntry, 1, 0, name}; }
 
 class MountHistory : public testing::Test {
@@ -64,6 +65,25 @@ TEST_F(MountHistory, RejectsALossThatIsNoSuffix) {
   add_call(0, Kind::kLoss);
   add_call(1).reads = {{make_cell(0), 0}, {make_cell(1), 2}};
   EXPECT_THAT(find_violation(), StartsWith("stale read"));
+}
+
+TEST_F(MountHistory, RejectsZerosDuringATruncationUnlessAnExtensionHasSkippedTheCell) {
+  add_call(0).writes = {{make_cell(0), 1}, {make_existence(0), 1}};
+  add_call(0).writes = {{make_cell(0), 0}, {make_existence(0), 0}};
+  history_.calls[1].end = kNever;
+  add_call(0);
+  add_call(1).reads = {{make_cell(0), 0}, {make_existence(0), 1}};
+  EXPECT_THAT(find_violation(), StartsWith("false hole"));
+  history_.calls[2].writes = {{make_existence(0), 1}};
+  EXPECT_EQ(find_violation(), "");
+}
+
+TEST_F(MountHistory, PermitsZerosInTheNewLastPageDuringATruncation) {
+  add_call(0).writes = {{make_cell(1), 1}, {make_existence(1), 1}};
+  add_call(0).writes = {{make_cell(1), 0}, {make_existence(1), 0}};
+  history_.calls[1].end = kNever;
+  add_call(1).reads = {{make_cell(1), 0}, {make_existence(1), 1}};
+  EXPECT_EQ(find_violation(), "");
 }
 
 TEST_F(MountHistory, FollowsTheValueOfARename) {

@@ -22,6 +22,8 @@ namespace {
 
 using Kind = Register::Kind;
 
+static_assert(kCellsPerPage * kCellBytes == kPageBytes);
+
 constexpr uid_t kOtherUserId = 1000;
 constexpr int64_t kPageFault = -1;  // The number that /proc shows outside a system call.
 
@@ -64,14 +66,26 @@ void record_truncation(Call& call, uint64_t cell_count) {
   }
 }
 
-// The cases of README.md in which the kernel alone discards or delays a store.
-bool may_lose_store(const Inode& inode, const Page& page, uint64_t offset) {
+bool is_withdrawn(const Page& page) { return page.has_withdrawn_write && !page.is_valid; }
+
+// The cases of README.md in which the kernel alone can discard a store at `offset`.
+std::vector<DiscardCause> find_discard_causes(const Inode& inode, const Page& page,
+                                              uint64_t offset) {
   const auto covers_offset = [offset](const std::multiset<uint64_t>& truncations) {
     return !truncations.empty() && *truncations.begin() <= offset;
   };
-  return page.is_being_written || covers_offset(inode.pending_truncations) ||
-         (page.follows_extension && covers_offset(inode.running_truncations)) ||
-         (inode.is_size_unstable && offset >= inode.get_size_bytes());
+  std::vector<DiscardCause> causes;
+  if (covers_offset(inode.pending_truncations) ||
+      (page.follows_extension && covers_offset(inode.running_truncations))) {
+    causes.push_back(DiscardCause::kLateTruncation);
+  }
+  if (inode.is_size_unstable && offset >= inode.get_size_bytes()) {
+    causes.push_back(DiscardCause::kCroppedWriteBack);
+  }
+  if (is_withdrawn(page)) {
+    causes.push_back(DiscardCause::kRefill);
+  }
+  return causes;
 }
 
 }  // namespace
@@ -134,8 +148,8 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
         result.error().message == kWriteBackErrorMessage ||  // See SimulatedMount::check_losses.
         ((error == EIO || error == ESTALE || is_mapping) &&
-         mount_.has_failed_since(
-             std::min(hidden_lock_instant_, descriptor ? descriptor->open_instant : call.start)));
+         mount_.has_failed_since(descriptor ? descriptor->open_instant : call.start)) ||
+        (error == EIO && mount_.has_failed_since(hidden_lock_instant_));
     if (!is_explained) {
       state_.history.violations.push_back(
           fmt::format("unexpected error: {} in {}", strerrorname_np(error), call.description));
@@ -359,6 +373,8 @@ bool RecordingProcess::read_cells(const Descriptor& descriptor, const CellRange&
       SYS_pread64, fmt::format("read {} cells at {}", range.count, range.first_index), descriptor);
   const Result<std::string> result =
       read_file(descriptor.file, range.first_index * kCellBytes, range.count * kCellBytes);
+  call.has_read_padding = descriptor.file.get_inode().padding_reader_ids.erase(
+                              machine_.scheduler.get_current_thread().id) != 0;
   if (result) {
     record_data(call, range.first_index, *result);
     const uint64_t count = result->size() / kCellBytes;
@@ -416,16 +432,23 @@ bool RecordingProcess::access_cell(Descriptor& descriptor, uint64_t cell_index, 
                          descriptor);
   const uint64_t offset = cell_index * kCellBytes;
   const Result<PagePointer> page = access_mapping(descriptor.file, offset / kPageBytes, is_store);
-  const bool is_withdrawn = page && (*page)->has_withdrawn_write && !(*page)->is_valid;
   if (page && is_store) {
     (*page)->data.replace(offset % kPageBytes, kCellBytes, encode_cell(value));
     call.kind = Call::Kind::kStore;
-    if (is_withdrawn || may_lose_store(descriptor.file.get_inode(), **page, offset)) {
+    Inode& inode = descriptor.file.get_inode();
+    const auto exclude_store = [&calls = state_.history.calls, start = call.start] {
+      PROBE("check.excluded_discard");
+      std::ranges::find(calls, start, &Call::start)->is_unordered = true;
+    };
+    for (const DiscardCause cause : find_discard_causes(inode, **page, offset)) {
+      inode.unprotected_stores.push_back({cause, offset, (*page)->stores, exclude_store});
+    }
+    if ((*page)->is_being_written) {
       PROBE("check.excluded_store");
       call.is_unordered = true;
     }
     call.writes.push_back({{Kind::kContent, call.inode_id, cell_index}, value});
-  } else if (is_withdrawn && (*page)->is_locked) {
+  } else if (page && is_withdrawn(**page) && (*page)->is_locked) {
     PROBE("check.excluded_load");
   } else if (page) {
     record_data(call, cell_index, (*page)->data.substr(offset % kPageBytes, kCellBytes));

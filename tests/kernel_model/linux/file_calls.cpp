@@ -288,6 +288,9 @@ Result<std::string> read_file(const File& file, uint64_t offset, uint64_t size_b
     const uint64_t copy_end_offset =
         std::min({end_offset, inode.get_size_bytes(), (page->index + 1) * kPageBytes});
     if (offset < copy_end_offset) {
+      if (copy_end_offset > page->padding_offset) {
+        inode.padding_reader_ids.insert(inode.machine.scheduler.get_current_thread().id);
+      }
       data.append(page->data, offset % kPageBytes, copy_end_offset - offset);
       offset = copy_end_offset;
     }

@@ -66,6 +66,21 @@ struct StoreGroup {
   uint64_t last_recovery_count = 0;
 };
 
+// The functions that can discard a store without a request. README.md lists their conditions.
+enum class DiscardCause : uint8_t {
+  kLateTruncation,    // fuse_change_attributes.
+  kCroppedWriteBack,  // fuse_send_writepage.
+  kRefill,            // fuse_read_folio, after fuse_send_write_pages has marked the page invalid.
+};
+
+// A store that was made under the condition of `cause`. It is checked unless `on_discard` runs.
+struct UnprotectedStore {
+  DiscardCause cause = DiscardCause::kLateTruncation;
+  uint64_t offset = 0;
+  std::shared_ptr<StoreGroup> group;
+  std::function<void()> on_discard;
+};
+
 struct Page {
   uint64_t index = 0;
   std::string data = std::string(kPageBytes, '\0');
@@ -81,6 +96,8 @@ struct Page {
   bool has_withdrawn_write = false;  // A fatal signal kept its WRITE from the daemon.
   bool follows_setattr = false;      // It was added after the reply to the latest SETATTR.
   bool follows_extension = false;  // It was added after the size had outgrown a running truncation.
+  // The file offset from which it has zeros that the daemon cannot keep a read from copying.
+  uint64_t padding_offset = UINT64_MAX;
   // The mappings that have a page table entry for it, and those whose entry is writable.
   std::set<uint64_t> reader_ids;
   std::set<uint64_t> writer_ids;
@@ -154,6 +171,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   // The cached data that the current call has zeroed in clear_gap, and the daemon could not
   // protect.
   std::vector<ByteRange> zeroed_ranges;
+  std::vector<UnprotectedStore> unprotected_stores;
+  std::set<pid_t> padding_reader_ids;  // Their current read has passed a Page::padding_offset.
 
   std::weak_ptr<Dentry> directory_alias;
   ListingCache listing;

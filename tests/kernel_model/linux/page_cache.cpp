@@ -49,8 +49,19 @@ void remove_locked_page(Inode& inode, Page& page) {
                                     page.is_dirty ? " although it is dirty" : "");
   unmap_page(page);
   page.is_removed = true;
+  page.padding_offset = std::min(page.padding_offset, inode.get_size_bytes());
   page.is_locked = false;
   inode.pages.erase(page.index);
+}
+
+// Reports the stores of `group` from `first_offset` on as discarded.
+void discard_stores(const Inode& inode, DiscardCause cause,
+                    const std::shared_ptr<StoreGroup>& group, uint64_t first_offset) {
+  for (const UnprotectedStore& store : inode.unprotected_stores) {
+    if (store.cause == cause && store.group == group && store.offset >= first_offset) {
+      store.on_discard();
+    }
+  }
 }
 
 bool is_refusable_fill(const Handle& handle) {
@@ -80,11 +91,17 @@ void finish_read(Inode& inode, std::span<const PagePointer> pages, uint64_t requ
     std::string data = reply->data;
     data.resize(pages.size() * kPageBytes);
     for (size_t index = 0; index < pages.size(); ++index) {
+      discard_stores(inode, DiscardCause::kRefill, pages[index]->stores, 0);
       pages[index]->data = data.substr(index * kPageBytes, kPageBytes);
       pages[index]->lacks_space =
           !pages[index]->is_filled_by_fault && inode.machine.lacks_space(inode.id);
       pages[index]->fill_recovery_count = inode.machine.recovery_count;
       pages[index]->is_valid = true;
+      // The thread that has set FUSE_I_SIZE_UNSTABLE has no request, and may wait for this page.
+      if (inode.is_size_unstable && !inode.is_write_back_blocked && !inode.has_sent_write &&
+          end_offset < inode.get_size_bytes()) {
+        pages[index]->padding_offset = end_offset;
+      }
     }
   }
   for (const PagePointer& page : pages) {
@@ -126,6 +143,7 @@ void send_write_backs(Inode& inode) {
     if (entry == inode.write_backs.end()) {
       return;
     }
+    discard_stores(inode, DiscardCause::kCroppedWriteBack, entry->stores, inode.get_size_bytes());
     const uint64_t offset = entry->page_index * kPageBytes;
     if (offset >= inode.get_size_bytes()) {
       inode.write_backs.erase(entry);
@@ -243,6 +261,9 @@ void truncate_pages(Inode& inode, uint64_t size_bytes) {
         continue;
       }
       wait_for_write_back_flag(inode, {page->index, page->index});
+      if (inode.running_truncations.contains(size_bytes)) {
+        discard_stores(inode, DiscardCause::kLateTruncation, page->stores, size_bytes);
+      }
       if (page->index * kPageBytes < size_bytes) {
         std::fill(page->data.begin() + static_cast<ptrdiff_t>(partial_bytes), page->data.end(), 0);
         page->is_locked = false;
