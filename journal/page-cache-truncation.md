@@ -65,6 +65,7 @@ At commit 0b8103b, 3 of 100,000 seeds failed, and more with a stall of the refre
 |---|---|
 | An open with `O_TRUNC` set the size to 0 a second time, after another mount's write. A write-back that was queued behind a preempted `ftruncate` undid it. | `FUSE_ATOMIC_O_TRUNC` is off. A truncating open took 308 to 332 µs before and takes 369 to 381 µs (medians, loaded machine). |
 | A `read` returned zeros beyond the end of the file during a preempted `ftruncate`. | A short fill waits for that thread, or reads the kernel's size if the thread is unknown. |
+| The same zeros, after another mount had shrunk the file and while a truncation was held. | That fill fetches its data, and then follows the truncation. |
 | The truncation by a refresh slept on a fill that waited for the exclusive lease, and then zeroed another mount's append. | The lease and the last page are acquired before the refresh. |
 | A page was dropped and filled again between the copy of a `write` and its request. | The page is dropped if another thread has filled it since the last write. Counting the writer's own fills too raised a 16 KiB read and write from 120 to 330 µs. |
 | A drain waited for the lock of a file that was no longer reserved, whose holder waited for the recall. | It stops waiting when the reservation ends. |

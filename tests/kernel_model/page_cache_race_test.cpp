@@ -139,6 +139,25 @@ TEST_P(PageCacheRace, AReadReturnsNoZerosDuringATruncationFromAnotherPidNamespac
   check_read_during_truncation(/*is_hidden=*/true);
 }
 
+TEST_P(PageCacheRace, AReadReturnsNoZerosWhenATruncationFollowsThatOfAnotherMount) {
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    EXPECT_THAT(read_file(file_, 0, 4).value(), testing::AnyOf("a", "aa", "aaaa"));
+  });
+  cluster_.run_for(1ms);
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 2}));
+  // The READ and the SETATTR then wait for the same lease.
+  mount_.set_paused(true);
+  cluster_.run_for(3 * kSchedulingDelay);
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = 4 * kSchedulingDelay;
+    ASSERT_OK(truncate_file(file_, 1));
+  });
+  cluster_.run_for(5 * kSchedulingDelay);
+  mount_.set_paused(false);
+  join_threads();
+}
+
 // With that capability, the kernel sets the size to 0 without the lock of the inode, and once more
 // without a request. The model omits that path.
 TEST(TruncatingOpen, IsNotNegotiatedAsAtomic) {

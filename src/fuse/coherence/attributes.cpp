@@ -183,6 +183,8 @@ void Coherence::record_attributes(KernelInode& inode, const client::InodeView& v
     inode.access_sequence = last_sequence_;
   }
   inode.are_permissions_confirmed &= has_same_permissions;
+  inode.has_shrunk = attributes.size_bytes < inode.reported.size_bytes ||
+                     (inode.has_shrunk && !inode.is_size_confirmed);
   inode.is_size_confirmed &= attributes.size_bytes == inode.reported.size_bytes;
   if (inode.unapplied_size_bytes != attributes.size_bytes) {
     inode.unapplied_size_bytes.reset();
@@ -389,6 +391,7 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
       fence_directory(inode_id);
     }
   } else if (inode != nullptr) {
+    inode->has_shrunk = attributes->size_bytes > inode->reported.size_bytes;
     inode->is_size_confirmed = attributes->size_bytes == inode->reported.size_bytes;
     inode->are_permissions_confirmed = attributes->has_same_permissions(inode->reported);
     if (inode->is_size_confirmed) {
@@ -399,6 +402,7 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
       PROBE("fuse.attribute_refresh_ignored");
       for (const RequestPointer& request : std::exchange(activity.refresh_waiters, {})) {
         if (was_answered && !inode->unapplied_size_bytes &&
+            !has_held_request(inode_id, &Request::is_truncation) &&
             request->ignored_refresh_count < kMaxIgnoredRefreshCount) {
           ++request->ignored_refresh_count;
         }

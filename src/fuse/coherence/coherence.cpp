@@ -77,6 +77,13 @@ void Coherence::finish_request(Request& request) {
       restarted_calls_.erase(request.thread_id);
     }
     if (!replies_.contains(request.thread_id)) {
+      // A truncation that was applied and then failed has not changed the kernel's size.
+      if (KernelInode* inode = request.is_truncation && request.is_written
+                                   ? inodes_.find_inode(request.file_id)
+                                   : nullptr) {
+        inode->is_size_confirmed = false;
+        inode->has_shrunk = true;
+      }
       record_reply(request, 0,
                    0);  // A removed or renamed dentry stays valid until its thread runs.
     }

@@ -147,7 +147,8 @@ Result<void> Coherence::follow_fills(Request& request, client::Operation& operat
                                      uint64_t size_bytes) {
   const InodeId inode_id = request.file_id;
   const bool has_fill = has_held_request(inode_id, [&](const Request& other) {
-    return other.kind == RequestKind::kPageFill && other.range.end > size_bytes &&
+    return other.kind == RequestKind::kPageFill && !other.is_deferred &&
+           other.range.end > size_bytes &&
            (request.fill_sequence == 0 || other.arrival_sequence < request.fill_sequence);
   });
   if (!has_fill && request.fill_sequence == 0) {
@@ -235,7 +236,8 @@ Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inod
 // kernel, to remove its pages beyond the end of the file.
 bool Coherence::blocks_truncation(const Request& fill, client::Operation& operation) {
   const InodeId inode_id = fill.file_id;
-  if (has_held_request(inode_id, [](const Request& other) { return other.fill_sequence != 0; })) {
+  if (has_held_request(inode_id, &Request::fill_sequence) ||
+      (fill.is_deferred && !inodes_.find_inode(inode_id)->unapplied_size_bytes)) {
     return true;
   }
   const Activity* activity = find_activity(inode_id);
@@ -263,6 +265,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   };
   // A fill for which a truncation waits must not wait for a page job, a WRITE or a refresh.
   const bool precedes_truncation = blocks_truncation(request, operation);
+  const bool was_deferred = std::exchange(request.is_deferred, false);
   if (Activity* activity = find_activity(inode_id); activity != nullptr && precedes_truncation) {
     for (const RequestPointer& other : activity->held_requests) {
       other->excludes_fills &= other->is_truncation;  // An open drops the pages again.
@@ -280,6 +283,15 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
                    operation.read_data(inode_id, range.begin, range.end - range.begin));
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
   if (range.end > view.get_size_bytes()) {
+    // If another client has shrunk the file, only the held truncation can lower the kernel's size.
+    const uint64_t size_bytes = view.get_size_bytes();
+    const bool needs_truncation = (inode->reported.size_bytes > size_bytes ||
+                                   (!inode->is_size_confirmed && inode->has_shrunk)) &&
+                                  has_held_request(inode_id, &Request::fill_sequence);
+    request.is_deferred = was_deferred || needs_truncation;
+    if (needs_truncation) {
+      return postpone_request(request, activities_.at(inode_id).waiters);
+    }
     RETURN_IF_ERROR(follow_truncation_replies(request));
   }
   request.is_ready = true;

@@ -46,6 +46,7 @@ struct KernelInode {
   bool is_directory = false;
   bool is_reported = false;
   bool is_size_confirmed = true;
+  bool has_shrunk = false;  // While its size is unconfirmed, the kernel may have a larger one.
   bool are_permissions_confirmed = true;
   bool has_attributes = false;       // A reply since the last invalidation let it cache them.
   bool has_long_timeout = false;     // Its attributes may outlast the lease.

@@ -177,7 +177,9 @@ bool Coherence::drop_reserved_pages(const Drain& drain) {
     const Activity* activity = find_activity(file_id);
     is_complete = is_complete && !may_have_pages(file_id) &&
                   (activity == nullptr ||
-                   std::ranges::none_of(activity->held_requests, &Request::is_pending));
+                   std::ranges::none_of(activity->held_requests, [](const RequestPointer& request) {
+                     return request->is_pending || request->follows_truncation;
+                   }));
   }
   return is_complete;
 }

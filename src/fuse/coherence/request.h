@@ -53,7 +53,8 @@ struct Request : std::enable_shared_from_this<Request> {
   uint16_t extension_poll_count = 0;
   bool restarts_call = false;       // It fails with ESTALE, so that the kernel repeats its call.
   bool follows_truncation = false;  // This page fill waits for the thread of a truncation.
-  bool is_ready = false;            // This page fill lacks only the confirmation of the size.
+  bool is_deferred = false;  // This page fill has its data, and lets a truncation precede it.
+  bool is_ready = false;     // This page fill lacks only the confirmation of the size.
   bool is_plain_read = false;
   bool is_pending = false;  // This WRITE is applied, and waits for its commit.
   bool is_written = false;
