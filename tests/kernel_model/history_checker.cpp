@@ -300,16 +300,6 @@ class HistoryChecker {
            find_access(write.writes, next_cell) != nullptr;
   }
 
-  // The known fault of README.md. Only a truncation writes 0 to the existence of the last cell.
-  bool overlaps_local_truncation(const Call& reader) {
-    const Register last_cell{Kind::kExistence, reader.inode_id, kMaxCellCount - 1};
-    return std::ranges::any_of(get_writes(last_cell), [&](const Write& write) {
-      return write.call != nullptr && write.access.value == 0 &&
-             write.call->mount_index == reader.mount_index && write.call->start < reader.end &&
-             reader.start < write.call->end;
-    });
-  }
-
   // A cell that exists and is 0 needs an extension that skipped it, after the cell became 0.
   Result<void> check_hole(const Call& reader, const Access& read) {
     if (read.target.kind != Kind::kExistence || read.value == 0) {
@@ -330,11 +320,6 @@ class HistoryChecker {
       };
       if (zeroing->is_unordered || may_zero_during_copy(*zeroing, reader) ||
           std::ranges::any_of(get_writes(read.target), creates_hole)) {
-        return {};
-      }
-      if (zeroing->call != nullptr && zeroing->call->mount_index != reader.mount_index &&
-          overlaps_local_truncation(reader)) {
-        PROBE("check.known_false_hole");
         return {};
       }
     }
