@@ -84,3 +84,12 @@ reply. `FUSE_NOTIFY_RETRIEVE` takes no page lock, and might tell the two cases a
 | Stores that the kernel may discard | They were exempt from their condition alone. The kernel function must now also discard them. Without any such exemption, 1 of 20,000 seeds had a `stale read`. |
 | An excluded store stays undurable after another mount has seen it | Needed in 2 of 27,000 seeds. In the traced one, the store became visible only after the concurrent `write`. |
 | A load from a page whose `write` was withdrawn | Kept. Linux 6.1 unmaps a range before it waits for a page lock, so an invalidation of the held page might serve as a hook. It would block a thread for each held fill. Not built. |
+
+## Open faults
+
+These seeds fail with `false hole`. No exclusion covers them.
+
+| Seed | Fault |
+|---|---|
+| 62529 | After its reply, an extending direct `write` sleeps on the page of a held fill. It then appears to raise the kernel's size after another mount's truncation, and a `read` returns zeros. |
+| 37402 | A `read` returns zeros from a complete fill, after a wait of 6 s for the lease. The cause is unknown. |
