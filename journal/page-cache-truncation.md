@@ -87,9 +87,11 @@ reply. `FUSE_NOTIFY_RETRIEVE` takes no page lock, and might tell the two cases a
 
 ## Open faults
 
-These seeds fail with `false hole`. No exclusion covers them.
+At commit 8347073, these seeds below 100,000 fail with `false hole`. No exclusion covers them.
 
 | Seed | Fault |
 |---|---|
-| 62529 | After its reply, an extending direct `write` sleeps on the page of a held fill. It then appears to raise the kernel's size after another mount's truncation, and a `read` returns zeros. |
+| 44059, 62529, 85306 | After its reply, an extending direct `write` sleeps on the page of a held fill. It then appears to raise the kernel's size after another mount's truncation, and a `read` returns zeros. |
 | 37402 | A `read` returns zeros from a complete fill, after a wait of 6 s for the lease. The cause is unknown. |
+| 18733, 47051 | A short fill is answered without a refresh, because the thread of an earlier refresh still waits for its GETATTR. |
+| 22843, 22998 | Not traced. |
