@@ -85,13 +85,22 @@ reply. `FUSE_NOTIFY_RETRIEVE` takes no page lock, and might tell the two cases a
 | An excluded store stays undurable after another mount has seen it | Needed in 2 of 27,000 seeds. In the traced one, the store became visible only after the concurrent `write`. |
 | A load from a page whose `write` was withdrawn | Kept. Linux 6.1 unmaps a range before it waits for a page lock, so an invalidation of the held page might serve as a hook. It would block a thread for each held fill. Not built. |
 
-## Open faults
+## The last false holes
 
-At commit 8347073, these seeds below 100,000 fail with `false hole`. No exclusion covers them.
+At commit 8347073, 8 of 100,000 seeds failed with `false hole`.
 
-| Seed | Fault |
+| Seeds | Fault | Fix |
+|---|---|---|
+| 22843, 22998, 44059, 62529, 85306 | After its reply, a direct `write` slept on the page of a fill that waited for the drain. It raised the kernel's size after another mount's truncation. | A drain first waits for that call, and answers fills meanwhile. If the call outlasts the lease anyway, a short fill waits for it, and its end unconfirms the size. |
+| 18733, 47051 | A short fill skipped its refresh, because an earlier refresh still waited for its GETATTR. | It starts another refresh. A thread without a reply truncates no page. |
+| 37402 | No padding: a store was lost with its session. A held `ftruncate` then succeeded and cropped its queued write-back, so the loss was not reported. | That truncation fails with `EIO`. A reply with the old size would avoid the error, but leave the kernel's size above the file's. Not built. |
+
+The sweep after these fixes found two more faults, each in one seed.
+
+| Fault | Fix |
 |---|---|
-| 44059, 62529, 85306 | After its reply, an extending direct `write` sleeps on the page of a held fill. It then appears to raise the kernel's size after another mount's truncation, and a `read` returns zeros. |
-| 37402 | A `read` returns zeros from a complete fill, after a wait of 6 s for the lease. The cause is unknown. |
-| 18733, 47051 | A short fill is answered without a refresh, because the thread of an earlier refresh still waits for its GETATTR. |
-| 22843, 22998 | Not traced. |
+| The last page was filled again before the request of a `write` that extended it, whose new size exposed the padding. | That page is dropped before the reply. The wait is bounded, because the `write` may hold its lock. |
+| A `chmod` that could not refresh the size zeroed the page of a held fill. | It follows that fill, whose refresh sets the size. |
+
+The rule "answer no short fill while the kernel's size can exceed the file's" cannot hold alone, because the
+thread that will raise the size sleeps on that fill.

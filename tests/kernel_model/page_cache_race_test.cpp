@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "client/client_fixture.h"
 #include "fuse/transport/kernel_protocol.h"
+#include "kernel_model/linux/attributes.h"
 #include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/page_cache.h"
 #include "kernel_model/simulated_mount.h"
@@ -158,6 +159,83 @@ TEST_P(PageCacheRace, AReadReturnsNoZerosWhenATruncationFollowsThatOfAnotherMoun
   join_threads();
 }
 
+TEST_P(PageCacheRace, ARemoteTruncationWaitsUntilADirectWriteHasRaisedTheKernelSize) {
+  File direct_file;
+  start_thread(0ms, [&](Thread&) {
+    direct_file = open_file(mount_.get_machine(), "d/file", O_WRONLY).value();
+    ASSERT_OK(write_file(direct_file, 0, "a"));
+  });
+  join_threads();
+  // The READ locks its page after the WRITE was sent, so Linux 6.12 waits for it after the reply.
+  mount_.set_paused(true);
+  bool has_write_returned = false;
+  Thread* writer = nullptr;
+  start_thread(0ms, [&](Thread& thread) {
+    writer = &thread;
+    ASSERT_OK(write_file(direct_file, kPageBytes, std::string(2 * kPageBytes, 'b')));
+    has_write_returned = true;
+    direct_file = {};
+  });
+  start_thread(1ms, [&](Thread&) {
+    EXPECT_THAT(read_file(file_, kPageBytes, 1).value(), testing::AnyOf("", "b"));
+  });
+  cluster_.run_for(2ms);
+  writer->scheduling_delay = kSchedulingDelay;
+  mount_.set_paused(false);
+  const Duration start_time = cluster_.get_world().get_elapsed_time();
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 0}));
+  EXPECT_TRUE(has_write_returned);
+  EXPECT_LT(cluster_.get_world().get_elapsed_time() - start_time,
+            1s);  // Below kLockTimeout.
+  join_threads();
+}
+
+TEST_P(PageCacheRace, AReadReturnsNoZerosAfterADirectWriteHasOutlastedItsSession) {
+  start_thread(0ms, [&](Thread& thread) {
+    const File direct_file = open_file(mount_.get_machine(), "d/file", O_WRONLY | O_DSYNC).value();
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(direct_file, kPageBytes, "bbbb"));
+  });
+  // The writer then has its reply, and has yet to drop the page that this READ locks.
+  cluster_.run_for(kSchedulingDelay * 7 / 4);
+  mount_.set_paused(true);
+  Thread* reader = nullptr;
+  start_thread(0ms, [&](Thread& thread) {
+    reader = &thread;
+    EXPECT_THAT(read_file(file_, kPageBytes, 4).value(), testing::AnyOf("", "bbbb"));
+  });
+  cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 0}));
+  reader->scheduling_delay = kSchedulingDelay / 3;
+  mount_.set_paused(false);
+  join_threads();
+}
+
+TEST_P(PageCacheRace, AShortFillRefreshesTheSizeWhileAnEarlierRefreshHasNoReply) {
+  ASSERT_OK(remote_.write_file("/d/file", 2 * kPageBytes, "a"));
+  ASSERT_OK(remote_.rename_path("/d/file", "/d/new"));
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+  ASSERT_TRUE(
+      cluster_.get_world().run_until([&] { return find_thread("force_sync") != nullptr; }, 5s));
+  find_thread("force_sync")->scheduling_delay = 20 * kSchedulingDelay;
+  // This LOOKUP stores the size, which ends the refresh before its GETATTR is sent.
+  start_thread(0ms,
+               [&](Thread&) { ASSERT_OK(open_file(mount_.get_machine(), "d/new", O_RDONLY)); });
+  join_threads();
+  start_thread(0ms, [&](Thread& thread) {
+    ASSERT_OK(stat_file(file_));
+    thread.scheduling_delay = kSchedulingDelay;
+    EXPECT_THAT(read_file(file_, 0, 4).value(), testing::AnyOf("", "aaaa"));
+  });
+  cluster_.run_for(1ms);
+  ASSERT_OK(remote_.set_attributes("/d/new", {.size_bytes = 0}));
+  mount_.set_paused(true);
+  cluster_.run_for(3 * kSchedulingDelay);
+  advance_version(file_.get_inode());  // As INVAL_INODE does. The short READ then lowers no size.
+  mount_.set_paused(false);
+  join_threads();
+}
+
 // With that capability, the kernel sets the size to 0 without the lock of the inode, and once more
 // without a request. The model omits that path.
 TEST(TruncatingOpen, IsNotNegotiatedAsAtomic) {
@@ -231,6 +309,25 @@ TEST_P(PageCacheRace, AWriteOfAPartialPageDropsItsRefilledPage) {
   join_threads();
 }
 
+TEST_P(PageCacheRace, AnExtendingWriteDoesNotExposeThePaddingOfItsRefilledPage) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
+  join_threads();
+  fill_first_page();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(file_, 1, "b"));
+    EXPECT_EQ(load_byte(1), 'b');
+  });
+  start_refill();
+  // This lock delays the invalidation until a writer with an immediate reply has returned.
+  start_thread(kSchedulingDelay / 2, [&](Thread&) {
+    const PagePointer page = grab_page(file_.get_inode(), 0);
+    get_scheduler().sleep_for(2 * kSchedulingDelay);
+    page->is_locked = false;
+  });
+  join_threads();
+}
+
 TEST_P(PageCacheRace, ARecallStopsWaitingForTheInodeLockAfterTheLastMappableHandleIsClosed) {
   fill_first_page();
   bool is_written = false;
@@ -269,6 +366,23 @@ TEST_P(PageCacheRace, AWriteBackBehindATruncationDoesNotReachTheNextSession) {
   join_threads();
   cluster_.run_for(1s);
   EXPECT_THAT(remote_.read_file("/d/file").value(), testing::StartsWith("c"));
+}
+
+TEST_P(PageCacheRace, ATruncationInTheNextSessionDoesNotHideALostStore) {
+  start_thread(
+      0ms, [&](Thread&) { access_mapping(file_, 1, /*is_store=*/true).value()->data[0] = 'b'; });
+  join_threads();
+  mount_.set_paused(true);
+  start_thread(0ms, [&](Thread&) {
+    EXPECT_THAT(truncate_file(file_, kPageBytes), FailsWith(std::errc::io_error));
+  });
+  start_thread(1ms, [&](Thread&) { write_back_pages(file_.get_inode(), kAllPageIndexes); });
+  cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  EXPECT_EQ(remote_.read_file("/d/file").value().at(kPageBytes), 'a');
+  mount_.set_paused(false);
+  join_threads();
+  cluster_.run_for(1s);
+  EXPECT_THAT(take_write_back_error(file_.get_inode()), FailsWith(std::errc::io_error));
 }
 
 TEST_P(PageCacheRace, AWriteBackStopsWaitingForTheLeaseWhenItsWriteFails) {
@@ -316,6 +430,27 @@ TEST_P(UnprivilegedDaemon, AShortFillLowersTheSize) {
   join_threads();
   EXPECT_EQ(file_.get_inode().get_size_bytes(), kPageBytes);
   EXPECT_EQ(get_probe_counter("kernel.size_lowered_by_read"), previous_count + 1);
+}
+
+TEST_P(UnprivilegedDaemon, AChmodWithoutADescriptorZeroesNoDataOfAHeldFill) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
+  join_threads();
+  ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
+  mount_.set_paused(true);
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    struct stat values{};
+    values.st_mode = S_IRWXU;
+    ASSERT_OK(set_attributes(file_.get_inode(), values, FUSE_SET_ATTR_MODE, nullptr));
+  });
+  start_thread(2 * kSchedulingDelay, [&](Thread& thread) {
+    thread.open_inode_ids.insert(file_.get_inode().id);
+    access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c';
+  });
+  cluster_.run_for(3 * kSchedulingDelay);
+  mount_.set_paused(false);
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file"), "cb");
 }
 
 INSTANTIATE_TEST_SUITE_P(KernelVersion, UnprivilegedDaemon,

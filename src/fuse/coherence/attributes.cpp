@@ -37,11 +37,6 @@ KernelAttributes make_kernel_attributes(const client::InodeView& view) {
   return make_kernel_attributes(*view.access, view.get_size_bytes());
 }
 
-// Whether a pending truncation of the page cache cannot reach the data of a file of `size_bytes`.
-bool is_below_truncation(uint64_t size_bytes, uint64_t truncation_bytes) {
-  return truncation_bytes != UINT64_MAX && size_bytes < truncation_bytes;
-}
-
 uint32_t hash_acl(const proto::Access& access) {
   const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
   return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));
@@ -75,11 +70,13 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   }
   if (KernelInode* inode = inodes_.find_inode(inode_id); inode != nullptr && is_own) {
     // After a wait, the fills may have lost their lease. They start another refresh.
-    if (would_truncate_fill(view, /*skips_ready=*/!request.is_held)) {
+    Activity* activity = find_activity(inode_id);
+    if (activity != nullptr &&
+        would_truncate_fill(view, /*skips_ready=*/activity->is_refreshing && !request.is_held)) {
       return make_error(std::errc::device_or_resource_busy, "inode_id={} has a held fill",
                         inode_id);
     }
-    if (Activity* activity = find_activity(inode_id)) {
+    if (activity != nullptr) {
       activity->is_refresh_answered = activity->is_refreshing;
       activity->refresh_thread_id = request.thread_id;
     }
@@ -216,8 +213,8 @@ bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_re
   if (inode == nullptr || (inode->is_size_confirmed && inode->reported.size_bytes == size_bytes)) {
     return false;
   }
-  if (activity->truncation_bytes &&
-      !(skips_ready && is_below_truncation(size_bytes, *activity->truncation_bytes))) {
+  // A pending truncation to a larger size cannot reach the data of the file.
+  if (activity->truncation_bytes && (!skips_ready || size_bytes >= *activity->truncation_bytes)) {
     return true;
   }
   return std::ranges::any_of(activity->held_requests, [&](const RequestPointer& request) {
@@ -308,13 +305,14 @@ Result<void> Coherence::confirm_attributes(Request& request, client::Operation& 
   // If the file has shrunk since the last refresh, the kernel would pad a short fill with zeros.
   const uint64_t size_bytes = inode->reported.size_bytes;
   if (activity != nullptr && activity->truncation_bytes &&
-      !(is_fill && size_bytes < request.range.end &&
-        is_below_truncation(size_bytes, *activity->truncation_bytes))) {
+      (!is_fill || size_bytes >= std::min(request.range.end, *activity->truncation_bytes))) {
     // The thread of the last refresh may be waiting for this fill, and drops its pages afterwards.
     return is_fill ? Result<void>() : postpone_request(request, activities_.at(inode_id).waiters);
   }
   if (activity == nullptr || !activity->is_refreshing) {
-    if (is_draining(inode_id, Drain::Phase::kRefreshes)) {
+    // The direct write for which a drain waits may sleep on a fill that needs this refresh.
+    if (is_draining(inode_id, direct_writes_.contains(inode_id) ? Drain::Phase::kThreads
+                                                                : Drain::Phase::kRefreshes)) {
       return postpone_request(request, drain_waiters_);
     }
     if (would_truncate_fill(view, /*skips_ready=*/is_fill)) {

@@ -39,6 +39,7 @@ void Coherence::attach_client(client::Client& client, ResumeCallback resume_requ
 void Coherence::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
   replies_.erase(request.thread_id);  // The thread has applied its previous reply.
+  end_previous_direct_writes(request);
 }
 
 void Coherence::hold_request(Request& request) {
@@ -123,6 +124,7 @@ void Coherence::finish_request(Request& request) {
 void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
   if (inodes_.drop_lookups(inode_id, lookup_count)) {
     end_reservation(inode_id);
+    end_direct_write(inode_id);
     recent_fills_.erase(inode_id);
     client_->drop_references(inode_id, 1);
   } else if (KernelInode* inode = inodes_.find_inode(inode_id); inode && inode_id != kRootInodeId) {

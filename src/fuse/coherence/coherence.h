@@ -208,6 +208,7 @@ class Coherence final : public client::UpperCache {
     std::vector<KeyRange> ranges;
     Task on_done;
     TimePoint start_time;
+    uint64_t start_sequence = 0;
     Phase phase = Phase::kRefreshes;
     std::shared_ptr<absl::btree_set<InodeId>> locked_ids;  // Files whose lock it waits for.
     TimePoint probe_time;                                  // Of the next probe_lock_holder.
@@ -219,6 +220,14 @@ class Coherence final : public client::UpperCache {
   // The last WRITE of a file, if it may be the first part of its system call.
   struct SplitWrite {
     uint64_t sequence = 0;
+    bool is_lock_awaited = false;
+  };
+
+  // The last direct WRITE of a file, from its mutation until its system call has returned.
+  struct DirectWrite {
+    uint64_t sequence = 0;
+    uint64_t end_offset = 0;
+    pid_t thread_id = 0;
     bool is_lock_awaited = false;
   };
 
@@ -315,6 +324,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
   Result<void> restart_truncating_create(Request& request, InodeId inode_id);
   Result<void> follow_truncation_replies(Request& fill);
+  Result<void> follow_direct_write(Request& fill, uint64_t size_bytes);
+  Result<void> follow_page_job(Request& request);
   Result<void> follow_fills(Request& request, client::Operation& operation, uint64_t size_bytes);
   Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
   Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
@@ -330,6 +341,14 @@ class Coherence final : public client::UpperCache {
   static tl::unexpected<Error> make_unreserved_error(InodeId inode_id);
   Result<void> write_back_pages(Request& request, client::Operation& operation,
                                 std::string_view data);
+
+  // direct_writes.cpp
+  void track_direct_write(const Request& request);
+  void end_previous_direct_writes(const Request& request);
+  void end_direct_write(InodeId inode_id);
+  void watch_direct_write(InodeId inode_id);
+  [[nodiscard]] bool pass_direct_writes(const Drain& drain, bool has_timed_out);
+  [[nodiscard]] bool must_follow_drain(const Request& write) const;
 
   // split_writes.cpp
   void track_split_write(const Request& request);
@@ -365,6 +384,8 @@ class Coherence final : public client::UpperCache {
   std::list<Drain> drains_;
   absl::btree_multiset<InodeId> discarding_ids_;       // One for each running discard_pages.
   absl::btree_map<InodeId, SplitWrite> split_writes_;  // Only of reserved files.
+  absl::btree_map<InodeId, DirectWrite> direct_writes_;
+  absl::flat_hash_map<pid_t, InodeId> direct_write_file_ids_;  // Its keys, by thread.
   // The files that were open when their status was recalled, with `size_poll_count_` at that time.
   absl::btree_map<InodeId, uint64_t> unleased_files_;
   uint64_t size_poll_count_ = 0;

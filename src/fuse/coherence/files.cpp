@@ -95,6 +95,22 @@ Result<void> Coherence::follow_truncation_replies(Request& fill) {
   return tl::unexpected(Error{kPostponed});
 }
 
+// A direct write that has outlasted its lease will raise the kernel's size above `size_bytes`. It
+// may first sleep on this short fill, so only the polls that find it runnable are unlimited.
+Result<void> Coherence::follow_direct_write(Request& fill, uint64_t size_bytes) {
+  const auto write = direct_writes_.find(fill.file_id);
+  if (write == direct_writes_.end() || write->second.end_offset <= size_bytes ||
+      fill.extension_poll_count >= kMaxJobPollCount) {
+    return {};
+  }
+  PROBE("fuse.fill_follows_direct_write");
+  if (kernel_.read_system_call(write->second.thread_id).kind != SystemCallKind::kRunning) {
+    ++fill.extension_poll_count;
+  }
+  watch_direct_write(fill.file_id);
+  return poll_request(fill);
+}
+
 // Succeeds once the kernel has no page in `range`. None is filled until `request` is answered.
 Result<void> Coherence::exclude_pages(Request& request, InodeId inode_id, const ByteRange& range) {
   if (request.file_id != inode_id && request.is_tracked) {
@@ -123,6 +139,11 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
     return {};
   }
   if (size_bytes) {
+    // The kernel would crop their write-back without a request, and the loss would go unreported.
+    if (*size_bytes < request.lost_stores_end_offset) {
+      PROBE("fuse.truncation_would_hide_lost_pages");
+      return make_unreserved_error(inode_id);
+    }
     RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, *size_bytes));
     return follow_fills(request, operation, std::min(*size_bytes, inode->min_size_bytes));
   }
@@ -131,13 +152,23 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   }
   request.file_id = inode_id;
   request.holds_inode_lock = true;
+  end_direct_write(inode_id);
   if (request.is_held) {
     track_request(request);
   }
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
-  return inode->is_size_confirmed && inode->reported.size_bytes == view.get_size_bytes()
-             ? Result<void>()
-             : confirm_attributes(request, operation, view);
+  if (inode->is_size_confirmed && inode->reported.size_bytes == view.get_size_bytes()) {
+    return {};
+  }
+  RETURN_IF_ERROR(confirm_attributes(request, operation, view));
+  // If this caller cannot reach the inode, the refresh for a held fill still may.
+  const auto is_fill = [](const Request& other) { return other.kind == RequestKind::kPageFill; };
+  if (!inode->is_size_confirmed && has_held_request(inode_id, is_fill) &&
+      ++request.extension_poll_count < kMaxJobPollCount) {
+    PROBE("fuse.setattr_follows_fill");
+    return postpone_request(request, activities_.at(inode_id).waiters);
+  }
+  return {};
 }
 
 // After its reply, a truncation would sleep on the page of a held fill beyond `size_bytes`, and
@@ -177,6 +208,12 @@ Result<void> Coherence::follow_fills(Request& request, client::Operation& operat
   if (inode.has_pages && !std::exchange(request.excludes_fills, true)) {
     drop_pages(inode_id, kAllPages, nullptr);
   }
+  return follow_page_job(request);
+}
+
+// The job may be waiting for `request`, so this succeeds after kMaxJobPollCount polls.
+Result<void> Coherence::follow_page_job(Request& request) {
+  const Activity& activity = activities_.at(request.file_id);
   return activity.job_id != 0 && !activity.is_job_complete &&
                  ++request.extension_poll_count < kMaxJobPollCount
              ? poll_request(request)
@@ -210,8 +247,12 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
     recent_fills_.erase(inode_id);
     end_reservation(inode_id);
   }
-  inode->has_extending_write &= --inode->open_count != 0;
-  if (inode->open_count == 0 && std::exchange(inode->has_recalled_name, false)) {
+  if (--inode->open_count != 0) {
+    return;
+  }
+  inode->has_extending_write = false;
+  end_direct_write(inode_id);
+  if (std::exchange(inode->has_recalled_name, false)) {
     inodes_.release_file(inode_id);
     evict_unused_entries();
   }
@@ -293,6 +334,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
       return postpone_request(request, activities_.at(inode_id).waiters);
     }
     RETURN_IF_ERROR(follow_truncation_replies(request));
+    RETURN_IF_ERROR(follow_direct_write(request, size_bytes));
   }
   request.is_ready = true;
   const int64_t reported_time_ns = inode->reported_time_ns;  // A READ carries no attributes.
@@ -385,6 +427,10 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   Result<uint64_t> result = operation.write_data(inode_id, range.begin, data, options);
   request.is_pending =
       request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
+  if (request.kind == RequestKind::kDirectWrite &&
+      (result || operation.get_pending_mutation() != nullptr)) {
+    track_direct_write(request);
+  }
   ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
   request.is_written = true;
   ++inode->change_count;
@@ -407,6 +453,9 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
 // before the next read anyway, but not before a load from a mapping.
 Result<void> Coherence::prepare_direct_write(Request& request, const KernelInode& inode,
                                              bool is_append) {
+  if (must_follow_drain(request)) {
+    return postpone_request(request, drain_waiters_);
+  }
   if (Activity* activity = find_activity(request.file_id); activity && activity->is_refreshing) {
     return postpone_request(request, activity->waiters);  // Its reply would overtake the refresh.
   }
@@ -428,8 +477,28 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
     }
   }
   RETURN_IF_ERROR(reserve_pages(operation, inode_id, {}));
-  return !page && may_have_refilled_page(request) ? exclude_pages(request, inode_id, request.range)
-                                                  : Result<void>();
+  if (!may_have_refilled_page(request)) {
+    return {};
+  }
+  if (!page) {
+    return exclude_pages(request, inode_id, request.range);
+  }
+  // After the reply, the new size would expose the padding of a refilled last page.
+  const uint64_t size_bytes = inodes_.find_inode(inode_id)->reported.size_bytes;
+  const uint64_t page_bytes = options_.page_bytes;
+  if (request.range.end <= size_bytes || size_bytes % page_bytes == 0 ||
+      request.range.begin / page_bytes > size_bytes / page_bytes) {
+    return {};
+  }
+  if (!std::exchange(request.excludes_fills, true)) {
+    PROBE("fuse.extension_drops_refilled_page");
+    drop_pages(inode_id, {size_bytes, size_bytes + 1}, [this, held = request.shared_from_this()] {
+      if (std::erase(polled_requests_, held) != 0) {
+        resume_request_(held, {});
+      }
+    });
+  }
+  return follow_page_job(request);
 }
 
 // Only a mappable handle writes through the page cache.

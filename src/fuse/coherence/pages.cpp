@@ -224,6 +224,10 @@ void Coherence::lose_reservation(InodeId inode_id) {
     // A write-back that is queued behind it must fail even if the next session reserves the file.
     if (request->is_truncation && !std::exchange(request->refuses_stores, true)) {
       discarding_ids_.insert(inode_id);
+      if (const KernelInode* inode = inodes_.find_inode(inode_id);
+          inode != nullptr && inode->mappable_count != 0 && activity->has_lost_reservation) {
+        request->lost_stores_end_offset = inode->reported.size_bytes;
+      }
     }
   }
   fail_write_backs(inode_id, kAllPages, std::nullopt);

@@ -28,9 +28,9 @@ bool Coherence::Drain::contains_inode(InodeId inode_id) const {
 }
 
 bool Coherence::write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) {
-  Drain drain{ranges, std::move(on_done), runtime_.get_time()};
-  if (!has_refresh(drain) && find_reserved_files(ranges).empty() &&
-      find_threads(ranges, /*is_held_only=*/true).empty()) {
+  Drain drain{ranges, std::move(on_done), runtime_.get_time(), last_sequence_};
+  if (pass_direct_writes(drain, /*has_timed_out=*/false) && !has_refresh(drain) &&
+      find_reserved_files(ranges).empty() && find_threads(ranges, /*is_held_only=*/true).empty()) {
     return false;
   }
   drains_.push_back(std::move(drain));
@@ -60,17 +60,25 @@ void Coherence::review_drains() {
 // the lease use it once, so that two clients cannot take it from each other for ever.
 bool Coherence::advance_drain(Drain& drain) {
   if (drain.phase == Drain::Phase::kRefreshes) {
-    if (has_refresh(drain, runtime_.get_time() >= drain.start_time + kRefreshTimeout)) {
+    const Duration elapsed = runtime_.get_time() - drain.start_time;
+    if (!pass_direct_writes(drain, elapsed >= kLockTimeout) ||
+        has_refresh(drain, elapsed >= kRefreshTimeout)) {
       return false;
     }
     drain.phase = Drain::Phase::kThreads;
     // The task follows those that resume the requests of the refreshes.
     post_task([this, &drain] {
-      invalidate_inodes({}, find_threads(drain.ranges, /*is_held_only=*/true),
-                        [this, &drain](const std::vector<InodeId>&) {
-                          drain.phase = Drain::Phase::kPages;
-                          review_drains();
-                        });
+      invalidate_inodes(
+          {}, find_threads(drain.ranges, /*is_held_only=*/true),
+          [this, &drain](const std::vector<InodeId>&) {
+            if (pass_direct_writes(drain, runtime_.get_time() >= drain.start_time + kLockTimeout)) {
+              drain.phase = Drain::Phase::kPages;
+            } else {
+              drain.phase = Drain::Phase::kRefreshes;
+              resume_requests(drain_waiters_);
+            }
+            review_drains();
+          });
     });
   }
   if (drain.phase < Drain::Phase::kPages || !drop_reserved_pages(drain)) {
@@ -265,6 +273,7 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       }
       if (has_status && inode.open_count != 0) {
         follow_committed_size(inode_id);
+        watch_direct_write(inode_id);  // No drain precedes the end of a session.
       }
       if (has_status && may_have_pages(inode_id)) {
         ++invalidations_.at(invalidation_id).pending_count;

@@ -42,6 +42,8 @@ struct Request : std::enable_shared_from_this<Request> {
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
   uint64_t fill_sequence = 0;  // This truncation waits for the page fills that arrived before it.
+  // Stores below this offset may be queued behind this truncation, and have lost their session.
+  uint64_t lost_stores_end_offset = 0;
   std::function<void()> close_path;  // Set if the daemon has opened the inode for this request.
   bool is_held = false;              // It was not answered in its first attempt.
   bool is_tracked = false;           // It is listed with the activity of `file_id`.

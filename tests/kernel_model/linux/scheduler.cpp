@@ -27,6 +27,12 @@ Thread* find_thread(pid_t thread_id) {
   return thread == get_all_threads().end() ? nullptr : thread->second;
 }
 
+Thread* find_thread(std::string_view name) {
+  const auto thread = std::ranges::find_if(
+      get_all_threads(), [name](const auto& entry) { return entry.second->name == name; });
+  return thread == get_all_threads().end() ? nullptr : thread->second;
+}
+
 Scheduler::Scheduler(SimulatedWorld& world, uint32_t machine_index, const SchedulerOptions& options)
     : world_(world),
       options_(options),

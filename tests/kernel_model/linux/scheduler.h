@@ -54,6 +54,7 @@ struct Thread {
 
 // Returns a thread of any machine, or nullptr if it has exited.
 [[nodiscard]] Thread* find_thread(pid_t thread_id);
+[[nodiscard]] Thread* find_thread(std::string_view name);
 
 struct SchedulerOptions {
   uint64_t preemption_percent = 0;  // At each call of allow_preemption.
