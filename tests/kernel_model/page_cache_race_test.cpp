@@ -283,6 +283,24 @@ TEST_P(PageCacheRace, ARefreshZeroesNoAppendedData) {
   check_append_during_refresh(kSizeBytes);
 }
 
+TEST_P(PageCacheRace, ARefreshThatADowngradeHasOvertakenZeroesNoAppendedData) {
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  bool is_appended = false;
+  start_thread(0ms, [&](Thread&) {
+    EXPECT_EQ(load_byte(0), 'a');
+    get_scheduler().wait_until("append", [&] { return is_appended; });
+    EXPECT_EQ(load_byte(1), 'b');
+  });
+  SimulatedWorld& world = cluster_.get_world();
+  ASSERT_TRUE(world.run_until([&] { return find_thread("force_sync") != nullptr; }, 5s));
+  find_thread("force_sync")->scheduling_delay = 5 * kSchedulingDelay;  // Above kRefreshTimeout.
+  EXPECT_EQ(remote_.read_file("/d/file"), "a");
+  cluster_.run_for(4 * kSchedulingDelay);  // The GETATTR then has a reply that is not applied.
+  ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
+  start_thread(0ms, [&](Thread&) { is_appended = true; });
+  join_threads();
+}
+
 TEST_P(PageCacheRace, AWriteOfAWholePageDropsItsRefilledPageBeforeItReturns) {
   fill_first_page();
   start_thread(0ms, [&](Thread& thread) {

@@ -217,11 +217,15 @@ bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_re
   if (activity->truncation_bytes && (!skips_ready || size_bytes >= *activity->truncation_bytes)) {
     return true;
   }
+  // After a drain, a fill that was ready must wait for the exclusive lease again.
+  const bool needs_reservation =
+      inode->mappable_count != 0 && !reserved_ids_.contains(view.inode_id);
   return std::ranges::any_of(activity->held_requests, [&](const RequestPointer& request) {
+    const bool is_ready = request->is_ready && (!needs_reservation || request->is_unreserved);
     const bool has_locked_page =
         request->kind == RequestKind::kCachedWrite
             ? find_locked_page(*request).has_value()
-            : request->kind == RequestKind::kPageFill && !(skips_ready && request->is_ready);
+            : request->kind == RequestKind::kPageFill && !(skips_ready && is_ready);
     return has_locked_page && request->range.end > size_bytes;
   });
 }
