@@ -166,7 +166,7 @@ TEST_P(PageCacheRace, ARemoteTruncationWaitsUntilADirectWriteHasRaisedTheKernelS
     ASSERT_OK(write_file(direct_file, 0, "a"));
   });
   join_threads();
-  // The READ locks its page after the WRITE was sent, so Linux 6.12 waits for it after the reply.
+  // The READ locks its page during the recall, and Linux 6.12 waits for it after the WRITE.
   mount_.set_paused(true);
   bool has_write_returned = false;
   Thread* writer = nullptr;
@@ -176,7 +176,7 @@ TEST_P(PageCacheRace, ARemoteTruncationWaitsUntilADirectWriteHasRaisedTheKernelS
     has_write_returned = true;
     direct_file = {};
   });
-  start_thread(1ms, [&](Thread&) {
+  start_thread(kSchedulingDelay / 2, [&](Thread&) {
     EXPECT_THAT(read_file(file_, kPageBytes, 1).value(), testing::AnyOf("", "b"));
   });
   cluster_.run_for(2ms);
@@ -289,7 +289,10 @@ TEST_P(PageCacheRace, ARefreshThatADowngradeHasOvertakenZeroesNoAppendedData) {
   start_thread(0ms, [&](Thread&) {
     EXPECT_EQ(load_byte(0), 'a');
     get_scheduler().wait_until("append", [&] { return is_appended; });
-    EXPECT_EQ(load_byte(1), 'b');
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_EQ(load_byte(1), 'b');
+      get_scheduler().sleep_for(kSchedulingDelay);
+    }
   });
   SimulatedWorld& world = cluster_.get_world();
   ASSERT_TRUE(world.run_until([&] { return find_thread("force_sync") != nullptr; }, 5s));
@@ -455,8 +458,9 @@ TEST_P(UnprivilegedDaemon, AChmodWithoutADescriptorZeroesNoDataOfAHeldFill) {
   join_threads();
   ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
   mount_.set_paused(true);
+  Thread* chmod_thread = nullptr;
   start_thread(0ms, [&](Thread& thread) {
-    thread.scheduling_delay = kSchedulingDelay;
+    chmod_thread = &thread;
     struct stat values{};
     values.st_mode = S_IRWXU;
     ASSERT_OK(set_attributes(file_.get_inode(), values, FUSE_SET_ATTR_MODE, nullptr));
@@ -466,7 +470,17 @@ TEST_P(UnprivilegedDaemon, AChmodWithoutADescriptorZeroesNoDataOfAHeldFill) {
     access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c';
   });
   cluster_.run_for(3 * kSchedulingDelay);
+  const Inode& inode = file_.get_inode();
+  const uint64_t previous_request_id = inode.setattr_request_id;
   mount_.set_paused(false);
+  ASSERT_TRUE(cluster_.get_world().run_until(
+      [&] {
+        return inode.setattr_request_id != previous_request_id &&
+               !inode.machine.connection.is_unanswered(inode.setattr_request_id);
+      },
+      5s));
+  cluster_.run_for(1us);
+  chmod_thread->scheduling_delay = kSchedulingDelay;  // It applies after the new size is stored.
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/file"), "cb");
 }
