@@ -95,13 +95,14 @@ At commit 8347073, 8 of 100,000 seeds failed with `false hole`.
 | 18733, 47051 | A short fill skipped its refresh, because an earlier refresh still waited for its GETATTR. | It starts another refresh. A thread without a reply truncates no page. |
 | 37402 | No padding: a store was lost with its session. A held `ftruncate` then succeeded and cropped its queued write-back, so the loss was not reported. | That truncation fails with `EIO`. A reply with the old size would avoid the error, but leave the kernel's size above the file's. Not built. |
 
-The sweep after these fixes found three more faults, each in one seed.
+The sweeps after these fixes found four more faults, each in one seed.
 
 | Fault | Fix |
 |---|---|
 | The last page was filled again before the request of a `write` that extended it, whose new size exposed the padding. | That page is dropped before the reply. The wait is bounded, because the `write` may hold its lock. |
 | A `chmod` that could not refresh the size zeroed the page of a held fill. | It follows that fill, whose refresh sets the size. |
 | A downgrade overtook a preempted refresh, whose truncation then slept on a fill that had lost its reservation. | That fill no longer counts as ready, so the refresh fails and is repeated. |
+| A fill that followed an extension waited for space, and then for the drain. The extension zeroed another mount's write in its page. | It keeps its precedence until the status is invalidated. |
 
 The rule "answer no short fill while the kernel's size can exceed the file's" cannot hold alone, because the
 thread that will raise the size sleeps on that fill.

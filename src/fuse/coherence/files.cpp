@@ -306,7 +306,6 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   };
   // A fill for which a truncation waits must not wait for a page job, a WRITE or a refresh.
   const bool precedes_truncation = blocks_truncation(request, operation);
-  const bool was_deferred = std::exchange(request.is_deferred, false);
   if (Activity* activity = find_activity(inode_id); activity != nullptr && precedes_truncation) {
     for (const RequestPointer& other : activity->held_requests) {
       other->excludes_fills &= other->is_truncation;  // An open drops the pages again.
@@ -329,7 +328,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
     const bool needs_truncation = (inode->reported.size_bytes > size_bytes ||
                                    (!inode->is_size_confirmed && inode->has_shrunk)) &&
                                   has_held_request(inode_id, &Request::fill_sequence);
-    request.is_deferred = was_deferred || needs_truncation;
+    request.is_deferred |= needs_truncation;
     if (needs_truncation) {
       return postpone_request(request, activities_.at(inode_id).waiters);
     }

@@ -271,6 +271,11 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       if (has_status && inode.has_extending_write) {
         inode.is_size_confirmed = inode.has_extending_write = false;
       }
+      if (const Activity* activity = has_status ? find_activity(inode_id) : nullptr) {
+        for (const RequestPointer& request : activity->held_requests) {
+          request->is_deferred = false;  // Another client may now change the size again.
+        }
+      }
       if (has_status && inode.open_count != 0) {
         follow_committed_size(inode_id);
         watch_direct_write(inode_id);  // No drain precedes the end of a session.
