@@ -298,7 +298,7 @@ TEST_P(PageCacheRace, ARefreshThatADowngradeHasOvertakenZeroesNoAppendedData) {
   ASSERT_TRUE(world.run_until([&] { return find_thread("force_sync") != nullptr; }, 5s));
   find_thread("force_sync")->scheduling_delay = 5 * kSchedulingDelay;  // Above kRefreshTimeout.
   EXPECT_EQ(remote_.read_file("/d/file"), "a");
-  cluster_.run_for(4 * kSchedulingDelay);  // The GETATTR then has a reply that is not applied.
+  cluster_.run_for(8 * kSchedulingDelay);  // The GETATTR then has a reply that is not applied.
   ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
   start_thread(0ms, [&](Thread&) { is_appended = true; });
   join_threads();
@@ -457,30 +457,24 @@ TEST_P(UnprivilegedDaemon, AChmodWithoutADescriptorZeroesNoDataOfAHeldFill) {
   start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
   join_threads();
   ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
-  mount_.set_paused(true);
-  Thread* chmod_thread = nullptr;
   start_thread(0ms, [&](Thread& thread) {
-    chmod_thread = &thread;
+    thread.scheduling_delay = kSchedulingDelay;
     struct stat values{};
     values.st_mode = S_IRWXU;
     ASSERT_OK(set_attributes(file_.get_inode(), values, FUSE_SET_ATTR_MODE, nullptr));
   });
-  start_thread(2 * kSchedulingDelay, [&](Thread& thread) {
+  SimulatedWorld& world = cluster_.get_world();
+  const auto get_failure_count = []() -> uint64_t {
+    return get_probe_counter("fuse.attribute_refresh_impossible");
+  };
+  const uint64_t previous_count = get_failure_count();
+  ASSERT_TRUE(world.run_until([&] { return get_failure_count() != previous_count; }, 5s));
+  start_thread(0ms, [&](Thread& thread) {
     thread.open_inode_ids.insert(file_.get_inode().id);
     access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c';
   });
-  cluster_.run_for(3 * kSchedulingDelay);
-  const Inode& inode = file_.get_inode();
-  const uint64_t previous_request_id = inode.setattr_request_id;
-  mount_.set_paused(false);
-  ASSERT_TRUE(cluster_.get_world().run_until(
-      [&] {
-        return inode.setattr_request_id != previous_request_id &&
-               !inode.machine.connection.is_unanswered(inode.setattr_request_id);
-      },
-      5s));
-  cluster_.run_for(1us);
-  chmod_thread->scheduling_delay = kSchedulingDelay;  // It applies after the new size is stored.
+  ASSERT_TRUE(world.run_until([&] { return find_thread("force_sync") != nullptr; }, 5s));
+  find_thread("force_sync")->scheduling_delay = kSchedulingDelay;
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/file"), "cb");
 }
