@@ -9,7 +9,6 @@
 #include "client/cache/block_cache.h"
 #include "client/cache/block_fetcher.h"
 #include "client/cache/object_cache.h"
-#include "client/cache/read_ahead.h"
 #include "client/epoch/epoch_pipeline.h"
 #include "client/epoch/pending_mutations.h"
 #include "client/lease/inode_allocator.h"
@@ -23,6 +22,7 @@
 #include "client/link/usage_cache.h"
 #include "client/locks/lock_table.h"
 #include "client/memory_governor.h"
+#include "client/prefetch/read_ahead.h"
 #include "client/session_context.h"
 #include "model/credential_rights.h"
 

@@ -12,8 +12,8 @@
 #include "client/cache/object_cache.h"
 #include "client/lease/hot_directory_cache.h"
 #include "client/lease/lease_needs.h"
-#include "client/lease/prefetch_planner.h"
 #include "client/link/shard_requester.h"
+#include "client/prefetch/prefetch_planner.h"
 #include "model/range_map.h"
 
 namespace epochfs::client {

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/lifetime.h"
-#include "client/lease/activity_tracker.h"
 #include "client/lease/lease_acquirer.h"
 #include "client/lease/lease_relinquisher.h"
+#include "client/prefetch/activity_tracker.h"
 #include "runtime/timer.h"
 
 namespace epochfs::client {

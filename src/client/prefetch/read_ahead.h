@@ -7,9 +7,9 @@
 
 #include "client/cache/block_fetcher.h"
 #include "client/cache/cache_capacity.h"
-#include "client/cache/miss_tracker.h"
 #include "client/cache/object_cache.h"
 #include "client/epoch/epoch_pipeline.h"
+#include "client/prefetch/miss_tracker.h"
 
 namespace epochfs::client {
 

@@ -1,4 +1,4 @@
-#include "client/lease/activity_tracker.h"
+#include "client/prefetch/activity_tracker.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>

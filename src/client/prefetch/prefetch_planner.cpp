@@ -1,4 +1,4 @@
-#include "client/lease/prefetch_planner.h"
+#include "client/prefetch/prefetch_planner.h"
 
 namespace epochfs::client {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "client/lease/lease_needs.h"
-#include "client/lease/tree_prefetcher.h"
+#include "client/prefetch/tree_prefetcher.h"
 #include "client/session_context.h"
 #include "proto/shard.pb.h"
 

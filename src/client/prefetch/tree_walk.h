@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "client/cache/object_cache.h"
-#include "client/cache/walk_cursor.h"
+#include "client/prefetch/walk_cursor.h"
 
 namespace epochfs::client {
 

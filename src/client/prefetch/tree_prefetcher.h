@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "client/cache/object_cache.h"
-#include "client/cache/walk_cursor.h"
 #include "client/lease/lease_needs.h"
-#include "client/lease/prefetch_stream.h"
+#include "client/prefetch/prefetch_stream.h"
+#include "client/prefetch/walk_cursor.h"
 #include "client/session_context.h"
 
 namespace epochfs::client {

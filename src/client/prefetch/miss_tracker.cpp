@@ -1,4 +1,4 @@
-#include "client/cache/miss_tracker.h"
+#include "client/prefetch/miss_tracker.h"
 
 #include <algorithm>
 

@@ -10,10 +10,10 @@
 #include <vector>
 
 #include "base/lifetime.h"
-#include "client/cache/miss_tracker.h"
 #include "client/cache/object_cache.h"
-#include "client/cache/walk_cursor.h"
 #include "client/lease/lease_needs.h"
+#include "client/prefetch/miss_tracker.h"
+#include "client/prefetch/walk_cursor.h"
 #include "client/session_context.h"
 #include "proto/shard.pb.h"
 

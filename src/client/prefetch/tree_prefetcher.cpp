@@ -1,4 +1,4 @@
-#include "client/lease/tree_prefetcher.h"
+#include "client/prefetch/tree_prefetcher.h"
 
 #include <algorithm>
 

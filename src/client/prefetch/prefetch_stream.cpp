@@ -1,11 +1,11 @@
-#include "client/lease/prefetch_stream.h"
+#include "client/prefetch/prefetch_stream.h"
 
 #include <algorithm>
 #include <chrono>
 #include <utility>
 
 #include "base/probe.h"
-#include "client/cache/tree_walk.h"
+#include "client/prefetch/tree_walk.h"
 #include "model/limits.h"
 
 namespace epochfs::client {

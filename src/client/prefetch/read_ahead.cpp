@@ -1,4 +1,4 @@
-#include "client/cache/read_ahead.h"
+#include "client/prefetch/read_ahead.h"
 
 #include <algorithm>
 #include <optional>
@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "client/cache/tree_walk.h"
+#include "client/prefetch/tree_walk.h"
 #include "model/limits.h"
 
 namespace epochfs::client {

@@ -1,4 +1,4 @@
-#include "client/cache/tree_walk.h"
+#include "client/prefetch/tree_walk.h"
 
 #include <algorithm>
 #include <vector>
