@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "client/cache/pending_change.h"
+#include "client/overlay/pending_change.h"
 #include "model/limits.h"
 
 namespace epochfs::client {

@@ -9,8 +9,8 @@
 #include <string_view>
 
 #include "client/cache/disk_cache.h"
-#include "client/cache/inode.h"
 #include "client/cache/prefetch_counters.h"
+#include "client/overlay/inode.h"
 #include "model/block_set.h"
 #include "model/key.h"
 

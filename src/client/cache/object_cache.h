@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "client/cache/block_cache.h"
-#include "client/cache/inode.h"
+#include "client/overlay/inode.h"
 #include "model/lease_mode.h"
 #include "model/range_map.h"
 

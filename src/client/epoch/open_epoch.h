@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "client/cache/block_cache.h"
-#include "client/cache/pending_change.h"
 #include "client/epoch/backlog.h"
+#include "client/overlay/pending_change.h"
 #include "model/space.h"
 
 namespace epochfs::client {

@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include "client/cache/inode.h"
 #include "client/lease/inode_allocator.h"
 #include "client/link/shard_requester.h"
+#include "client/overlay/inode.h"
 #include "model/space.h"
 
 namespace epochfs::client {

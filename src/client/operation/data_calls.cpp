@@ -8,10 +8,10 @@
 #include <utility>
 #include <vector>
 
-#include "client/cache/pending_change.h"
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
 #include "client/operation/privileges.h"
+#include "client/overlay/pending_change.h"
 #include "model/file_allocation.h"
 #include "model/limits.h"
 

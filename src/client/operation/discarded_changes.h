@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "client/cache/inode.h"
+#include "client/overlay/inode.h"
 
 namespace epochfs::client {
 

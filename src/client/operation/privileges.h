@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "client/cache/inode.h"
+#include "client/overlay/inode.h"
 
 // What a change of a file's content removes: its file capabilities, and the set-id bits that the
 // caller selects.

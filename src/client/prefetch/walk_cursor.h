@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "client/cache/entry_table.h"
+#include "client/store/entry_table.h"
 
 namespace epochfs::client {
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "client/cache/inode.h"
+#include "client/overlay/inode.h"
 #include "model/file_allocation.h"
 
 namespace epochfs::client {

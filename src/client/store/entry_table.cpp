@@ -1,4 +1,4 @@
-#include "client/cache/entry_table.h"
+#include "client/store/entry_table.h"
 
 #include <algorithm>
 #include <utility>

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/units.h"
-#include "client/cache/entry_table.h"
-#include "client/cache/page_reservation.h"
+#include "client/overlay/page_reservation.h"
+#include "client/store/entry_table.h"
 #include "model/identifiers.h"
 #include "model/key.h"
 #include "proto/model.pb.h"
