@@ -56,7 +56,7 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
     }
     PrefetchPlanner::Plan plan;
     if (!needs.was_denied && get_shard_id(needs.first_miss.inode_id) == shard_id &&
-        !hot_directories_.contains(needs.first_miss.inode_id)) {
+        !snapshots_.contains(needs.first_miss.inode_id)) {
       plan = planner_.plan_request(needs.first_miss);
     }
     proto::AcquireRequest request = build_request(shard_id, needs, plan.extent);
@@ -292,10 +292,10 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
   for (const proto::StatusSnapshot& snapshot : reply.snapshots()) {
     const InodeId directory_id = snapshot.inode_id();
     context_.clock.record_change_time(snapshot.status().change_time_ns());
-    hot_directories_.install_status(snapshot, reply.generation(), request.send_time);
+    snapshots_.install_status(snapshot, reply.generation(), request.send_time);
     const KeyRange entries = make_object_range(directory_id, kFirstEntryPosition);
     if (find_first_gap(request.required, entries, proto::LEASE_MODE_SHARED) != entries &&
-        hot_directories_.count_leased_name(directory_id)) {
+        snapshots_.count_leased_name(directory_id)) {
       proto::ShardRequest release;
       *release.mutable_relinquish()->add_limits() = make_lease(entries, proto::LEASE_MODE_NONE);
       requester_.send_request(std::move(release), {.shard_id = request.shard_id},

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "client/cache/object_cache.h"
-#include "client/lease/hot_directory_cache.h"
 #include "client/lease/lease_needs.h"
+#include "client/lease/status_snapshots.h"
 #include "client/link/shard_requester.h"
 #include "client/prefetch/prefetch_planner.h"
 #include "model/range_map.h"
@@ -39,8 +39,8 @@ class LeaseAcquirer {
         cache_(cache),
         prefetcher_(context, cache, std::bind_front(&LeaseAcquirer::send_prefetch, this)),
         planner_(context, cache, prefetcher_),
-        hot_directories_(context.runtime,
-                         [this](InodeId inode_id) { return request_status(inode_id); }) {}
+        snapshots_(context.runtime, [this](InodeId inode_id) { return request_status(inode_id); }) {
+  }
 
   // Requests what is missing, unless it is already requested. Returns the requests to wait for.
   std::vector<SharedOutcome> acquire_leases(const LeaseNeeds& needs, uint64_t priority);
@@ -60,7 +60,7 @@ class LeaseAcquirer {
   // The last mutation in `range` that was released but may not be committed, or 0.
   [[nodiscard]] Sequence get_released_sequence(const KeyRange& range) const;
   void record_recall(InodeId inode_id) { planner_.record_recall(inode_id); }
-  [[nodiscard]] HotDirectoryCache& get_hot_directories() { return hot_directories_; }
+  [[nodiscard]] StatusSnapshots& get_snapshots() { return snapshots_; }
   [[nodiscard]] TreePrefetcher& get_prefetcher() { return prefetcher_; }
 
  private:
@@ -98,7 +98,7 @@ class LeaseAcquirer {
   ObjectCache& cache_;
   TreePrefetcher prefetcher_;
   PrefetchPlanner planner_;
-  HotDirectoryCache hot_directories_;
+  StatusSnapshots snapshots_;
   std::list<Request> requests_;
   // By each object that they require, then by number.
   absl::btree_map<std::pair<InodeId, uint64_t>, const Request*> requests_by_object_;

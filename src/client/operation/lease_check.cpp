@@ -22,7 +22,7 @@ const proto::Status* LeaseCheck::require_attributes(InodeId inode_id, InodeId di
   const bool is_held = is_readable(session_.cache.get_weakest_mode(range)) && !is_hot(inode_id);
   const proto::Status* status = nullptr;
   if (!is_held) {
-    HotDirectoryCache& directories = session_.acquirer.get_hot_directories();
+    StatusSnapshots& directories = session_.acquirer.get_snapshots();
     status = needs_current_status ? directories.find_current_status(
                                         inode_id, needs_.start_time.value_or(start_time_))
                                   : directories.find_any_status(inode_id);

@@ -32,7 +32,7 @@ bool is_still_held(Session& session, LeaseNeed need) {
     return true;
   }
   if (!is_exclusive(need.mode) && need.range.contains(Key{inode_id, kStatusPosition}) &&
-      session.acquirer.get_hot_directories().contains(inode_id)) {
+      session.acquirer.get_snapshots().contains(inode_id)) {
     need.range = make_key_range(inode_id, kAccessPosition);
   }
   return session.cache.get_weakest_mode(need.range) >=

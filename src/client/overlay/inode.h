@@ -26,7 +26,7 @@ struct Inode {
   InodeId inode_id = 0;
   bool has_access = false;
   bool has_status = false;
-  // The lease on the status only permits entry changes. HotDirectoryCache has the real status.
+  // The lease on the status only permits entry changes. StatusSnapshots has the real status.
   bool is_hot = false;
   // This session dropped the last link and reference. Kept until that is committed.
   bool is_destroyed = false;

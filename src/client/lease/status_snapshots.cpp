@@ -1,4 +1,4 @@
-#include "client/lease/hot_directory_cache.h"
+#include "client/lease/status_snapshots.h"
 
 #include <algorithm>
 #include <chrono>
@@ -14,15 +14,15 @@ bool is_in_flight(const SharedOutcome& request) { return request && !request->is
 
 }  // namespace
 
-const proto::Status* HotDirectoryCache::find_current_status(InodeId inode_id,
-                                                            TimePoint start_time) const {
+const proto::Status* StatusSnapshots::find_current_status(InodeId inode_id,
+                                                          TimePoint start_time) const {
   const auto element = directories_.find(inode_id);
   return element != directories_.end() && element->second.request_time >= start_time
              ? &element->second.status
              : nullptr;
 }
 
-const proto::Status* HotDirectoryCache::find_any_status(InodeId inode_id) {
+const proto::Status* StatusSnapshots::find_any_status(InodeId inode_id) {
   const auto element = directories_.find(inode_id);
   if (element == directories_.end()) {
     return nullptr;
@@ -35,8 +35,8 @@ const proto::Status* HotDirectoryCache::find_any_status(InodeId inode_id) {
   return &directory.status;
 }
 
-void HotDirectoryCache::install_status(const proto::StatusSnapshot& snapshot, uint64_t generation,
-                                       TimePoint request_time) {
+void StatusSnapshots::install_status(const proto::StatusSnapshot& snapshot, uint64_t generation,
+                                     TimePoint request_time) {
   Directory& directory = directories_[snapshot.inode_id()];
   // A grant of a later generation was read later, so it is current for both requests.
   if (generation >= directory.generation) {
@@ -50,11 +50,11 @@ void HotDirectoryCache::install_status(const proto::StatusSnapshot& snapshot, ui
   }
 }
 
-bool HotDirectoryCache::count_leased_name(InodeId directory_id) {
+bool StatusSnapshots::count_leased_name(InodeId directory_id) {
   return ++directories_.at(directory_id).leased_name_count % kMaxLeasedNameCount == 0;
 }
 
-void HotDirectoryCache::erase_unused_directories() {
+void StatusSnapshots::erase_unused_directories() {
   const TimePoint now = runtime_.get_time();
   absl::erase_if(directories_, [&](const auto& element) {
     return now - element.second.reply_time >= kIdleTimeout &&

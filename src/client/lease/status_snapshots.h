@@ -14,10 +14,10 @@ namespace epochfs::client {
 
 // The latest status that the shard has sent for each hot directory (model/hot_directory.h) in use.
 // No lease covers it. It is current only for the calls that started before its request was sent.
-class HotDirectoryCache {
+class StatusSnapshots {
  public:
   // `request_status` asks for the lease on a directory's attributes.
-  HotDirectoryCache(Runtime& runtime, std::function<SharedOutcome(InodeId)> request_status)
+  StatusSnapshots(Runtime& runtime, std::function<SharedOutcome(InodeId)> request_status)
       : runtime_(runtime), request_status_(std::move(request_status)), timer_(runtime) {}
 
   [[nodiscard]] bool contains(InodeId inode_id) const { return directories_.contains(inode_id); }
