@@ -27,6 +27,8 @@ class ServerClock {
   void record_change_time(int64_t change_time_ns);
   // Returns nanoseconds since 1970. `now` is the current monotonic time.
   [[nodiscard]] int64_t take_timestamp(TimePoint now);
+  // The same, without the ordering against other timestamps.
+  [[nodiscard]] int64_t estimate_time_ns(TimePoint now) const;
 
  private:
   // Bounds on the servers' wall clock minus the local monotonic clock, which counts a suspend.
@@ -35,8 +37,6 @@ class ServerClock {
     int64_t max_ns = 0;
     TimePoint sample_time;
   };
-
-  [[nodiscard]] int64_t estimate_time_ns(TimePoint now) const;
 
   const Runtime& runtime_;
   std::optional<OffsetBounds> bounds_;

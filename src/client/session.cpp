@@ -30,7 +30,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
                environment.retry_all_operations}),
       grants(requester, pipeline, allocator),
       fetcher(context, requester, cache, blocks),
-      read_ahead(context, pipeline, cache, fetcher),
+      read_ahead(context, pipeline, cache, fetcher, acquirer.get_prefetcher().get_listing_times()),
       memory(context, pipeline, cache, blocks, acquirer),
       usage(context),
       locks(context, requester, acquirer, cache, environment.references,

@@ -143,7 +143,6 @@ void BlockCache::punch_blocks(Inode& inode, const BlockRun& run) {
 void BlockCache::reset_file(Inode& inode) {
   erase_blocks(inode, {0, UINT64_MAX});
   inode.fetchable_bytes = inode.status.size_bytes();
-  inode.read_pass = 0;
   inode.data_generation = ++last_data_generation_;
 }
 

@@ -15,12 +15,6 @@ namespace epochfs::client {
 
 struct PendingChange;
 
-// The latest activity of one kind on an object or beneath it. See ActivityTracker.
-struct SubtreeActivity {
-  TimePoint time = TimePoint::min();
-  uint32_t required_recall_count = 0;  // Since then, within the active subtrees of its children.
-};
-
 // The cached records of one object. ObjectCache keeps each record only while its key is leased.
 struct Inode {
   InodeId inode_id = 0;
@@ -46,11 +40,7 @@ struct Inode {
   Sequence creation_sequence = 0;           // 0 unless this session created the object.
   TimePoint creation_time;
 
-  SubtreeActivity change_activity;
-  SubtreeActivity use_activity;                           // Reads and changes.
-  TimePoint subdirectory_change_time = TimePoint::min();  // Of a change in or beneath one.
   // Of the latest part of a listing that reached the client.
-  TimePoint listing_time = TimePoint::min();
   uint64_t listing_position = 0;
   // The number of cached entries when they outgrew the cache, or 0.
   uint64_t trimmed_entry_count = 0;
@@ -69,11 +59,6 @@ struct Inode {
   Sequence refetch_sequence = 0;
   // Changes when any block that is being fetched may be outdated.
   uint64_t data_generation = 0;
-  // The pass of ReadAhead in which the file, or a file beneath the directory, was last read, or 0.
-  // A pass ends when a file that was read in it has to be fetched again.
-  uint32_t read_pass = 0;
-  uint64_t sequential_read_offset = 0;  // The end of the last read.
-  uint64_t sequential_read_bytes = 0;   // The length of the run of reads that ends there.
 
   [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
   // Whether the directory's entries have outgrown the cache, and it has not shrunk much since.

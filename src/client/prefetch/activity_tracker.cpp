@@ -22,18 +22,16 @@ constexpr uint32_t kHandoverRecallCount = 2;
 constexpr Duration kChangeHandoverTimeout = std::chrono::seconds(1);
 constexpr Duration kUseHandoverTimeout = kActivityResolution;
 
-bool is_recent(const SubtreeActivity& activity, TimePoint now, Duration timeout) {
-  return activity.time > now - timeout;
-}
-
 }  // namespace
 
 // Judges the objects of one speculative recall. The waiter's traversed directories divide the tree
 // into subtrees, each of which is declined or released as a whole.
 class ActivityTracker::ActiveSubtrees {
  public:
-  ActiveSubtrees(const ObjectCache& cache, const proto::Speculation& speculation, TimePoint now)
-      : cache_(cache),
+  ActiveSubtrees(const ActivityTracker& tracker, const proto::Speculation& speculation,
+                 TimePoint now)
+      : tracker_(tracker),
+        cache_(tracker.cache_),
         traversed_ids_(speculation.traversed_directory_ids().begin(),
                        speculation.traversed_directory_ids().end()),
         now_(now) {
@@ -43,8 +41,8 @@ class ActivityTracker::ActiveSubtrees {
   // Whether the session needs a lease above `limit` on the object.
   bool contains_object(const Inode& inode, LeaseMode limit) {
     const Inode& top = find_subtree_top(inode);
-    return is_active(top, &Inode::change_activity, kChangeHandoverTimeout) ||
-           (!is_readable(limit) && is_active(top, &Inode::use_activity, kUseHandoverTimeout));
+    return is_active(top, &DirectoryActivity::change, kChangeHandoverTimeout) ||
+           (!is_readable(limit) && is_active(top, &DirectoryActivity::use, kUseHandoverTimeout));
   }
 
  private:
@@ -53,9 +51,12 @@ class ActivityTracker::ActiveSubtrees {
     const Inode* directory =
         traversed_ids_.contains(top.inode_id) ? &top : cache_.find_inode(top.get_parent_id());
     // A session that has lost the directory has not changed anything beneath it since.
-    const bool is_handed_over = directory == nullptr || !directory->has_access ||
-                                (directory->*field).required_recall_count >= kHandoverRecallCount;
-    return is_recent(top.*field, now_, is_handed_over ? handover_timeout : kActivityTimeout);
+    const bool is_handed_over =
+        directory == nullptr || !directory->has_access ||
+        (tracker_.get_activity(directory->inode_id).*field).required_recall_count >=
+            kHandoverRecallCount;
+    return tracker_.get_activity_time(top, field, now_) >
+           now_ - (is_handed_over ? handover_timeout : kActivityTimeout);
   }
 
   const Inode& find_subtree_top(const Inode& inode) {
@@ -80,41 +81,78 @@ class ActivityTracker::ActiveSubtrees {
     return *top;
   }
 
+  const ActivityTracker& tracker_;
   const ObjectCache& cache_;
   absl::flat_hash_set<InodeId> traversed_ids_;
   TimePoint now_;
   absl::flat_hash_map<InodeId, const Inode*> tops_;  // By directory.
 };
 
-void ActivityTracker::record_read(Inode& inode) {
-  record_activity(inode, &Inode::use_activity, context_.runtime.get_time());
+void ActivityTracker::record_read(const Inode& inode) {
+  record_activity(inode, &DirectoryActivity::use, context_.runtime.get_time());
 }
 
-void ActivityTracker::record_change(Inode& inode, TimePoint now) {
-  record_activity(inode, &Inode::use_activity, now);
-  record_activity(inode, &Inode::change_activity, now);
+void ActivityTracker::record_change(const Inode& inode, TimePoint now) {
+  record_activity(inode, &DirectoryActivity::use, now);
+  record_activity(inode, &DirectoryActivity::change, now);
 }
 
-void ActivityTracker::record_activity(Inode& inode, ActivityField field, TimePoint now) {
-  for (Inode* current = &inode; current != nullptr;) {
-    const bool was_recent = is_recent(current->*field, now, kActivityResolution);
-    // Creating an empty directory is a change in its parent only, although it counts as activity.
-    const bool is_subdirectory_change = field == &Inode::change_activity &&
-                                        current->is_directory() &&
-                                        (current != &inode || inode.status.entry_count() != 0);
-    if (was_recent && !is_subdirectory_change) {
-      return;
-    }
-    Inode* const parent = cache_.find_inode(current->get_parent_id());
-    if (parent != nullptr && is_subdirectory_change) {
-      parent->subdirectory_change_time = now;
-    }
-    if (was_recent) {
-      return;
-    }
-    current->*field = {.time = now};
-    current = parent;
+void ActivityTracker::record_activity(const Inode& inode, ActivityField field, TimePoint now) {
+  if (directories_.size() > pruning_size_) {
+    absl::erase_if(directories_, [&](const auto& element) {
+      return element.second.use.time < now - kActivityTimeout - kActivityResolution;
+    });
+    pruning_size_ = 2 * directories_.size();
   }
+  InodeId directory_id = inode.is_directory() ? inode.inode_id : inode.get_parent_id();
+  bool is_file_use = field == &DirectoryActivity::use && !inode.is_directory();
+  while (directory_id != 0) {
+    DirectoryActivity& activity = directories_[directory_id];
+    if (std::exchange(is_file_use, false)) {
+      activity.file_use_time = now;
+    }
+    const bool was_recent = (activity.*field).time > now - kActivityResolution;
+    // Creating an empty directory is a change in its parent only, although it counts as activity.
+    const bool is_subdirectory_change =
+        field == &DirectoryActivity::change &&
+        (directory_id != inode.inode_id || inode.status.entry_count() != 0);
+    if (!was_recent) {
+      activity.*field = {.time = now};
+    } else if (!is_subdirectory_change) {
+      return;
+    }
+    const Inode* directory = cache_.find_inode(directory_id);
+    const InodeId parent_id = directory == nullptr ? 0 : directory->get_parent_id();
+    if (parent_id != 0 && is_subdirectory_change) {
+      directories_[parent_id].subdirectory_change_time = now;
+    }
+    directory_id = was_recent ? 0 : parent_id;
+  }
+}
+
+ActivityTracker::DirectoryActivity ActivityTracker::get_activity(InodeId directory_id) const {
+  const auto element = directories_.find(directory_id);
+  return element == directories_.end() ? DirectoryActivity{} : element->second;
+}
+
+// A file that was ever used counts as used whenever one of its siblings is.
+TimePoint ActivityTracker::get_activity_time(const Inode& inode, ActivityField field,
+                                             TimePoint now) const {
+  if (inode.is_directory()) {
+    return (get_activity(inode.inode_id).*field).time;
+  }
+  if (field == &DirectoryActivity::use) {
+    return inode.is_prefetched ? TimePoint::min()
+                               : get_activity(inode.get_parent_id()).file_use_time;
+  }
+  if (inode.last_change_sequence == 0) {
+    return TimePoint::min();
+  }
+  const int64_t now_ns = context_.clock.estimate_time_ns(now);
+  // The status may since have come from another session, with any change time.
+  const int64_t change_time_ns =
+      std::clamp(inode.status.change_time_ns(), now_ns - kActivityTimeout.count(), now_ns);
+  return now - std::chrono::nanoseconds(now_ns - change_time_ns);
 }
 
 std::vector<InodeId> ActivityTracker::list_shared_directories(const proto::Recall& recall) const {
@@ -122,7 +160,7 @@ std::vector<InodeId> ActivityTracker::list_shared_directories(const proto::Recal
   std::vector<InodeId> directory_ids;
   for (const proto::Lease& limit : recall.limits()) {
     cache_.visit_inodes(get_range(limit), [&](const Inode& inode) {
-      if (inode.subdirectory_change_time > min_time) {
+      if (get_activity(inode.inode_id).subdirectory_change_time > min_time) {
         directory_ids.push_back(inode.inode_id);
       }
     });
@@ -138,28 +176,35 @@ void ActivityTracker::record_required_recall(InodeId inode_id,
   }
   const TimePoint now = context_.runtime.get_time();
   Inode* const recalled = cache_.find_inode(inode_id);
-  for (const ActivityField field : {&Inode::change_activity, &Inode::use_activity}) {
+  for (const ActivityField field : {&DirectoryActivity::change, &DirectoryActivity::use}) {
     bool is_above_activity = false;
     for (Inode* inode = recalled; inode != nullptr;
          inode = cache_.find_inode(inode->get_parent_id())) {
       // `ls -l` recalls each subdirectory without entering it.
       const bool is_entered =
           !recalled->is_directory() || recalled->get_parent_id() != inode->inode_id;
-      (inode->*field).required_recall_count += is_above_activity && is_entered ? 1 : 0;
-      is_above_activity = is_above_activity || is_recent(inode->*field, now, kActivityTimeout);
+      if (const auto activity = directories_.find(inode->inode_id);
+          activity != directories_.end() && is_above_activity && is_entered) {
+        ++(activity->second.*field).required_recall_count;
+      }
+      is_above_activity =
+          is_above_activity || get_activity_time(*inode, field, now) > now - kActivityTimeout;
     }
   }
   for (Inode* inode = recalled; inode != nullptr;
        inode = cache_.find_inode(inode->get_parent_id())) {
-    if (inode->change_activity.required_recall_count >= kHandoverRecallCount &&
-        std::exchange(inode->subdirectory_change_time, TimePoint::min()) > now - kActivityTimeout) {
+    if (const auto activity = directories_.find(inode->inode_id);
+        activity != directories_.end() &&
+        activity->second.change.required_recall_count >= kHandoverRecallCount &&
+        std::exchange(activity->second.subdirectory_change_time, TimePoint::min()) >
+            now - kActivityTimeout) {
       unshared_directory_ids.push_back(inode->inode_id);
     }
   }
 }
 
 std::vector<KeyRange> ActivityTracker::decline_active_ranges(proto::Recall& recall) const {
-  ActiveSubtrees subtrees(cache_, recall.speculation(), context_.runtime.get_time());
+  ActiveSubtrees subtrees(*this, recall.speculation(), context_.runtime.get_time());
   std::vector<KeyRange> declined_ranges;
   google::protobuf::RepeatedPtrField<proto::Lease> accepted_limits;
   for (const proto::Lease& limit : recall.limits()) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
 
 #include "client/cache/object_cache.h"
@@ -10,14 +12,14 @@ namespace epochfs::client {
 
 // Knows the subtrees in which the session works, so that another session's prefetch cannot take
 // their leases. A change protects a subtree from any speculative recall, and a read from one that
-// would leave no lease.
+// would leave no lease. It keeps state only for directories with recent activity.
 class ActivityTracker {
  public:
   ActivityTracker(SessionContext& context, const ObjectCache& cache)
       : context_(context), cache_(cache) {}
 
-  void record_read(Inode& inode);
-  void record_change(Inode& inode, TimePoint now);
+  void record_read(const Inode& inode);
+  void record_change(const Inode& inode, TimePoint now);
   // Reports a recall of the object that an operation of another session waits for.
   // Appends the directories above it that are thereby no longer shared: other sessions are taking
   // over the work beneath them.
@@ -30,13 +32,29 @@ class ActivityTracker {
   [[nodiscard]] std::vector<InodeId> list_shared_directories(const proto::Recall& recall) const;
 
  private:
-  using ActivityField = SubtreeActivity Inode::*;
+  // The latest activity of one kind on a directory or beneath it.
+  struct SubtreeActivity {
+    TimePoint time = TimePoint::min();
+    uint32_t required_recall_count = 0;  // Since then, within the active subtrees of its children.
+  };
+  struct DirectoryActivity {
+    SubtreeActivity change;
+    SubtreeActivity use;                                    // Reads and changes.
+    TimePoint file_use_time = TimePoint::min();             // Of a child that is no directory.
+    TimePoint subdirectory_change_time = TimePoint::min();  // Of a change in or beneath one.
+  };
+  using ActivityField = SubtreeActivity DirectoryActivity::*;
   class ActiveSubtrees;
 
-  void record_activity(Inode& inode, ActivityField field, TimePoint now);
+  void record_activity(const Inode& inode, ActivityField field, TimePoint now);
+  [[nodiscard]] DirectoryActivity get_activity(InodeId directory_id) const;
+  [[nodiscard]] TimePoint get_activity_time(const Inode& inode, ActivityField field,
+                                            TimePoint now) const;
 
   SessionContext& context_;
   const ObjectCache& cache_;
+  absl::flat_hash_map<InodeId, DirectoryActivity> directories_;
+  size_t pruning_size_ = 0;
   InodeId last_required_id_ = 0;
 };
 

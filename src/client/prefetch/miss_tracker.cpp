@@ -8,7 +8,6 @@ namespace {
 // Longer than a program takes to use a full prefetch, or the next one would start small again.
 constexpr Duration kHistoryTimeout = std::chrono::seconds(60);
 constexpr Duration kListingTimeout = std::chrono::seconds(5);
-constexpr size_t kMaxHistoryCount = 16384;
 // The children with misses that make a directory traversed. More are needed for an ancestor that
 // the program has not listed, because independent paths may share it.
 constexpr size_t kChildCount = 2;
@@ -19,13 +18,10 @@ constexpr int kMaxAncestorCount = 64;
 
 std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId child_id,
                                                   TimePoint now) {
-  if (histories_.size() > kMaxHistoryCount) {
-    histories_.clear();
-  }
   std::optional<MissScope> scope;
   for (int depth = 0; directory_id != 0 && depth < kMaxAncestorCount; ++depth) {
     const Inode* directory = cache_.find_inode(directory_id);
-    History& history = histories_[directory_id];
+    History& history = get_history(histories_, directory_id);
     if (history.miss_count > 0 && now - history.last_miss_time > kHistoryTimeout) {
       history = {};
     }
@@ -34,8 +30,9 @@ std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId 
     if (!history.is_traversed && child_id != 0 &&
         std::ranges::find(history.child_ids, child_id) == history.child_ids.end()) {
       history.child_ids.push_back(child_id);
+      const auto listing = listing_times_.find(directory_id);
       const bool is_listed =
-          directory != nullptr && directory->listing_time > now - kListingTimeout;
+          listing != listing_times_.end() && listing->second > now - kListingTimeout;
       history.is_traversed = history.child_ids.size() >=
                              (depth == 0 || is_listed ? kChildCount : kUnlistedAncestorChildCount);
     }

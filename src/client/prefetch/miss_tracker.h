@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "client/cache/object_cache.h"
+#include "client/prefetch/history.h"
 
 namespace epochfs::client {
 
@@ -24,8 +25,8 @@ struct MissScope {
 class MissTracker {
  public:
   // Without `includes_ancestors` a scope is always the directory of the miss.
-  MissTracker(const ObjectCache& cache, bool includes_ancestors)
-      : cache_(cache), includes_ancestors_(includes_ancestors) {}
+  MissTracker(const ObjectCache& cache, const ListingTimes& listing_times, bool includes_ancestors)
+      : cache_(cache), listing_times_(listing_times), includes_ancestors_(includes_ancestors) {}
 
   // `child_id` is 0 for a miss on the directory's own entries. Returns nothing if neither the
   // directory nor an ancestor is traversed.
@@ -40,6 +41,7 @@ class MissTracker {
   };
 
   const ObjectCache& cache_;
+  const ListingTimes& listing_times_;
   bool includes_ancestors_;
   absl::flat_hash_map<InodeId, History> histories_;
 };

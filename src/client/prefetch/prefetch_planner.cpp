@@ -1,10 +1,11 @@
 #include "client/prefetch/prefetch_planner.h"
 
+#include "client/prefetch/history.h"
+
 namespace epochfs::client {
 namespace {
 
 constexpr Duration kHistoryTimeout = std::chrono::seconds(10);
-constexpr size_t kMaxHistoryCount = 16384;
 // After a recall, this many misses on the object must pass without another before requests widen.
 constexpr int kNarrowMissCount = 3;
 // A read also asks for this many records beneath the missing object, which shortens a path walk.
@@ -17,7 +18,7 @@ PrefetchPlanner::Plan PrefetchPlanner::plan_request(const LeaseMiss& miss) {
   if (miss.inode_id == 0) {
     return plan;
   }
-  ObjectHistory& history = get_history(miss.inode_id);
+  ObjectHistory& history = record_event(miss.inode_id);
   const Inode* inode = cache_.find_inode(miss.inode_id);
   if (++history.miss_count <= 0 || (inode != nullptr && inode->is_oversized())) {
     return plan;
@@ -38,15 +39,12 @@ PrefetchPlanner::Plan PrefetchPlanner::plan_request(const LeaseMiss& miss) {
 }
 
 void PrefetchPlanner::record_recall(InodeId inode_id) {
-  get_history(inode_id).miss_count = -kNarrowMissCount;
+  record_event(inode_id).miss_count = -kNarrowMissCount;
 }
 
-PrefetchPlanner::ObjectHistory& PrefetchPlanner::get_history(InodeId inode_id) {
-  if (histories_.size() > kMaxHistoryCount) {
-    histories_.clear();
-  }
+PrefetchPlanner::ObjectHistory& PrefetchPlanner::record_event(InodeId inode_id) {
   const TimePoint now = context_.runtime.get_time();
-  ObjectHistory& history = histories_[inode_id];
+  ObjectHistory& history = get_history(histories_, inode_id);
   if (now - history.last_event_time > kHistoryTimeout) {
     history.miss_count = 0;
   }

@@ -36,7 +36,7 @@ class PrefetchPlanner {
     TimePoint last_event_time;
   };
 
-  ObjectHistory& get_history(InodeId inode_id);
+  ObjectHistory& record_event(InodeId inode_id);
 
   SessionContext& context_;
   const ObjectCache& cache_;

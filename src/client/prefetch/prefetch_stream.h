@@ -35,12 +35,14 @@ class PrefetchStream {
     SessionContext& context;
     ObjectCache& cache;
     const WalkCursor& cursor;
+    const ListingTimes& listing_times;
     const Sender& sender;
   };
 
   explicit PrefetchStream(const Dependencies& dependencies)
       : session_(dependencies),
-        misses_(dependencies.cache, dependencies.context.options.prefetches_trees) {}
+        misses_(dependencies.cache, dependencies.listing_times,
+                dependencies.context.options.prefetches_trees) {}
 
   // `window_limit` counts objects.
   void record_miss(const LeaseMiss& miss, uint64_t window_limit);

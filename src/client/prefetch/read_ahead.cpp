@@ -28,7 +28,6 @@ constexpr uint64_t kFilePrefixBytes = 512 * kKiB;
 // Misses on one stem in this many directories fetch its files throughout the scope.
 constexpr uint32_t kStemDirectoryCount = 3;
 constexpr uint64_t kBaseStemBytes = 256 * kKiB;
-constexpr size_t kMaxStemCount = 4096;
 
 // A scan reads at least this fraction of the recently prefetched bytes.
 constexpr uint64_t kScanUseDivisor = 2;
@@ -48,9 +47,9 @@ void ReadAhead::record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) 
     return;
   }
   fetch_within_file(inode, size_bytes, kMinFileWindowBytes);
-  if (inode.read_pass == read_pass_ && inode.cached_block_count == 0) {
+  if (was_read(inode.inode_id) && inode.cached_block_count == 0) {
     PROBE("client.read_pass_repeated");
-    ++read_pass_;
+    read_ids_.clear();
   }
   const std::optional<MissScope> scope =
       misses_.record_miss(inode.get_parent_id(), inode.inode_id, context_.runtime.get_time());
@@ -73,24 +72,27 @@ void ReadAhead::record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) 
 }
 
 void ReadAhead::record_read(Inode& inode, uint64_t offset, uint64_t size_bytes) {
-  if (inode.read_pass != read_pass_) {
+  if (!was_read(inode.inode_id)) {
     record_first_read(inode);
   }
-  const uint64_t previous_offset = inode.sequential_read_offset;
-  if (offset > previous_offset + kReorderBytes || offset + kReorderBytes < previous_offset) {
-    inode.sequential_read_offset = offset + size_bytes;
-    inode.sequential_read_bytes = 0;
+  if (inode.status.size_bytes() <= kMinFileWindowBytes) {
     return;
   }
-  inode.sequential_read_offset = std::max(previous_offset, offset + size_bytes);
-  const uint64_t previous_bytes = inode.sequential_read_bytes;
-  inode.sequential_read_bytes += size_bytes;
+  SequentialRun& run = get_history(runs_, inode.inode_id);
+  const uint64_t previous_offset = run.end_offset;
+  if (offset > previous_offset + kReorderBytes || offset + kReorderBytes < previous_offset) {
+    run.end_offset = offset + size_bytes;
+    run.size_bytes = 0;
+    return;
+  }
+  run.end_offset = std::max(previous_offset, offset + size_bytes);
+  const uint64_t previous_bytes = run.size_bytes;
+  run.size_bytes += size_bytes;
   // Extend the window in steps, so that requests are large and the scan for gaps is rare.
   const uint64_t step_bytes =
       previous_bytes < kFileStepBytes ? kMinFileWindowBytes : kFileStepBytes;
-  if (previous_bytes / step_bytes != inode.sequential_read_bytes / step_bytes) {
-    fetch_within_file(inode, inode.sequential_read_offset,
-                      inode.sequential_read_bytes * kFileWindowGrowthFactor);
+  if (previous_bytes / step_bytes != run.size_bytes / step_bytes) {
+    fetch_within_file(inode, run.end_offset, run.size_bytes * kFileWindowGrowthFactor);
   }
 }
 
@@ -98,7 +100,8 @@ void ReadAhead::record_first_read(Inode& inode) {
   bool is_in_scope = false;
   for (Inode* current = &inode; current != nullptr && !is_in_scope;
        current = cache_.find_inode(current->get_parent_id())) {
-    current->read_pass = read_pass_;
+    get_history(read_ids_, current->inode_id / kIdsPerBitSet)
+        .set(current->inode_id % kIdsPerBitSet);
     is_in_scope = current->inode_id == scan_.scope_id;
   }
   const uint64_t total_used_bytes = context_.counters.prefetch.used_data_bytes;
@@ -134,11 +137,8 @@ bool ReadAhead::fetch_files_with_same_stem(const Inode& inode, InodeId scope_id)
   if (missed == nullptr) {
     return false;
   }
-  if (stems_.size() > kMaxStemCount) {
-    stems_.clear();
-  }
   const std::string_view stem = get_stem(missed->name);
-  StemHistory& history = stems_[std::string(stem)];
+  StemHistory& history = get_history(stems_, std::string(stem));
   history.directory_count +=
       std::exchange(history.last_directory_id, directory_id) != directory_id ? 1 : 0;
   if (history.directory_count < kStemDirectoryCount) {
@@ -181,12 +181,8 @@ void ReadAhead::fetch_neighbors(const Inode& inode, const NeighborOptions& optio
                  if (const Inode* file = find_unread_file(entry.target)) {
                    builder.add_missing_blocks(*file, 0, prefix_bytes);
                    unread_bytes += std::min(file->fetchable_bytes, prefix_bytes);
-                 } else if (options.is_continuation &&
-                            entry.target.child_type == proto::FILE_TYPE_DIRECTORY) {
-                   const Inode* directory = cache_.find_inode(entry.target.child_id);
-                   if (directory != nullptr && directory->read_pass == read_pass_) {
-                     return WalkAction::kSkip;
-                   }
+                 } else if (options.is_continuation && was_read(entry.target.child_id)) {
+                   return WalkAction::kSkip;
                  }
                  return WalkAction::kDescend;
                });
@@ -205,10 +201,15 @@ bool ReadAhead::is_scanning() const {
          scan_.used_bytes * kScanUseDivisor >= scan_.fetched_bytes;
 }
 
+bool ReadAhead::was_read(InodeId inode_id) const {
+  const auto bits = read_ids_.find(inode_id / kIdsPerBitSet);
+  return bits != read_ids_.end() && bits->second.test(inode_id % kIdsPerBitSet);
+}
+
 const Inode* ReadAhead::find_unread_file(const EntryTarget& target) const {
   const Inode* file =
       target.child_type == proto::FILE_TYPE_REGULAR ? cache_.find_inode(target.child_id) : nullptr;
-  const bool is_unread = file != nullptr && file->has_status && file->read_pass != read_pass_ &&
+  const bool is_unread = file != nullptr && file->has_status && !was_read(file->inode_id) &&
                          file->last_change_sequence <= pipeline_.get_committed_sequence();
   return is_unread ? file : nullptr;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <cstdint>
 #include <string>
 
@@ -19,12 +20,12 @@ namespace epochfs::client {
 class ReadAhead {
  public:
   ReadAhead(SessionContext& context, const EpochPipeline& pipeline, ObjectCache& cache,
-            BlockFetcher& fetcher)
+            BlockFetcher& fetcher, const ListingTimes& listing_times)
       : context_(context),
         pipeline_(pipeline),
         cache_(cache),
         fetcher_(fetcher),
-        misses_(cache, context.options.prefetches_trees) {}
+        misses_(cache, listing_times, context.options.prefetches_trees) {}
 
   // Reports a read that had to wait.
   void record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes);
@@ -32,6 +33,13 @@ class ReadAhead {
   void record_read(Inode& inode, uint64_t offset, uint64_t size_bytes);
 
  private:
+  static constexpr uint64_t kIdsPerBitSet = 256;
+
+  // Reads of one file that continue each other.
+  struct SequentialRun {
+    uint64_t end_offset = 0;
+    uint64_t size_bytes = 0;
+  };
   struct StemHistory {
     InodeId last_directory_id = 0;
     uint32_t directory_count = 0;  // With a miss on a name with this stem.
@@ -58,6 +66,7 @@ class ReadAhead {
   void fetch_neighbors(const Inode& inode, const NeighborOptions& options);
 
   [[nodiscard]] bool is_scanning() const;
+  [[nodiscard]] bool was_read(InodeId inode_id) const;
   // Returns null unless `target` is a cached file that was not read in this pass, and whose fetch
   // would force no flush.
   [[nodiscard]] const Inode* find_unread_file(const EntryTarget& target) const;
@@ -71,7 +80,10 @@ class ReadAhead {
   absl::flat_hash_map<std::string, StemHistory> stems_;
   ScanState scan_;
   uint64_t counted_used_bytes_ = context_.counters.prefetch.used_data_bytes;
-  uint32_t read_pass_ = 1;  // See Inode::read_pass.
+  absl::flat_hash_map<InodeId, SequentialRun> runs_;
+  // A sparse bit set of the files that were read in the current pass, and of their ancestors. A
+  // pass ends when one of these files has to be fetched again.
+  absl::flat_hash_map<uint64_t, std::bitset<kIdsPerBitSet>> read_ids_;
 };
 
 }  // namespace epochfs::client

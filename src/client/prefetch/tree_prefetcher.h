@@ -19,8 +19,8 @@ class TreePrefetcher {
       : context_(context),
         cache_(cache),
         sender_(std::move(sender)),
-        reads_({context, cache, cursor_, sender_}),
-        writes_({context, cache, cursor_, sender_}) {}
+        reads_({context, cache, cursor_, listing_times_, sender_}),
+        writes_({context, cache, cursor_, listing_times_, sender_}) {}
 
   void record_miss(const LeaseMiss& miss);
   // Reports a name that exists, before its object is read.
@@ -28,6 +28,8 @@ class TreePrefetcher {
   void record_listing(Inode& directory, uint64_t first_position);
   // Reports the first change to an object since it was cached.
   void record_first_change();
+
+  [[nodiscard]] const ListingTimes& get_listing_times() const { return listing_times_; }
 
  private:
   // Lowers the limit on the windows while more objects are evicted unused than are used.
@@ -37,6 +39,7 @@ class TreePrefetcher {
   ObjectCache& cache_;
   PrefetchStream::Sender sender_;
   WalkCursor cursor_;
+  ListingTimes listing_times_;
   PrefetchStream reads_;
   PrefetchStream writes_;
   uint64_t changed_object_count_ = 0;
