@@ -7,6 +7,7 @@
 
 #include "model/change_set_summary.h"
 #include "model/change_set_writer.h"
+#include "model/data_version.h"
 #include "model/limits.h"
 
 namespace epochfs::client {
@@ -81,7 +82,7 @@ void OpenEpoch::begin_mutation(bool is_edge_backed) {
 }
 
 PendingChange& OpenEpoch::record_change(Inode& inode) {
-  proto::Version& version = *inode.status.mutable_version();
+  const proto::Version& version = inode.status.version();
   if (inode.pending_change == nullptr) {
     inode.pending_change = &changes_.emplace_back(PendingChange{
         .inode = &inode,
@@ -90,8 +91,7 @@ PendingChange& OpenEpoch::record_change(Inode& inode) {
     });
     size_bytes_ += kObjectChangeBytes + inode.status.holes().SpaceUsedExcludingSelfLong();
   }
-  version.set_session_id(session_id_);
-  version.set_sequence(accepted_sequence_);
+  advance_version(inode.status, session_id_, accepted_sequence_);
   inode.last_change_sequence = accepted_sequence_;
   return *inode.pending_change;
 }

@@ -134,6 +134,7 @@ void Mutation::drop_privileges(Inode& inode, uint32_t mode_bits) {
 
 void Mutation::change_content(Inode& inode) {
   change_status(inode);
+  inode.status.clear_data_version();
   inode.status.set_modification_time_ns(time_ns_);
 }
 

@@ -2,16 +2,10 @@
 
 #include <algorithm>
 
+#include "model/data_version.h"
+
 namespace epochfs::server {
 namespace {
-
-bool changes_data(const proto::Object& record, const proto::ObjectChange& change) {
-  return !change.writes().empty() || change.has_truncation_offset() ||
-         !change.punched_blocks().empty() ||
-         change.status().size_bytes() != record.status().size_bytes() ||
-         change.status().reserved_bytes() != record.status().reserved_bytes() ||
-         !std::ranges::equal(change.status().holes(), record.status().holes());
-}
 
 // The entry changes that balance the parent pointers are authorized with their directories.
 Result<void> authorize_parent_change(CredentialRights rights, const proto::Access& before,
@@ -50,7 +44,7 @@ Result<void> authorize_change(CredentialRights rights, const proto::Object& reco
       reply.mutable_needed()->add_inherited_group_ids(change.access().group_id());
     }
     return rights.authorize_update(
-        {.after = change.access(), .changes_data = changes_data(record, change)});
+        {.after = change.access(), .changes_data = changes_data(record.status(), change)});
   }
   const proto::Access& before = record.access();
   const proto::Access& after = change.has_access() ? change.access() : before;
@@ -58,7 +52,7 @@ Result<void> authorize_change(CredentialRights rights, const proto::Object& reco
   RETURN_IF_ERROR(rights.authorize_update(
       {.before = &before,
        .after = after,
-       .changes_data = changes_data(record, change),
+       .changes_data = changes_data(record.status(), change),
        .changes_times = status.access_time_ns() != record.status().access_time_ns() ||
                         status.modification_time_ns() != record.status().modification_time_ns()}));
   RETURN_IF_ERROR(authorize_parent_change(rights, before, after));

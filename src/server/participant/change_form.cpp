@@ -94,7 +94,8 @@ Result<void> check_status(SessionId session_id, const proto::ChangeSet& change_s
   if (status.size_bytes() > kMaxFileBytes) {
     return make_error(kInvalid, "size_bytes={} exceeds {}", status.size_bytes(), kMaxFileBytes);
   }
-  if (has_unknown_fields(status) || has_unknown_fields(version)) {
+  if (has_unknown_fields(status) || has_unknown_fields(version) ||
+      has_unknown_fields(status.data_version())) {
     return make_error(kInvalid, "status has unknown fields");
   }
   return {};

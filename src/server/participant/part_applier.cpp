@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "model/credential_rights.h"
+#include "model/data_version.h"
 #include "server/participant/change_cost.h"
 #include "server/participant/hot_directory_change.h"
 
@@ -22,11 +23,13 @@ class Slice {
         orphans_(orphans),
         cursor_(cursor),
         is_sliced_(has_sliced_format(context.get_cluster_map())),
+        has_data_versions_(
+            has_format_version(context.get_cluster_map(), kDataVersionFormatVersion)),
         limits_(is_sliced_ ? limits : SliceLimits{}),
         start_bytes_(records_.get_pending_bytes()) {}
 
   // Returns whether `change` is finished.
-  bool apply_object(SessionId session_id, proto::ObjectChange& change) {
+  bool apply_object(SessionId session_id, Sequence first_sequence, proto::ObjectChange& change) {
     if (is_full()) {
       return false;
     }
@@ -48,7 +51,7 @@ class Slice {
             join_garbage(change.inode_id(), get_truncated_blocks(record_, change)))) {
         return false;
       }
-      apply_attributes(change);
+      apply_attributes(first_sequence, change);
     }
     const bool is_finished = has_blocks(record_) ? apply_writes(change) : apply_entries(change);
     if (!is_finished || !change.is_unreferenced() ||
@@ -108,7 +111,12 @@ class Slice {
     return true;
   }
 
-  void apply_attributes(proto::ObjectChange& change) {
+  void apply_attributes(Sequence first_sequence, proto::ObjectChange& change) {
+    if (has_data_versions_) {
+      assign_data_version(record_.status(), first_sequence, change);
+    } else {
+      change.mutable_status()->clear_data_version();
+    }
     UsageChange usage;
     measure_attribute_change(tables_.blocks, record_, change, usage);
     if (change.has_access()) {
@@ -163,6 +171,7 @@ class Slice {
   OrphanCollector& orphans_;
   PartCursor& cursor_;
   const bool is_sliced_;
+  const bool has_data_versions_;
   const SliceLimits limits_;
   const uint64_t start_bytes_;
   uint64_t record_count_ = 0;
@@ -206,7 +215,7 @@ bool PartApplier::apply_slice(SessionId session_id, proto::ChangeSet& part, Part
       cursor.has_attributes = false;
       cursor.item_index = 0;
     }
-    if (!slice.apply_object(session_id, *change)) {
+    if (!slice.apply_object(session_id, part.first_sequence(), *change)) {
       PROBE("participant.part_applied_partially");
       break;
     }
