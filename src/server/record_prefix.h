@@ -27,7 +27,7 @@ enum class RecordPrefix : char {
   kSpaceGrant = 'g',   // Grants, by session.
   kSpacePool = 'a',    // Allowances of all shards. Only on the root shard.
 
-  kHotDirectory = 'h',    // Directories whose entry changes the shard merges.
+  kHotObject = 'h',       // Directories whose entry changes the shard merges.
   kLockDelegation = 'w',  // Byte ranges for advisory locks, by file and session.
   kLockCreator = 'y',     // The sessions that received fresh inode ids.
 
@@ -70,7 +70,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kSpace:
     case RecordPrefix::kSpaceGrant:
     case RecordPrefix::kSpacePool:
-    case RecordPrefix::kHotDirectory:
+    case RecordPrefix::kHotObject:
     case RecordPrefix::kLockDelegation:
     case RecordPrefix::kLockCreator:
     case RecordPrefix::kHistory:

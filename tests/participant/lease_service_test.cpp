@@ -136,7 +136,7 @@ TEST(MarkerSet, MatchesASetThatExceedsItsCache) {
   SeededRandom random(1);
   for (int step = 0; step < 5000; ++step) {
     if (step % 100 == 0) {
-      markers.emplace(shard.get_records(), RecordPrefix::kHotDirectory, kCacheIdCount);
+      markers.emplace(shard.get_records(), RecordPrefix::kHotObject, kCacheIdCount);
     }
     const InodeId inode_id = random.draw_between(1, 60);
     ASSERT_EQ(markers->contains(inode_id), expected_ids.contains(inode_id));

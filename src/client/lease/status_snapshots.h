@@ -12,7 +12,7 @@
 
 namespace epochfs::client {
 
-// The latest status that the shard has sent for each hot directory (model/hot_directory.h) in use.
+// The latest status that the shard has sent for each hot directory (model/hot_object.h) in use.
 // No lease covers it. It is current only for the calls that started before its request was sent.
 class StatusSnapshots {
  public:

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "client/operation/privileges.h"
-#include "model/hot_directory.h"
+#include "model/hot_object.h"
 #include "model/limits.h"
 
 namespace epochfs::client {

@@ -62,8 +62,8 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   waiter.request = request.request().acquire();
   waiter.credential = request.credential();
   const CredentialRights rights(waiter.credential);
-  hot_directories_.record_request(origin.waiter_session_id, rights, waiter.request);
-  hot_directories_.narrow_request(waiter.request);
+  hot_objects_.record_request(origin.waiter_session_id, rights, waiter.request);
+  hot_objects_.narrow_request(waiter.request);
   shorten_required_ranges(tables_, waiter.request);
   if (rights.is_restricted()) {
     waiter.paths = start_path_check(waiter.id, make_path_query(request));
@@ -238,7 +238,7 @@ bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
     update_claims(waiter, false);
     return false;
   }
-  hot_directories_.narrow_request(waiter.request);
+  hot_objects_.narrow_request(waiter.request);
   // A waiter behind a conflicting one recalls nothing yet, because it could not use the result.
   if (!is_behind_other_waiter(waiter)) {
     if (!prepare_grant(waiter)) {
@@ -252,7 +252,7 @@ bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
 }
 
 bool AcquireScheduler::prepare_grant(Waiter& waiter) {
-  hot_directories_.switch_directories(waiter.id.origin, waiter.request);
+  hot_objects_.switch_directories(waiter.id.origin, waiter.request);
   const SessionId session_id = waiter.get_session_id();
   return std::ranges::none_of(waiter.request.required(),
                               [&](const proto::Lease& lease) {
@@ -313,7 +313,7 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   }
   add_desired_downgrades(waiter.request, conflicts);
   for (auto& [holder_id, limits] : conflicts) {
-    hot_directories_.adapt_recall(holder_id, limits);
+    hot_objects_.adapt_recall(holder_id, limits);
     if (recalls_.share_or_start_recall(holder_id, limits, waiter.id.origin)) {
       limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
         // The ranges of neighboring objects may have coalesced.
@@ -427,7 +427,7 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
                                 });
   }
   draft.move_objects(grant);
-  hot_directories_.add_snapshots(session_id, waiter.request, grant);
+  hot_objects_.add_snapshots(session_id, waiter.request, grant);
   return reply;
 }
 

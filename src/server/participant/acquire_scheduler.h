@@ -16,7 +16,7 @@
 #include "runtime/timer.h"
 #include "server/participant/contention_tracker.h"
 #include "server/participant/grant_draft.h"
-#include "server/participant/hot_directory_policy.h"
+#include "server/participant/hot_object_policy.h"
 #include "server/participant/path_check.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
@@ -40,7 +40,7 @@ class AcquireScheduler {
       : context_(context),
         tables_(tables),
         recalls_(recalls),
-        hot_directories_(context, tables, recalls, contention_) {}
+        hot_objects_(context, tables, recalls, contention_) {}
 
   // `request` is a well-formed acquire request.
   void handle_request(const proto::RelayedRequest& request, PeerResponder responder);
@@ -141,7 +141,7 @@ class AcquireScheduler {
   ShardTables& tables_;
   RecallDispatcher& recalls_;
   ContentionTracker contention_;
-  HotDirectoryPolicy hot_directories_;
+  HotObjectPolicy hot_objects_;
   ChangeLog changes_;
   Waiters waiters_;
   uint64_t path_check_count_ = 0;

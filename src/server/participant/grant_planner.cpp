@@ -243,9 +243,9 @@ void GrantPlanner::add_gaps() {
 
 bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool ignores_holders) {
   const SessionId session_id = inputs_.session_id;
-  const bool is_in_hot_directory = range.end > Key{range.begin.inode_id, kStatusPosition} &&
-                                   inputs_.tables.hot_directories.contains(range.begin.inode_id);
-  return !is_in_hot_directory && !inputs_.recalls.overlaps_recall(session_id, range) &&
+  const bool is_in_hot_object = range.end > Key{range.begin.inode_id, kStatusPosition} &&
+                                inputs_.tables.hot_objects.contains(range.begin.inode_id);
+  return !is_in_hot_object && !inputs_.recalls.overlaps_recall(session_id, range) &&
          !inputs_.claims.has_conflict(session_id, range, mode) &&
          (ignores_holders ||
           inputs_.tables.leases.is_grantable(session_id, range, mode, segment_budget_));

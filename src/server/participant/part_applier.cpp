@@ -7,7 +7,7 @@
 #include "model/credential_rights.h"
 #include "model/data_version.h"
 #include "server/participant/change_cost.h"
-#include "server/participant/hot_directory_change.h"
+#include "server/participant/hot_object_change.h"
 
 namespace epochfs::server {
 namespace {
@@ -33,9 +33,9 @@ class Slice {
     if (is_full()) {
       return false;
     }
-    if (!cursor_.has_attributes && is_hot_directory_change(tables_, change)) {
-      PROBE("participant.hot_directory_change");
-      change = rebase_hot_directory_change(tables_, change);
+    if (!cursor_.has_attributes && is_hot_object_change(tables_, change)) {
+      PROBE("participant.hot_object_change");
+      change = rebase_hot_object_change(tables_, change);
     }
     if (!cursor_.has_attributes && !change.has_expected_version()) {
       record_.Clear();

@@ -11,7 +11,7 @@
 #include "server/participant/change_authorizer.h"
 #include "server/participant/change_cost.h"
 #include "server/participant/change_form.h"
-#include "server/participant/hot_directory_change.h"
+#include "server/participant/hot_object_change.h"
 #include "server/slice_limits.h"
 
 namespace epochfs::server {
@@ -122,8 +122,8 @@ Result<void> PartValidator::check_object_slice(uint64_t record_limit) {
     // The leases come first, so that a rejection reveals nothing about an unleased object.
     RETURN_IF_ERROR(check_leases(sent_change));
     rebased_change_.reset();
-    if (is_hot_directory_change(tables_, sent_change)) {
-      rebased_change_ = rebase_hot_directory_change(tables_, sent_change);
+    if (is_hot_object_change(tables_, sent_change)) {
+      rebased_change_ = rebase_hot_object_change(tables_, sent_change);
     }
     RETURN_IF_ERROR(begin_object(rebased_change_ ? *rebased_change_ : sent_change));
     next_item_index_ = 0;
@@ -186,7 +186,7 @@ Result<void> PartValidator::finish_object(const proto::ObjectChange& change) con
 Result<void> PartValidator::check_leases(const proto::ObjectChange& change) const {
   const Key status_key{change.inode_id(), kStatusPosition};
   const Key access_key{change.inode_id(), kAccessPosition};
-  if (!is_hot_directory_change(tables_, change) ||
+  if (!is_hot_object_change(tables_, change) ||
       !is_readable(tables_.leases.get_mode(writer_.session_id, status_key))) {
     RETURN_IF_ERROR(check_exclusive_lease(status_key));
   }

@@ -16,13 +16,13 @@ struct ShardTables {
         objects(records),
         blocks(records),
         leases(records, lease_options),
-        hot_directories(records, RecordPrefix::kHotDirectory) {}
+        hot_objects(records, RecordPrefix::kHotObject) {}
 
   InodeIdAllocator inode_ids;  // First, because it checks the format version.
   ShardObjectStore objects;
   ShardBlockStore blocks;
   LeaseTable leases;
-  MarkerSet hot_directories;
+  MarkerSet hot_objects;
 };
 
 }  // namespace epochfs::server

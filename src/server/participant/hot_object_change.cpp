@@ -1,17 +1,17 @@
-#include "server/participant/hot_directory_change.h"
+#include "server/participant/hot_object_change.h"
 
 #include "base/check.h"
-#include "model/hot_directory.h"
+#include "model/hot_object.h"
 
 namespace epochfs::server {
 
-bool is_hot_directory_change(const ShardTables& tables, const proto::ObjectChange& change) {
+bool is_hot_object_change(const ShardTables& tables, const proto::ObjectChange& change) {
   return change.has_expected_version() && !change.has_access() && !change.is_unreferenced() &&
-         tables.hot_directories.contains(change.inode_id());
+         tables.hot_objects.contains(change.inode_id());
 }
 
-proto::ObjectChange rebase_hot_directory_change(const ShardTables& tables,
-                                                const proto::ObjectChange& change) {
+proto::ObjectChange rebase_hot_object_change(const ShardTables& tables,
+                                             const proto::ObjectChange& change) {
   proto::Object record;
   CHECK(tables.objects.read_inode(change.inode_id(), record), "hot inode_id={}", change.inode_id());
   DirectoryDelta delta{.time_ns = change.status().change_time_ns()};

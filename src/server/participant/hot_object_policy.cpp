@@ -1,4 +1,4 @@
-#include "server/participant/hot_directory_policy.h"
+#include "server/participant/hot_object_policy.h"
 
 #include <algorithm>
 #include <utility>
@@ -45,22 +45,22 @@ void append_narrowed_lease(const proto::Lease& lease, LeaseMode status_mode,
 
 }  // namespace
 
-HotDirectoryPolicy::HotDirectoryPolicy(ShardContext& context, ShardTables& tables,
-                                       RecallDispatcher& recalls, ContentionTracker& contention)
+HotObjectPolicy::HotObjectPolicy(ShardContext& context, ShardTables& tables,
+                                 RecallDispatcher& recalls, ContentionTracker& contention)
     : context_(context),
       tables_(tables),
       recalls_(recalls),
       contention_(contention),
       term_start_time_(context.get_runtime().get_time()) {}
 
-void HotDirectoryPolicy::record_request(SessionId session_id, CredentialRights rights,
-                                        const proto::AcquireRequest& request) {
+void HotObjectPolicy::record_request(SessionId session_id, CredentialRights rights,
+                                     const proto::AcquireRequest& request) {
   for (const InodeId directory_id : request.entry_change_directory_ids()) {
     size_t holder_count = 0;
     tables_.leases.visit_conflicts(session_id, get_status_range(directory_id),
                                    proto::LEASE_MODE_EXCLUSIVE,
                                    [&](SessionId, const KeyRange&) { ++holder_count; });
-    if ((holder_count != 0 || tables_.hot_directories.contains(directory_id)) &&
+    if ((holder_count != 0 || tables_.hot_objects.contains(directory_id)) &&
         may_change_entries(session_id, rights, directory_id)) {
       contention_.record_writer(directory_id, session_id, holder_count,
                                 context_.get_runtime().get_time());
@@ -68,9 +68,9 @@ void HotDirectoryPolicy::record_request(SessionId session_id, CredentialRights r
   }
 }
 
-void HotDirectoryPolicy::narrow_request(proto::AcquireRequest& request) {
+void HotObjectPolicy::narrow_request(proto::AcquireRequest& request) {
   const auto is_hot = [&](const proto::Lease& lease) {
-    return tables_.hot_directories.contains(lease.begin_inode_id());
+    return tables_.hot_objects.contains(lease.begin_inode_id());
   };
   if (std::ranges::none_of(request.required(), is_hot)) {
     return;
@@ -93,8 +93,8 @@ void HotDirectoryPolicy::narrow_request(proto::AcquireRequest& request) {
   *request.mutable_required() = std::move(narrowed);
 }
 
-void HotDirectoryPolicy::switch_directories(const RecallOrigin& origin,
-                                            proto::AcquireRequest& request) {
+void HotObjectPolicy::switch_directories(const RecallOrigin& origin,
+                                         proto::AcquireRequest& request) {
   for (const proto::Lease& lease : request.required()) {
     const InodeId directory_id = lease.begin_inode_id();
     const KeyRange status_range = get_status_range(directory_id);
@@ -102,7 +102,7 @@ void HotDirectoryPolicy::switch_directories(const RecallOrigin& origin,
       continue;
     }
     const bool is_hot = is_entry_change(request, directory_id) && should_be_hot(directory_id);
-    if (is_hot == tables_.hot_directories.contains(directory_id)) {
+    if (is_hot == tables_.hot_objects.contains(directory_id)) {
       continue;
     }
     if (!is_status_held(directory_id)) {
@@ -117,12 +117,12 @@ void HotDirectoryPolicy::switch_directories(const RecallOrigin& origin,
   narrow_request(request);
 }
 
-void HotDirectoryPolicy::adapt_recall(SessionId holder_id, LeaseLimits& limits) {
+void HotObjectPolicy::adapt_recall(SessionId holder_id, LeaseLimits& limits) {
   std::vector<std::pair<InodeId, LeaseMode>> listings;
   limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     const InodeId directory_id = range.begin.inode_id;
     if (range.begin.position >= kFirstEntryPosition && is_single_key(range) &&
-        tables_.hot_directories.contains(directory_id) &&
+        tables_.hot_objects.contains(directory_id) &&
         tables_.leases.get_mode(holder_id, range.end) > limit &&
         is_readable(tables_.leases.get_mode(holder_id, range.end))) {
       listings.emplace_back(directory_id, limit);
@@ -134,11 +134,11 @@ void HotDirectoryPolicy::adapt_recall(SessionId holder_id, LeaseLimits& limits) 
   }
 }
 
-void HotDirectoryPolicy::add_snapshots(SessionId session_id, const proto::AcquireRequest& request,
-                                       proto::AcquireReply& grant) {
+void HotObjectPolicy::add_snapshots(SessionId session_id, const proto::AcquireRequest& request,
+                                    proto::AcquireReply& grant) {
   absl::btree_set<InodeId> directory_ids;
   for (const proto::Lease& lease : request.required()) {
-    if (tables_.hot_directories.contains(lease.begin_inode_id())) {
+    if (tables_.hot_objects.contains(lease.begin_inode_id())) {
       directory_ids.insert(lease.begin_inode_id());
     }
   }
@@ -161,8 +161,8 @@ void HotDirectoryPolicy::add_snapshots(SessionId session_id, const proto::Acquir
 
 // A hot directory slows its readers down, so a request that will be refused must not
 // count. Its path is not checked yet, but a lease on the access key proves an earlier check.
-bool HotDirectoryPolicy::may_change_entries(SessionId session_id, CredentialRights rights,
-                                            InodeId directory_id) const {
+bool HotObjectPolicy::may_change_entries(SessionId session_id, CredentialRights rights,
+                                         InodeId directory_id) const {
   if (!rights.is_restricted()) {
     return true;
   }
@@ -172,26 +172,26 @@ bool HotDirectoryPolicy::may_change_entries(SessionId session_id, CredentialRigh
          rights.authorize_entry_change(record.access());
 }
 
-bool HotDirectoryPolicy::should_be_hot(InodeId directory_id) const {
+bool HotObjectPolicy::should_be_hot(InodeId directory_id) const {
   const TimePoint now = context_.get_runtime().get_time();
   if (!contention_.is_hot(directory_id, now)) {
     // A new leader has not seen the requests that made the directory hot.
-    return now - term_start_time_ <= kHotTimeout && tables_.hot_directories.contains(directory_id);
+    return now - term_start_time_ <= kHotTimeout && tables_.hot_objects.contains(directory_id);
   }
   proto::Object record;
-  return tables_.hot_directories.contains(directory_id) ||
+  return tables_.hot_objects.contains(directory_id) ||
          (tables_.objects.read_inode(directory_id, record) &&
           record.access().type() == proto::FILE_TYPE_DIRECTORY &&
           !record.access().parent_ids().empty());
 }
 
-bool HotDirectoryPolicy::is_status_held(InodeId directory_id) const {
+bool HotObjectPolicy::is_status_held(InodeId directory_id) const {
   return tables_.leases.has_conflict(lease::kNoSessionId, get_status_range(directory_id),
                                      proto::LEASE_MODE_EXCLUSIVE);
 }
 
-void HotDirectoryPolicy::set_hot(InodeId directory_id, bool is_hot) {
-  tables_.hot_directories.set_marker(directory_id, is_hot);
+void HotObjectPolicy::set_hot(InodeId directory_id, bool is_hot) {
+  tables_.hot_objects.set_marker(directory_id, is_hot);
   if (is_hot) {
     PROBE("participant.directory_became_hot");
   } else {
@@ -200,7 +200,7 @@ void HotDirectoryPolicy::set_hot(InodeId directory_id, bool is_hot) {
 }
 
 // Nobody waits for these recalls, so an unreachable writer delays no reader.
-void HotDirectoryPolicy::cool_directory(InodeId directory_id) {
+void HotObjectPolicy::cool_directory(InodeId directory_id) {
   if (!is_status_held(directory_id)) {
     set_hot(directory_id, false);
     return;

@@ -8,15 +8,15 @@
 
 namespace epochfs::server {
 
-// Decides which directories are hot (model/hot_directory.h), and adapts lease requests to that.
+// Decides which directories are hot (model/hot_object.h), and adapts lease requests to that.
 //
 // A directory becomes hot, or stops being hot, only while no session holds its status. So each
 // holder knows what its lease means. While the directory is hot, the status is never leased
 // exclusively, only writers lease it at all, and each read of it is a request.
-class HotDirectoryPolicy {
+class HotObjectPolicy {
  public:
-  HotDirectoryPolicy(ShardContext& context, ShardTables& tables, RecallDispatcher& recalls,
-                     ContentionTracker& contention);
+  HotObjectPolicy(ShardContext& context, ShardTables& tables, RecallDispatcher& recalls,
+                  ContentionTracker& contention);
 
   // Call it once for each request.
   void record_request(SessionId session_id, CredentialRights rights,

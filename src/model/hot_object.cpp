@@ -1,4 +1,4 @@
-#include "model/hot_directory.h"
+#include "model/hot_object.h"
 
 #include <algorithm>
 
