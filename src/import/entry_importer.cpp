@@ -33,6 +33,7 @@ Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, cons
                                                              parent.is_set_group_id));
   } else {
     target->inode_id = existing->inode_id;
+    target->initial_entry_count = existing->entry_count;
     target->has_final_times =
         existing->modification_time_ns == client::get_time_ns(target->modification_time);
     RETURN_IF_ERROR(writer_.replace_access(existing->inode_id, existing->access, source.access));

@@ -108,7 +108,10 @@ Result<void> ImportWorker::import_listing(EntryGroup directory) {
   target.unfinished_count += directory.entries.size();
   RETURN_IF_ERROR(importer_.finish_entry(target));
   if (!directory.entries.empty()) {
-    postponed_groups_.push_back({std::move(directory), visited_count_});
+    const uint64_t new_entry_count = std::min<uint64_t>(
+        directory.entries.size(),
+        entries->size() - std::min<uint64_t>(entries->size(), target.initial_entry_count));
+    postponed_groups_.push_back({std::move(directory), visited_count_, new_entry_count});
   }
   return {};
 }
@@ -153,8 +156,7 @@ void ImportWorker::share_postponed_entries() {
     return;
   }
   const auto is_worth_sharing = [this](const PostponedGroup& postponed) {
-    return !postponed.group.target->is_new ||
-           postponed.group.entries.size() + postponed.started_count <= kMaxUnsampledEntryCount ||
+    return postponed.new_entry_count <= kMaxUnsampledEntryCount ||
            (postponed.started_count >= kSampleEntryCount &&
             visited_count_ - postponed.initial_visited_count >=
                 postponed.started_count * kMinSharedSubtreeSize);

@@ -23,7 +23,8 @@ class ImportWorker {
   struct PostponedGroup {
     EntryGroup group;
     uint64_t initial_visited_count = 0;
-    size_t started_count = 0;  // Of the entries that this worker has taken from the group.
+    uint64_t new_entry_count = 0;  // An estimate of the entries that the target lacks.
+    size_t started_count = 0;      // Of the entries that this worker has taken from the group.
   };
 
   // Imports the small files, and postpones the subdirectories and large files.

@@ -16,8 +16,12 @@ bool are_equal(const proto::Access& left, const proto::Access& right) {
 }
 
 TargetObject copy_view(const client::InodeView& view) {
-  TargetObject object{view.inode_id, *view.access, view.get_link_count(), view.get_size_bytes(),
-                      view.status->modification_time_ns()};
+  TargetObject object{view.inode_id,
+                      *view.access,
+                      view.get_link_count(),
+                      view.get_size_bytes(),
+                      view.status->modification_time_ns(),
+                      view.status->entry_count()};
   object.access.clear_parent_ids();
   return object;
 }

@@ -15,6 +15,7 @@ struct TargetObject {
   uint64_t link_count = 0;
   uint64_t size_bytes = 0;
   int64_t modification_time_ns = 0;
+  uint64_t entry_count = 0;
 };
 
 // Whether `target` is a finished copy of `source`, which is not a directory. The modification time

@@ -18,7 +18,8 @@ namespace epochfs::tree_import {
 struct TargetDirectory {
   InodeId inode_id = 0;
   std::string source_path;
-  bool is_new = false;  // This import created it, so no name in it needs a lookup.
+  bool is_new = false;               // This import created it, so no name in it needs a lookup.
+  uint64_t initial_entry_count = 0;  // Before this import.
   bool is_set_group_id = false;
   timespec access_time{};
   timespec modification_time{};

@@ -65,6 +65,23 @@ def test_import_spreads_directories_over_the_shards(shared_cluster, source, dest
     assert describe_tree(destination) == describe_tree(source)
 
 
+@pytest.mark.parametrize("existing_count", [0, 10])
+def test_one_session_creates_many_small_directories(
+    shared_cluster, source, destination, tmp_path, existing_count
+):
+    if existing_count:
+        (tmp_path / "part").mkdir()
+        create_files(tmp_path / "part", directory_count=existing_count, file_count=1)
+        import_tree(shared_cluster, tmp_path / "part", destination.name)
+    create_files(source, directory_count=400, file_count=1)
+
+    import_tree(shared_cluster, source, destination.name)
+
+    new_paths = [destination / f"d{index}" for index in range(existing_count, 400)]
+    assert len({path.stat().st_ino >> 48 for path in new_paths}) == 1
+    assert describe_tree(destination) == describe_tree(source)
+
+
 def test_repeated_import_replaces_only_what_differs(shared_cluster, source, destination):
     create_files(source, directory_count=3, file_count=4)
     import_tree(shared_cluster, source, destination.name)
