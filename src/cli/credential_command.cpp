@@ -8,6 +8,7 @@
 #include "admin/admin_connection.h"
 #include "cli/command.h"
 #include "config/cluster_config.h"
+#include "model/cluster_map.h"
 #include "net/certificate_authority.h"
 
 namespace epochfs::cli {
@@ -126,15 +127,22 @@ Result<void> revoke_credential(const RevokeOptions& options) {
     return make_error(std::errc::invalid_argument, "the authority in {:?} never issued ID {}",
                       options.authority_directory, options.credential_id);
   }
-  if (revoked->role() != proto::ROLE_CLIENT) {
-    return make_error(std::errc::invalid_argument,
-                      "ID {} has the role {}, and only a client's credential can be revoked",
-                      options.credential_id, format_role(revoked->role()));
+  if (revoked->role() == proto::ROLE_SERVER) {
+    return make_error(
+        std::errc::invalid_argument,
+        "ID {} has the role {}, and only a client's or an edge's credential can be revoked",
+        options.credential_id, format_role(revoked->role()));
   }
   ASSIGN_OR_RETURN(config::ClusterConfig config, config::load_cluster_config(options.config_path));
   ASSIGN_OR_RETURN(
       const std::unique_ptr<admin::AdminConnection> connection,
       admin::AdminConnection::create(std::move(config.cluster_map), options.credential_path));
+  if (revoked->role() == proto::ROLE_EDGE &&
+      !has_format_version(connection->get_cluster_map(), 2)) {
+    return make_error(
+        std::errc::protocol_not_supported,
+        "servers of version 0.1.0 ignore the revocation of an edge; upgrade them first");
+  }
   proto::Message request;
   request.mutable_revocations()->add_credential_ids(options.credential_id);
   RETURN_IF_ERROR(connection->call_shard(kRootShardId, std::move(request)));
@@ -189,8 +197,8 @@ void add_list_command(CLI::App& parent) {
 }
 
 void add_revoke_command(CLI::App& parent) {
-  CLI::App& command =
-      *parent.add_subcommand("revoke", "End a client credential's sessions and refuse new ones");
+  CLI::App& command = *parent.add_subcommand(
+      "revoke", "Make the cluster refuse a client's or an edge's credential");
   const auto options = std::make_shared<RevokeOptions>();
   add_directory_argument(command, options->authority_directory);
   command.add_option("ID", options->credential_id, "As `credential list` prints it")->required();

@@ -211,3 +211,28 @@ def test_revocation_ends_a_mount_and_outlasts_a_restart(workstation):
     assert result.returncode == 1
     assert f"credential_id={ids['alice']} is revoked" in result.stderr
     assert os.listdir(cluster.mounts[0]) == []
+
+
+def test_revoked_edge_is_unused_until_it_has_a_new_credential(start_cluster):
+    cluster = start_cluster(servers=3, mounts=2, rtt="2ms", lease="4s")
+    authority = cluster.directory / "authority"
+
+    def wait_for_edge_count(expected_count):
+        wait_until(lambda: cluster.get_status(0)["edges"]["connected_count"] == expected_count)
+
+    wait_for_edge_count(3)
+    result = revoke_credential(cluster, list_credentials(authority)["edge-0"]["credential_id"])
+    assert result.returncode == 0, result.stderr
+    wait_for_edge_count(2)
+    assert cluster.get_status(0)["edges"]["is_attached"]
+
+    (cluster.mounts[0] / "directory").mkdir()
+    (cluster.mounts[0] / "directory" / "file").write_text("saved")
+    cluster.kill_node("mount-0")
+    assert (cluster.mounts[1] / "directory" / "file").read_text() == "saved"
+
+    cluster.kill_node("edge-0")
+    issue_credential(authority, "new-edge", "--role", "edge")
+    (cluster.directory / "new-edge.pem").replace(cluster.directory / "credentials" / "edge-0.pem")
+    cluster.up()
+    wait_for_edge_count(3)

@@ -25,6 +25,13 @@ class Revocation : public testing::Test, protected TrustCluster {
     EXPECT_THAT(reply.revocations().credential_ids(), testing::ElementsAre(kUserCredentialId));
   }
 
+  // The simulated edges share one credential, whose id is their role.
+  void revoke_edges() {
+    const proto::Message reply =
+        send_request(owner, kRootShardId, make_revocation(proto::ROLE_EDGE));
+    EXPECT_THAT(reply.revocations().credential_ids(), testing::Contains(proto::ROLE_EDGE));
+  }
+
   int send_to_edge(TestClient& client, proto::Message request) {
     const ConnectOptions edge{.address = cluster.get_edge(0, 0).get_address(),
                               .peer_role = proto::ROLE_EDGE};
@@ -77,6 +84,54 @@ TEST_F(Revocation, IsEnforcedByAnEdgeAfterItsRestart) {
   cluster.run_for(10s);
   EXPECT_EQ(attach_to_edge(user), EACCES);
   EXPECT_EQ(attach_to_edge(owner), 0);
+}
+
+TEST_F(Revocation, AnIdleClientDetachesFromRevokedEdgesAndSavesByCommitting) {
+  // The client's list is not empty when it has to learn of the edges.
+  send_request(owner, kRootShardId, make_revocation(kUserCredentialId + 1));
+  cluster.run_for(20s);
+  ASSERT_TRUE(user.get_status().is_attached_to_edges);
+
+  revoke_edges();
+  cluster.run_for(20s);
+
+  EXPECT_EQ(user.get_status().connected_edge_count, 0);
+  EXPECT_FALSE(user.get_status().is_attached_to_edges);
+  ASSERT_OK(user.write_file("/open/file", 0, "saved"));
+  ASSERT_OK(user.save_mutations());
+  user.crash_client();
+  EXPECT_EQ(owner.read_file("/open/file"), "saved");
+}
+
+TEST_F(Revocation, ANewSessionNeverConnectsToRevokedEdges) {
+  revoke_edges();
+  cluster.crash_all_servers();
+  cluster.restart_all_servers();
+  TestClient& client = add_user();
+
+  EXPECT_FALSE(cluster.get_world().run_until(
+      [&] { return client.get_status().connected_edge_count != 0; }, 30s));
+  EXPECT_TRUE(client.get_status().is_lease_valid);
+}
+
+TEST_F(Revocation, RecoveryCommitsNoEpochFromRevokedEdges) {
+  cluster.run_for(200ms);
+  ASSERT_OK(user.write_file("/open/file", 0, "only on the edges"));
+  ASSERT_OK(user.save_mutations());
+  const client::ClientStatus status = user.get_status();
+  ASSERT_GT(status.saved_sequence, status.committed_sequence);
+  user.crash_client();
+
+  revoke_edges();
+  cluster.run_for(120s);
+
+  proto::Message eviction;
+  eviction.mutable_eviction_request()->set_session_id(status.session_id);
+  eviction.mutable_eviction_request()->set_evict(true);
+  const proto::Message reply = send_request(owner, get_shard_id(status.session_id), eviction);
+  EXPECT_TRUE(reply.session_state().is_evicted());
+  EXPECT_EQ(reply.session_state().committed_sequence(), status.committed_sequence);
+  EXPECT_EQ(owner.read_file("/open/file"), "");
 }
 
 TEST_F(Revocation, NeedsAnotherCredentialThatMayActAsRoot) {

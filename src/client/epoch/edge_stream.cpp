@@ -27,7 +27,8 @@ EdgeStream::EdgeStream(SessionContext& context, const Backlog& backlog, std::str
 }
 
 void EdgeStream::connect_to_edge() {
-  connection_ = context_.runtime.connect({.address = address_, .peer_role = proto::ROLE_EDGE});
+  connection_ = context_.link.get_revocations().connect(
+      context_.runtime, {.address = address_, .peer_role = proto::ROLE_EDGE});
   connection_->set_handlers({
       .on_message = [this](const proto::Message& message) { receive_message(message); },
       .on_closed = [this](const Error& error) { handle_failure(error.message); },

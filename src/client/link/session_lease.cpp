@@ -43,6 +43,8 @@ proto::Message SessionLease::make_renewal() const {
   proto::Message request;
   request.mutable_renew_session()->set_session_id(context_.session_id);
   request.mutable_renew_session()->set_map_version(context_.link.get_map_version());
+  request.mutable_renew_session()->set_revocation_count(
+      context_.link.get_revocations().get_count());
   return request;
 }
 

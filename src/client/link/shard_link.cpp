@@ -209,6 +209,9 @@ void ShardLink::receive_message(proto::Message message) {
   if (message.has_cluster_map()) {
     adopt_cluster_map(message.cluster_map());
   }
+  if (message.has_revocations()) {
+    revocations_.add_revocations(message.revocations());
+  }
   if (message.has_not_leader()) {
     adopt_cluster_map(message.not_leader().cluster_map());
     const proto::NotLeader& hint = message.not_leader();

@@ -11,6 +11,7 @@
 
 #include "model/identifiers.h"
 #include "runtime/leader_watch.h"
+#include "runtime/revocation_set.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
@@ -74,6 +75,8 @@ class ShardLink {
   void send_probe(proto::Message request);
 
   [[nodiscard]] uint64_t get_map_version() const { return options_.map_version.value_or(0); }
+  // As the leader has sent them to a session. Every connection to an edge is opened through it.
+  [[nodiscard]] const RevocationSet& get_revocations() const { return revocations_; }
   // Empty while the leader answers.
   [[nodiscard]] const std::string& get_connection_error() const { return connection_error_; }
   [[nodiscard]] uint64_t get_sent_bytes() const;
@@ -111,6 +114,7 @@ class ShardLink {
   Runtime& runtime_;
   ShardLinkOptions options_;
   Handlers handlers_;
+  RevocationSet revocations_;
   std::function<void(const std::string&)> on_history_lost_;
   std::optional<proto::HistoryPosition> history_position_;
   Timer reconnect_timer_;

@@ -74,8 +74,8 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
       record_(load_message_record<proto::CoordinatorRecord>(
                   context.get_records(), encode_record_key(RecordPrefix::kCoordinator))
                   .value_or(proto::CoordinatorRecord())),
-      edge_discarder_(context),
       revocations_(context, [this] { expire_revoked_sessions(); }),
+      edge_discarder_(context, revocations_.get_set()),
       flow_control_(context, flow_control_options) {
   std::vector<proto::SessionRecord> records;
   scan_message_records<proto::SessionRecord>(context.get_records(), RecordPrefix::kSession,
@@ -87,7 +87,8 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
     if (record.state().lease_duration_ms() == 0) {
       // Format version 1 stored no duration. The session was opened with that of the cluster file.
       record.mutable_state()->set_lease_duration_ms(context.get_cluster_map().lease_duration_ms());
-      SessionContext{context, participant, flow_control_, record}.store_record();
+      SessionContext{context, participant, flow_control_, revocations_.get_set(), record}
+          .store_record();
     }
     add_session(std::move(record)).extend_first_timeout();
   }
@@ -162,6 +163,7 @@ Result<void> Coordinator::dispatch_message(proto::Message message,
     return revocations_.handle_request(message.revocations(), credential, requester);
   }
   if (message.has_open_session()) {
+    revocations_.update_client(0, requester);
     return open_session(message.open_session(), credential, requester);
   }
   if (message.has_cluster_status_request()) {
@@ -181,6 +183,9 @@ Result<void> Coordinator::dispatch_message(proto::Message message,
   }
   RETURN_IF_ERROR(check_owner(
       *session_id, session->second.get_record().credential().credential_id(), credential));
+  if (message.has_renew_session()) {
+    revocations_.update_client(message.renew_session().revocation_count(), requester);
+  }
   session->second.handle_message(std::move(message), requester);
   return {};
 }
@@ -199,7 +204,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   record_.set_last_session_number(record_.last_session_number() + 1);
   context_.get_records().put_record(encode_record_key(RecordPrefix::kCoordinator),
                                     serialize_message(record_));
-  SessionContext session{context_, participant_, flow_control_};
+  SessionContext session{context_, participant_, flow_control_, revocations_.get_set()};
   proto::SessionState& state = *session.record.mutable_state();
   state.set_session_id(make_id(context_.get_shard_id(), record_.last_session_number()));
   state.set_phase(proto::SESSION_PHASE_ACTIVE);
@@ -259,7 +264,8 @@ Result<void> Coordinator::handle_eviction_request(const proto::EvictionRequest& 
     session.release_edge_logs();
   } else {
     const uint64_t query_id = ++last_query_id_;
-    epoch_queries_.try_emplace(query_id, context_, record, request.read_after_sequence(), requester,
+    epoch_queries_.try_emplace(query_id, context_, revocations_.get_set(), record,
+                               request.read_after_sequence(), requester,
                                [this, query_id] { epoch_queries_.erase(query_id); });
   }
   return {};
@@ -296,7 +302,8 @@ void Coordinator::expire_revoked_sessions() {
 CoordinatedSession& Coordinator::add_session(proto::SessionRecord record) {
   const SessionId session_id = record.state().session_id();
   sessions_.try_emplace(session_id,
-                        SessionContext{context_, participant_, flow_control_, std::move(record)},
+                        SessionContext{context_, participant_, flow_control_,
+                                       revocations_.get_set(), std::move(record)},
                         [this, session_id] { replace_session_with_outcome(session_id); });
   return sessions_.at(session_id);
 }

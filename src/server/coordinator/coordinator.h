@@ -58,8 +58,8 @@ class Coordinator {
   Participant& participant_;
   proto::CoordinatorRecord record_;
   bool has_opened_session_ = false;  // In this term.
-  EdgeDiscarder edge_discarder_;
   RevocationList revocations_;
+  EdgeDiscarder edge_discarder_;
   FlowControl flow_control_;
   std::map<SessionId, CoordinatedSession> sessions_;
   std::map<uint64_t, StatusQuery> status_queries_;

@@ -60,7 +60,7 @@ void EdgeDiscarder::send_discards(const std::string& address) {
   // A discard has no reply. The reply to the request behind it proves that it is durable.
   messages.push_back(make_edge_recover_request(session_ids.back(),
                                                messages.back().edge_discard().credential_id(), 0));
-  links_.try_emplace(address, context_.get_runtime(), address)
+  links_.try_emplace(address, context_.get_runtime(), revocations_, address)
       .first->second.send_request(
           std::move(messages), [this, address, session_ids](const proto::EdgeRecoverReply&) {
             for (const SessionId session_id : session_ids) {

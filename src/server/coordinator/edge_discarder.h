@@ -13,7 +13,10 @@ namespace epochfs::server {
 // confirmed it, however long the edge is away.
 class EdgeDiscarder {
  public:
-  explicit EdgeDiscarder(ShardContext& context) : context_(context) { resume_discards(); }
+  EdgeDiscarder(ShardContext& context, const RevocationSet& revocations)
+      : context_(context), revocations_(revocations) {
+    resume_discards();
+  }
 
   // Sends the stored discards to the edges of the cluster map, and stops trying other edges.
   void resume_discards();
@@ -24,6 +27,7 @@ class EdgeDiscarder {
   void send_discards(const std::string& address);
 
   ShardContext& context_;
+  const RevocationSet& revocations_;
   std::map<std::string, EdgeLink> links_;  // By address. Only to edges with stored discards.
 };
 

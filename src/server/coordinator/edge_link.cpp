@@ -20,10 +20,10 @@ void EdgeLink::send_request(std::vector<proto::Message> messages, ReplyHandler o
 
 void EdgeLink::send_messages() {
   if (connection_ == nullptr) {
-    connection_ = runtime_.connect({.address = address_,
-                                    .peer_role = proto::ROLE_EDGE,
-                                    .is_bulk = true,
-                                    .is_compressed = true});
+    connection_ = revocations_.connect(runtime_, {.address = address_,
+                                                  .peer_role = proto::ROLE_EDGE,
+                                                  .is_bulk = true,
+                                                  .is_compressed = true});
     connection_->set_handlers(
         {.on_message = [this](proto::Message message) { handle_message(std::move(message)); },
          .on_closed = [this](const Error&) { handle_failure(); }});

@@ -6,18 +6,23 @@
 #include <vector>
 
 #include "proto/edge.pb.h"
+#include "runtime/revocation_set.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
 namespace epochfs::server {
 
-// A server's connection to one edge, with one request at a time.
+// A server's connection to one edge, with one request at a time. An edge whose credential is in
+// `revocations` counts as unreachable.
 class EdgeLink {
  public:
   using ReplyHandler = std::function<void(proto::EdgeRecoverReply)>;
 
-  EdgeLink(Runtime& runtime, std::string address)
-      : runtime_(runtime), address_(std::move(address)), retry_timer_(runtime) {}
+  EdgeLink(Runtime& runtime, const RevocationSet& revocations, std::string address)
+      : runtime_(runtime),
+        revocations_(revocations),
+        address_(std::move(address)),
+        retry_timer_(runtime) {}
 
   // Sends `messages`, of which the last is an EdgeRecoverRequest, and repeats them on new
   // connections until the edge answers. `on_reply` may destroy this object. Requires !is_waiting().
@@ -30,6 +35,7 @@ class EdgeLink {
   void handle_failure();
 
   Runtime& runtime_;
+  const RevocationSet& revocations_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
   std::vector<proto::Message> messages_;

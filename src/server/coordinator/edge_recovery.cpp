@@ -26,7 +26,8 @@ EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracke
       epochs_(session.get_committed_sequence()),
       unreachable_timer_(session.leader.get_runtime()) {
   for (const std::string& address : session.record.edge_addresses()) {
-    edges_.push_back({std::make_unique<EdgeLink>(session.leader.get_runtime(), address)});
+    edges_.push_back(
+        {std::make_unique<EdgeLink>(session.leader.get_runtime(), session.revocations, address)});
   }
   // A leader that has lost its term unknowingly must not fence a session that its successor renews.
   continue_after_commit();

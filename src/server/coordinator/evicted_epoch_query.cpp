@@ -9,15 +9,16 @@ constexpr Duration kEdgeTimeout = std::chrono::seconds(15);
 
 }  // namespace
 
-EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const proto::SessionRecord& session,
-                                     Sequence after_sequence, Requester requester, Task on_finished)
+EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const RevocationSet& revocations,
+                                     const proto::SessionRecord& session, Sequence after_sequence,
+                                     Requester requester, Task on_finished)
     : requester_(std::move(requester)),
       on_finished_(std::move(on_finished)),
       timer_(context.get_runtime()) {
   const proto::Message request = make_edge_recover_request(
       session.state().session_id(), session.credential().credential_id(), after_sequence);
   for (const std::string& address : session.edge_addresses()) {
-    links_.emplace_back(context.get_runtime(), address)
+    links_.emplace_back(context.get_runtime(), revocations, address)
         .send_request({request}, std::bind_front(&EvictedEpochQuery::handle_reply, this));
   }
   exhausted_edges_.edge_count = links_.size();

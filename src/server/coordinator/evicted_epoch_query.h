@@ -14,8 +14,9 @@ namespace epochfs::server {
 class EvictedEpochQuery {
  public:
   // `on_finished` may destroy this object.
-  EvictedEpochQuery(ShardContext& context, const proto::SessionRecord& session,
-                    Sequence after_sequence, Requester requester, Task on_finished);
+  EvictedEpochQuery(ShardContext& context, const RevocationSet& revocations,
+                    const proto::SessionRecord& session, Sequence after_sequence,
+                    Requester requester, Task on_finished);
 
  private:
   void handle_reply(proto::EdgeRecoverReply reply);

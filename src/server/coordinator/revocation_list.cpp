@@ -21,7 +21,7 @@ RevocationList::RevocationList(ShardContext& context, Task on_revoked)
     : context_(context), on_revoked_(std::move(on_revoked)) {
   if (const auto stored = load_message_record<proto::CredentialRevocations>(
           context.get_records(), encode_record_key(RecordPrefix::kRevocations))) {
-    credential_ids_.insert(stored->credential_ids().begin(), stored->credential_ids().end());
+    revocations_.add_revocations(*stored);
   }
   handle_map_change();
 }
@@ -38,13 +38,13 @@ void RevocationList::handle_map_change() {
     edge_feeds_.emplace_back(context_.get_runtime(), address);
   }
   const bool has_new_shards = std::exchange(shard_count_, map.shards_size()) != map.shards_size();
-  if (!credential_ids_.empty() && (has_new_shards || !new_addresses.empty())) {
+  if (revocations_.get_count() != 0 && (has_new_shards || !new_addresses.empty())) {
     distribute_list();
   }
 }
 
 Result<void> RevocationList::check_credential(uint64_t credential_id) const {
-  if (credential_ids_.contains(credential_id)) {
+  if (revocations_.is_revoked(credential_id)) {
     PROBE("coordinator.revoked_credential_refused");
     return make_error(static_cast<std::errc>(EKEYREVOKED), "credential_id={} is revoked",
                       credential_id);
@@ -53,11 +53,10 @@ Result<void> RevocationList::check_credential(uint64_t credential_id) const {
 }
 
 void RevocationList::add_revocations(const proto::CredentialRevocations& revocations) {
-  const size_t previous_count = credential_ids_.size();
-  credential_ids_.insert(revocations.credential_ids().begin(), revocations.credential_ids().end());
-  if (credential_ids_.size() != previous_count) {
-    context_.get_records().put_record(encode_record_key(RecordPrefix::kRevocations),
-                                      serialize_message(make_list_message().revocations()));
+  if (revocations_.add_revocations(revocations)) {
+    context_.get_records().put_record(
+        encode_record_key(RecordPrefix::kRevocations),
+        serialize_message(revocations_.make_list_message().revocations()));
     on_revoked_();
   }
 }
@@ -85,16 +84,19 @@ Result<void> RevocationList::handle_request(const proto::CredentialRevocations& 
   return {};
 }
 
-proto::Message RevocationList::make_list_message() const {
-  proto::Message message;
-  message.mutable_revocations()->mutable_credential_ids()->Add(credential_ids_.begin(),
-                                                               credential_ids_.end());
-  return message;
+// An uncommitted id could be lost with the term, and the client's count would then hide a later
+// one.
+void RevocationList::update_client(uint64_t known_count, const Requester& requester) {
+  if (known_count < revocations_.get_count()) {
+    context_.run_after_commit([requester, list = revocations_.make_list_message()]() mutable {
+      requester.send_notification(std::move(list));
+    });
+  }
 }
 
 void RevocationList::distribute_list() {
   proto::PeerRequest request;
-  *request.mutable_revocations() = make_list_message().revocations();
+  *request.mutable_revocations() = revocations_.make_list_message().revocations();
   // The call to this shard returns once the list is committed here.
   for (int shard_id = 0; shard_id < context_.get_cluster_map().shards_size(); ++shard_id) {
     calls_[shard_id] =
@@ -102,7 +104,7 @@ void RevocationList::distribute_list() {
           calls_.erase(shard_id);
           if (calls_.empty()) {
             for (const Requester& requester : std::exchange(requesters_, {})) {
-              requester.send_reply(make_list_message());
+              requester.send_reply(revocations_.make_list_message());
             }
           }
         });
@@ -128,7 +130,7 @@ void RevocationList::send_list_to_edge(EdgeFeed& feed) {
                                          feed.connection.reset();
                                        }});
   }
-  feed.connection->send_message(make_list_message());
+  feed.connection->send_message(revocations_.make_list_message());
 }
 
 }  // namespace epochfs::server

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <cstdint>
 #include <list>
 #include <map>
@@ -12,15 +10,16 @@
 
 #include "base/lifetime.h"
 #include "base/result.h"
+#include "runtime/revocation_set.h"
 #include "runtime/timer.h"
 #include "server/requester.h"
 #include "server/shard_context.h"
 
 namespace epochfs::server {
 
-// The revoked client credentials. Every shard stores them, so that it refuses one without asking
-// another shard. The root shard accepts revocations and sends them to the other shards and to the
-// edges, again in each term.
+// The revoked credentials of clients and edges. Every shard stores them, so that it refuses one
+// without asking another shard. The root shard accepts revocations and sends them to the other
+// shards and to the edges, again in each term.
 class RevocationList {
  public:
   // `on_revoked` runs in the task that adds credentials.
@@ -28,7 +27,10 @@ class RevocationList {
 
   // Fails with EKEYREVOKED.
   [[nodiscard]] Result<void> check_credential(uint64_t credential_id) const;
+  [[nodiscard]] const RevocationSet& get_set() const { return revocations_; }
   void add_revocations(const proto::CredentialRevocations& revocations);
+  // Sends the list to a client that knows only `known_count` of its ids, before any later reply.
+  void update_client(uint64_t known_count, const Requester& requester);
   // Handles an administrator's request, and answers it once every shard has stored the list.
   [[nodiscard]] Result<void> handle_request(const proto::CredentialRevocations& request,
                                             const proto::Credential& sender,
@@ -49,13 +51,12 @@ class RevocationList {
     Timer retry_timer;
   };
 
-  [[nodiscard]] proto::Message make_list_message() const;
   void distribute_list();
   void send_list_to_edge(EdgeFeed& feed);
 
   ShardContext& context_;
   Task on_revoked_;
-  absl::btree_set<uint64_t> credential_ids_;
+  RevocationSet revocations_;
   std::map<ShardId, std::unique_ptr<PeerCall>> calls_;  // To shards that lack the current list.
   std::vector<Requester> requesters_;
   std::list<EdgeFeed> edge_feeds_;

@@ -3,6 +3,7 @@
 #include "base/serialization.h"
 #include "model/identifiers.h"
 #include "proto/coordinator_records.pb.h"
+#include "runtime/revocation_set.h"
 #include "server/leader_context.h"
 #include "server/message_record.h"
 #include "server/participant.h"
@@ -16,6 +17,7 @@ struct SessionContext {
   LeaderContext& leader;
   Participant& home_participant;
   FlowControl& flow_control;
+  const RevocationSet& revocations;
   proto::SessionRecord record;
 
   [[nodiscard]] SessionId get_session_id() const { return record.state().session_id(); }
