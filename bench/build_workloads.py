@@ -2,6 +2,8 @@
 
 import hashlib
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from comparison import expect_equal, run_command
@@ -83,3 +85,38 @@ def measure_idle_checkout(run: Run) -> None:
             time.sleep(IDLE_SECONDS)
         with run.measure_step(f"{name} after idling", mount, flushes=True):
             job()
+
+
+def measure_shared_checkout(run: Run) -> None:
+    """Times each job of the checkout's owner after each kind of access by another mount."""
+    owner, visitor = run.file_system.mounts
+    run_command("git", "clone", "--no-local", run.source.get_tree().repository, owner / "linux")
+    build_kernel(run, owner, "output")
+    git = partial(run_command, "git", "-C", owner / "linux")
+    edited_name = "kernel/fork.c"
+
+    def edit_source(mount: Path) -> None:
+        with (mount / "linux" / edited_name).open("a") as file:
+            file.write("\n")
+
+    def edit_and_read_tree() -> None:
+        edit_source(owner)
+        run_command("sh", "-c", 'find "$0" -type f -exec cat {} + >/dev/null', visitor)
+
+    accesses: dict[str, Callable[[], None]] = {
+        "alone": partial(edit_source, owner),
+        "after another mount has read the tree": edit_and_read_tree,
+        "after another mount has edited a file": partial(edit_source, visitor),
+    }
+    jobs: dict[str, Callable[[], object]] = {
+        "git status": lambda: expect_equal("status", git("status", "-s"), f" M {edited_name}\n"),
+        "git checkout": partial(git, "checkout", "--force", "HEAD"),
+        "one-file build": partial(run_make, run, owner, "output"),
+    }
+    git("status")  # Refreshes the index.
+    for access_name, access_tree in accesses.items():
+        for job_name, job in jobs.items():
+            access_tree()
+            with run.measure_step(f"{job_name}, {access_name}", owner, flushes=True):
+                job()
+    check_kernel(visitor / "output")

@@ -62,6 +62,7 @@ class Cluster(FileSystem):
             "growth of peak RSS, MiB": int(peak_kib) / 1024,
             "uploaded, MB": uploaded_bytes / 1e6,
             "downloaded, MB": downloaded_bytes / 1e6,
+            "lease requests": status["leases"]["request_count"],
         }
         if "prefetch" in status:
             counters["waiting, s"] = status["prefetch"]["wait_duration_ms"] / 1000

@@ -9,7 +9,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 from comparison import expect_equal, run_command
-from file_systems import Cluster
 from workload_run import Run
 
 MIB = 1 << 20
@@ -30,9 +29,7 @@ def measure_mutations(run: Run) -> None:
 
 
 def measure_library(run: Run) -> None:
-    cluster = run.file_system
-    if not isinstance(cluster, Cluster):
-        sys.exit("the workload `library` needs an epochfs variant")
+    cluster = run.get_cluster()
     command = ["bench", "fleet", "--cluster", cluster.directory, "--json"]
     options = ["--clients=1", "--duration=10s", "--outputs-per-save=1000000"]
     output = cluster.run_epochfs(*command, *options)

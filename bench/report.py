@@ -29,7 +29,8 @@ def read_samples(paths: list[Path]) -> Samples:
 
 
 def format_number(value: float) -> str:
-    return f"{value:,.0f}" if value >= 100 else f"{value:.1f}" if value >= 10 else f"{value:.2f}"
+    decimal_count = 0 if value >= 100 else 1 if value >= 10 else 3 if 0 < value < 0.1 else 2
+    return f"{value:,.{decimal_count}f}"
 
 
 def format_range(values: list[float]) -> str:

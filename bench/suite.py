@@ -23,7 +23,9 @@ from functools import partial
 from pathlib import Path
 
 import build_workloads
+import contention_workloads
 import file_workloads
+import sharing_workloads
 import tree_workloads
 from comparison import REPOSITORY, SOURCE_ARCHIVE, run_command
 from file_systems import FileSystem, Metrics, start_cluster, start_disk, start_floor
@@ -40,8 +42,9 @@ ROUND_TRIPS = ("epochfs --rtt 0ms", "epochfs --rtt 60ms")
 @dataclass(frozen=True)
 class Workload:
     measure: Callable[[Run], None]
-    mount_count: int
+    mount_count: int | None  # None stands for --machines.
     other_variants: tuple[str, ...] = ()  # Run by default, besides `epochfs`.
+    cluster_options: tuple[str, ...] = ()  # Of `cluster up`, in every variant that uses it.
 
 
 WORKLOADS = {
@@ -59,6 +62,27 @@ WORKLOADS = {
     "aged-tree": Workload(tree_workloads.measure_aged_tree, 13),
     "one-copy": Workload(partial(tree_workloads.measure_copied_trees, copy_count=1), 5),
     "ten-copies": Workload(partial(tree_workloads.measure_copied_trees, copy_count=10), 5),
+    "observed-writer": Workload(
+        sharing_workloads.measure_observed_writer, 1 + len(sharing_workloads.OBSERVER_SCRIPTS)
+    ),
+    "du-of-writer": Workload(sharing_workloads.measure_du_of_writer, 2),
+    # These mount options keep the creates uncommitted until the recall.
+    "hot-recall": Workload(
+        sharing_workloads.measure_hot_recall,
+        5,
+        cluster_options=("-o", "close=async,fold_time=10min"),
+    ),
+    "stat-behind-write": Workload(
+        sharing_workloads.measure_stat_behind_bulk_write,
+        2,
+        cluster_options=("--bandwidth", "20Mbit"),
+    ),
+    "siblings": Workload(sharing_workloads.measure_sibling_directories, 2),
+    "wide-import": Workload(sharing_workloads.measure_wide_import, 1),
+    "shared-checkout": Workload(build_workloads.measure_shared_checkout, 2, ("disk",)),
+    "contended-calls": Workload(contention_workloads.measure_contended_calls, None),
+    "ccache-hits": Workload(contention_workloads.measure_ccache_hits, None),
+    "ccache-builds": Workload(contention_workloads.measure_ccache_builds, None, ("disk",)),
 }
 
 
@@ -79,16 +103,22 @@ def parse_options() -> argparse.Namespace:
     add_option("--file-count", type=int, default=2_000_000, help="many-files")
     add_option("--file-mib", type=int, default=4096, help="large-file")
     add_option("--copied-subtree", default="arch", help="one-copy and ten-copies: '' is all")
+    add_option("--machines", type=int, default=20, help="contended-calls and ccache-*: mounts")
     options = parser.parse_args()
     if unknown_names := set(options.workloads) - set(WORKLOADS):
         parser.error(f"{sorted(unknown_names)} are not among the workloads {list(WORKLOADS)}")
-    if options.repeats < 1:
-        parser.error(f"--repeats is {options.repeats}; expected at least 1")
+    for name in ("repeats", "machines"):
+        if (count := getattr(options, name)) < 1:
+            parser.error(f"--{name} is {count}; expected at least 1")
     return options
 
 
 def start_variant(
-    variant: str, directory: Path, mount_count: int, programs: Path
+    variant: str,
+    directory: Path,
+    mount_count: int,
+    cluster_options: tuple[str, ...],
+    programs: Path,
 ) -> AbstractContextManager[FileSystem]:
     kind, *options = variant.split() or [""]
     if kind == "disk":
@@ -101,7 +131,7 @@ def start_variant(
     if kind == "packets":
         link_program = programs / "delay_link"
         return start_packet_cluster(directory, mount_count, epochfs, link_program, options)
-    return start_cluster(directory, mount_count, epochfs, options)
+    return start_cluster(directory, mount_count, epochfs, [*cluster_options, *options])
 
 
 def record_step(output: Path, workload: str, variant: str, step: str, metrics: Metrics) -> None:
@@ -120,14 +150,19 @@ def run_workloads(options: argparse.Namespace, directory: Path, output: Path) ->
         for _, argument in itertools.product(range(options.repeats), variants):
             variant = re.sub(r"^[\w-]+=", "", argument)
             label = argument if variant == argument else argument.partition("=")[0]
-            root = directory / "root"
+            root, local_directory = directory / "root", directory / "local"
             root.mkdir()
+            local_directory.mkdir()
             programs = options.build_directory.resolve()
-            with start_variant(variant, root, workload.mount_count, programs) as file_system:
+            mount_count = workload.mount_count or options.machines
+            with start_variant(
+                variant, root, mount_count, workload.cluster_options, programs
+            ) as file_system:
                 record = partial(record_step, output, name, label)
-                workload.measure(Run(options, source, file_system, record))
+                workload.measure(Run(options, source, file_system, local_directory, record))
                 file_system.check_consistency()
             shutil.rmtree(root)
+            shutil.rmtree(local_directory)
             run_command("sync", "--file-system", directory)
 
 
