@@ -18,7 +18,7 @@ void expect_equal_entries(const EntryTable& table, const Reference& reference,
                           uint64_t first_position) {
   std::vector<Reference::value_type> entries;
   table.visit_entries(first_position, [&](const EntryTable::Entry& entry) {
-    entries.push_back({{entry.position, entry.name}, entry.target.child_id});
+    entries.push_back({{entry.position, std::string(entry.name)}, entry.target.child_id});
     return true;
   });
   EXPECT_EQ(entries, std::vector(reference.lower_bound({first_position, ""}), reference.end()));

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "base/probe.h"
 #include "model/range_map.h"
 
 namespace epochfs::fuse {
@@ -48,6 +49,36 @@ TEST_F(InodeTableTest, InodeIsForgottenWithItsLastLookup) {
   EXPECT_TRUE(table.drop_lookups(kFileId, 1));
   EXPECT_EQ(table.find_inode(kFileId), nullptr);
   EXPECT_FALSE(table.drop_lookups(kRootInodeId, 1));
+}
+
+TEST_F(InodeTableTest, PackedInodeKeepsItsFieldsAndNames) {
+  add_name(kDirectoryId, "link", kFileId);
+  add_name(kRootInodeId, "other_link", kFileId);
+  KernelInode* inode = table.find_inode(kFileId);
+  const KernelAttributes attributes{.size_bytes = kGiB, .mode = 0644, .user_id = 1, .group_id = 2};
+  inode->reported = attributes;
+  inode->reported_time_ns = -5;
+  inode->attribute_thread_id = 0;
+  inode->is_size_confirmed = false;
+  for (InodeId inode_id = kFileId + 1; inode_id < kMaxNameCount; ++inode_id) {
+    table.add_lookup(inode_id, /*is_directory=*/false);
+    table.pack_idle_inodes();
+  }
+
+  const uint64_t unpacked_count = get_probe_counter("fuse.inode_unpacked");
+  inode = table.find_inode(kFileId);
+  EXPECT_EQ(get_probe_counter("fuse.inode_unpacked"), unpacked_count + 1);
+  EXPECT_EQ(inode->lookup_count, 3);
+  EXPECT_EQ(inode->reported, attributes);
+  EXPECT_EQ(inode->reported_time_ns, -5);
+  EXPECT_EQ(inode->attribute_thread_id, 0);
+  EXPECT_EQ(inode->unapplied_size_bytes, std::nullopt);
+  EXPECT_FALSE(inode->is_size_confirmed);
+  EXPECT_TRUE(inode->are_permissions_confirmed);
+  NamesByDirectory names;
+  table.expire_names_of_inode(kFileId, /*includes_expired=*/false, names);
+  EXPECT_THAT(names, ElementsAre(Pair(kRootInodeId, ElementsAre("other_link")),
+                                 Pair(kDirectoryId, ElementsAre("file", "link"))));
 }
 
 TEST_F(InodeTableTest, ValidNamesAreExpiredOnce) {

@@ -21,12 +21,12 @@ std::string find_cached_path(const ObjectCache& cache, InodeId inode_id, InodeId
     const InodeId parent_id =
         inode != nullptr && inode->has_access ? inode->get_parent_id() : directory_id;
     const Inode* parent = cache.find_inode(parent_id);
-    const EntryTable::Entry* entry =
-        parent != nullptr ? parent->entries.find_child(inode_id) : nullptr;
-    if (entry == nullptr || depth == kMaxPathDepth) {
+    const std::optional<EntryTable::Entry> entry =
+        parent != nullptr ? parent->entries.find_child(inode_id) : std::nullopt;
+    if (!entry || depth == kMaxPathDepth) {
       return fmt::format("<inode {}>{}", inode_id, suffix);
     }
-    suffix.insert(0, '/' + entry->name);
+    suffix = fmt::format("/{}{}", entry->name, suffix);
     inode_id = parent_id;
     directory_id = 0;
   }

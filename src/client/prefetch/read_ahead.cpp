@@ -132,9 +132,9 @@ void ReadAhead::fetch_within_file(Inode& inode, uint64_t offset, uint64_t size_b
 bool ReadAhead::fetch_files_with_same_stem(const Inode& inode, InodeId scope_id) {
   const InodeId directory_id = inode.get_parent_id();
   const Inode* directory = cache_.find_inode(directory_id);
-  const EntryTable::Entry* missed =
-      directory == nullptr ? nullptr : directory->entries.find_child(inode.inode_id);
-  if (missed == nullptr) {
+  const std::optional<EntryTable::Entry> missed =
+      directory == nullptr ? std::nullopt : directory->entries.find_child(inode.inode_id);
+  if (!missed) {
     return false;
   }
   const std::string_view stem = get_stem(missed->name);

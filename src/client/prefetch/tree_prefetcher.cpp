@@ -19,9 +19,9 @@ void TreePrefetcher::record_miss(const LeaseMiss& miss) {
       (!is_entry_miss && cursor_.get_entry().target.child_id != miss.inode_id)) {
     // The kernel knew the name, so no lookup has moved the cursor.
     const Inode* directory = is_entry_miss ? nullptr : cache_.find_inode(miss.directory_id);
-    const EntryTable::Entry* entry =
-        directory == nullptr ? nullptr : directory->entries.find_child(miss.inode_id);
-    if (entry == nullptr) {
+    const std::optional<EntryTable::Entry> entry =
+        directory == nullptr ? std::nullopt : directory->entries.find_child(miss.inode_id);
+    if (!entry) {
       cursor_.move_to_position(miss.directory_id, 0);
     } else {
       cursor_.move_to_child(miss.directory_id, {entry->position, entry->name}, miss.inode_id);

@@ -23,26 +23,26 @@ bool visit_cyclically(const EntryTable& entries, uint64_t first_position,
 
 bool visit_from_cursor(const EntryTable& entries, const WalkCursor& cursor,
                        EntryTable::Visitor visitor) {
-  const Entry& first = cursor.get_entry();
+  const Entry first = cursor.get_entry();
   if (cursor.get_order() == VisitOrder::kPosition) {
     return entries.visit_entries(first.position, visitor);
   }
-  const auto is_later = [is_by_name = cursor.get_order() == VisitOrder::kName](const Entry* left,
-                                                                               const Entry* right) {
-    return is_by_name ? left->name > right->name : left->target.child_id > right->target.child_id;
+  const auto is_later = [is_by_name = cursor.get_order() == VisitOrder::kName](const Entry& left,
+                                                                               const Entry& right) {
+    return is_by_name ? left.name > right.name : left.target.child_id > right.target.child_id;
   };
   // The visitor usually stops long before the end, so a heap is cheaper than sorting.
-  std::vector<const Entry*> heap;
+  std::vector<Entry> heap;
   entries.visit_entries(0, [&](const Entry& entry) {
-    if (!is_later(&first, &entry)) {
-      heap.push_back(&entry);
+    if (!is_later(first, entry)) {
+      heap.push_back(entry);
     }
     return true;
   });
   std::ranges::make_heap(heap, is_later);
   for (; !heap.empty(); heap.pop_back()) {
     std::ranges::pop_heap(heap, is_later);
-    if (!visitor(*heap.back())) {
+    if (!visitor(heap.back())) {
       return false;
     }
   }
@@ -71,8 +71,9 @@ class OutwardWalk {
     if (finished_id_ == 0 && options_.cursor != nullptr) {
       return visit_from_cursor(top.entries, *options_.cursor, visit);
     }
-    const Entry* finished = finished_id_ == 0 ? nullptr : top.entries.find_child(finished_id_);
-    return visit_cyclically(top.entries, finished == nullptr ? 0 : finished->position, visit);
+    const std::optional<Entry> finished =
+        finished_id_ == 0 ? std::nullopt : top.entries.find_child(finished_id_);
+    return visit_cyclically(top.entries, finished ? finished->position : 0, visit);
   }
 
   bool visit_descendants() {

@@ -6,9 +6,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "model/identifiers.h"
 #include "model/key.h"
@@ -29,30 +29,39 @@ struct EntryName {
 struct EntryTarget {
   InodeId child_id = 0;  // 0 for an absent name.
   proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
+  uint8_t flags = 0;  // Defined by the owner of the table.
+
+  [[nodiscard]] bool is_empty() const { return child_id == 0 && flags == 0; }
 };
 
 // The cached entries of one directory, ordered by position and then by name. Positions are hashes,
-// so a trie over their bits is balanced, and reaches a small sorted leaf without comparisons.
+// so a trie over their bits is balanced, and reaches a small sorted leaf without comparisons. A
+// leaf is one byte string.
 class EntryTable {
  public:
   struct Entry {
     uint64_t position = 0;
     EntryTarget target;
-    std::string name;
+    std::string_view name;  // Valid until the table changes.
   };
   // Returns whether the visit continues. It must not change the table.
   using Visitor = absl::FunctionRef<bool(const Entry&)>;
 
   [[nodiscard]] EntryTarget get_target(const EntryName& name) const;
-  // A target without a child removes the name. Returns the previous target.
+  // An empty target removes the name. Returns the previous target.
   EntryTarget exchange_target(const EntryName& name, EntryTarget target);
   // Removes the entries with a position in [first_position, last_position].
   void erase_entries(uint64_t first_position, uint64_t last_position);
 
   // Visits the entries from `first_position` on, ascending. Returns false if `visitor` did.
   bool visit_entries(uint64_t first_position, Visitor visitor) const;
-  // Returns an entry that names `child_id`, or null. Scans the table.
-  [[nodiscard]] const Entry* find_child(InodeId child_id) const;
+  // Returns an entry that names `child_id`. Scans the table.
+  [[nodiscard]] std::optional<Entry> find_child(InodeId child_id) const;
+
+  // A small table is a single leaf, which is then also its serialized form.
+  [[nodiscard]] bool is_single_leaf() const { return !root_.children; }
+  [[nodiscard]] std::string_view get_single_leaf() const { return root_.leaf; }
+  [[nodiscard]] static EntryTable parse_single_leaf(std::string_view leaf);
 
   [[nodiscard]] size_t get_entry_count() const { return entry_count_; }
   // An estimate that includes the nodes and the unused capacity of the leaves.
@@ -60,13 +69,13 @@ class EntryTable {
     return (kEntryBytes * entry_count_) + name_bytes_;
   }
 
-  static constexpr uint64_t kEntryBytes = 96;
+  static constexpr uint64_t kEntryBytes = 32;
 
  private:
   static constexpr unsigned kDigitBits = 3;
   // Either a leaf, or an inner node without entries.
   struct Node {
-    std::vector<Entry> entries;
+    std::string leaf;
     std::unique_ptr<std::array<Node, 1U << kDigitBits>> children;
   };
 

@@ -39,6 +39,13 @@ void Coherence::attach_client(client::Client& client, ResumeCallback resume_requ
 void Coherence::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
   replies_.erase(request.thread_id);  // The thread has applied its previous reply.
+  // It runs as its own task, because the caller may hold a pointer to a KernelInode.
+  if (inodes_.is_packing_due() && !std::exchange(is_packing_scheduled_, true)) {
+    post_task([this] {
+      is_packing_scheduled_ = false;
+      inodes_.pack_idle_inodes();
+    });
+  }
   end_previous_direct_writes(request);
 }
 

@@ -406,6 +406,7 @@ class Coherence final : public client::UpperCache {
   uint64_t held_request_count_ = 0;
   uint32_t own_call_count_ = 0;  // Effects in progress that send requests.
   bool is_trimming_replies_ = false;
+  bool is_packing_scheduled_ = false;
   Duration max_entry_timeout_{};
   Duration poll_clock_{};  // Advances only with the polls, so never faster than the kernel's clock.
   Timer poll_timer_;

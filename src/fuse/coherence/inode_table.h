@@ -1,19 +1,18 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "client/overlay/overlay_map.h"
 #include "fuse/coherence/kernel.h"
+#include "fuse/coherence/name_table.h"
 #include "model/key.h"
 
 namespace epochfs::fuse {
@@ -57,6 +56,12 @@ struct KernelInode {
   bool has_recalled_name = false;
 };
 
+// See client::OverlayMap.
+struct KernelInodeCodec {
+  static client::Row pack_value(KernelInode&& inode);
+  static void unpack_value(InodeId inode_id, const client::Row& row, KernelInode& inode);
+};
+
 using NamesByDirectory = absl::btree_map<InodeId, std::vector<std::string>>;
 
 // Records the inodes that the kernel knows, and the present and absent names that it may cache.
@@ -70,7 +75,8 @@ class InodeTable {
   // names are evicted above half of that.
   explicit InodeTable(uint64_t max_name_count);
 
-  // Returns nullptr if the kernel does not know the inode. Valid until the inode is forgotten.
+  // Returns nullptr if the kernel does not know the inode. Valid until the inode is forgotten, or
+  // until pack_idle_inodes.
   [[nodiscard]] KernelInode* find_inode(InodeId inode_id);
   // The inode is new to the kernel if the result has a `lookup_count` of 1.
   KernelInode& add_lookup(InodeId inode_id, bool is_directory);
@@ -78,6 +84,9 @@ class InodeTable {
   bool drop_lookups(InodeId inode_id, uint64_t count);
   // Returns the known inodes that have a key in `range`.
   [[nodiscard]] std::vector<InodeId> list_inodes(const KeyRange& range) const;
+  // Whether enough inodes have been used for pack_idle_inodes to have an effect.
+  [[nodiscard]] bool is_packing_due() const;
+  void pack_idle_inodes();
 
   // `child_id` is 0 for an absent name. `is_valid` tells whether the reply has a timeout.
   void record_name(InodeId parent_id, std::string_view name, InodeId child_id, bool is_valid);
@@ -110,18 +119,10 @@ class InodeTable {
   [[nodiscard]] NamesByDirectory take_evicted_names();
   void confirm_eviction(InodeId parent_id, const std::vector<std::string>& names);
 
-  [[nodiscard]] uint64_t get_inode_count() const { return inodes_.size(); }
-  [[nodiscard]] uint64_t get_name_count() const { return names_.size(); }
+  [[nodiscard]] uint64_t get_inode_count() const { return inodes_.get_value_count(); }
+  [[nodiscard]] uint64_t get_name_count() const { return names_.get_name_count(); }
 
  private:
-  struct CachedName {
-    std::string name;
-    InodeId child_id = 0;
-    bool is_valid = false;
-    bool is_being_evicted = false;
-  };
-  // With inline values a node would hold only three names.
-  using Names = absl::btree_multimap<Key, std::unique_ptr<CachedName>>;
   // The kernel keeps a directory's dentry after its timeout, and moves it when a lookup finds the
   // directory elsewhere.
   struct DirectoryAlias {
@@ -130,17 +131,15 @@ class InodeTable {
     bool is_parent_unknown = false;
   };
 
-  [[nodiscard]] Names::iterator find_name(const Key& key, std::string_view name);
-  [[nodiscard]] std::unique_ptr<CachedName> take_name(InodeId parent_id, std::string_view name);
-  void visit_names(InodeId inode_id, const std::function<void(InodeId, CachedName&)>& visitor);
-  void release_if_idle(InodeId parent_id, const CachedName& cached);
+  // Calls `updater` for the names of the inode whose directories the kernel knows.
+  void update_names_of_inode(InodeId inode_id, NameTable::Updater updater);
+  void release_if_idle(InodeId parent_id, std::string_view name, const CachedName& cached);
   void sweep_names();
   void sweep_directories();
 
   uint64_t max_name_count_;
-  absl::node_hash_map<InodeId, KernelInode> inodes_;
-  absl::btree_set<InodeId> inode_ids_;  // The keys of `inodes_`, for range queries.
-  Names names_;
+  client::OverlayMap<KernelInode, KernelInodeCodec> inodes_;
+  NameTable names_;
   absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;
   Key sweep_key_;
   InodeId sweep_inode_id_ = 0;  // The sweep continues after it.

@@ -1,0 +1,56 @@
+#include "base/probe.h"
+#include "fuse/coherence/inode_table.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// Passes all fields except `name_keys` to `visitor`. The bindings fail to compile if a field is
+// added but not listed.
+void visit_scalar_fields(KernelInode& inode, auto visitor) {
+  auto& [lookup_count, name_keys, change_count, invalidation_id, reported, reported_time_ns,
+         min_size_bytes, access_sequence, unapplied_size_bytes, acl_hash, notification_count,
+         last_thread_id, attribute_thread_id, open_count, mappable_count, recent_open_count,
+         orphan_report_count, is_directory, is_reported, is_size_confirmed, has_shrunk,
+         are_permissions_confirmed, has_attributes, has_long_timeout, has_extending_write,
+         has_listing, has_pages, has_refused_pages, has_recalled_name] = inode;
+  auto& [size_bytes, mode, user_id, group_id] = reported;
+  visitor(size_bytes, mode, user_id, group_id, lookup_count, change_count, invalidation_id,
+          reported_time_ns, min_size_bytes, access_sequence, unapplied_size_bytes, acl_hash,
+          notification_count, last_thread_id, attribute_thread_id, open_count, mappable_count,
+          recent_open_count, orphan_report_count, is_directory, is_reported, is_size_confirmed,
+          has_shrunk, are_permissions_confirmed, has_attributes, has_long_timeout,
+          has_extending_write, has_listing, has_pages, has_refused_pages, has_recalled_name);
+}
+
+}  // namespace
+
+// The first name key is in the columns, and any others are in the bytes.
+client::Row KernelInodeCodec::pack_value(KernelInode&& inode) {
+  client::Row row;
+  client::ColumnWriter writer(row);
+  visit_scalar_fields(inode, [&](const auto&... fields) { writer.write_fields(fields...); });
+  const auto& keys = inode.name_keys;
+  const Key first_key = keys.empty() ? Key{} : keys.front();
+  writer.write_fields(keys.size(), first_key.inode_id, first_key.position);
+  if (keys.size() > 1) {
+    row.bytes.assign(reinterpret_cast<const char*>(&keys[1]), (keys.size() - 1) * sizeof(Key));
+  }
+  return row;
+}
+
+void KernelInodeCodec::unpack_value(InodeId /*inode_id*/, const client::Row& row,
+                                    KernelInode& inode) {
+  PROBE("fuse.inode_unpacked");
+  client::ColumnReader reader(row);
+  visit_scalar_fields(inode, [&](auto&... fields) { reader.read_fields(fields...); });
+  auto& keys = inode.name_keys;
+  keys.resize(reader.read_value());
+  if (!keys.empty()) {
+    reader.read_fields(keys.front().inode_id, keys.front().position);
+  }
+  if (keys.size() > 1) {
+    row.bytes.copy(reinterpret_cast<char*>(&keys[1]), row.bytes.size());
+  }
+}
+
+}  // namespace epochfs::fuse
