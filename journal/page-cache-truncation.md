@@ -106,3 +106,14 @@ The sweeps after these fixes found four more faults, each in one seed.
 
 The rule "answer no short fill while the kernel's size can exceed the file's" cannot hold alone, because the
 thread that will raise the size sleeps on that fill.
+
+## A revalidation that sleeps on a page
+
+Seeds 1426887 and 1524264 of 80fea0b, outside the range of the earlier sweeps, found a removed name in the
+cache. A thread revalidated the name of a closed file that another mount had resized, and was preempted.
+Another thread opened the file and locked a page. The first one then slept on that page, so the recall took
+its reply for applied, and it started the name's timeout after the expiry.
+
+Giving such a name no timeout would leave it uncached until something confirms the size, which a `stat` need
+not do. Instead, the next open of the file waits until those threads have run. The first version missed the
+fast path of read-only opens: both seeds passed, and only the directed test failed.

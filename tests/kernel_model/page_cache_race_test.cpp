@@ -11,8 +11,10 @@
 #include "client/client_fixture.h"
 #include "fuse/transport/kernel_protocol.h"
 #include "kernel_model/linux/attributes.h"
+#include "kernel_model/linux/dentry_cache.h"
 #include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/page_cache.h"
+#include "kernel_model/linux/path_calls.h"
 #include "kernel_model/simulated_mount.h"
 #include "model/session_timing.h"
 
@@ -436,6 +438,38 @@ TEST_P(PageCacheRace, ARefreshForAFillZeroesNoAppendedData) {
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kSizeBytes}));
   start_thread(1ms, [&](Thread&) { EXPECT_FALSE(access_mapping(file_, 1, /*is_store=*/false)); });
   check_append_during_refresh(kSizeBytes);
+}
+
+TEST_P(PageCacheRace, ARevalidationThatMeetsALockedPageCachesNoRemovedName) {
+  Machine& machine = mount_.get_machine();
+  for (int delay_count = 1; delay_count <= 12; ++delay_count) {
+    const std::string path = fmt::format("d/changed{}", delay_count);
+    ASSERT_OK(remote_.create_file('/' + path, std::string(2 * kPageBytes, 'a')));
+    DentryPointer dentry;  // Keeps the kernel from forgetting the file.
+    start_thread(0ms,
+                 [&](Thread&) { dentry = walk_path(machine, path, /*is_forced=*/false).value(); });
+    join_threads();
+    ASSERT_OK(remote_.set_attributes('/' + path, {.mode = 0666, .size_bytes = kPageBytes}));
+    start_thread(0ms, [&](Thread& thread) {
+      thread.scheduling_delay = kSchedulingDelay;
+      std::ignore = stat_path(machine, path);
+    });
+    // Keeps a page locked, as a read or write does while it waits for a lease.
+    start_thread(kSchedulingDelay * delay_count - kSchedulingDelay / 2, [&](Thread&) {
+      const File file = open_file(machine, path, O_RDONLY).value();
+      const PagePointer page = grab_page(file.get_inode(), 0);
+      get_scheduler().sleep_for(2s);
+      page->is_locked = false;
+    });
+    cluster_.run_for(1s);
+    ASSERT_OK(remote_.unlink_file('/' + path));
+    join_threads();
+    start_thread(0ms, [&](Thread&) {
+      EXPECT_FALSE(stat_path(machine, path)) << path;
+      dentry = nullptr;
+    });
+    join_threads();
+  }
 }
 
 class UnprivilegedDaemon : public PageCacheRace {

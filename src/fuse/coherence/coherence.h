@@ -116,6 +116,10 @@ class Coherence final : public client::UpperCache {
   Result<void> confirm_owner(Request& request, client::Operation& operation, InodeId inode_id);
   // Whether the kernel's copy of the permissions of the inode may be outdated.
   [[nodiscard]] bool has_uncertain_access(InodeId inode_id);
+  // Whether an open must pass prepare_open, because a lookup may still drop the pages of the file.
+  [[nodiscard]] bool has_revalidation(InodeId inode_id) const {
+    return revalidated_files_.contains(inode_id);
+  }
   // Whether the kernel may have checked `request` against other permissions than `access`.
   [[nodiscard]] bool has_access_changed(const Request& request, InodeId inode_id,
                                         const proto::Access& access);
@@ -323,6 +327,7 @@ class Coherence final : public client::UpperCache {
   // files.cpp
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
   Result<void> restart_truncating_create(Request& request, InodeId inode_id);
+  Result<void> follow_revalidations(Request& open, InodeId inode_id);
   Result<void> follow_truncation_replies(Request& fill);
   Result<void> follow_direct_write(Request& fill, uint64_t size_bytes);
   Result<void> follow_page_job(Request& request);
@@ -393,6 +398,8 @@ class Coherence final : public client::UpperCache {
   std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
   absl::flat_hash_map<pid_t, Reply> replies_;
+  // The files for follow_revalidations, each with the sequence since which opens wait, or 0.
+  absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   // The kernel restarts a call only once, so a second ESTALE would reach the application.
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;
   absl::flat_hash_map<InodeId, RecentFills> recent_fills_;

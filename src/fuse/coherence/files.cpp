@@ -38,6 +38,7 @@ Result<void> Coherence::prepare_open(Request& request, const client::Operation& 
   if (inode == nullptr || operation.get_pending_mutation() != nullptr) {
     return {};
   }
+  RETURN_IF_ERROR(follow_revalidations(request, inode_id));
   const bool truncates = (flags & O_TRUNC) != 0;
   if (truncates) {
     RETURN_IF_ERROR(restart_truncating_create(request, inode_id));
@@ -51,6 +52,39 @@ Result<void> Coherence::prepare_open(Request& request, const client::Operation& 
   }
   return truncates || is_first_mappable ? exclude_pages(request, inode_id, kAllPages)
                                         : Result<void>();
+}
+
+// A thread that revalidates the name of a changed file drops its pages, and only then starts the
+// name's timeout. If it could sleep on a page that a new handle has locked, that timeout would
+// follow the expiry by a recall.
+Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
+  const auto file = revalidated_files_.find(inode_id);
+  if (file == revalidated_files_.end()) {
+    return {};
+  }
+  std::vector<pid_t> thread_ids = find_threads({make_object_range(inode_id)});
+  std::erase_if(thread_ids, [&](pid_t thread_id) {
+    return thread_id == open.thread_id || replies_.at(thread_id).child_id != inode_id;
+  });
+  if (thread_ids.empty()) {
+    revalidated_files_.erase(file);
+    return {};
+  }
+  PROBE("fuse.open_follows_revalidation");
+  if (file->second == 0) {
+    file->second = ++last_sequence_;
+  }
+  hold_request(open);
+  invalidate_inodes({}, std::move(thread_ids),
+                    [this, inode_id, sequence = file->second,
+                     held = open.shared_from_this()](const std::vector<InodeId>&) {
+                      if (const auto entry = revalidated_files_.find(inode_id);
+                          entry != revalidated_files_.end() && entry->second == sequence) {
+                        revalidated_files_.erase(entry);
+                      }
+                      resume_request_(held, {});
+                    });
+  return tl::unexpected(Error{kPostponed});
 }
 
 // Only a CREATE carries O_TRUNC, and it does not lock the existing file. After ESTALE the kernel

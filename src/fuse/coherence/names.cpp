@@ -80,12 +80,16 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     record_attributes(inode, *child);
     // A revalidation sets its timeout without the lock of the directory, so an expiry must wait for
     // the thread. It cannot if the thread is unknown, or may first sleep on a page of the file.
+    const bool has_changed = !inode.is_size_confirmed || inode.reported_time_ns != previous_time_ns;
     const bool may_drop_pages =
-        (inode.open_count != 0 || may_have_pages(child->inode_id)) &&
-        (!inode.is_size_confirmed || inode.reported_time_ns != previous_time_ns);
+        has_changed && (inode.open_count != 0 || may_have_pages(child->inode_id));
     if (request.kind == RequestKind::kOther && inode.lookup_count != 1 &&
         (request.thread_id == 0 || may_drop_pages)) {
       is_cached = false;
+    }
+    if (is_cached && inode.lookup_count != 1 && !inode.is_directory && has_changed) {
+      // Further such lookups must not keep an open waiting.
+      is_cached = revalidated_files_[child->inode_id] == 0;
     }
     reply.attribute_timeout = choose_attribute_timeout(request, *child, lease_timeout);
   }

@@ -38,7 +38,8 @@ Result<client::InodeView> truncate_file(const FuseRequest& request, client::Oper
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_info) {
   FuseAdapter& adapter = get_adapter(handle);
   if (!ProcessChecks::needs_open_check(raw_info->flags) &&
-      !adapter.get_coherence().has_uncertain_access(inode_id)) {
+      !adapter.get_coherence().has_uncertain_access(inode_id) &&
+      !adapter.get_coherence().has_revalidation(inode_id)) {
     adapter.open_file(handle, inode_id, *raw_info);
     fuse_reply_open(handle, raw_info);
     return;
