@@ -297,3 +297,15 @@ files, for the last 3 s in a partitioned office. Then it and all edges lost powe
 These runs are weak evidence for losses. The faults came at fixed times, so only one generation lost a suffix
 and no holder of a lost lock was judged. The histories contain no faults, so the check that an office
 cut loses nothing in an uncontended tree did not apply.
+
+## One-hour runs after the corrections
+
+The four shapes are those above. No run was repeated or discarded.
+
+| Commit | Runs | Mutations | Faults | Violations |
+|---|---|---|---|---|
+| f34cc74 | 4 | 1,204,104 | 3,742 | none |
+| d5019f2 | 8 | 2,266,660 | 7,649 | none |
+
+The kernel model found further rare races in the page cache after both commits, so an hour on real mounts
+does not reach those.
