@@ -107,6 +107,14 @@ The sweeps after these fixes found four more faults, each in one seed.
 The rule "answer no short fill while the kernel's size can exceed the file's" cannot hold alone, because the
 thread that will raise the size sleeps on that fill.
 
+## An extension that outlasts its page job
+
+In seed 1324871 of 80fea0b, an `ftruncate` zeroed another mount's data in a dirty page, from the kernel's
+outdated size on. The first guess was that the truncation had missed the fill of that page. But its reply came
+exactly 50 polls after the fill: it had started the page job and then stopped waiting for it. The job was waiting
+for a starved thread that had received a LOOKUP reply. The truncation now waits for such threads itself, without
+a limit. A page job whose own thread gets no CPU for 100 ms can still be overtaken.
+
 ## A revalidation that sleeps on a page
 
 Seeds 1426887 and 1524264 of 80fea0b, outside the range of the earlier sweeps, found a removed name in the

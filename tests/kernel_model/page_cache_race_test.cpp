@@ -161,6 +161,31 @@ TEST_P(PageCacheRace, AReadReturnsNoZerosWhenATruncationFollowsThatOfAnotherMoun
   join_threads();
 }
 
+TEST_P(PageCacheRace, AnExtensionZeroesNoDataWhileItsPageJobWaitsForAStarvedThread) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
+  join_threads();
+  ASSERT_OK(remote_.rename_path("/d/file", "/d/new"));
+  start_thread(
+      0ms, [&](Thread&) { EXPECT_FALSE(open_file(mount_.get_machine(), "d/absent", O_RDONLY)); });
+  join_threads();
+  ASSERT_OK(remote_.write_file("/d/new", 1, "bb"));
+  // The SETATTR, the READ and the LOOKUP wait for the same lease.
+  mount_.set_paused(true);
+  start_thread(
+      0ms, [&](Thread&) { access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c'; });
+  start_thread(1ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 2)); });
+  Thread* opener = nullptr;
+  start_thread(2ms, [&](Thread& thread) {
+    opener = &thread;
+    ASSERT_OK(open_file(mount_.get_machine(), "d/new", O_RDONLY));
+  });
+  cluster_.run_for(5ms);
+  opener->scheduling_delay = 10 * kSchedulingDelay;  // Outlasts kMaxJobPollCount polls.
+  mount_.set_paused(false);
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/new").value(), "cb");
+}
+
 TEST_P(PageCacheRace, ARemoteTruncationWaitsUntilADirectWriteHasRaisedTheKernelSize) {
   File direct_file;
   start_thread(0ms, [&](Thread&) {

@@ -245,13 +245,27 @@ Result<void> Coherence::follow_fills(Request& request, client::Operation& operat
   return follow_page_job(request);
 }
 
-// The job may be waiting for `request`, so this succeeds after kMaxJobPollCount polls.
+// The job may be waiting for `request`, so this succeeds after kMaxJobPollCount polls. The job
+// first waits for the threads of earlier replies. No request blocks that wait, so it counts as one
+// poll.
 Result<void> Coherence::follow_page_job(Request& request) {
   const Activity& activity = activities_.at(request.file_id);
-  return activity.job_id != 0 && !activity.is_job_complete &&
-                 ++request.extension_poll_count < kMaxJobPollCount
-             ? poll_request(request)
-             : Result<void>();
+  if (activity.job_id == 0 || activity.is_job_complete ||
+      ++request.extension_poll_count >= kMaxJobPollCount) {
+    return {};
+  }
+  std::vector<pid_t> thread_ids =
+      find_threads({make_object_range(request.file_id)}, /*is_held_only=*/true);
+  if (thread_ids.empty()) {
+    return poll_request(request);
+  }
+  PROBE("fuse.page_job_threads_awaited");
+  hold_request(request);
+  invalidate_inodes({}, std::move(thread_ids),
+                    [this, held = request.shared_from_this()](const std::vector<InodeId>&) {
+                      resume_request_(held, {});
+                    });
+  return tl::unexpected(Error{kPostponed});
 }
 
 OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
