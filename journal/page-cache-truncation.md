@@ -107,6 +107,11 @@ The sweeps after these fixes found four more faults, each in one seed.
 The rule "answer no short fill while the kernel's size can exceed the file's" cannot hold alone, because the
 thread that will raise the size sleeps on that fill.
 
+## A truncation that fails
+
+A short fill was deferred behind a truncation, which then failed with `ENOSPC`. The fill still skipped its
+refresh, and the kernel padded it up to its old size. It now follows the thread of that truncation, and a refresh.
+
 ## An extension that outlasts its page job
 
 In seed 1324871 of 80fea0b, an `ftruncate` zeroed another mount's data in a dirty page, from the kernel's

@@ -100,6 +100,25 @@ class PageCacheRace : public testing::TestWithParam<int> {
     join_threads();
   }
 
+  void check_read_after_two_truncations(uint64_t size_bytes, bool is_valid_size) {
+    start_thread(0ms, [&](Thread& thread) {
+      thread.scheduling_delay = kSchedulingDelay;
+      EXPECT_THAT(read_file(file_, 0, 4).value(), testing::AnyOf("a", "aa", "aaaa"));
+    });
+    cluster_.run_for(1ms);
+    ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 2}));
+    // The READ and the SETATTR then wait for the same lease.
+    mount_.set_paused(true);
+    cluster_.run_for(3 * kSchedulingDelay);
+    start_thread(0ms, [&](Thread& thread) {
+      thread.scheduling_delay = 4 * kSchedulingDelay;
+      EXPECT_EQ(truncate_file(file_, size_bytes).has_value(), is_valid_size);
+    });
+    cluster_.run_for(5 * kSchedulingDelay);
+    mount_.set_paused(false);
+    join_threads();
+  }
+
   void check_append_during_refresh(uint64_t size_bytes) {
     // The fault locks the last page, and sends its READ only after the refresh and the recall.
     start_thread(0ms, [&](Thread& thread) {
@@ -143,22 +162,11 @@ TEST_P(PageCacheRace, AReadReturnsNoZerosDuringATruncationFromAnotherPidNamespac
 }
 
 TEST_P(PageCacheRace, AReadReturnsNoZerosWhenATruncationFollowsThatOfAnotherMount) {
-  start_thread(0ms, [&](Thread& thread) {
-    thread.scheduling_delay = kSchedulingDelay;
-    EXPECT_THAT(read_file(file_, 0, 4).value(), testing::AnyOf("a", "aa", "aaaa"));
-  });
-  cluster_.run_for(1ms);
-  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 2}));
-  // The READ and the SETATTR then wait for the same lease.
-  mount_.set_paused(true);
-  cluster_.run_for(3 * kSchedulingDelay);
-  start_thread(0ms, [&](Thread& thread) {
-    thread.scheduling_delay = 4 * kSchedulingDelay;
-    ASSERT_OK(truncate_file(file_, 1));
-  });
-  cluster_.run_for(5 * kSchedulingDelay);
-  mount_.set_paused(false);
-  join_threads();
+  check_read_after_two_truncations(1, /*is_valid_size=*/true);
+}
+
+TEST_P(PageCacheRace, AReadReturnsNoZerosWhenAFailedTruncationFollowsThatOfAnotherMount) {
+  check_read_after_two_truncations(UINT64_MAX, /*is_valid_size=*/false);
 }
 
 TEST_P(PageCacheRace, AnExtensionZeroesNoDataWhileItsPageJobWaitsForAStarvedThread) {

@@ -85,15 +85,12 @@ void Coherence::finish_request(Request& request) {
       restarted_calls_.erase(request.thread_id);
     }
     if (!replies_.contains(request.thread_id)) {
-      // A truncation that was applied and then failed has not changed the kernel's size.
-      if (KernelInode* inode = request.is_truncation && request.is_written
-                                   ? inodes_.find_inode(request.file_id)
-                                   : nullptr) {
-        inode->is_size_confirmed = false;
-        inode->has_shrunk = true;
+      if (request.is_truncation) {
+        record_failed_truncation(request);
+      } else {
+        // A removed or renamed dentry stays valid until its thread runs.
+        record_reply(request, 0, 0);
       }
-      record_reply(request, 0,
-                   0);  // A removed or renamed dentry stays valid until its thread runs.
     }
   }
   held_request_count_ -= request.is_held ? 1 : 0;
@@ -126,6 +123,21 @@ void Coherence::finish_request(Request& request) {
     finish_page_job(request.file_id);
     update_activity(request.file_id);
   }
+}
+
+// The kernel keeps its size, and ignores all others until the thread has run. So each short fill
+// must follow that thread and then a refresh.
+void Coherence::record_failed_truncation(const Request& request) {
+  if (KernelInode* inode = request.is_written ? inodes_.find_inode(request.file_id) : nullptr) {
+    inode->is_size_confirmed = false;
+    inode->has_shrunk = true;
+  }
+  if (const Activity* activity = find_activity(request.file_id)) {
+    for (const RequestPointer& held : activity->held_requests) {
+      held->is_deferred = false;
+    }
+  }
+  record_reply(request, 0, request.file_id);
 }
 
 void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {

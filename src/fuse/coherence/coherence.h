@@ -262,6 +262,7 @@ class Coherence final : public client::UpperCache {
   void post_task(Task task);
   [[nodiscard]] Activity* find_activity(InodeId inode_id);
   void update_activity(InodeId inode_id);
+  void record_failed_truncation(const Request& request);
   void record_reply(const Request& request, InodeId parent_id, InodeId child_id);
   [[nodiscard]] std::vector<pid_t> find_threads(const std::vector<KeyRange>& ranges,
                                                 bool is_held_only = false) const;
