@@ -315,6 +315,8 @@ class Coherence final : public client::UpperCache {
   // names.cpp
   void record_entry_change(const Request& request, InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
+  Result<void> restart_stale_rename(Request& request, InodeId parent_id, std::string_view name,
+                                    InodeId child_id);
   void raise_fence(InodeId directory_id);
   void lower_fence(InodeId directory_id);
   void fence_directory(InodeId directory_id, std::vector<std::string> names = {});
@@ -403,6 +405,9 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   // The kernel restarts a call only once, so a second ESTALE would reach the application.
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;
+  // The thread and result of each lookup that the kernel is about to repeat for a new dentry.
+  absl::flat_hash_set<std::pair<pid_t, InodeId>> repeated_lookups_;
+  absl::flat_hash_map<pid_t, InodeId> restarted_rename_ids_;  // See restart_stale_rename.
   absl::flat_hash_map<InodeId, RecentFills> recent_fills_;
   // Until these times, the names of a directory that was fenced are not cached.
   absl::btree_map<InodeId, TimePoint> contention_end_times_;

@@ -127,6 +127,24 @@ bool InodeTable::has_other_parent(InodeId inode_id, InodeId parent_id) const {
          (alias->second.parent_id != parent_id || alias->second.is_parent_unknown);
 }
 
+InodeId InodeTable::get_dentry_child(InodeId parent_id, std::string_view name) {
+  const std::optional<CachedName> cached =
+      names_.find_name(parent_id, client::make_entry_name(name));
+  return cached && find_inode(cached->child_id) != nullptr ? cached->child_id : 0;
+}
+
+bool InodeTable::has_other_expired_name(InodeId inode_id, InodeId parent_id,
+                                        std::string_view name) {
+  bool is_found = false;
+  if (find_inode(inode_id) != nullptr) {
+    update_names_of_inode(
+        inode_id, [&](InodeId other_parent_id, std::string_view other_name, const auto& cached) {
+          is_found |= !cached->is_valid && (other_parent_id != parent_id || other_name != name);
+        });
+  }
+  return is_found;
+}
+
 void InodeTable::mark_parent_unknown(InodeId directory_id) {
   if (const auto alias = aliases_.find(directory_id); alias != aliases_.end()) {
     alias->second.is_parent_unknown = true;

@@ -100,6 +100,10 @@ class InodeTable {
   [[nodiscard]] std::optional<InodeId> find_child(InodeId parent_id, std::string_view name);
   // Whether `inode_id` is a directory whose dentry may be under another parent than `parent_id`.
   [[nodiscard]] bool has_other_parent(InodeId inode_id, InodeId parent_id) const;
+  // Returns the inode of the name's dentry, even of an expired one, or 0.
+  [[nodiscard]] InodeId get_dentry_child(InodeId parent_id, std::string_view name);
+  [[nodiscard]] bool has_other_expired_name(InodeId inode_id, InodeId parent_id,
+                                            std::string_view name);
   // Reports that the kernel may not have moved the directory's dentry to its last recorded name.
   void mark_parent_unknown(InodeId directory_id);
   // Returns the path of the inode's newest dentry, without a leading slash.

@@ -38,6 +38,9 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (child && would_truncate_fill(*child)) {
     return postpone_request(request, activities_.at(child->inode_id).waiters);
   }
+  if (child && child->access->type() != proto::FILE_TYPE_DIRECTORY) {
+    RETURN_IF_ERROR(restart_stale_rename(request, parent_id, name, child->inode_id));
+  }
   const bool has_moved = child && inodes_.has_other_parent(child->inode_id, parent_id);
   if (!has_moved && !(child && moving_directory_ids_.contains(child->inode_id))) {
     return make_entry(request, parent_id, name, child ? std::optional(*child) : std::nullopt);
@@ -60,6 +63,37 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
     repeat_lookups(parent_id, call);
   }
   return reply;
+}
+
+// If another client moves the source of a rename to its target between the two lookups, both find
+// one inode, and the kernel reports success without a request. After ESTALE it repeats the call
+// once. A revalidation ignores that error, but is followed by a new lookup if the inode differs.
+Result<void> Coherence::restart_stale_rename(Request& request, InodeId parent_id,
+                                             std::string_view name, InodeId child_id) {
+  if (!inodes_.has_other_expired_name(child_id, parent_id, name) ||
+      kernel_.is_own_thread(request.thread_id)) {
+    return {};
+  }
+  const InodeId cached_id = inodes_.get_dentry_child(parent_id, name);
+  if (repeated_lookups_.erase({request.thread_id, child_id}) == 0 && cached_id != 0) {
+    if (cached_id != child_id) {
+      repeated_lookups_.insert({request.thread_id, child_id});
+    }
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  if (!call.is_rename) {
+    return {};
+  }
+  // A loop can repeat the registers of its previous rename for another file.
+  const InodeId previous_id = std::exchange(restarted_rename_ids_[request.thread_id], child_id);
+  if (std::exchange(restarted_calls_[request.thread_id], call.registers) == call.registers &&
+      (previous_id == 0 || previous_id == child_id)) {
+    return {};
+  }
+  PROBE("fuse.stale_rename_restarted");
+  request.restarts_call = true;
+  return make_error(std::errc{ESTALE}, "inode_id={} may have lost its other name", child_id);
 }
 
 EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std::string_view name,

@@ -41,6 +41,15 @@ constexpr auto kChownNumbers = std::to_array<int>({
 #endif
     SYS_fchown, SYS_fchownat});
 
+constexpr auto kRenameNumbers = std::to_array<int>({
+#ifdef SYS_rename
+    SYS_rename,
+#endif
+#ifdef SYS_renameat
+    SYS_renameat,
+#endif
+    SYS_renameat2});
+
 // Without O_CREAT, these check permissions and lock no directory meanwhile.
 constexpr auto kPermissionCheckNumbers = std::to_array<int>({
 #ifdef SYS_open
@@ -233,6 +242,7 @@ SystemCall read_system_call(pid_t thread_id) {
   call.is_lock_free = classify_kernel_stack(stack) == SystemCallKind::kPathWalk ||
                       (std::ranges::count(kPermissionCheckNumbers, number) != 0 &&
                        classify_system_call(number, arguments) == SystemCallKind::kPathWalk);
+  call.is_rename = std::ranges::count(kRenameNumbers, number) != 0;
   call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
