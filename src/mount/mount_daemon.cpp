@@ -64,6 +64,20 @@ Sequence count_mutations_after(const client::ClientStatus& status, Sequence sequ
   return status.last_user_sequence - std::min(status.last_user_sequence, sequence);
 }
 
+// Follows no symlink, because its target is a path of the host that reads it.
+Result<InodeId> look_up_directory(client::Operation& operation,
+                                  const std::vector<std::string>& names) {
+  InodeId directory_id = kRootInodeId;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const client::InodeView child, operation.look_up_entry(directory_id, name));
+    if (child.access->type() != proto::FILE_TYPE_DIRECTORY) {
+      return make_error(std::errc::not_a_directory, "name={:?} is not a directory", name);
+    }
+    directory_id = child.inode_id;
+  }
+  return directory_id;
+}
+
 class MountDaemon {
  public:
   MountDaemon(const MountDaemonOptions& options, StateDirectory state)
@@ -86,6 +100,7 @@ class MountDaemon {
   Result<fuse::FuseChannelOptions> make_channel_options();
   Result<client::ClientOptions> make_client_options() const;
   client::ClientCallbacks make_client_callbacks();
+  Result<void> select_subdirectory();
   // Runs `start` as a task, and waits for its completion or a signal. Fails with timed_out after
   // `timeout`, which starts only once ClientStatus::last_user_sequence is committed.
   Result<void> run_step(const std::function<void(CompletionCallback)>& start,
@@ -145,9 +160,15 @@ Result<void> MountDaemon::start_client() {
   const bool may_poll = channel_options.busy_poll_duration > Duration::zero();
   channel_options.is_request_expected =
       std::bind_front(&net::ThreadedRuntime::is_polling, runtime_);
+  const fuse::CoherenceOptions coherence_options{
+      .entry_timeout = options_.mount.entry_timeout,
+      .max_name_count = budget_.kernel_name_count,
+      .page_bytes = static_cast<uint64_t>(getpagesize()),
+      .has_open_requests = options_.mount.has_open_requests};
   ASSIGN_OR_RETURN(channel_, fuse::FuseChannel::create(
                                  std::bind_front(&net::ThreadedRuntime::run_serialized, runtime_),
-                                 fuse::FuseAdapter::make_operations(), std::move(channel_options)));
+                                 fuse::FuseAdapter::make_operations(coherence_options),
+                                 std::move(channel_options)));
   notifier_ = std::make_unique<fuse::KernelNotifier>(*runtime_, *channel_);
   ASSIGN_OR_RETURN(page_expiry_, fuse::PageExpiry::create());
   const fuse::FuseAdapterOptions adapter_options{
@@ -155,9 +176,7 @@ Result<void> MountDaemon::start_client() {
       .may_poll = may_poll,
       .state_path = state_.get_path(),
       .page_expiry = page_expiry_.get(),
-      .coherence = {.entry_timeout = options_.mount.entry_timeout,
-                    .max_name_count = budget_.kernel_name_count,
-                    .page_bytes = static_cast<uint64_t>(getpagesize())}};
+      .coherence = coherence_options};
   Result<void> result;
   runtime_->run_serialized([&] {
     adapter_ =
@@ -199,6 +218,9 @@ Result<void> MountDaemon::wait_for_session() {
 }
 
 Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_path) {
+  if (!options_.mount.subdirectory_names.empty()) {
+    RETURN_IF_ERROR(select_subdirectory());
+  }
   if (uses_sync_relay_) {
     Result<std::unique_ptr<fuse::SyncRelay>> relay = fuse::SyncRelay::start(*runtime_, *adapter_);
     if (!relay) {
@@ -207,7 +229,8 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
     sync_relay_ = std::move(*relay);
     spdlog::warn("sync(2) is observed through a relay, and syncfs(2) returns without saving");
   }
-  RETURN_IF_ERROR(channel_->mount_at(mount_path, adapter_.get()));
+  RETURN_IF_ERROR(
+      channel_->mount_at(mount_path, adapter_.get(), adapter_->get_coherence().get_root_id()));
   ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(mount_path));
   if (Result<std::unique_ptr<Watchdog>> watchdog =
           Watchdog::start(mount, fuse_session_fd(channel_->get_session()), *page_expiry_)) {
@@ -331,6 +354,25 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
           .has_open_files = [this] { return adapter_->has_open_files(); },
           .run_after_pending_unlocks =
               std::bind_front(&fuse::KernelNotifier::run_after_queued_requests, notifier_.get())};
+}
+
+Result<void> MountDaemon::select_subdirectory() {
+  const std::vector<std::string>& names = options_.mount.subdirectory_names;
+  const Result<void> result = run_step([this, &names](CompletionCallback on_done) {
+    client_->run_operation(
+        [this, &names, on_done = std::move(on_done)](client::Operation& operation) {
+          const Result<InodeId> root_id = look_up_directory(operation, names);
+          if (root_id || root_id.error().code != client::kWouldBlock) {
+            on_done(root_id.map([this](InodeId id) { adapter_->get_coherence().set_root(id); }));
+          }
+        });
+  });
+  if (!result) {
+    return make_error(result.error().code, "cannot mount subdir={:?}: {}",
+                      absl::StrJoin(names, "/"),
+                      std::make_error_code(result.error().code).message());
+  }
+  return {};
 }
 
 Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>& start,

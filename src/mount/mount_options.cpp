@@ -29,12 +29,33 @@ Result<SyncMode> parse_sync_mode(std::string_view value) {
   return make_error(std::errc::invalid_argument, "expected auto, relay or ignore");
 }
 
+Result<bool> parse_switch(std::string_view value) {
+  if (value != "on" && value != "off") {
+    return make_error(std::errc::invalid_argument, "expected on or off");
+  }
+  return value == "on";
+}
+
+Result<std::vector<std::string>> parse_path(const std::string& value) {
+  std::vector<std::string> names = absl::StrSplit(value, '/', absl::SkipEmpty());
+  std::erase(names, ".");
+  if (value.empty() || std::ranges::count(names, "..") != 0) {
+    return make_error(std::errc::invalid_argument, "expected a path without \"..\"");
+  }
+  return names;
+}
+
 Result<void> apply_option(const std::string& option, MountOptions& options) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(option, absl::MaxSplits('=', 1));
   const auto& [name, value] = parts;
   if (std::ranges::count(kKernelOptions, option) != 0) {
     options.kernel_options.push_back(option);
     options.admits_all_users |= option == "allow_other";
+    options.is_read_only = option == "ro" || (options.is_read_only && option != "rw");
+  } else if (name == "subdir") {
+    ASSIGN_OR_RETURN(options.subdirectory_names, parse_path(value));
+  } else if (name == "open_requests") {
+    ASSIGN_OR_RETURN(options.has_open_requests, parse_switch(value));
   } else if (name == "close") {
     if (value != "sync" && value != "async") {
       return make_error(std::errc::invalid_argument, "expected sync or async");
@@ -57,10 +78,7 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
   } else if (name == "busy_poll") {
     ASSIGN_OR_RETURN(options.busy_poll_duration, config::parse_duration(value));
   } else if (name == "local_replies") {
-    if (value != "on" && value != "off") {
-      return make_error(std::errc::invalid_argument, "expected on or off");
-    }
-    options.has_local_replies = value == "on";
+    ASSIGN_OR_RETURN(options.has_local_replies, parse_switch(value));
   } else if (name == "workers") {
     uint32_t& count = options.worker_count.emplace();
     if (!absl::SimpleAtoi(value, &count) || count == 0 || count > kMaxWorkerCount) {
@@ -77,6 +95,9 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
 }  // namespace
 
 const char* const kMountOptionsHelp = R"(Mount options (-o):
+  subdir=PATH              Mount this directory of the file system (default: /)
+  open_requests=on|off     With off, the kernel opens and closes files without a request. Needs
+                           ro. Locks fail, and running programs cause no ETXTBSY (default: on)
   close=sync|async         Whether close saves a changed file (default: sync)
   sync=auto|relay|ignore   How sync(2) is observed. Only ignore works without root; with it,
                            sync and syncfs return without saving (default: auto)
@@ -105,6 +126,10 @@ Result<MountOptions> parse_mount_options(const std::vector<std::string>& lists) 
                           result.error().message);
       }
     }
+  }
+  if (!options.has_open_requests && !options.is_read_only) {
+    return make_error(std::errc::invalid_argument,
+                      "mount option \"open_requests=off\" needs \"ro\"");
   }
   return options;
 }

@@ -20,6 +20,12 @@ enum class SyncMode : uint8_t {
 
 // The values of `epochfs mount -o`.
 struct MountOptions {
+  std::vector<std::string> subdirectory_names;  // The path of the mount's root.
+  // Without OPEN and FLUSH, opening a cached file costs no request. On by default, because only a
+  // read-only mount without locks can omit them. Turn it off for the sources of a build. See
+  // journal/saturated-cpus.md.
+  bool has_open_requests = true;
+  bool is_read_only = false;
   bool is_close_durable = true;
   SyncMode sync_mode = SyncMode::kAutomatic;
   uint64_t memory_limit_bytes = kGiB;

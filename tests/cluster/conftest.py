@@ -5,6 +5,7 @@ from uuid import uuid4
 
 import pytest
 from harness import Cluster
+from posix_support import add_mount, needs_root
 
 
 @contextmanager
@@ -47,3 +48,14 @@ def directories(shared_cluster):
     name = uuid4().hex
     (shared_cluster.mounts[0] / name).mkdir()
     return shared_cluster.mounts[0] / name, shared_cluster.mounts[1] / name
+
+
+@pytest.fixture(params=["default", pytest.param("without_open_requests", marks=needs_root)])
+def reader_directories(request, shared_cluster, directories, tmp_path):
+    """Like `directories`, but the second path is also tested as the root of a read-only mount."""
+    if request.param == "default":
+        yield directories
+        return
+    options = f"ro,open_requests=off,allow_other,subdir={directories[0].name}"
+    with add_mount(shared_cluster, tmp_path, options) as mount:
+        yield directories[0], mount

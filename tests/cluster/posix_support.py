@@ -7,7 +7,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import EPOCHFS, TIMEOUT_SECONDS
+from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, wait_until
 
 KERNEL_RELEASE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 USER_ID = 4321
@@ -30,6 +30,22 @@ def make_mount_command(cluster, path):
         *("--credential", cluster.directory / "credentials" / "admin.pem", "--metrics", "none"),
         *("--state-directory", path.with_name("state")),
     ]
+
+
+@contextmanager
+def add_mount(cluster, directory, options):
+    """Yields one more mount of `cluster`. Its mount point and state are in `directory`."""
+    path = directory / "mount"
+    path.mkdir(parents=True)
+    command = [*make_mount_command(cluster, path), "--foreground", "-o", options]
+    with subprocess.Popen(command) as daemon:
+        try:
+            wait_until(lambda: daemon.poll() is not None or list_mount_points(directory))
+            assert daemon.returncode is None
+            yield path
+        finally:
+            daemon.terminate()
+    assert daemon.returncode == 0
 
 
 def make_user_command(*arguments):

@@ -41,15 +41,15 @@ def copy_to_end(copy, source, output_path, offset):
 
 
 @pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range, copy_with_splice])
-def test_copy_follows_the_size_that_another_mount_set(directories, copy):
+def test_copy_follows_the_size_that_another_mount_set(reader_directories, copy):
     content = os.urandom(400_000)
-    (directories[0] / "file").write_bytes(content[:5000])
-    with open(directories[1] / "file", "rb", buffering=0) as source:
+    (reader_directories[0] / "file").write_bytes(content[:5000])
+    with open(reader_directories[1] / "file", "rb", buffering=0) as source:
         source.read()
         for size, offset in [(6000, 5000), (400_000, 300_000), (70_000, 0), (100, 200_000)]:
-            (directories[0] / "file").write_bytes(content[:size])
+            (reader_directories[0] / "file").write_bytes(content[:size])
             assert os.fstat(source.fileno()).st_size == size
-            copied = copy_to_end(copy, source, directories[1] / "copy", offset)
+            copied = copy_to_end(copy, source, reader_directories[1] / "copy", offset)
             assert copied == content[offset:size]
 
 
@@ -63,11 +63,11 @@ def test_copy_continues_past_the_old_size(directories, mode):
 
 
 @pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range, copy_with_splice])
-def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, directories, copy):
-    (directories[0] / "file").write_bytes(b"old")
+def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, reader_directories, copy):
+    (reader_directories[0] / "file").write_bytes(b"old")
     with (
-        open(directories[1] / "file", "rb", buffering=0) as source,
-        open(directories[0] / "file", "ab", buffering=0) as writer,
+        open(reader_directories[1] / "file", "rb", buffering=0) as source,
+        open(reader_directories[0] / "file", "ab", buffering=0) as writer,
     ):
 
         def count_unread_bytes():
@@ -80,7 +80,7 @@ def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, direc
         wait_until(lambda: count_unread_bytes() == 3)
         assert shared_cluster.get_status(0)["leases"]["recall_count"] == recall_count
         writer.write(b"er")
-        assert copy_to_end(copy, source, directories[1] / "copy", 3) == b"newer"
+        assert copy_to_end(copy, source, reader_directories[1] / "copy", 3) == b"newer"
 
 
 def test_an_idle_recalled_file_is_polled_less_often(start_cluster):
@@ -99,12 +99,12 @@ def test_an_idle_recalled_file_is_polled_less_often(start_cluster):
         assert time.monotonic() - start_time > 3.5  # Two periods of 2 s.
 
 
-def test_open_file_has_the_size_that_another_mount_set(directories):
-    (directories[0] / "file").touch()
-    with open(directories[1] / "file", "rb", buffering=0) as source:
+def test_open_file_has_the_size_that_another_mount_set(reader_directories):
+    (reader_directories[0] / "file").touch()
+    with open(reader_directories[1] / "file", "rb", buffering=0) as source:
 
         def append_nothing():
-            with open(directories[1] / "file", "ab", buffering=0) as appender:
+            with open(reader_directories[1] / "file", "ab", buffering=0) as appender:
                 return appender.tell()
 
         for size, get_size in enumerate(
@@ -116,22 +116,22 @@ def test_open_file_has_the_size_that_another_mount_set(directories):
             ],
             start=1,
         ):
-            (directories[0] / "file").write_bytes(b"x" * size)
+            (reader_directories[0] / "file").write_bytes(b"x" * size)
             assert get_size() == size
 
 
-def test_mapping_without_a_descriptor_covers_an_extension(directories):
+def test_mapping_without_a_descriptor_covers_an_extension(reader_directories):
     """Python's mmap module refuses to map beyond the end of the file."""
     libc = ctypes.CDLL(None)
     libc.mmap.restype = ctypes.c_void_p
     content = os.urandom(200_000)
-    (directories[0] / "file").write_bytes(content[:100])
-    with open(directories[1] / "file", "rb") as file:
+    (reader_directories[0] / "file").write_bytes(content[:100])
+    with open(reader_directories[1] / "file", "rb") as file:
         address = ctypes.c_void_p(
             libc.mmap(None, len(content), mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
         )
     try:
-        (directories[0] / "file").write_bytes(content)
+        (reader_directories[0] / "file").write_bytes(content)
         # The kernel sends no request for a fault past its size, but this one updates the size.
         assert ctypes.string_at(address, 100) == content[:100]
         # A fault in a system call gives EFAULT instead of SIGBUS.
@@ -160,12 +160,12 @@ for line in sys.stdin:
 
 @needs_root
 @pytest.mark.parametrize("is_directory", [False, True])
-def test_access_follows_a_chmod_while_the_object_keeps_changing(directories, is_directory):
-    path = directories[0] / "object"
+def test_access_follows_a_chmod_while_the_object_keeps_changing(reader_directories, is_directory):
+    path = reader_directories[0] / "object"
     path.mkdir() if is_directory else path.write_bytes(bytes(1 << 20))
     command = make_user_command("/usr/bin/python3", "-Ic", ACCESS_CHECKER)
     with subprocess.Popen(
-        command, cwd=directories[1], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+        command, cwd=reader_directories[1], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
     ) as checker:
         for mode, expected in [(0o755, b"True\n"), (0o711, b"False\n")] * 8:
             path.chmod(mode)
@@ -189,10 +189,10 @@ os.stat(sys.argv[1])
 """
 
 
-def test_reply_that_a_starved_caller_applies_late_does_not_stay_cached(directories):
+def test_reply_that_a_starved_caller_applies_late_does_not_stay_cached(reader_directories):
     pin_command = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
     for index in range(4):
-        writer, reader = (path / f"{index}/file" for path in directories)
+        writer, reader = (path / f"{index}/file" for path in reader_directories)
         writer.parent.mkdir()
         writer.write_bytes(b"old")
         reader.parent.stat()

@@ -30,8 +30,8 @@ def run_concurrently(function, argument_lists):
         return [future.result(TIMEOUT_SECONDS) for future in futures]
 
 
-def test_cached_absence_and_presence_are_recalled(directories):
-    for writer, reader in [directories, directories[::-1]] * 3:
+def test_cached_absence_and_presence_are_recalled(reader_directories):
+    for writer, reader in [reader_directories, reader_directories[::-1]] * 3:
         assert not (reader / "file").exists()
         assert os.listdir(reader) == []
         (writer / "file").touch()
@@ -40,8 +40,8 @@ def test_cached_absence_and_presence_are_recalled(directories):
         (writer / "file").unlink()
 
 
-def test_cached_pages_are_recalled_although_size_and_mtime_are_equal(directories):
-    first, second = (path / "file" for path in directories)
+def test_cached_pages_are_recalled_although_size_and_mtime_are_equal(reader_directories):
+    first, second = (path / "file" for path in reader_directories)
     first.touch()
     with open(second, "rb", buffering=0) as reader:
         for content in (b"a" * 100_000, b"b" * 100_000, b"c" * 100_000):
@@ -50,13 +50,13 @@ def test_cached_pages_are_recalled_although_size_and_mtime_are_equal(directories
             assert os.pread(reader.fileno(), 200_000, 0) == content
 
 
-def test_replaced_file_stays_readable_on_the_mount_that_has_it_open(directories):
+def test_replaced_file_stays_readable_on_the_mount_that_has_it_open(reader_directories):
     content = os.urandom(300_000)
-    (directories[0] / "file").write_bytes(content)
-    with open(directories[1] / "file", "rb") as reader:
-        (directories[0] / "new").write_text("new")
-        (directories[0] / "new").rename(directories[0] / "file")
-        assert (directories[1] / "file").read_text() == "new"
+    (reader_directories[0] / "file").write_bytes(content)
+    with open(reader_directories[1] / "file", "rb") as reader:
+        (reader_directories[0] / "new").write_text("new")
+        (reader_directories[0] / "new").rename(reader_directories[0] / "file")
+        assert (reader_directories[1] / "file").read_text() == "new"
         assert os.fstat(reader.fileno()).st_nlink == 0
         assert reader.read() == content
 
@@ -74,12 +74,12 @@ def test_kernel_forgets_files_that_another_mount_removed(shared_cluster, directo
     wait_until(lambda: get_inode_count() <= inode_count - 50)
 
 
-def test_getcwd_survives_the_recall_of_its_entry(directories, monkeypatch):
-    (directories[0] / "work").mkdir()
-    monkeypatch.chdir(directories[1] / "work")
-    (directories[0] / "work").rename(directories[0] / "moved")
-    (directories[0] / "moved").rename(directories[0] / "work")
-    assert os.getcwd() == str(directories[1] / "work")
+def test_getcwd_survives_the_recall_of_its_entry(reader_directories, monkeypatch):
+    (reader_directories[0] / "work").mkdir()
+    monkeypatch.chdir(reader_directories[1] / "work")
+    (reader_directories[0] / "work").rename(reader_directories[0] / "moved")
+    (reader_directories[0] / "moved").rename(reader_directories[0] / "work")
+    assert os.getcwd() == str(reader_directories[1] / "work")
 
 
 @pytest.mark.parametrize("is_in_use", [False, True])
@@ -238,12 +238,12 @@ def test_moved_directory_is_found_while_a_rename_waits_for_the_lookup(start_clus
 
 
 @needs_root
-def test_tightened_mode_applies_at_once(directories):
-    (directories[0] / "child").mkdir()
-    (directories[0] / "child" / "file").write_text("public")
-    assert run_as_user(directories[1], "cat child/file").stdout == "public"
-    (directories[0] / "child").chmod(0o700)
-    assert "Permission denied" in run_as_user(directories[1], "cat child/file").stderr
+def test_tightened_mode_applies_at_once(reader_directories):
+    (reader_directories[0] / "child").mkdir()
+    (reader_directories[0] / "child" / "file").write_text("public")
+    assert run_as_user(reader_directories[1], "cat child/file").stdout == "public"
+    (reader_directories[0] / "child").chmod(0o700)
+    assert "Permission denied" in run_as_user(reader_directories[1], "cat child/file").stderr
 
 
 @needs_root
@@ -424,9 +424,9 @@ def run_until_finished(write, read):
     return results
 
 
-def test_read_that_races_with_a_truncation_returns_no_zeros(directories):
-    (directories[0] / "file").touch()
-    with open(directories[0] / "file", "r+b") as writer, open(directories[1] / "file") as reader:
+def test_read_that_races_with_a_truncation_returns_no_zeros(reader_directories):
+    (reader_directories[0] / "file").touch()
+    with open(reader_directories[0] / "file", "r+b") as writer, open(reader_directories[1] / "file") as reader:
 
         def write_and_truncate():
             for _ in range(80):
@@ -443,8 +443,8 @@ def test_read_that_races_with_a_truncation_returns_no_zeros(directories):
         assert run_until_finished(write_and_truncate, read_uncached) == {b"", b"xxxx"}
 
 
-def test_read_covers_every_append_that_completed_before_it(directories):
-    with open(directories[0] / "file", "ab", buffering=0) as writer:
+def test_read_covers_every_append_that_completed_before_it(reader_directories):
+    with open(reader_directories[0] / "file", "ab", buffering=0) as writer:
         written_sizes = [0]
 
         def append_records():
@@ -456,7 +456,7 @@ def test_read_covers_every_append_that_completed_before_it(directories):
             expected_size = written_sizes[-1]
             return max(0, expected_size - len(os.pread(reader.fileno(), 4096, 0)))
 
-        with open(directories[1] / "file") as reader:
+        with open(reader_directories[1] / "file") as reader:
             assert run_until_finished(append_records, count_missing_bytes) == {0}
 
 
@@ -476,9 +476,9 @@ except PermissionError:
 
 @needs_root
 @pytest.mark.parametrize("protected_path", ["directory", "directory/file"])
-def test_open_fails_once_data_written_after_a_chmod_is_visible(directories, protected_path):
+def test_open_fails_once_data_written_after_a_chmod_is_visible(reader_directories, protected_path):
     for index in range(20):
-        writer, reader = (path / str(index) for path in directories)
+        writer, reader = (path / str(index) for path in reader_directories)
         (writer / "directory").mkdir(parents=True)
         descriptor = os.open(writer / "directory/file", os.O_RDWR | os.O_CREAT, 0o644)
         os.pwrite(descriptor, b"public", 0)

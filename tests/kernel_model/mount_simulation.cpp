@@ -67,11 +67,12 @@ class MountSimulation {
     spdlog::debug("fault_level={} capacity_bytes={} {}", static_cast<int>(fault_level_),
                   cluster_.get_options().capacity_bytes, describe_workload(workload_));
     for (uint32_t index = 0, count = random_.draw_between(2, 3); index < count; ++index) {
-      const MountOptions options = draw_mount_options(random_);
-      spdlog::debug("mount{}: kernel_version={} is_daemon_root={} entry_timeout_s={}", index,
-                    options.kernel_version, options.is_daemon_root,
-                    options.coherence.entry_timeout / 1s);
-      mounts_.emplace_back(cluster_, index, options, state_.history);
+      add_mount(draw_mount_options(random_));
+    }
+    if (seed >= kFirstReadOnlySeed) {
+      MountOptions options = draw_mount_options(random_);
+      options.coherence.has_open_requests = false;
+      add_mount(options);
     }
   }
 
@@ -96,6 +97,13 @@ class MountSimulation {
   }
 
  private:
+  void add_mount(const MountOptions& options) {
+    spdlog::debug("mount{}: kernel_version={} is_daemon_root={} entry_timeout_s={}", mounts_.size(),
+                  options.kernel_version, options.is_daemon_root,
+                  options.coherence.entry_timeout / 1s);
+    mounts_.emplace_back(cluster_, mounts_.size(), options, state_.history);
+  }
+
   Thread& start_thread(SimulatedMount& mount, std::string name, Task body) {
     ++thread_count_;
     Thread& thread =
@@ -135,8 +143,9 @@ class MountSimulation {
       const uint64_t reader_percent =
           &mount == &mounts_.front() ? 0 : draw_one_of(random_, {0, 30, 100});
       for (uint64_t count = random_.draw_between(1, 3); count != 0; --count) {
-        const WorkloadOptions options =
-            random_.draw_chance(reader_percent) ? make_reader_options(workload_) : workload_;
+        const WorkloadOptions options = random_.draw_chance(reader_percent) || mount.is_read_only()
+                                            ? make_reader_options(workload_)
+                                            : workload_;
         Thread& thread = start_thread(mount, fmt::format("program{}", count),
                                       [&, options] { run_program(mount, state_, options); });
         thread.is_hidden = mount.is_daemon_root() && random_.draw_chance(5);

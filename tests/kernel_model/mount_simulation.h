@@ -6,6 +6,9 @@
 
 namespace epochfs::kernel_model {
 
+// From this seed on, a run also has a read-only mount without OPEN requests.
+inline constexpr uint64_t kFirstReadOnlySeed = 1'000'000'000;
+
 // Runs random programs and faults on two or three mounts of a simulated cluster, and checks every
 // result. Returns a hash of all events, which depends only on `seed`, or the first violation.
 [[nodiscard]] Result<uint64_t> run_mount_simulation(uint64_t seed);

@@ -20,12 +20,21 @@ class MountSimulation : public testing::TestWithParam<uint64_t> {
   MountSimulation() { spdlog::set_level(spdlog::level::critical); }
 };
 
-TEST_P(MountSimulation, GivesOnlyRightAnswers) {
-  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerGroup; ++seed) {
+void check_seed_group(uint64_t first_seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + kSeedsPerGroup; ++seed) {
     const Result<uint64_t> result = run_mount_simulation(seed);
     EXPECT_TRUE(result) << result.error().message << "\nReplay it with: simulate_mounts -v "
                         << seed;
   }
+}
+
+TEST_P(MountSimulation, GivesOnlyRightAnswersWithoutOpenRequests) {
+  check_seed_group(kFirstReadOnlySeed + GetParam());
+  EXPECT_NE(get_probe_counter("kernel.open_without_request"), 0);
+}
+
+TEST_P(MountSimulation, GivesOnlyRightAnswers) {
+  check_seed_group(GetParam());
 #ifndef EPOCHFS_HAS_SANITIZERS
   for (const std::string name : {"check.locked_section",
                                  "error.ENOSPC",

@@ -72,8 +72,8 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
   runtime_->process = &client_->get_process();
   notifier_.attach_process(client_->get_process());
   adapter_->attach_client(client_->get_client());
-  machine_.connection.attach_daemon(*runtime_, fuse::FuseAdapter::make_operations(),
-                                    adapter_.get());
+  machine_.connection.attach_daemon(
+      *runtime_, fuse::FuseAdapter::make_operations(options.coherence), adapter_.get());
   machine_.lacks_space = [this, capacity_bytes = cluster.get_options().capacity_bytes](InodeId id) {
     const fuse::KernelInode* inode = adapter_->get_coherence().get_inodes().find_inode(id);
     return capacity_bytes != 0 && inode != nullptr && inode->has_refused_pages;

@@ -49,6 +49,9 @@ class SimulatedMount {
   [[nodiscard]] bool may_have_stale_caches(Instant start, bool is_mapping);
 
   [[nodiscard]] bool is_daemon_root() const { return notifier_.is_root(); }
+  [[nodiscard]] bool is_read_only() const {
+    return !adapter_->get_options().coherence.has_open_requests;
+  }
   [[nodiscard]] bool is_running() const { return client_->is_running(); }
   // Fails unless a long fault or a case of README.md explains each loss.
   [[nodiscard]] Result<void> check_losses(bool may_end_session) const;

@@ -31,6 +31,7 @@ class Program {
   Program(SimulatedMount& mount, SharedState& state, const WorkloadOptions& options)
       : process_(mount, state),
         options_(options),
+        is_read_only_(mount.is_read_only()),
         random_(mount.get_machine().scheduler.get_random()) {}
 
   void stat_name() { process_.stat_entry(draw_path(random_.draw_element(kNames))); }
@@ -184,8 +185,10 @@ class Program {
   }
 
   // Opens a descriptor if none has one of `access_modes`, and closes one whose use fails.
-  void use_descriptor(std::initializer_list<int> access_modes,
-                      const std::function<bool(Descriptor&)>& use) {
+  void use_descriptor(std::vector<int> access_modes, const std::function<bool(Descriptor&)>& use) {
+    if (is_read_only_) {
+      access_modes = {O_RDONLY};
+    }
     auto descriptor =
         std::ranges::find_first_of(descriptors_, access_modes, {}, &Descriptor::flags);
     if (descriptor == descriptors_.end()) {
@@ -206,6 +209,7 @@ class Program {
 
   RecordingProcess process_;
   const WorkloadOptions& options_;
+  bool is_read_only_;
   SeededRandom& random_;
   std::list<Descriptor> descriptors_;
 };
@@ -317,7 +321,10 @@ void run_program(SimulatedMount& mount, SharedState& state, const WorkloadOption
   for (uint64_t count = 0; count < options.call_count && mount.is_running(); ++count) {
     scheduler.sleep_for(random.draw_duration(
         1us, random.draw_chance(10) ? options.max_long_delay : options.max_short_delay));
-    (program.*kActions.at(random.draw_element(options.action_indexes)).run)();
+    const Action& action = kActions.at(random.draw_element(options.action_indexes));
+    if (action.is_cacheable || !mount.is_read_only()) {
+      (program.*action.run)();
+    }
     if (std::exchange(scheduler.get_current_thread().signal, Signal::kNone) == Signal::kFatal) {
       program.close_all_descriptors();
     }

@@ -25,7 +25,8 @@ TEST(MountOptions, LaterOptionsOverrideEarlierOnes) {
 
 TEST(MountOptions, ErrorNamesTheOption) {
   for (const char* option :
-       {"close=never", "sync", "memory_limit=1KiB", "busy_poll=x", "ro=1", "workers=0"}) {
+       {"close=never", "sync", "memory_limit=1KiB", "busy_poll=x", "ro=1", "workers=0",
+        "subdir=", "subdir=a/..", "open_requests=no", "open_requests=off"}) {
     const Result<MountOptions> result = parse_mount_options({option});
     ASSERT_FALSE(result) << option;
     EXPECT_THAT(result.error().message, testing::HasSubstr(option));

@@ -36,6 +36,18 @@ void Coherence::attach_client(client::Client& client, ResumeCallback resume_requ
   client.add_reference(kRootInodeId);
 }
 
+// The table records it as "." of the real root, so that its paths are relative to the mount point.
+void Coherence::set_root(InodeId directory_id) {
+  root_id_ = directory_id;
+  client_->add_reference(directory_id);
+  inodes_.add_lookup(directory_id, /*is_directory=*/true);
+  inodes_.record_name(kRootInodeId, ".", directory_id, /*is_valid=*/false);
+}
+
+bool Coherence::may_be_open(const KernelInode& inode) const {
+  return options_.has_open_requests ? inode.open_count != 0 : !inode.is_directory;
+}
+
 void Coherence::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
   replies_.erase(request.thread_id);  // The thread has applied its previous reply.

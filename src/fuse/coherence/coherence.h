@@ -28,6 +28,7 @@ struct CoherenceOptions {
   Duration entry_timeout{};              // See MountOptions.
   uint64_t max_name_count = UINT64_MAX;  // See InodeTable.
   uint64_t page_bytes = 4 * kKiB;
+  bool has_open_requests = true;  // See MountOptions.
 };
 
 struct AttributeReply {
@@ -75,6 +76,9 @@ class Coherence final : public client::UpperCache {
   Coherence(Runtime& runtime, Kernel& kernel, const CoherenceOptions& options);
   // Must precede the first request. `client` must use this object as its UpperCache.
   void attach_client(client::Client& client, ResumeCallback resume_request);
+  // Makes a subdirectory the root of the mount. Must precede the first request.
+  void set_root(InodeId directory_id);
+  [[nodiscard]] InodeId get_root_id() const { return root_id_; }
 
   // The life cycle of a request; see coherence.cpp.
   void start_request(Request& request);
@@ -145,6 +149,8 @@ class Coherence final : public client::UpperCache {
                             int flags);
   OpenMode open_file(pid_t thread_id, InodeId inode_id, int flags);
   void close_file(InodeId inode_id, const OpenMode& mode);
+  // Must succeed between get_attributes and the reply to a GETATTR without a file handle.
+  Result<void> check_implicit_open(const Request& request, InodeId inode_id);
   // Each serves `request.range` of `request.file_id`, for a handle that was opened with `mode`.
   Result<std::string> read_data(Request& request, client::Operation& operation,
                                 const OpenMode& mode);
@@ -254,6 +260,7 @@ class Coherence final : public client::UpperCache {
   };
 
   // coherence.cpp
+  [[nodiscard]] bool may_be_open(const KernelInode& inode) const;
   void track_request(Request& request);
   tl::unexpected<Error> postpone_request(Request& request, std::vector<RequestPointer>& waiters);
   tl::unexpected<Error> poll_request(Request& request);
@@ -384,6 +391,7 @@ class Coherence final : public client::UpperCache {
   CoherenceOptions options_;
   client::Client* client_ = nullptr;
   ResumeCallback resume_request_;
+  InodeId root_id_ = kRootInodeId;
 
   InodeTable inodes_;
   std::map<InodeId, Activity> activities_;

@@ -283,6 +283,17 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
   return mode;
 }
 
+// If no refresh can reach the inode, the kernel may ignore the reply and check an outdated mode.
+// Without an OPEN to repeat that check, the call restarts, and its next GETATTR confirms the mode.
+Result<void> Coherence::check_implicit_open(const Request& request, InodeId inode_id) {
+  if (options_.has_open_requests || !has_uncertain_access(inode_id) ||
+      inodes_.find_inode(inode_id)->is_directory || kernel_.is_own_thread(request.thread_id)) {
+    return {};
+  }
+  PROBE("fuse.implicit_open_restarted");
+  return make_error(std::errc{ESTALE}, "the permissions of inode_id={} are unconfirmed", inode_id);
+}
+
 // The kernel has written back the pages of a mapping before it releases the handle.
 void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   KernelInode* inode = inodes_.find_inode(inode_id);

@@ -29,19 +29,22 @@ void reply_with_attributes(const FuseRequest& request, const AttributeReply& rep
 
 void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
-  adapter.run_request(handle,
-                      [&adapter, inode_id, file_handle = get_file_handle(info)](
-                          FuseRequest& request, client::Operation& operation) -> Result<void> {
-                        if (file_handle) {
-                          RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
-                        }
-                        ASSIGN_OR_RETURN(
-                            const AttributeReply reply,
-                            adapter.get_coherence().get_attributes(request, operation, inode_id,
-                                                                   file_handle.has_value()));
-                        reply_with_attributes(request, reply);
-                        return {};
-                      });
+  adapter.run_request(
+      handle,
+      [&adapter, inode_id, file_handle = get_file_handle(info)](
+          FuseRequest& request, client::Operation& operation) -> Result<void> {
+        if (file_handle) {
+          RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
+        }
+        ASSIGN_OR_RETURN(const AttributeReply reply,
+                         adapter.get_coherence().get_attributes(request, operation, inode_id,
+                                                                file_handle.has_value()));
+        if (!file_handle) {
+          RETURN_IF_ERROR(adapter.get_coherence().check_implicit_open(request, inode_id));
+        }
+        reply_with_attributes(request, reply);
+        return {};
+      });
 }
 
 client::AttributeChanges decode_changes(const struct stat& attributes, int field_mask) {

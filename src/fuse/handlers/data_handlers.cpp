@@ -38,6 +38,7 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
         adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
     ASSIGN_OR_RETURN(const std::string data,
                      adapter.get_coherence().read_data(request, operation, file->mode));
+    adapter.record_read(request.file_id);
     fuse_reply_buf(request.handle, data.data(), data.size());
     return {};
   };

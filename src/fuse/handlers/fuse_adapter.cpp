@@ -15,7 +15,11 @@ FuseAdapter::FuseAdapter(net::ThreadedRuntime& runtime, const FuseChannel& chann
       save_replier_(runtime, options.may_poll),
       channel_(channel),
       options_(options),
-      coherence_(runtime, kernel, options.coherence) {}
+      coherence_(runtime, kernel, options.coherence) {
+  if (!options.coherence.has_open_requests) {
+    open_files_.try_emplace(0);  // The kernel uses this handle for every descriptor.
+  }
+}
 
 void FuseAdapter::attach_client(client::Client& client) {
   client_ = &client;
@@ -31,7 +35,7 @@ void FuseAdapter::attach_client(client::Client& client) {
   });
 }
 
-fuse_lowlevel_ops FuseAdapter::make_operations() {
+fuse_lowlevel_ops FuseAdapter::make_operations(const CoherenceOptions& options) {
   fuse_lowlevel_ops operations{};
   add_attribute_handlers(operations);
   add_data_handlers(operations);
@@ -40,6 +44,9 @@ fuse_lowlevel_ops FuseAdapter::make_operations() {
   add_lock_handlers(operations);
   add_lookup_handlers(operations);
   add_open_file_handlers(operations);
+  if (!options.has_open_requests) {
+    disable_open_requests(operations);
+  }
   return operations;
 }
 
@@ -114,12 +121,29 @@ void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
   }
 }
 
+// Without OPEN and RELEASE, a file may be mapped from its first READ until its FORGET.
+void FuseAdapter::record_read(InodeId inode_id) {
+  if (!options_.coherence.has_open_requests && options_.page_expiry != nullptr &&
+      !options_.page_expiry->has_handle(inode_id)) {
+    options_.page_expiry->add_handle(inode_id, /*may_dirty_pages=*/false);
+  }
+}
+
+void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
+  coherence_.forget_inode(inode_id, lookup_count);
+  if (!options_.coherence.has_open_requests && options_.page_expiry != nullptr &&
+      coherence_.get_inodes().find_inode(inode_id) == nullptr) {
+    options_.page_expiry->remove_handle(inode_id);
+  }
+}
+
 Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {
   const auto file = open_files_.find(file_handle);
   if (file == open_files_.end()) {
     return make_error(std::errc::bad_file_descriptor, "file_handle={} is not open", file_handle);
   }
-  if (file->second.discard_count != client_->get_discard_count()) {
+  if (options_.coherence.has_open_requests &&
+      file->second.discard_count != client_->get_discard_count()) {
     return make_error(std::errc::io_error, "epochs were discarded since file_handle={} was opened",
                       file_handle);
   }

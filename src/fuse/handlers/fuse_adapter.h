@@ -44,7 +44,7 @@ class FuseAdapter {
   void attach_client(client::Client& client);
 
   // Returns the handlers, which expect this object in the FuseChannel of their session.
-  [[nodiscard]] static fuse_lowlevel_ops make_operations();
+  [[nodiscard]] static fuse_lowlevel_ops make_operations(const CoherenceOptions& options);
 
   [[nodiscard]] const FuseAdapterOptions& get_options() const { return options_; }
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
@@ -69,6 +69,10 @@ class FuseAdapter {
   // Fills `info` for the reply to an OPEN or CREATE.
   void open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info);
   void close_file(InodeId inode_id, uint64_t file_handle);
+  // Must precede the reply to a READ.
+  void record_read(InodeId inode_id);
+  void forget_inode(InodeId inode_id, uint64_t lookup_count);
+  // Always true on a mount without OPEN requests.
   [[nodiscard]] bool has_open_files() const { return !open_files_.empty(); }
   // Fails with EIO if epochs were discarded since the file was opened, or if its lock was lost.
   [[nodiscard]] Result<OpenFile*> find_open_file(uint64_t file_handle);

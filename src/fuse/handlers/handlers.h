@@ -17,6 +17,8 @@ void add_extended_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_lock_handlers(fuse_lowlevel_ops& operations);
 void add_lookup_handlers(fuse_lowlevel_ops& operations);
 void add_open_file_handlers(fuse_lowlevel_ops& operations);
+// Replaces the handlers that need a file handle or make a mutation.
+void disable_open_requests(fuse_lowlevel_ops& operations);
 
 [[nodiscard]] FuseAdapter& get_adapter(fuse_req_t handle);
 

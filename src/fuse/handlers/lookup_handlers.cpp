@@ -134,13 +134,13 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
 }
 
 void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, uint64_t lookup_count) {
-  get_adapter(handle).get_coherence().forget_inode(inode_id, lookup_count);
+  get_adapter(handle).forget_inode(inode_id, lookup_count);
   fuse_reply_none(handle);
 }
 
 void handle_batch_forget(fuse_req_t handle, size_t count, fuse_forget_data* items) {
   for (const fuse_forget_data& item : std::span(items, count)) {
-    get_adapter(handle).get_coherence().forget_inode(item.ino, item.nlookup);
+    get_adapter(handle).forget_inode(item.ino, item.nlookup);
   }
   fuse_reply_none(handle);
 }

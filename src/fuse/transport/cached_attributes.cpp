@@ -31,11 +31,11 @@ struct statx read_status(int descriptor, const char* path, int flags) {
   return status;
 }
 
-FileDescriptor open_by_handle(const std::string& mount_path, InodeId inode_id) {
+FileDescriptor open_by_handle(const std::string& mount_path, uint64_t node_id) {
   // The layout of fuse_encode_fh: the halves of the node id, and the generation.
   constexpr int kHandleType = 0x81;
-  const std::array<uint32_t, 3> words{static_cast<uint32_t>(inode_id >> 32),
-                                      static_cast<uint32_t>(inode_id), 0};
+  const std::array<uint32_t, 3> words{static_cast<uint32_t>(node_id >> 32),
+                                      static_cast<uint32_t>(node_id), 0};
   alignas(file_handle) std::array<char, sizeof(file_handle) + sizeof(words)> buffer{};
   auto* handle = new (buffer.data()) file_handle{sizeof(words), kHandleType};
   std::memcpy(buffer.data() + sizeof(file_handle), words.data(), sizeof(words));
@@ -72,12 +72,13 @@ KernelAttributes decode_status(const struct statx& status, const KernelAttribute
 }  // namespace
 
 std::optional<KernelAttributes> refresh_cached_attributes(const std::string& mount_path,
-                                                          InodeId inode_id, pid_t thread_id,
+                                                          InodeId inode_id, uint64_t node_id,
+                                                          pid_t thread_id,
                                                           const KernelAttributes& expected,
                                                           std::shared_future<void>& pending_call) {
   auto file = std::make_shared<FileDescriptor>();
   if (geteuid() == 0) {
-    *file = open_by_handle(mount_path, inode_id);
+    *file = open_by_handle(mount_path, node_id);
   }
   for (const pid_t holder_id : {thread_id, getpid()}) {
     if (!file->is_valid()) {

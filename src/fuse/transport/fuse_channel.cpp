@@ -93,7 +93,9 @@ FuseChannel::~FuseChannel() {
   }
 }
 
-Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_context) {
+Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_context,
+                                   fuse_ino_t root_id) {
+  root_id_ = root_id;
   mount_path_ = mount_path;
   handler_context_ = handler_context;
   if (fuse_session_mount(session_, mount_path.c_str()) != 0) {
@@ -264,7 +266,7 @@ void FuseChannel::wait_for_earlier_requests() const {
 
 void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
   DispatchScope scope(fuse_session_fd(session_), buffer, worker.replies);
-  const fuse_buf request{.size = scope.translate_request(), .mem = buffer};
+  const fuse_buf request{.size = scope.translate_request(root_id_), .mem = buffer};
   const auto run_handler = [&] {
     ++worker.reply_phase;
     ++request_counts_[std::min<size_t>(scope.get_opcode(), request_counts_.size() - 1)];

@@ -59,8 +59,14 @@ class FuseChannel {
   // Aborts the connection and unmounts. Every request must have been answered.
   ~FuseChannel();
 
-  // Mounts and starts serving. Handlers obtain `handler_context` from get_handler_context.
-  [[nodiscard]] Result<void> mount_at(const std::string& mount_path, void* handler_context);
+  // Mounts and starts serving. Handlers obtain `handler_context` from get_handler_context,
+  // and receive `root_id` in place of FUSE_ROOT_ID.
+  [[nodiscard]] Result<void> mount_at(const std::string& mount_path, void* handler_context,
+                                      fuse_ino_t root_id = FUSE_ROOT_ID);
+  // Returns the kernel's id of an inode, for notifications and file handles.
+  [[nodiscard]] fuse_ino_t get_node_id(fuse_ino_t inode_id) const {
+    return inode_id == root_id_ ? FUSE_ROOT_ID : inode_id;
+  }
   // Fails all further requests with ENOTCONN. Requires the lock.
   void refuse_requests() { is_refusing_ = true; }
   // Returns once every reply that a handler has made so far is written. The lock must not be held.
@@ -112,6 +118,7 @@ class FuseChannel {
   fuse_session* session_ = nullptr;
   std::string mount_path_;
   void* handler_context_ = nullptr;
+  fuse_ino_t root_id_ = FUSE_ROOT_ID;
   bool is_refusing_ = false;
   bool has_direct_mappings_ = false;
   std::array<uint64_t, 64> request_counts_{};  // By opcode.

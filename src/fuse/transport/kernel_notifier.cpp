@@ -33,8 +33,9 @@ constexpr Duration kBlockedPoolTimeout = 1ms;
 // the interval grows by this much with each attempt.
 constexpr Duration kRetryIntervalStep = 1us;
 
-bool send_inode_notification(int device_descriptor, const InodeNotification& inode) {
-  return send_inode_invalidation(device_descriptor, inode.inode_id,
+bool send_inode_notification(const FuseChannel& channel, const InodeNotification& inode) {
+  return send_inode_invalidation(fuse_session_fd(channel.get_session()),
+                                 channel.get_node_id(inode.inode_id),
                                  inode.drops_listing ? std::optional(kAllPages) : std::nullopt);
 }
 
@@ -66,7 +67,7 @@ void KernelNotifier::run_after_queued_requests(Task task) {
 }
 
 void KernelNotifier::invalidate_inode(const InodeNotification& inode) {
-  send_inode_notification(get_device(), inode);
+  send_inode_notification(channel_, inode);
 }
 
 void KernelNotifier::invalidate_inodes(std::vector<InodeNotification> inodes,
@@ -76,7 +77,7 @@ void KernelNotifier::invalidate_inodes(std::vector<InodeNotification> inodes,
     wait_for_threads(thread_ids);
     std::vector<InodeId> missing_ids;
     for (const InodeNotification& inode : inodes) {
-      if (!send_inode_notification(get_device(), inode)) {
+      if (!send_inode_notification(channel_, inode)) {
         missing_ids.push_back(inode.inode_id);
       }
     }
@@ -91,7 +92,7 @@ void KernelNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> r
               thread_ids = std::move(thread_ids), on_done = std::move(on_done)]() mutable {
     wait_for_threads(thread_ids);
     for (const ByteRange& range : ranges) {
-      send_inode_invalidation(get_device(), inode_id, range);
+      send_inode_invalidation(get_device(), channel_.get_node_id(inode_id), range);
     }
     if (may_be_dirty) {
       channel_.wait_for_queued_requests();
@@ -103,7 +104,8 @@ void KernelNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> r
 void KernelNotifier::expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) {
   submit_job([this, parent_id, names = std::move(names), on_done = std::move(on_done)]() mutable {
     for (const std::string& name : names) {
-      send_entry_invalidation(get_device(), parent_id, name, /*is_expire_only=*/true);
+      send_entry_invalidation(get_device(), channel_.get_node_id(parent_id), name,
+                              /*is_expire_only=*/true);
     }
     return std::move(on_done);
   });
@@ -119,7 +121,7 @@ void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
       const std::set<std::string> mount_point_names = system::list_mount_point_names();
       for (const UnusedInode& inode : inodes) {
         if (inode.parent_id != 0 && !mount_point_names.contains(inode.name)) {
-          send_entry_invalidation(get_device(), inode.parent_id, inode.name,
+          send_entry_invalidation(get_device(), channel_.get_node_id(inode.parent_id), inode.name,
                                   /*is_expire_only=*/false);
         }
       }
@@ -131,23 +133,24 @@ void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
 void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
                                         const KernelAttributes& expected, AttributeCallback on_done,
                                         Task on_returned) {
-  submit_job([=, this, on_done = std::move(on_done),
-              on_returned = std::move(on_returned)]() -> Task {
-    std::shared_future<void> call;
-    const std::optional<KernelAttributes> attributes =
-        refresh_cached_attributes(channel_.get_mount_path(), inode_id, thread_id, expected, call);
-    return [=, this] {
-      on_done(attributes);
-      if (!call.valid()) {
-        on_returned();
-        return;
-      }
-      submit_job([call, on_returned] {
-        call.wait();
-        return on_returned;
+  submit_job(
+      [=, this, on_done = std::move(on_done), on_returned = std::move(on_returned)]() -> Task {
+        std::shared_future<void> call;
+        const std::optional<KernelAttributes> attributes =
+            refresh_cached_attributes(channel_.get_mount_path(), inode_id,
+                                      channel_.get_node_id(inode_id), thread_id, expected, call);
+        return [=, this] {
+          on_done(attributes);
+          if (!call.valid()) {
+            on_returned();
+            return;
+          }
+          submit_job([call, on_returned] {
+            call.wait();
+            return on_returned;
+          });
+        };
       });
-    };
-  });
 }
 
 // The lookup stays on this mount, because another file system could return ESTALE for ever.

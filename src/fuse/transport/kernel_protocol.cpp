@@ -132,15 +132,23 @@ void DispatchScope::write_replies(ReplyWriters* reply_writers) {
   replies_.clear();
 }
 
-size_t DispatchScope::translate_request() {
+size_t DispatchScope::translate_request(uint64_t root_id) {
   auto header = load_struct<fuse_in_header>(buffer_);
   if (header.opcode == FUSE_SYNCFS || header.opcode == FUSE_DESTROY) {
     header.opcode = FUSE_FSYNCDIR;
     header.nodeid = FUSE_ROOT_ID;
     header.len = sizeof(header) + sizeof(fuse_fsync_in);
-    std::memcpy(buffer_, &header, sizeof(header));
     std::memset(buffer_ + sizeof(header), 0, sizeof(fuse_fsync_in));
   }
+  if (header.nodeid == FUSE_ROOT_ID) {
+    header.nodeid = root_id;
+  }
+  // The arguments of both start with the target directory.
+  if ((header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2) &&
+      load_arguments<fuse_rename_in>(buffer_).newdir == FUSE_ROOT_ID) {
+    std::memcpy(buffer_ + sizeof(header), &root_id, sizeof(root_id));
+  }
+  std::memcpy(buffer_, &header, sizeof(header));
   return header.len;
 }
 

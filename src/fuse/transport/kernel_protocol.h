@@ -47,8 +47,9 @@ class DispatchScope {
   // Writes and clears them. `reply_writers` is optional.
   void write_replies(ReplyWriters* reply_writers);
 
-  // Turns a SYNCFS or DESTROY into an FSYNCDIR. Returns the size of the request.
-  size_t translate_request();
+  // Turns a SYNCFS or DESTROY into an FSYNCDIR, and FUSE_ROOT_ID into `root_id`. Returns the size
+  // of the request.
+  size_t translate_request(uint64_t root_id);
   [[nodiscard]] uint32_t get_opcode() const;
   // Fails the request with ENOTCONN, unless it takes no reply.
   void refuse_request();

@@ -25,6 +25,7 @@ class PageExpiry {
   // For the daemon, from one thread at a time.
   void add_handle(InodeId inode_id, bool may_dirty_pages);
   void remove_handle(InodeId inode_id);
+  [[nodiscard]] bool has_handle(InodeId inode_id) const { return slots_.contains(inode_id); }
   void set_deadline(TimePoint deadline);  // On the clock of net::get_boot_time.
 
   // For a process that was forked from the daemon. Starts or continues the invalidation if the

@@ -29,6 +29,24 @@ File finish_open(const DentryPointer& dentry, const fuse_file_info& reply, int f
   return file;
 }
 
+// fuse_file_open. A daemon that disables OPEN also disables FLUSH.
+Result<fuse_file_info> send_open(Inode& inode, int flags) {
+  if (inode.machine.has_open_requests) {
+    const Result<FuseReply> reply = inode.machine.connection.send_request(
+        fmt::format("OPEN {:x} flags={:o}", inode.id, flags),
+        [flags, inode_id = inode.id](const auto& operations, fuse_req_t request) {
+          fuse_file_info info{.flags = flags & ~(O_CREAT | O_TRUNC)};
+          operations.open(request, inode_id, &info);
+        });
+    if (reply || reply.error().code != std::errc::function_not_supported) {
+      return reply.map([](const FuseReply& value) { return value.info; });
+    }
+    inode.machine.has_open_requests = false;
+  }
+  PROBE("kernel.open_without_request");
+  return fuse_file_info{.keep_cache = 1, .noflush = 1};
+}
+
 // do_open and fuse_open_common. For O_TRUNC, handle_truncate then takes the inode lock, and
 // fuse_do_setattr sends a SETATTR without the file handle.
 Result<File> open_existing_file(const DentryPointer& dentry, int flags) {
@@ -40,14 +58,8 @@ Result<File> open_existing_file(const DentryPointer& dentry, int flags) {
   RETURN_IF_ERROR(
       check_permission(inode, (access_mode != O_WRONLY ? R_OK : 0) |
                                   (access_mode != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0)));
-  ASSIGN_OR_RETURN(const FuseReply reply,
-                   inode.machine.connection.send_request(
-                       fmt::format("OPEN {:x} flags={:o}", inode.id, flags),
-                       [flags, inode_id = inode.id](const auto& operations, fuse_req_t request) {
-                         fuse_file_info info{.flags = flags & ~(O_CREAT | O_TRUNC)};
-                         operations.open(request, inode_id, &info);
-                       }));
-  File file = finish_open(dentry, reply.info, flags);
+  ASSIGN_OR_RETURN(const fuse_file_info info, send_open(inode, flags));
+  File file = finish_open(dentry, info, flags);
   if ((flags & O_TRUNC) != 0) {
     inode.machine.scheduler.allow_preemption();
     const Semaphore::Guard lock = lock_inode(inode);

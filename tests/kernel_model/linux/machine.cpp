@@ -12,6 +12,9 @@ Handle::Handle(InodePointer file_inode, const fuse_file_info& reply, int open_fl
 
 // fuse_file_put: the request holds a reference to the inode until its reply.
 Handle::~Handle() {
+  if (!inode->machine.has_open_requests) {
+    return;
+  }
   inode->machine.connection.send_background_request(
       fmt::format("RELEASE {:x}", inode->id), nullptr,
       [inode_id = inode->id, arguments = info](const auto& operations, fuse_req_t request) mutable {

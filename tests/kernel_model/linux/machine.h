@@ -201,6 +201,7 @@ struct Machine {
 
   std::function<bool(InodeId)> lacks_space;  // Whether the daemon could not reserve its pages.
   std::vector<std::shared_ptr<StoreGroup>> lost_stores;
+  bool has_open_requests = true;   // The negation of fuse_conn::no_open.
   uint64_t recovery_count = 0;     // The runs of `epochfs recover`.
   uint64_t attribute_version = 1;  // fuse_conn::attr_version.
   uint64_t last_object_id = 0;     // Numbers dentries and mappings.
