@@ -337,7 +337,7 @@ Result<void> Coherence::prefetch_last_page(client::Operation& operation, InodeId
   const KernelInode& inode = *inodes_.find_inode(inode_id);
   const uint64_t size_bytes = inode.reported.size_bytes;
   const uint64_t tail_bytes = size_bytes % options_.page_bytes;
-  if (inode.is_size_confirmed || inode.open_count == 0 || tail_bytes == 0) {
+  if (inode.is_size_confirmed || !may_be_open(inode) || tail_bytes == 0) {
     return {};
   }
   const Result<void> result =
@@ -430,13 +430,17 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
       (activity != nullptr && (activity->fence_count != 0 || activity->blocks_reads()))) {
     return Duration::zero();
   }
+  // Without an OPEN to invalidate them, the permission check of the next open confirms the size.
+  if (!options_.has_open_requests && !inode->is_size_confirmed) {
+    return Duration::zero();
+  }
   inode->has_attributes = true;
   const bool is_only_thread =
       inode->attribute_thread_id.value_or(request.thread_id) == request.thread_id;
   inode->attribute_thread_id = is_only_thread ? request.thread_id : 0;
   // The reply to a mutation can take effect after the invalidation by a concurrent open.
   const proto::FileType type = view.access->type();
-  if (options_.entry_timeout <= lease_timeout || is_mutation || inode->open_count != 0 ||
+  if (options_.entry_timeout <= lease_timeout || is_mutation || may_be_open(*inode) ||
       (type != proto::FILE_TYPE_REGULAR && type != proto::FILE_TYPE_SYMLINK)) {
     return lease_timeout;
   }

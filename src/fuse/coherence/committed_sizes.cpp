@@ -41,7 +41,7 @@ void Coherence::follow_committed_size(InodeId inode_id) {
 void Coherence::poll_committed_sizes() {
   absl::erase_if(unleased_files_, [this](const auto& entry) {
     const KernelInode* inode = inodes_.find_inode(entry.first);
-    return inode == nullptr || inode->open_count == 0 || inode->has_attributes;
+    return inode == nullptr || !may_be_open(*inode) || inode->has_attributes;
   });
   if (unleased_files_.empty()) {
     size_timer_.cancel();

@@ -35,6 +35,10 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (!child && child.error().code != std::errc::no_such_file_or_directory) {
     return tl::unexpected(std::move(child.error()));
   }
+  // Another client has moved the root of this mount into a directory that was below it.
+  if (child && child->inode_id == root_id_) {
+    return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);
+  }
   if (child && would_truncate_fill(*child)) {
     return postpone_request(request, activities_.at(child->inode_id).waiters);
   }
@@ -116,7 +120,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     // the thread. It cannot if the thread is unknown, or may first sleep on a page of the file.
     const bool has_changed = !inode.is_size_confirmed || inode.reported_time_ns != previous_time_ns;
     const bool may_drop_pages =
-        has_changed && (inode.open_count != 0 || may_have_pages(child->inode_id));
+        has_changed && (may_be_open(inode) || may_have_pages(child->inode_id));
     if (request.kind == RequestKind::kOther && inode.lookup_count != 1 &&
         (request.thread_id == 0 || may_drop_pages)) {
       is_cached = false;
@@ -148,8 +152,8 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
                                                        InodeId directory_id,
                                                        const client::EntryView& entry) {
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
-  if (!child || inodes_.has_other_parent(entry.child_id, directory_id) ||
-      would_truncate_fill(*child)) {
+  if (!child || entry.child_id == root_id_ ||
+      inodes_.has_other_parent(entry.child_id, directory_id) || would_truncate_fill(*child)) {
     return std::nullopt;
   }
   return make_entry(request, directory_id, entry.name, child);

@@ -276,7 +276,7 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
           request->is_deferred = false;  // Another client may now change the size again.
         }
       }
-      if (has_status && inode.open_count != 0) {
+      if (has_status && may_be_open(inode)) {
         follow_committed_size(inode_id);
         watch_direct_write(inode_id);  // No drain precedes the end of a session.
       }
