@@ -41,15 +41,15 @@ def copy_to_end(copy, source, output_path, offset):
 
 
 @pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range, copy_with_splice])
-def test_copy_follows_the_size_that_another_mount_set(reader_directories, copy):
+def test_copy_follows_the_size_that_another_mount_set(directories, copy):
     content = os.urandom(400_000)
-    (reader_directories[0] / "file").write_bytes(content[:5000])
-    with open(reader_directories[1] / "file", "rb", buffering=0) as source:
+    (directories[0] / "file").write_bytes(content[:5000])
+    with open(directories[1] / "file", "rb", buffering=0) as source:
         source.read()
         for size, offset in [(6000, 5000), (400_000, 300_000), (70_000, 0), (100, 200_000)]:
-            (reader_directories[0] / "file").write_bytes(content[:size])
+            (directories[0] / "file").write_bytes(content[:size])
             assert os.fstat(source.fileno()).st_size == size
-            copied = copy_to_end(copy, source, reader_directories[1] / "copy", offset)
+            copied = copy_to_end(copy, source, directories[1] / "copy", offset)
             assert copied == content[offset:size]
 
 
@@ -63,11 +63,11 @@ def test_copy_continues_past_the_old_size(directories, mode):
 
 
 @pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range, copy_with_splice])
-def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, reader_directories, copy):
-    (reader_directories[0] / "file").write_bytes(b"old")
+def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, directories, copy):
+    (directories[0] / "file").write_bytes(b"old")
     with (
-        open(reader_directories[1] / "file", "rb", buffering=0) as source,
-        open(reader_directories[0] / "file", "ab", buffering=0) as writer,
+        open(directories[1] / "file", "rb", buffering=0) as source,
+        open(directories[0] / "file", "ab", buffering=0) as writer,
     ):
 
         def count_unread_bytes():
@@ -80,7 +80,7 @@ def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, reade
         wait_until(lambda: count_unread_bytes() == 3)
         assert shared_cluster.get_status(0)["leases"]["recall_count"] == recall_count
         writer.write(b"er")
-        assert copy_to_end(copy, source, reader_directories[1] / "copy", 3) == b"newer"
+        assert copy_to_end(copy, source, directories[1] / "copy", 3) == b"newer"
 
 
 def test_an_idle_recalled_file_is_polled_less_often(start_cluster):
@@ -99,12 +99,12 @@ def test_an_idle_recalled_file_is_polled_less_often(start_cluster):
         assert time.monotonic() - start_time > 3.5  # Two periods of 2 s.
 
 
-def test_open_file_has_the_size_that_another_mount_set(reader_directories):
-    (reader_directories[0] / "file").touch()
-    with open(reader_directories[1] / "file", "rb", buffering=0) as source:
+def test_open_file_has_the_size_that_another_mount_set(directories):
+    (directories[0] / "file").touch()
+    with open(directories[1] / "file", "rb", buffering=0) as source:
 
         def append_nothing():
-            with open(reader_directories[1] / "file", "ab", buffering=0) as appender:
+            with open(directories[1] / "file", "ab", buffering=0) as appender:
                 return appender.tell()
 
         for size, get_size in enumerate(
@@ -116,7 +116,7 @@ def test_open_file_has_the_size_that_another_mount_set(reader_directories):
             ],
             start=1,
         ):
-            (reader_directories[0] / "file").write_bytes(b"x" * size)
+            (directories[0] / "file").write_bytes(b"x" * size)
             assert get_size() == size
 
 

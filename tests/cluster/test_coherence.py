@@ -30,8 +30,8 @@ def run_concurrently(function, argument_lists):
         return [future.result(TIMEOUT_SECONDS) for future in futures]
 
 
-def test_cached_absence_and_presence_are_recalled(reader_directories):
-    for writer, reader in [reader_directories, reader_directories[::-1]] * 3:
+def test_cached_absence_and_presence_are_recalled(directories):
+    for writer, reader in [directories, directories[::-1]] * 3:
         assert not (reader / "file").exists()
         assert os.listdir(reader) == []
         (writer / "file").touch()

@@ -97,6 +97,20 @@ def test_only_the_first_open_and_close_send_a_request(read_only_mount):
     assert [counts.get(name, 0) for name in ("open", "flush", "release")] == [1, 1, 0]
 
 
+def test_absent_name_of_the_mount_root_is_recalled(directories, subdirectory_mount):
+    assert not (subdirectory_mount / "file").exists()
+    (directories[0] / "root/file").touch()
+    assert (subdirectory_mount / "file").exists()
+
+
+def test_sendfile_finds_an_extension_without_open_requests(directories, read_only_mount):
+    with open(read_only_mount / "file") as source, open(os.devnull, "w") as output:
+        assert source.read() == "data"
+        with open(directories[0] / "file", "a") as writer:
+            writer.write("new")
+        wait_until(lambda: os.sendfile(output.fileno(), source.fileno(), 4, 100) == 3)
+
+
 @pytest.mark.parametrize("lock_file", [fcntl.flock, fcntl.lockf])
 def test_locks_fail_without_open_requests(read_only_mount, lock_file):
     with open(read_only_mount / "file") as file, expect_errno(errno.ENOLCK):
