@@ -20,7 +20,8 @@ namespace {
 using nlohmann::json;
 
 // Runs as a task.
-using CommandFunction = void (*)(fuse::FuseAdapter&, const ControlRequest&, ControlReplyCallback);
+using CommandFunction =
+    std::function<void(fuse::FuseAdapter&, const ControlRequest&, ControlReplyCallback)>;
 
 void handle_flush(fuse::FuseAdapter& adapter, const ControlRequest& /*request*/,
                   ControlReplyCallback on_reply) {
@@ -41,12 +42,16 @@ std::vector<std::string> decode_path_argument(const ControlRequest& request) {
 }
 
 // The client's part is read first, so that it describes the time of the request.
-void handle_status(fuse::FuseAdapter& adapter, const ControlRequest& request,
-                   ControlReplyCallback on_reply) {
+void handle_status(const std::vector<std::string>& subdirectory_names, fuse::FuseAdapter& adapter,
+                   const ControlRequest& request, ControlReplyCallback on_reply) {
   const client::ClientStatus status = adapter.get_client().get_status();
   // Other users could learn names from directories that they may not list.
   const bool includes_paths = request.is_from_owner || status.sole_user_id == request.user_id;
-  const auto names = includes_paths ? decode_path_argument(request) : std::vector<std::string>();
+  std::vector<std::string> names;
+  if (includes_paths) {
+    names = subdirectory_names;
+    std::ranges::move(decode_path_argument(request), std::back_inserter(names));
+  }
   adapter.get_client().inspect_activity(
       names, [&adapter, names, status, includes_paths,
               on_reply = std::move(on_reply)](const client::Inspection& inspection) {
@@ -171,8 +176,9 @@ void flush_mount(fuse::FuseAdapter& adapter, std::function<void(Result<void>)> o
   });
 }
 
-ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseAdapter& adapter) {
-  const auto make_handler = [&](CommandFunction function) -> ControlHandler {
+ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseAdapter& adapter,
+                                      const std::vector<std::string>& subdirectory_names) {
+  const auto make_handler = [&](const CommandFunction& function) -> ControlHandler {
     return [&runtime, &adapter, function](const ControlRequest& request,
                                           ControlReplyCallback on_reply) {
       runtime.run_serialized([&] { function(adapter, request, std::move(on_reply)); });
@@ -183,7 +189,7 @@ ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime, fuse::FuseA
       {"fsck", make_handler(handle_fsck)},
       {"metrics", handle_metrics},
       {"recover", make_handler(handle_recover)},
-      {"status", make_handler(handle_status)},
+      {"status", make_handler(std::bind_front(handle_status, subdirectory_names))},
       {"warmup", make_handler(handle_warmup)},
   };
 }

@@ -13,7 +13,8 @@ namespace epochfs::mount {
 void flush_mount(fuse::FuseAdapter& adapter, std::function<void(Result<void>)> on_done);
 
 // Returns the commands that a mount serves. The references must outlive their use.
-[[nodiscard]] ControlHandlers make_control_handlers(net::ThreadedRuntime& runtime,
-                                                    fuse::FuseAdapter& adapter);
+[[nodiscard]] ControlHandlers make_control_handlers(
+    net::ThreadedRuntime& runtime, fuse::FuseAdapter& adapter,
+    const std::vector<std::string>& subdirectory_names);
 
 }  // namespace epochfs::mount

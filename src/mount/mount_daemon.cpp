@@ -241,7 +241,8 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
   }
   ASSIGN_OR_RETURN(control_server_,
                    ControlServer::start(mount, options_.mount.admits_all_users,
-                                        make_control_handlers(*runtime_, *adapter_)));
+                                        make_control_handlers(*runtime_, *adapter_,
+                                                              options_.mount.subdirectory_names)));
   spdlog::info("mounted {:?}", mount_path.string());
   options_.on_mounted(state_.get_log_path());
   return {};
