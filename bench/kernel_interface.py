@@ -2,7 +2,8 @@
 """Compares ways to serve the kernel: the local disk, the FUSE floor and epochfs.
 
 A variant is `disk`, `floor[:ARGUMENTS]` with the arguments of fuse_floor, or `epochfs[:OPTIONS]`
-with mount options. All variants are mounted at once, and take turns at each job.
+with mount options. `read-only[:OPTIONS]` is the same, except that a build reads its sources through
+a second mount without OPEN requests. All variants are mounted at once, and take turns at each job.
 """
 
 import argparse
@@ -34,14 +35,16 @@ COPY_THREAD_COUNT = 32
 class Variant:
     name: str
     root: Path
-    daemon_pid: int | None = None
+    daemon_pids: tuple[int, ...] = ()
     epochfs: Path | None = None
+    read_only_root: Path | None = None
 
     def get_daemon_cpu_seconds(self) -> float:
-        if self.daemon_pid is None:
-            return 0
-        fields = Path(f"/proc/{self.daemon_pid}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        tick_count = 0
+        for pid in self.daemon_pids:
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            tick_count += int(fields[11]) + int(fields[12])
+        return tick_count / os.sysconf("SC_CLK_TCK")
 
     def get_request_counts(self) -> Counter[str]:
         if self.epochfs is None:
@@ -75,15 +78,26 @@ def start_variant(stack: ExitStack, name: str, directory: Path, build_directory:
         stack.callback(floor.terminate)
         if floor.stdout is None or floor.stdout.readline() != b"mounted\n":
             sys.exit(f"{command} did not mount")
-        return Variant(name, directory, floor.pid)
-    if kind != "epochfs":
-        sys.exit(f"variant {name!r} is not disk, floor or epochfs")
+        return Variant(name, directory, (floor.pid,))
+    if kind not in ("epochfs", "read-only"):
+        sys.exit(f"variant {name!r} is not disk, floor, epochfs or read-only")
     epochfs = build_directory / "epochfs"
     options = ["-o", settings] if settings else []
     run_command(epochfs, "cluster", "up", directory, "--mounts", 1, *options)
     stack.callback(run_command, epochfs, "cluster", "down", directory)
     daemon_pid = int((directory / "run" / "mount-0.pid").read_text())
-    return Variant(name, directory / "mnt" / "0", daemon_pid, epochfs)
+    if kind == "epochfs":
+        return Variant(name, directory / "mnt" / "0", (daemon_pid,), epochfs)
+    root = directory.with_suffix(".read-only")
+    root.mkdir()
+    words = Path(f"/proc/{daemon_pid}/cmdline").read_text().split("\0")
+    for option in ("--server", "--credential"):
+        options += [option, words[words.index(option) + 1]]
+    options += ["-o", "ro,open_requests=off", "--metrics", "none"]
+    run_command(epochfs, "mount", root, "--state-directory", root.with_suffix(".state"), *options)
+    stack.callback(run_command, "umount", root)
+    reader_pid = json.loads(run_command(epochfs, "status", root, "--json"))["daemon_pid"]
+    return Variant(name, directory / "mnt" / "0", (daemon_pid, reader_pid), epochfs, root)
 
 
 def copy_tree_concurrently(source: Path, destination: Path) -> None:
@@ -100,24 +114,30 @@ def copy_tree_concurrently(source: Path, destination: Path) -> None:
 
 
 def compare_builds(variants: list[Variant], directory: Path, options: argparse.Namespace) -> None:
-    def get_make_command(root: Path) -> list[object]:
-        return ["make", "-C", root / SOURCE_NAME, f"-j{options.jobs}"]
+    def get_make_command(variant: Variant) -> list[object]:
+        sources = (variant.read_only_root or variant.root) / SOURCE_NAME
+        return ["make", "-C", sources, f"O={variant.root / 'output'}", f"-j{options.jobs}"]
+
+    def prepare_build(variant: Variant) -> None:
+        copy_tree_concurrently(directory / SOURCE_NAME, variant.root / SOURCE_NAME)
+        if variant.read_only_root:
+            run_command(variant.epochfs, "warmup", variant.read_only_root)
+        for target in ("tinyconfig", "prepare"):
+            run_command(*get_make_command(variant), target)
 
     patterns = [f"{SOURCE_NAME}/{pattern}" for pattern in SOURCE_PATTERNS]
     run_command("tar", "-xf", SOURCE_ARCHIVE, "-C", directory, "--wildcards", *patterns)
-    for target in ("tinyconfig", "prepare"):
-        run_command(*get_make_command(directory), target)
-    for variant in variants:
-        copy_tree_concurrently(directory / SOURCE_NAME, variant.root / SOURCE_NAME)
-        run_command(*get_make_command(variant.root), "prepare")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(prepare_build, variants))
 
     print("| Job | Variant | Seconds | Daemon CPU, s | Requests |\n|---|---|---|---|---|")
     for _ in range(options.repeats):
         for variant in variants:
-            trees = [variant.root / SOURCE_NAME / target for target in BUILD_TARGETS]
+            trees = [variant.root / "output" / target for target in BUILD_TARGETS]
+            run_command("mkdir", "-p", *trees)
             run_command("find", *trees, "-name", "*.o", "-delete")
-            variant.time_command("build", *get_make_command(variant.root), *BUILD_TARGETS)
-            variant.time_command("no-op build", *get_make_command(variant.root), *BUILD_TARGETS)
+            variant.time_command("build", *get_make_command(variant), *BUILD_TARGETS)
+            variant.time_command("no-op build", *get_make_command(variant), *BUILD_TARGETS)
     for variant in variants:
         run_command("find", variant.root, "-size", "+1G")
     time.sleep(options.idle_seconds)
