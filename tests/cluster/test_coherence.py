@@ -426,7 +426,10 @@ def run_until_finished(write, read):
 
 def test_read_that_races_with_a_truncation_returns_no_zeros(reader_directories):
     (reader_directories[0] / "file").touch()
-    with open(reader_directories[0] / "file", "r+b") as writer, open(reader_directories[1] / "file") as reader:
+    with (
+        open(reader_directories[0] / "file", "r+b") as writer,
+        open(reader_directories[1] / "file") as reader,
+    ):
 
         def write_and_truncate():
             for _ in range(80):

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 from harness import list_mount_points, run_epochfs, wait_until
-from posix_support import add_mount, expect_errno, make_mount_command, needs_root
+from posix_support import add_mount, expect_errno, make_mount_command, needs_root, run_as_user
 
 pytestmark = needs_root
 
@@ -109,6 +109,26 @@ def test_sendfile_finds_an_extension_without_open_requests(directories, read_onl
         with open(directories[0] / "file", "a") as writer:
             writer.write("new")
         wait_until(lambda: os.sendfile(output.fileno(), source.fileno(), 4, 100) == 3)
+
+
+def test_open_restarts_if_no_refresh_reaches_the_file(shared_cluster, directories, tmp_path):
+    """The daemon cannot reach its own inodes while another mount covers its mount point."""
+    (directories[0] / "file").write_text("data")
+    options = f"ro,open_requests=off,allow_other,subdir={directories[0].name}"
+    with add_mount(shared_cluster, tmp_path, options) as mount:
+        descriptor = os.open(mount, os.O_PATH)
+        inode_reference = os.open(mount / "file", os.O_PATH)
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mount], check=True)
+        try:
+            for mode, expected in [(0o644, "data"), (0o600, "cat: file: Permission denied\n")] * 3:
+                (directories[0] / "file").chmod(mode)
+                result = run_as_user(f"/proc/{os.getpid()}/fd/{descriptor}", "cat file")
+                assert result.stdout + result.stderr == expected
+        finally:
+            subprocess.run(["umount", mount], check=True)
+            os.close(descriptor)
+            os.close(inode_reference)
+        assert get_status(mount)["probes"]["fuse.implicit_open_restarted"] > 0
 
 
 @pytest.mark.parametrize("lock_file", [fcntl.flock, fcntl.lockf])
