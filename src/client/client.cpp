@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/lifetime.h"
-#include "client/cache/committed_status.h"
 #include "client/check/check_runner.h"
 #include "client/inspect/inspector.h"
 #include "client/link/cluster_status_query.h"
@@ -63,7 +62,7 @@ class SessionClient final : public Client {
   void read_committed_statuses(const std::vector<InodeId>& inode_ids,
                                const StatusCallback& on_status) override {
     if (Session* session = sessions_.get_session()) {
-      query_committed_statuses(*session, inode_ids, on_status);
+      session->acquirer.get_snapshots().read_committed_statuses(inode_ids, on_status);
     }
   }
 

@@ -75,6 +75,9 @@ class UpperCache {
     return false;
   }
 
+  // Whether a program has the file open, so that further changes are likely.
+  [[nodiscard]] virtual bool is_file_open(InodeId /*inode_id*/) { return false; }
+
   // Should drop the references to an object without a name, unless a program uses it. Called every
   // few seconds while the servers keep such an object for this client.
   virtual void release_orphan(InodeId /*inode_id*/) {}

@@ -30,7 +30,7 @@ struct InodeView {
   InodeId inode_id = 0;
   const proto::Access* access = nullptr;
   const proto::Status* status = nullptr;
-  // False for a hot directory. No recall ends the validity of its status, so it must not be cached.
+  // False for a snapshot. No recall ends the validity of its status, so it must not be cached.
   bool is_status_leased = true;
 
   [[nodiscard]] uint64_t get_link_count() const;
@@ -141,6 +141,11 @@ class Operation {
   // ends without the commit, the operation starts again instead. Cancelling does not undo the
   // mutation.
   [[nodiscard]] virtual const PendingMutation* get_pending_mutation() const = 0;
+
+  // Lets get_attributes, get_access_attributes and look_up_entry leave the lease on a status to a
+  // client that is changing the object, in this attempt. Such a status is that of an
+  // instant during the operation, which can precede the state that the other calls see.
+  virtual void set_status_lease_optional(bool /*is_optional*/) {}
 
   // Sees every change that returned before the operation started. For a hot directory that takes a
   // round trip.

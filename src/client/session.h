@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -76,7 +75,6 @@ struct Session {
   MemoryGovernor memory;
   UsageCache usage;
   LockTable locks;
-  std::map<ShardId, SharedOutcome> status_queries;  // The latest of query_committed_statuses.
   const ReferenceTable& references;
 };
 

@@ -51,6 +51,11 @@ constexpr KeyRange make_key_range(InodeId inode_id, uint64_t position) {
   return {{inode_id, position}, {inode_id, position + 1}};
 }
 
+// The access key and the status key.
+constexpr KeyRange make_attribute_range(InodeId inode_id) {
+  return {{inode_id, kAccessPosition}, {inode_id, kStatusPosition + 1}};
+}
+
 [[nodiscard]] KeyRange get_range(const proto::Lease& lease);
 [[nodiscard]] proto::Lease make_lease(const KeyRange& range, proto::LeaseMode mode);
 

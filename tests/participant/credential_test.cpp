@@ -63,9 +63,11 @@ class RestrictedCredential : public testing::Test {
 
   uint64_t read_unleased_size() {
     proto::ShardRequest request;
-    request.mutable_read_blocks()->add_status_inode_ids(file_id);
+    request.mutable_acquire()->add_committed_status_ids(file_id);
     const proto::PeerReply reply = shard.send_request(kRestricted, request)->value();
-    return reply.shard().read_blocks().statuses().at(0).size_bytes();
+    EXPECT_TRUE(reply.shard().has_acquire());
+    const auto& snapshots = reply.shard().acquire().snapshots();
+    return snapshots.empty() ? 0 : snapshots.at(0).status().size_bytes();
   }
 
   FakeShard shard;

@@ -227,14 +227,17 @@ TEST_F(Recall, RevocationIsIgnoredOnceARecoveryHasValidatedAPart) {
   EXPECT_FALSE(*reader);
 }
 
-TEST_F(Recall, OnlyRepeatedRecentConflictsLowerEdgeBackedLeases) {
+TEST_F(Recall, OnlyRepeatedRecentConflictsOfWritersLowerEdgeBackedLeases) {
   const auto acquire_root = [&](SessionId session_id) {
     return find_mode(shard.acquire_range(session_id, kRoot, kEdgeBacked).leases(), kRoot.begin);
   };
   EXPECT_EQ(acquire_root(kHolder), kEdgeBacked);
-  shard.acquire_range(kFirst, kRoot, kShared);
-  EXPECT_EQ(acquire_root(kHolder), kEdgeBacked);
-  EXPECT_EQ(acquire_root(kFirst), kExclusive);
+  for (int round = 0; round < 5; ++round) {
+    shard.acquire_range(kFirst, kRoot, kShared);
+    EXPECT_EQ(acquire_root(kHolder), kEdgeBacked);
+  }
+  EXPECT_EQ(acquire_root(kFirst), kEdgeBacked);
+  EXPECT_EQ(acquire_root(kHolder), kExclusive);
   shard.run_for(seconds(60));
   EXPECT_EQ(acquire_root(kHolder), kEdgeBacked);
 }

@@ -61,7 +61,7 @@ struct CallOutcome {
   std::string error_message;
   InodeId inode_id = 0;  // The object that was found, created or changed.
   std::optional<ObjectAttributes> attributes;
-  bool is_status_leased = true;  // False for the attributes of a hot directory.
+  bool is_status_leased = true;  // False for a snapshot.
   // Indexes into the history: where the operation started, and where the call of a mutation
   // returned. The latter is set later for a pending mutation, and is SIZE_MAX until then.
   size_t start_index = 0;

@@ -101,6 +101,16 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
   }
   const auto subdirectory_count = std::ranges::count_if(
       object.entries, [&](const auto& entry) { return objects_.at(entry.second).is_directory(); });
+  if (!outcome.is_status_leased && !object.is_directory()) {
+    // A snapshot may precede only a change that had not returned when its operation started.
+    const auto is_after_snapshot = [&, size_bytes = status.size_bytes()](const FileChange& change) {
+      return change.return_index >= outcome.start_index && change.previous_size_bytes == size_bytes;
+    };
+    if (std::ranges::any_of(object.file_changes, is_after_snapshot)) {
+      return {};
+    }
+    PROBE("simulation.file_snapshot_checked_exactly");
+  }
   RETURN_IF_ERROR(check_value("size_bytes", object.content.size(), status.size_bytes()));
   if (!outcome.is_status_leased && object.is_directory()) {
     // The kernel shows the status of a lookup to nobody if it may not cache it.

@@ -55,6 +55,12 @@ class ReferenceModel {
     int subdirectory_count = 0;
   };
 
+  // A mutation of a file that may have left its access record unchanged.
+  struct FileChange {
+    size_t return_index = 0;
+    uint64_t previous_size_bytes = 0;
+  };
+
   // Orphans are kept for ever.
   struct Object {
     proto::Access access;
@@ -64,6 +70,7 @@ class ReferenceModel {
     std::optional<int64_t> change_time_ns;
     std::map<std::string, InodeId> entries;
     std::vector<DirectoryChange> directory_changes;
+    std::vector<FileChange> file_changes;
     std::string content;
     uint64_t written_bytes = 0;  // The part of `content` that is not a hole.
 

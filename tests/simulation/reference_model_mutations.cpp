@@ -42,6 +42,9 @@ uint64_t count_written_bytes(std::string_view content) {
 Result<void> ReferenceModel::apply_mutation(const FileSystemCall& call,
                                             const CallOutcome& outcome) {
   return_index_ = outcome.return_index ? *outcome.return_index : 0;
+  if (Object& object = objects_.at(call.inode_id); !object.is_directory()) {
+    object.file_changes.push_back({return_index_, object.content.size()});
+  }
   switch (call.kind) {
     case CallKind::kCreate:
       return create_object(call, outcome.inode_id);

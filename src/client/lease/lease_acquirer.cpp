@@ -38,6 +38,14 @@ KeyRange find_first_gap(const RangeMap<LeaseMode>& leases, const KeyRange& range
   return gap;
 }
 
+// Whether a need other than a status read covers the status or an entry of the object.
+bool needs_content_lease(const LeaseNeedList& needs, InodeId inode_id) {
+  return std::ranges::any_of(needs, [&](const LeaseNeed& need) {
+    return !need.is_status_read &&
+           need.range.overlaps(make_object_range(inode_id, kStatusPosition));
+  });
+}
+
 }  // namespace
 
 std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs,
@@ -143,6 +151,14 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
       request.add_entry_change_directory_ids(inode_id);
     }
   }
+  for (const LeaseNeed& need : needs.needs) {
+    if (const InodeId inode_id = need.range.begin.inode_id;
+        need.is_status_read && get_shard_id(inode_id) == shard_id &&
+        request.status_read_ids_size() < kMaxStatusReadCount &&
+        !needs_content_lease(needs.needs, inode_id)) {
+      request.add_status_read_ids(inode_id);
+    }
+  }
   for (const auto& [inode_id, required] : required_by_object) {
     required.visit_runs(make_object_range(inode_id), [&](const KeyRange& range, LeaseMode mode) {
       if (mode != proto::LEASE_MODE_NONE) {
@@ -213,6 +229,10 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
     request->after_sequence =
         std::max(request->after_sequence, get_released_sequence(get_range(lease)));
   }
+  for (const InodeId inode_id : message.committed_status_ids()) {
+    request->after_sequence =
+        std::max(request->after_sequence, get_released_sequence(make_object_range(inode_id)));
+  }
   const uint32_t record_limit = message.prefetch().record_limit();
   proto::ShardRequest shard_request;
   *shard_request.mutable_acquire() = std::move(message);
@@ -244,7 +264,7 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
     granted.assign_value(get_range(lease), lease.mode());
   }
   for (const LeaseBarrier& barrier : request.barriers) {
-    if (barrier.generation > reply.generation() || barrier.sequence > request.after_sequence) {
+    if (request.precedes_barrier(reply.generation(), barrier)) {
       granted.update_runs(barrier.range, [&](const KeyRange&, LeaseMode& mode) {
         if (mode > barrier.limit) {
           PROBE("client.grant_limited_by_barrier");
@@ -255,6 +275,9 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
   }
   for (const proto::Object& object : reply.objects()) {
     context_.clock.record_change_time(object.status().change_time_ns());
+    if (object.has_status() && !object.is_hot()) {
+      snapshots_.erase_statuses(make_attribute_range(object.inode_id()));
+    }
   }
   cache_.install_grant(granted, request.required, *reply.mutable_objects());
   install_snapshots(request, reply);
@@ -279,23 +302,22 @@ void LeaseAcquirer::erase_request(std::list<Request>::iterator request) {
   requests_.erase(request);
 }
 
-SharedOutcome LeaseAcquirer::request_status(InodeId directory_id) {
-  proto::AcquireRequest request;
-  *request.add_required() =
-      make_lease({{directory_id, kAccessPosition}, {directory_id, kStatusPosition + 1}},
-                 proto::LEASE_MODE_SHARED);
-  request.set_priority(UINT64_MAX);
-  return send_request(get_shard_id(directory_id), std::move(request));
-}
-
 void LeaseAcquirer::install_snapshots(const Request& request, const proto::AcquireReply& reply) {
   for (const proto::StatusSnapshot& snapshot : reply.snapshots()) {
-    const InodeId directory_id = snapshot.inode_id();
+    const InodeId inode_id = snapshot.inode_id();
+    const auto outdates_snapshot = [&](const LeaseBarrier& barrier) {
+      return request.precedes_barrier(reply.generation(), barrier) &&
+             barrier.range.overlaps(make_attribute_range(inode_id));
+    };
+    if (snapshot.source() == proto::StatusSnapshot::SOURCE_COMMITTED ||
+        std::ranges::any_of(request.barriers, outdates_snapshot)) {
+      continue;
+    }
     context_.clock.record_change_time(snapshot.status().change_time_ns());
     snapshots_.install_status(snapshot, reply.generation(), request.send_time);
-    const KeyRange entries = make_object_range(directory_id, kFirstEntryPosition);
+    const KeyRange entries = make_object_range(inode_id, kFirstEntryPosition);
     if (find_first_gap(request.required, entries, proto::LEASE_MODE_SHARED) != entries &&
-        snapshots_.count_leased_name(directory_id)) {
+        snapshots_.count_leased_name(inode_id)) {
       proto::ShardRequest release;
       *release.mutable_relinquish()->add_limits() = make_lease(entries, proto::LEASE_MODE_NONE);
       requester_.send_request(std::move(release), {.shard_id = request.shard_id},
@@ -305,6 +327,7 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
 }
 
 void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
+  snapshots_.erase_statuses(barrier.range);
   for (Request& request : requests_) {
     // An eviction outdates no grant that is read after the evicted state was committed.
     if (request.shard_id != get_shard_id(barrier.range.begin.inode_id) ||

@@ -29,7 +29,7 @@ struct LeaseBarrier {
 // Requests leases and installs the grants in the cache.
 class LeaseAcquirer {
  public:
-  using GrantHandler = std::function<void(const proto::AcquireReply&)>;
+  using GrantHandler = StatusSnapshots::GrantHandler;
 
   LeaseAcquirer(SessionContext& context, ShardRequester& requester, const EpochPipeline& pipeline,
                 ObjectCache& cache)
@@ -39,8 +39,10 @@ class LeaseAcquirer {
         cache_(cache),
         prefetcher_(context, cache, std::bind_front(&LeaseAcquirer::send_prefetch, this)),
         planner_(context, cache, prefetcher_),
-        snapshots_(context.runtime, [this](InodeId inode_id) { return request_status(inode_id); }) {
-  }
+        snapshots_(context.runtime, cache,
+                   [this](ShardId shard_id, proto::AcquireRequest request, GrantHandler on_grant) {
+                     return send_request(shard_id, std::move(request), std::move(on_grant));
+                   }) {}
 
   // Requests what is missing, unless it is already requested. Returns the requests to wait for.
   std::vector<SharedOutcome> acquire_leases(const LeaseNeeds& needs, uint64_t priority);
@@ -65,6 +67,11 @@ class LeaseAcquirer {
 
  private:
   struct Request {
+    // Whether its grant of `generation` may have been read before the release behind `barrier`.
+    [[nodiscard]] bool precedes_barrier(uint64_t generation, const LeaseBarrier& barrier) const {
+      return barrier.generation > generation || barrier.sequence > after_sequence;
+    }
+
     uint64_t number = 0;  // In order of sending.
     ShardId shard_id = 0;
     uint64_t priority = 0;
@@ -87,7 +94,6 @@ class LeaseAcquirer {
   void send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
                      PrefetchStream::Completion on_done);
   void install_grant(const Request& request, proto::AcquireReply& reply);
-  SharedOutcome request_status(InodeId directory_id);
   void erase_request(std::list<Request>::iterator request);
 
   void install_snapshots(const Request& request, const proto::AcquireReply& reply);

@@ -34,6 +34,25 @@ std::vector<KeyRange> list_nonexclusive_ranges(const proto::Recall& recall) {
   return ranges;
 }
 
+bool is_recalled(const proto::Recall& recall, Key key) {
+  return std::ranges::any_of(
+      recall.limits(), [&](const proto::Lease& limit) { return get_range(limit).contains(key); });
+}
+
+void remove_from_limits(const KeyRange& removed, proto::Recall& recall) {
+  google::protobuf::RepeatedPtrField<proto::Lease> limits;
+  for (const proto::Lease& limit : recall.limits()) {
+    const KeyRange range = get_range(limit);
+    for (const KeyRange& part : {KeyRange{range.begin, std::min(range.end, removed.begin)},
+                                 KeyRange{std::max(range.begin, removed.end), range.end}}) {
+      if (!part.is_empty()) {
+        limits.Add(make_lease(part, limit.mode()));
+      }
+    }
+  }
+  *recall.mutable_limits() = std::move(limits);
+}
+
 }  // namespace
 
 void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall) {
@@ -63,7 +82,10 @@ void RecallHandler::record_required_recall(PendingRecall& pending) {
   for (const proto::Lease& limit : pending.recall.limits()) {
     if (const InodeId inode_id = limit.begin_inode_id();
         make_object_range(inode_id).contains(get_range(limit))) {
-      session_.acquirer.record_recall(inode_id);
+      // After a reader, one request for the whole object costs less than one for each name.
+      if (!is_readable(limit.mode())) {
+        session_.acquirer.record_recall(inode_id);
+      }
       session_.activity.record_required_recall(inode_id, pending.unshared_directory_ids);
     }
   }
@@ -138,8 +160,33 @@ void RecallHandler::recall_held_space(ShardId shard_id) {
   }
 }
 
+// Each barrier commits the object, so a reader gets the lease once no change lies between two of
+// its requests. A closed object that no other session has seen yet is probably finished.
+bool RecallHandler::should_keep_status(const Inode& inode, const proto::Recall& recall) const {
+  const Key status_key{inode.inode_id, kStatusPosition};
+  return inode.last_change_sequence > session_.pipeline.get_committed_sequence() &&
+         is_recalled(recall, status_key) && is_exclusive(session_.cache.get_mode(status_key)) &&
+         (!is_recalled(recall, {inode.inode_id, kAccessPosition}) ||
+          (session_.upper_cache != nullptr && session_.upper_cache->is_file_open(inode.inode_id)));
+}
+
+void RecallHandler::keep_changing_statuses(PendingRecall& pending) {
+  for (const InodeId inode_id : std::exchange(*pending.recall.mutable_status_read_ids(), {})) {
+    if (const Inode* inode = session_.cache.find_inode(inode_id);
+        inode != nullptr && should_keep_status(*inode, pending.recall)) {
+      PROBE("client.status_kept");
+      pending.kept_status_ids.push_back(inode_id);
+      pending.barrier_sequence = std::max(pending.barrier_sequence, inode->last_change_sequence);
+      remove_from_limits(make_object_range(inode_id, kStatusPosition), pending.recall);
+    }
+  }
+  pending.flush_sequence = std::max(pending.flush_sequence, pending.barrier_sequence);
+}
+
 void RecallHandler::stop_using_leases(RecallIterator pending) {
   pending->write_back_ranges.clear();
+  pending->published_ranges = list_nonexclusive_ranges(pending->recall);
+  keep_changing_statuses(*pending);
   const proto::Recall& recall = pending->recall;
   std::vector<KeyRange> dropped_ranges;
   for (const proto::Lease& limit : recall.limits()) {
@@ -156,7 +203,7 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
     }
   }
   session_.pipeline.request_flush(pending->flush_sequence);
-  const std::vector<KeyRange> ranges = list_nonexclusive_ranges(recall);
+  const std::vector<KeyRange>& ranges = pending->published_ranges;
   if (ranges.empty() || session_.upper_cache == nullptr) {
     send_release(pending);
     return;
@@ -176,7 +223,7 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
 
 // Even if the lease stays shared, no other client may see a mutation that the upper cache lacks.
 void RecallHandler::release_after_mutations(RecallIterator pending) {
-  if (!session_.upper_cache->wait_for_mutations(list_nonexclusive_ranges(pending->recall),
+  if (!session_.upper_cache->wait_for_mutations(pending->published_ranges,
                                                 lifetime_.guard_callback([this, pending] {
                                                   send_release(pending);
                                                   start_ready_recalls();
@@ -207,6 +254,9 @@ void RecallHandler::send_release(RecallIterator pending) {
                                                  pending->shared_directory_ids.end());
   release.mutable_unshared_directory_ids()->Assign(pending->unshared_directory_ids.begin(),
                                                    pending->unshared_directory_ids.end());
+  release.mutable_kept_status_ids()->Assign(pending->kept_status_ids.begin(),
+                                            pending->kept_status_ids.end());
+  release.set_barrier_sequence(pending->barrier_sequence);
   for (const KeyRange& range : pending->declined_ranges) {
     *release.add_declined() = make_lease(range, proto::LEASE_MODE_NONE);
   }

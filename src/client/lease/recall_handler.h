@@ -14,7 +14,8 @@
 namespace epochfs::client {
 
 // Answers recalls: it writes back the upper cache, stops using the leases, flushes what they
-// covered, invalidates the upper cache, and releases them behind that flush.
+// covered, invalidates the upper cache, and releases them behind that flush. If the waiter only
+// reads the status of an object that the session is changing, it flushes and keeps that lease.
 class RecallHandler {
  public:
   // Whether an older operation, which waits for something else, needs leases of the recall.
@@ -50,13 +51,16 @@ class RecallHandler {
     ShardId shard_id = 0;
     proto::Recall recall;  // Without the declined ranges.
     std::vector<KeyRange> declined_ranges;
+    std::vector<InodeId> kept_status_ids;
     std::vector<InodeId> shared_directory_ids;
     std::vector<InodeId> unshared_directory_ids;
     std::vector<KeyRange> write_back_ranges;  // While the upper cache writes them back.
+    std::vector<KeyRange> published_ranges;   // Other sessions may read them after the release.
     TimePoint deferral_deadline;
     bool is_started = false;
     bool is_invalidated = false;
     Sequence flush_sequence = 0;
+    Sequence barrier_sequence = 0;  // The last change of `kept_status_ids` that the waiter sees.
   };
   using RecallIterator = std::list<PendingRecall>::iterator;
 
@@ -64,6 +68,8 @@ class RecallHandler {
   void record_required_recall(PendingRecall& pending);
   [[nodiscard]] bool is_ready(RecallIterator pending) const;
   void write_back_upper_cache(RecallIterator pending);
+  [[nodiscard]] bool should_keep_status(const Inode& inode, const proto::Recall& recall) const;
+  void keep_changing_statuses(PendingRecall& pending);
   void stop_using_leases(RecallIterator pending);
   [[nodiscard]] Sequence get_flush_sequence(const KeyRange& range) const;
   void release_after_mutations(RecallIterator pending);

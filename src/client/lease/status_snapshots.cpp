@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "model/limits.h"
+
 namespace epochfs::client {
 namespace {
 
@@ -14,54 +16,99 @@ bool is_in_flight(const SharedOutcome& request) { return request && !request->is
 
 }  // namespace
 
-const proto::Status* StatusSnapshots::find_current_status(InodeId inode_id,
-                                                          TimePoint start_time) const {
-  const auto element = directories_.find(inode_id);
-  return element != directories_.end() && element->second.request_time >= start_time
-             ? &element->second.status
-             : nullptr;
-}
-
-const proto::Status* StatusSnapshots::find_any_status(InodeId inode_id) {
-  const auto element = directories_.find(inode_id);
-  if (element == directories_.end()) {
+const proto::Status* StatusSnapshots::find_status(InodeId inode_id, TimePoint start_time,
+                                                  const StatusOptions& options) {
+  const auto element = snapshots_.find(inode_id);
+  if (element == snapshots_.end() || !(element->second.is_hot || options.is_lease_optional)) {
     return nullptr;
   }
-  Directory& directory = element->second;
-  if (runtime_.get_time() - directory.reply_time > kLeaseRetryInterval &&
-      !is_in_flight(directory.background_request)) {
-    directory.background_request = request_status_(inode_id);
+  Snapshot& snapshot = element->second;
+  if (snapshot.request_time >= start_time) {
+    return &snapshot.status;
   }
-  return &directory.status;
+  // The kernel stores the size in every reply, so that of a file with a writer must be current.
+  const Inode* inode = cache_.find_inode(inode_id);
+  if (options.needs_current_status ||
+      !(snapshot.is_hot || (inode != nullptr && inode->is_directory()))) {
+    return nullptr;
+  }
+  if (runtime_.get_time() - snapshot.reply_time > kLeaseRetryInterval &&
+      !is_in_flight(snapshot.background_request)) {
+    snapshot.background_request = request_status(inode_id);
+  }
+  return &snapshot.status;
 }
 
-void StatusSnapshots::install_status(const proto::StatusSnapshot& snapshot, uint64_t generation,
+SharedOutcome StatusSnapshots::request_status(InodeId inode_id) {
+  proto::AcquireRequest request;
+  *request.add_required() = make_lease(make_attribute_range(inode_id), proto::LEASE_MODE_SHARED);
+  request.add_status_read_ids(inode_id);
+  request.set_priority(UINT64_MAX);
+  return send_request_(get_shard_id(inode_id), std::move(request), {});
+}
+
+void StatusSnapshots::install_status(const proto::StatusSnapshot& message, uint64_t generation,
                                      TimePoint request_time) {
-  Directory& directory = directories_[snapshot.inode_id()];
+  Snapshot& snapshot = snapshots_[message.inode_id()];
   // A grant of a later generation was read later, so it is current for both requests.
-  if (generation >= directory.generation) {
-    directory.generation = generation;
-    directory.status = snapshot.status();
+  if (generation >= snapshot.generation) {
+    snapshot.generation = generation;
+    snapshot.status = message.status();
+    snapshot.is_hot = message.source() == proto::StatusSnapshot::SOURCE_HOT;
   }
-  directory.request_time = std::max(directory.request_time, request_time);
-  directory.reply_time = runtime_.get_time();
+  snapshot.request_time = std::max(snapshot.request_time, request_time);
+  snapshot.reply_time = runtime_.get_time();
   if (!timer_.is_pending()) {
-    timer_.start_once(kIdleTimeout, [this] { erase_unused_directories(); });
+    timer_.start_once(kIdleTimeout, [this] { erase_unused_snapshots(); });
+  }
+}
+
+void StatusSnapshots::erase_statuses(const KeyRange& range) {
+  auto element = snapshots_.lower_bound(range.begin.inode_id);
+  while (element != snapshots_.end() && Key{element->first, kAccessPosition} < range.end) {
+    element = range.overlaps(make_attribute_range(element->first)) ? snapshots_.erase(element)
+                                                                   : std::next(element);
   }
 }
 
 bool StatusSnapshots::count_leased_name(InodeId directory_id) {
-  return ++directories_.at(directory_id).leased_name_count % kMaxLeasedNameCount == 0;
+  return ++snapshots_.at(directory_id).leased_name_count % kMaxLeasedNameCount == 0;
 }
 
-void StatusSnapshots::erase_unused_directories() {
+void StatusSnapshots::read_committed_statuses(const std::vector<InodeId>& inode_ids,
+                                              const Client::StatusCallback& on_status) {
+  std::map<ShardId, proto::AcquireRequest> requests;
+  for (const InodeId inode_id : inode_ids) {
+    const ShardId shard_id = get_shard_id(inode_id);
+    if (!is_status_leased(inode_id) && !is_in_flight(committed_status_requests_[shard_id]) &&
+        std::cmp_less(requests[shard_id].committed_status_ids_size(), kMaxGrantRecordCount)) {
+      requests[shard_id].add_committed_status_ids(inode_id);
+    }
+  }
+  const auto on_grant = [this, on_status](const proto::AcquireReply& reply) {
+    for (const proto::StatusSnapshot& snapshot : reply.snapshots()) {
+      if (!is_status_leased(snapshot.inode_id())) {
+        on_status(snapshot.inode_id(), snapshot.status());
+      }
+    }
+  };
+  for (auto& [shard_id, request] : requests) {
+    committed_status_requests_[shard_id] = send_request_(shard_id, std::move(request), on_grant);
+  }
+}
+
+bool StatusSnapshots::is_status_leased(InodeId inode_id) const {
+  return is_readable(cache_.get_mode({inode_id, kStatusPosition}));
+}
+
+void StatusSnapshots::erase_unused_snapshots() {
   const TimePoint now = runtime_.get_time();
-  absl::erase_if(directories_, [&](const auto& element) {
+  absl::erase_if(snapshots_, [&](const auto& element) {
     return now - element.second.reply_time >= kIdleTimeout &&
            !is_in_flight(element.second.background_request);
   });
-  if (!directories_.empty()) {
-    timer_.start_once(kIdleTimeout, [this] { erase_unused_directories(); });
+  if (!snapshots_.empty()) {
+    timer_.start_once(kIdleTimeout, [this] { erase_unused_snapshots(); });
   }
 }
 

@@ -4,40 +4,59 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <utility>
+#include <vector>
 
+#include "client/cache/object_cache.h"
 #include "client/link/shard_requester.h"
 #include "proto/shard.pb.h"
 #include "runtime/timer.h"
 
 namespace epochfs::client {
 
-// The latest status that the shard has sent for each hot directory (model/hot_object.h) in use.
-// No lease covers it. It is current only for the calls that started before its request was sent.
+// Which status of an object can answer a call.
+struct StatusOptions {
+  // It must include every change that had returned when the operation started.
+  bool needs_current_status = true;
+  // Another session that is changing the object may keep its lease.
+  bool is_lease_optional = false;
+};
+
+// The statuses that the session reads without a lease: those of hot objects, and of objects that
+// another session is changing. A snapshot is kept only while its access key is leased. It is
+// current only for the operations that started before its request was sent.
 class StatusSnapshots {
  public:
-  // `request_status` asks for the lease on a directory's attributes.
-  StatusSnapshots(Runtime& runtime, std::function<SharedOutcome(InodeId)> request_status)
-      : runtime_(runtime), request_status_(std::move(request_status)), timer_(runtime) {}
+  using GrantHandler = std::function<void(const proto::AcquireReply&)>;
+  using RequestSender = std::function<SharedOutcome(ShardId, proto::AcquireRequest, GrantHandler)>;
 
-  [[nodiscard]] bool contains(InodeId inode_id) const { return directories_.contains(inode_id); }
-  // Returns a status that includes every change which had returned at `start_time`, or null.
-  [[nodiscard]] const proto::Status* find_current_status(InodeId inode_id,
-                                                         TimePoint start_time) const;
-  // Returns a status of any age, or null. Repeated calls ask for the lease in the background, which
-  // is granted once the directory has cooled.
-  const proto::Status* find_any_status(InodeId inode_id);
+  StatusSnapshots(Runtime& runtime, const ObjectCache& cache, RequestSender send_request)
+      : runtime_(runtime), cache_(cache), send_request_(std::move(send_request)), timer_(runtime) {}
+
+  [[nodiscard]] bool contains(InodeId inode_id) const { return snapshots_.contains(inode_id); }
+  // Returns null if no snapshot can answer an operation that started at `start_time`. Repeated use
+  // of an outdated one asks for the lease in the background.
+  const proto::Status* find_status(InodeId inode_id, TimePoint start_time,
+                                   const StatusOptions& options);
 
   // `generation` is that of the grant, whose request was sent at `request_time`.
-  void install_status(const proto::StatusSnapshot& snapshot, uint64_t generation,
+  void install_status(const proto::StatusSnapshot& message, uint64_t generation,
                       TimePoint request_time);
+  // Erases the snapshots whose access or status key is in `range`.
+  void erase_statuses(const KeyRange& range);
   // Counts a lease on one name. Returns true when the session should give them all up, because
   // each takes memory on the shard. Call it after install_status.
   bool count_leased_name(InodeId directory_id);
 
+  // Implements Client::read_committed_statuses.
+  void read_committed_statuses(const std::vector<InodeId>& inode_ids,
+                               const Client::StatusCallback& on_status);
+
  private:
-  struct Directory {
+  struct Snapshot {
     proto::Status status;
+    bool is_hot = false;
     uint64_t generation = 0;
     TimePoint request_time = TimePoint::min();
     TimePoint reply_time;
@@ -45,11 +64,15 @@ class StatusSnapshots {
     int leased_name_count = 0;
   };
 
-  void erase_unused_directories();
+  [[nodiscard]] bool is_status_leased(InodeId inode_id) const;
+  SharedOutcome request_status(InodeId inode_id);
+  void erase_unused_snapshots();
 
   Runtime& runtime_;
-  std::function<SharedOutcome(InodeId)> request_status_;
-  absl::btree_map<InodeId, Directory> directories_;
+  const ObjectCache& cache_;
+  RequestSender send_request_;
+  absl::btree_map<InodeId, Snapshot> snapshots_;
+  std::map<ShardId, SharedOutcome> committed_status_requests_;  // The latest ones.
   Timer timer_;
 };
 

@@ -17,20 +17,21 @@ void LeaseCheck::require_access(InodeId inode_id, InodeId directory_id) {
 }
 
 const proto::Status* LeaseCheck::require_attributes(InodeId inode_id, InodeId directory_id,
-                                                    bool needs_current_status) {
-  const KeyRange range{{inode_id, kAccessPosition}, {inode_id, kStatusPosition + 1}};
+                                                    const StatusOptions& options) {
+  const KeyRange range = make_attribute_range(inode_id);
   const bool is_held = is_readable(session_.cache.get_weakest_mode(range)) && !is_hot(inode_id);
-  const proto::Status* status = nullptr;
-  if (!is_held) {
-    StatusSnapshots& directories = session_.acquirer.get_snapshots();
-    status = needs_current_status ? directories.find_current_status(
-                                        inode_id, needs_.start_time.value_or(start_time_))
-                                  : directories.find_any_status(inode_id);
-  }
+  const proto::Status* status =
+      is_held ? nullptr
+              : session_.acquirer.get_snapshots().find_status(
+                    inode_id, needs_.start_time.value_or(start_time_), options);
   if (status != nullptr) {
     require_access(inode_id, directory_id);
   } else {
-    require_mode({range, proto::LEASE_MODE_SHARED, is_held}, {inode_id, directory_id});
+    require_mode({.range = range,
+                  .mode = proto::LEASE_MODE_SHARED,
+                  .is_held = is_held,
+                  .is_status_read = options.is_lease_optional},
+                 {inode_id, directory_id});
   }
   return status;
 }

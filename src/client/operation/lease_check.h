@@ -15,10 +15,9 @@ class LeaseCheck {
 
   // `directory_id` is the directory through which the object was reached, if that is known.
   void require_access(InodeId inode_id, InodeId directory_id = 0);
-  // Returns the status that replaces the cached one for a hot directory, or null. Without
-  // `needs_current_status` that status may be outdated.
+  // Returns the snapshot that replaces the cached status, or null.
   const proto::Status* require_attributes(InodeId inode_id, InodeId directory_id = 0,
-                                          bool needs_current_status = true);
+                                          const StatusOptions& options = {});
   // Waits for the pending mutations that have changed a key in `range`. The other methods imply it.
   void require_committed(const KeyRange& range);
   // The keys of `directory_id` in `range`, which are entries.

@@ -51,9 +51,14 @@ void merge_earlier_needs(Session& session, OperationState& state) {
   for (const LeaseNeed& need : needs) {
     std::erase_if(state.earlier_needs,
                   [&](const LeaseNeed& earlier) { return is_continuation(need, earlier); });
+    // A later request must not recall a status whose snapshot the operation already has.
+    const LeaseNeed lasting_need =
+        need.is_status_read
+            ? LeaseNeed{make_key_range(need.range.begin.inode_id, kAccessPosition), need.mode}
+            : need;
     if (state.earlier_needs.size() < kMaxEarlierNeedCount &&
-        !contains_need(state.earlier_needs, need)) {
-      state.earlier_needs.push_back(need);
+        !contains_need(state.earlier_needs, lasting_need)) {
+      state.earlier_needs.push_back(lasting_need);
     }
   }
   if (std::ranges::all_of(needs, &LeaseNeed::is_held)) {

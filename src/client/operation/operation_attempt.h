@@ -51,6 +51,9 @@ class OperationAttempt final : public Operation {
   [[nodiscard]] const PendingMutation* get_pending_mutation() const override {
     return state_.replay ? state_.replay->get_pending_mutation() : nullptr;
   }
+  void set_status_lease_optional(bool is_optional) override {
+    is_status_lease_optional_ = is_optional;
+  }
   Result<InodeView> get_attributes(InodeId inode_id) override;
   Result<InodeView> get_access_attributes(InodeId inode_id) override;
   Result<const proto::Access*> get_access(InodeId inode_id) override;
@@ -142,6 +145,7 @@ class OperationAttempt final : public Operation {
   bool has_waited_;
   bool is_waiting_ = false;
   bool has_mutated_ = false;
+  bool is_status_lease_optional_ = false;
 };
 
 // Fails with EFBIG if the range ends after kMaxFileBytes.

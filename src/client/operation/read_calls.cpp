@@ -51,14 +51,14 @@ uint64_t InodeView::get_size_bytes() const {
 Result<InodeView> OperationAttempt::read_attributes(LeaseCheck& check, InodeId inode_id,
                                                     InodeId directory_id,
                                                     bool needs_current_status) {
-  const proto::Status* hot_status =
-      check.require_attributes(inode_id, directory_id, needs_current_status);
+  const proto::Status* snapshot = check.require_attributes(
+      inode_id, directory_id, {needs_current_status, is_status_lease_optional_});
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_inode(inode_id));
   session_->activity.record_read(*inode);
-  return hot_status == nullptr
+  return snapshot == nullptr
              ? make_view(*inode)
-             : InodeView{inode_id, &inode->access, hot_status, /*is_status_leased=*/false};
+             : InodeView{inode_id, &inode->access, snapshot, /*is_status_leased=*/false};
 }
 
 Result<InodeView> OperationAttempt::get_attributes(InodeId inode_id) {

@@ -44,6 +44,33 @@ uint32_t hash_acl(const proto::Access& access) {
 
 }  // namespace
 
+bool Coherence::is_file_open(InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  return inode != nullptr && inode->open_count != 0;
+}
+
+// Whether the page cache depends on the kernel's copy of the size. Only a lease keeps that current.
+bool Coherence::is_size_in_use(InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  return inode != nullptr && !inode->is_directory &&
+         (may_be_open(*inode) || inode->has_pages || find_activity(inode_id) != nullptr);
+}
+
+// Whether a snapshot can answer the GETATTR. That of an open precedes uses of the kernel's size.
+Result<bool> Coherence::is_status_lease_optional(Request& request, client::Operation& operation,
+                                                 InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode != nullptr && inode->is_directory) {
+    return true;
+  }
+  if (inode == nullptr || !inode->are_permissions_confirmed || is_size_in_use(inode_id) ||
+      operation.peek_attributes(inode_id)) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  return call.is_stat;
+}
+
 Result<AttributeReply> Coherence::get_attributes(Request& request, client::Operation& operation,
                                                  InodeId inode_id, bool has_file_handle) {
   const bool is_own = own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);
@@ -54,6 +81,9 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     }
     RETURN_IF_ERROR(pass_fence(request, inode_id));
   }
+  ASSIGN_OR_RETURN(const bool is_lease_optional,
+                   is_status_lease_optional(request, operation, inode_id));
+  operation.set_status_lease_optional(is_lease_optional);
   client::InodeView view{.inode_id = inode_id,
                          .status = is_own ? find_committed_status(operation, inode_id) : nullptr,
                          .is_status_leased = false};
@@ -62,7 +92,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   } else {
     ASSIGN_OR_RETURN(view, operation.get_access_attributes(inode_id));
   }
-  // The current status of a hot directory costs a round trip, which a path walk does not need.
+  // A current snapshot costs a round trip, which a path walk does not need.
   if (!view.is_status_leased && !is_own &&
       (request.needs_current_status || !kernel_.is_checking_permission(request.thread_id))) {
     request.needs_current_status = true;
@@ -81,6 +111,9 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
       activity->refresh_thread_id = request.thread_id;
     }
     record_attributes(*inode, view);
+  } else if (inode != nullptr && is_lease_optional && !view.is_status_leased &&
+             inode->is_reported && !has_access_changed(request, inode_id, *view.access)) {
+    record_attributes(*inode, view);  // The next open confirms the size.
   } else {
     RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
     RETURN_IF_ERROR(confirm_attributes(request, operation, view));
@@ -174,6 +207,9 @@ void Coherence::record_attributes(KernelInode& inode, const client::InodeView& v
     inode.reported = attributes;
     inode.acl_hash = acl_hash;
     inode.min_size_bytes = attributes.size_bytes;
+  }
+  if (!view.is_status_leased && !inode.is_directory) {
+    revalidated_files_.try_emplace(view.inode_id);  // No recall waits for the thread of this reply.
   }
   const bool has_same_permissions = attributes.has_same_permissions(inode.reported);
   if (std::exchange(inode.acl_hash, acl_hash) != acl_hash || !has_same_permissions) {

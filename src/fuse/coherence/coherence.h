@@ -95,6 +95,7 @@ class Coherence final : public client::UpperCache {
   bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override;
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
   bool wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) override;
+  [[nodiscard]] bool is_file_open(InodeId inode_id) override;
   // Invalidates everything that the kernel caches, while the session may continue.
   void drop_all_caches();
 
@@ -297,6 +298,9 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool is_draining(InodeId inode_id, Drain::Phase min_phase) const;
 
   // attributes.cpp
+  [[nodiscard]] bool is_size_in_use(InodeId inode_id);
+  Result<bool> is_status_lease_optional(Request& request, client::Operation& operation,
+                                        InodeId inode_id);
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
   [[nodiscard]] bool would_truncate_fill(const client::InodeView& view, bool skips_ready = false);

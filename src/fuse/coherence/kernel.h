@@ -60,6 +60,7 @@ struct SystemCall {
   SystemCallKind kind = SystemCallKind::kUnknown;
   bool is_chown = false;
   bool is_rename = false;
+  bool is_stat = false;  // It returns the attributes in the reply, and uses no copy of the size.
   bool is_lock_free = false;  // It holds the lock of no directory while it waits for a GETATTR.
   // It is read, sendfile or a similar call, and not known to be handling a page fault.
   bool is_read = false;

@@ -31,7 +31,12 @@ bool may_hold_lock(const SystemCall& call) {
 
 Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation& operation,
                                             InodeId parent_id, std::string_view name) {
+  operation.set_status_lease_optional(true);
   Result<client::InodeView> child = operation.look_up_entry(parent_id, name);
+  if (child && !child->is_status_leased && is_size_in_use(child->inode_id)) {
+    operation.set_status_lease_optional(false);
+    child = operation.look_up_entry(parent_id, name);
+  }
   if (!child && child.error().code != std::errc::no_such_file_or_directory) {
     return tl::unexpected(std::move(child.error()));
   }

@@ -22,7 +22,7 @@ constexpr size_t kMaxDrainRestartCount = 4;
 }  // namespace
 
 bool Coherence::Drain::contains_inode(InodeId inode_id) const {
-  const KeyRange attributes{{inode_id, kAccessPosition}, {inode_id, kStatusPosition + 1}};
+  const KeyRange attributes = make_attribute_range(inode_id);
   return std::ranges::any_of(ranges,
                              [&](const KeyRange& range) { return range.overlaps(attributes); });
 }

@@ -49,6 +49,11 @@ constexpr auto kRenameNumbers = std::to_array<int>({
     SYS_renameat,
 #endif
     SYS_renameat2});
+constexpr auto kStatNumbers = std::to_array<int>({
+#ifdef SYS_stat
+    SYS_lstat, SYS_stat,
+#endif
+    SYS_newfstatat, SYS_statx});
 
 // Without O_CREAT, these check permissions and lock no directory meanwhile.
 constexpr auto kPermissionCheckNumbers = std::to_array<int>({
@@ -244,6 +249,7 @@ SystemCall read_system_call(pid_t thread_id) {
                        classify_system_call(number, arguments) == SystemCallKind::kPathWalk);
   call.is_rename = std::ranges::count(kRenameNumbers, number) != 0;
   call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
+  call.is_stat = std::ranges::count(kStatNumbers, number) != 0;
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
   call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&

@@ -61,6 +61,7 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   waiter.id = element->first;
   waiter.request = request.request().acquire();
   waiter.credential = request.credential();
+  waiter.status_reads = StatusReads(recalls_.get_last_generation());
   const CredentialRights rights(waiter.credential);
   hot_objects_.record_request(origin.waiter_session_id, rights, waiter.request);
   hot_objects_.narrow_request(waiter.request);
@@ -106,6 +107,17 @@ void AcquireScheduler::admit_waiter(Waiters::iterator element) {
   waiter_ids_by_session_.emplace(waiter.get_session_id(), waiter.id);
   update_claims(waiter, true);
   wake_waiter(waiter.id);
+}
+
+void AcquireScheduler::pass_barrier(InodeId inode_id, SessionId holder_id,
+                                    const proto::ReleaseRequest& release) {
+  claims_.find_conflict(make_key_range(inode_id, kStatusPosition), proto::LEASE_MODE_EXCLUSIVE,
+                        [&](const WaiterId& waiter_id) {
+                          Waiter& waiter = waiters_.at(waiter_id);
+                          waiter.status_reads.pass_barrier(inode_id, holder_id, release,
+                                                           waiter.request);
+                          return false;
+                        });
 }
 
 void AcquireScheduler::handle_release(SessionId session_id, std::span<const KeyRange> ranges) {
@@ -233,6 +245,7 @@ void AcquireScheduler::run_pass() {
 
 bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
   PROBE("participant.waiter_evaluated");
+  waiter.status_reads.require_overtaken_statuses(tables_.objects, waiter.request);
   if (is_waiting_for_recovery(waiter)) {
     PROBE("participant.waiter_awaits_recovery");
     update_claims(waiter, false);
@@ -312,10 +325,16 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
                     [this, waiter_id = waiter.id] { wake_waiter(waiter_id); });
   }
   add_desired_downgrades(waiter.request, conflicts);
+  const std::vector<InodeId> status_read_ids(waiter.request.status_read_ids().begin(),
+                                             waiter.request.status_read_ids().end());
   for (auto& [holder_id, limits] : conflicts) {
     hot_objects_.adapt_recall(holder_id, limits);
-    if (recalls_.share_or_start_recall(holder_id, limits, waiter.id.origin)) {
-      limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode) {
+    if (recalls_.share_or_start_recall(holder_id, limits, waiter.id.origin, nullptr,
+                                       status_read_ids)) {
+      limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
+        if (is_readable(limit)) {
+          return;  // A reader must not cost the writer its edge backing.
+        }
         // The ranges of neighboring objects may have coalesced.
         for (InodeId inode_id = range.begin.inode_id; Key{inode_id, 0} < range.end; ++inode_id) {
           contention_.record_conflict(inode_id, waiter.get_session_id(), now);
@@ -427,6 +446,7 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
                                 });
   }
   draft.move_objects(grant);
+  waiter.status_reads.add_snapshots(tables_.objects, waiter.paths.get(), waiter.request, grant);
   hot_objects_.add_snapshots(session_id, waiter.request, grant);
   return reply;
 }

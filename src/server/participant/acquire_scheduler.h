@@ -20,6 +20,7 @@
 #include "server/participant/path_check.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
+#include "server/participant/status_reads.h"
 #include "server/participant/waiter_claims.h"
 #include "server/shard_context.h"
 
@@ -59,6 +60,8 @@ class AcquireScheduler {
   void remove_subtree_writer(InodeId directory_id, SessionId writer_id) {
     contention_.remove_subtree_writer(directory_id, writer_id);
   }
+  // Reports that `release` keeps the status of `inode_id`.
+  void pass_barrier(InodeId inode_id, SessionId holder_id, const proto::ReleaseRequest& release);
   // Call it when a recall of the session is complete or stalled. `ranges` are those of the recall.
   void handle_release(SessionId session_id, std::span<const KeyRange> ranges);
   // Call it when all leases of the session were freed.
@@ -86,6 +89,7 @@ class AcquireScheduler {
     proto::Credential credential;
     PeerResponder responder;
     TimePoint start_time;
+    StatusReads status_reads;
     std::optional<PrefetchWait> prefetch_wait;
     std::optional<Timer> erasure_timer;  // Polls while leases of ended sessions fragment a range.
     // The last of many holders that were recalled, and the last generation at that time.

@@ -99,6 +99,14 @@ void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequ
       retained_modes.assign_value(get_range(declined), proto::LEASE_MODE_EDGE_BACKED);
     }
   }
+  for (const InodeId inode_id : recalls_.get_status_read_ids(session_id, request.generation())) {
+    if (std::ranges::count(request.kept_status_ids(), inode_id) != 0 &&
+        is_exclusive(tables_.leases.get_mode(session_id, {inode_id, kStatusPosition}))) {
+      retained_modes.assign_value(make_object_range(inode_id, kStatusPosition),
+                                  proto::LEASE_MODE_EDGE_BACKED);
+      scheduler_.pass_barrier(inode_id, session_id, request);
+    }
+  }
   std::vector<LeaseRange> released;
   limits->visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     retained_modes.visit_runs(range, [&](const KeyRange& run, LeaseMode retained_mode) {

@@ -192,12 +192,6 @@ class ShardParticipant final : public Participant {
         return make_shard_request_failure(result.error());
       }
     }
-    for (const InodeId inode_id : request.status_inode_ids()) {
-      const bool is_visible =
-          tables_.objects.read_inode(inode_id, record) &&
-          (paths == nullptr || (paths->is_reachable(inode_id) && paths->is_unchanged(inode_id)));
-      *blocks.add_statuses() = is_visible ? record.status() : proto::Status::default_instance();
-    }
     if (denied_count != 0 && denied_count == request.ranges_size()) {
       return make_shard_request_failure(make_error(std::errc::permission_denied,
                                                    "the credential may not read inode_id={}",

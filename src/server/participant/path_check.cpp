@@ -171,7 +171,7 @@ PathQuery make_path_query(const proto::RelayedRequest& relayed) {
   for (const proto::BlockRange& range : relayed.request().read_blocks().ranges()) {
     query.required_ranges.push_back(make_key_range(range.inode_id(), kStatusPosition));
   }
-  const auto& status_ids = relayed.request().read_blocks().status_inode_ids();
+  const auto& status_ids = acquire.committed_status_ids();
   query.optional_ids.insert(query.optional_ids.end(), status_ids.begin(), status_ids.end());
   return query;
 }

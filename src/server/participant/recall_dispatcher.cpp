@@ -30,7 +30,8 @@ void RecallDispatcher::start_voluntary_recall(SessionId holder_id, LeaseLimits l
 
 bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
                                              const RecallOrigin& origin,
-                                             const proto::Speculation* speculation) {
+                                             const proto::Speculation* speculation,
+                                             std::span<const InodeId> status_read_ids) {
   if (limits.is_empty()) {
     return false;
   }
@@ -59,6 +60,7 @@ bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLim
   const uint64_t generation = take_generation();
   Recall& recall = add_recall(holder_id, generation, std::move(uncovered));
   recall.origin = origin;
+  recall.status_read_ids.assign(status_read_ids.begin(), status_read_ids.end());
   if (speculation != nullptr) {
     recall.speculation = *speculation;
   }
@@ -162,6 +164,8 @@ void RecallDispatcher::send_recall(SessionId holder_id, uint64_t generation, Rec
   message.set_generation(generation);
   message.set_priority(recall.origin.priority);
   message.set_waiter_session_id(recall.origin.waiter_session_id);
+  message.mutable_status_read_ids()->Assign(recall.status_read_ids.begin(),
+                                            recall.status_read_ids.end());
   if (recall.speculation) {
     *message.mutable_speculation() = *recall.speculation;
   }

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -48,16 +49,21 @@ class RecallDispatcher {
 
   // Recalls the part of `limits` that no outstanding recall covers, and returns whether there was
   // one. Repeats at once the overlapping recalls whose origin is younger than `origin`. With
-  // `speculation` the holder may decline the recall.
+  // `speculation` the holder may decline the recall. It may keep the statuses of `status_read_ids`.
   bool share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
                              const RecallOrigin& origin,
-                             const proto::Speculation* speculation = nullptr);
+                             const proto::Speculation* speculation = nullptr,
+                             std::span<const InodeId> status_read_ids = {});
 
   // Returns null unless the recall is outstanding and unanswered.
   [[nodiscard]] const LeaseLimits* find_limits(SessionId holder_id, uint64_t generation) const;
   // The recall must be outstanding.
   [[nodiscard]] bool is_speculative(SessionId holder_id, uint64_t generation) const {
     return holders_.at(holder_id).recalls.at(generation).speculation.has_value();
+  }
+  [[nodiscard]] const std::vector<InodeId>& get_status_read_ids(SessionId holder_id,
+                                                                uint64_t generation) const {
+    return holders_.at(holder_id).recalls.at(generation).status_read_ids;
   }
   // Whether the holder itself asked for the outstanding recall.
   [[nodiscard]] bool is_voluntary(SessionId holder_id, uint64_t generation) const {
@@ -96,6 +102,7 @@ class RecallDispatcher {
     LeaseLimits limits;
     RecallOrigin origin;
     std::optional<proto::Speculation> speculation;
+    std::vector<InodeId> status_read_ids;
     bool is_voluntary = false;
     bool is_answered = false;
     bool is_stalled = false;

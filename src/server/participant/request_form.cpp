@@ -42,6 +42,10 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
   RETURN_IF_ERROR(check_range_count("entry_change_directory_ids",
                                     request.entry_change_directory_ids_size(),
                                     kMaxEntryChangeDirectoryCount));
+  RETURN_IF_ERROR(
+      check_range_count("status_read_ids", request.status_read_ids_size(), kMaxStatusReadCount));
+  RETURN_IF_ERROR(check_range_count("committed_status_ids", request.committed_status_ids_size(),
+                                    kMaxRangeCount));
   RETURN_IF_ERROR(check_range_count("traversed_directory_ids",
                                     request.prefetch().speculation().traversed_directory_ids_size(),
                                     kMaxTraversedDirectoryCount));
@@ -83,8 +87,6 @@ Result<void> check_shard_request_form(const proto::ShardRequest& request,
   }
   RETURN_IF_ERROR(check_acquire(request.acquire(), inode_ids));
   RETURN_IF_ERROR(check_relinquish(request.relinquish()));
-  RETURN_IF_ERROR(check_range_count("status_inode_ids",
-                                    request.read_blocks().status_inode_ids_size(), kMaxRangeCount));
   return check_range_count("ranges", request.read_blocks().ranges_size(), kMaxRangeCount);
 }
 
