@@ -31,7 +31,7 @@ not measured.
 
 ## Deleting the reply writers and the delegate
 
-The branch `fast-epoll` replaces them, and the activation of workers, with one epoll descriptor. One worker
+Commit a8eb724, on the branch `fast-epoll`, replaces them, and the activation of workers, with one epoll descriptor. One worker
 polls while at most three quarters of the CPUs are busy. Both sides were built with clang -O1, and the build
 uses a separate output directory.
 
@@ -68,6 +68,17 @@ Only omitting the request comes near ext4. `open_requests=off` replaces each job
 
 Seeds of `simulate_mounts` from 1,000,000,000 add such a mount. They do not reach the `ESTALE` case, so
 `test_mount_kinds.py` covers the mount point to make refreshes fail.
+
+With the merged request loop (clang -O1), and the output directory on an ordinary mount:
+
+| Sources | Seconds | Median over ext4 | CPU of the daemons, s |
+|---|---|---|---|
+| ext4 | 8.39, 8.53, 8.27, 8.11 | | |
+| On the ordinary mount | 12.83, 11.10, 11.19, 12.01 | 1.39 (goal: 1.20) | 9.2 |
+| On a mount without OPEN | 10.13, 9.72, 10.08, 9.62 | 1.19 (goal: 1.10) | 4.4 |
+
+The output mount still receives 5,000 opens and each durable `close`. The epoll loop served the same requests
+with under 2 s of CPU time, so polling and the reply writers are the first suspects for the remaining gap.
 
 ## OPEN without the global lock
 
