@@ -1,20 +1,19 @@
 #include "net/frame.h"
 
 #include <xxhash.h>
-#include <zstd.h>
 
 #include <bit>
 #include <cstring>
-#include <memory>
+#include <utility>
 
-#include "base/check.h"
+#include "base/compression.h"
 #include "runtime/connection.h"
 
 namespace epochfs::net {
 namespace {
 
 constexpr uint8_t kCompressedFlag = 1;
-constexpr int kCompressionLevel = 1;
+constexpr int kCompressionLevel = 3;
 constexpr size_t kMinCompressibleBytes = 256;
 // An empty decoder keeps at most this much memory.
 constexpr size_t kMaxIdleBufferBytes = 64 * kKiB;
@@ -48,42 +47,12 @@ void write_header(FrameType type, uint8_t flags, size_t header_offset, std::stri
 
 // Compresses the bytes of `output` from `payload_offset` on, unless that saves nothing.
 bool compress_payload(size_t payload_offset, std::string& output) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  CHECK(context != nullptr);
-  const auto payload = std::string_view(output).substr(payload_offset);
-  const size_t capacity_bytes = ZSTD_compressBound(payload.size());
-  const auto buffer = std::make_unique_for_overwrite<char[]>(capacity_bytes);
-  const size_t size_bytes = ZSTD_compressCCtx(context.get(), buffer.get(), capacity_bytes,
-                                              payload.data(), payload.size(), kCompressionLevel);
-  if (ZSTD_isError(size_bytes) != 0 || size_bytes >= payload.size()) {
-    return false;
+  const std::optional<std::string> compressed =
+      compress_data(std::string_view(output).substr(payload_offset), kCompressionLevel);
+  if (compressed) {
+    output.replace(payload_offset, std::string::npos, *compressed);
   }
-  output.resize(payload_offset);
-  output.append(buffer.get(), size_bytes);
-  return true;
-}
-
-Result<void> decompress_payload(std::string_view payload, std::string& output) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  CHECK(context != nullptr);
-  const uint64_t declared_bytes = ZSTD_getFrameContentSize(payload.data(), payload.size());
-  if (declared_bytes == ZSTD_CONTENTSIZE_UNKNOWN || declared_bytes == ZSTD_CONTENTSIZE_ERROR) {
-    return make_error(std::errc::bad_message, "compressed frame declares no content size");
-  }
-  if (declared_bytes > kMaxMessageBytes) {
-    return make_error(std::errc::message_size, "frame decompresses to {} bytes; the limit is {}",
-                      declared_bytes, kMaxMessageBytes);
-  }
-  output.resize(declared_bytes);
-  const size_t size_bytes = ZSTD_decompressDCtx(context.get(), output.data(), output.size(),
-                                                payload.data(), payload.size());
-  if (size_bytes != declared_bytes) {
-    return make_error(std::errc::bad_message, "frame does not decompress to its {} declared bytes",
-                      declared_bytes);
-  }
-  return {};
+  return compressed.has_value();
 }
 
 Result<void> validate_fields(FrameFields fields) {
@@ -151,7 +120,7 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame() {
   }
   consumed_bytes_ += frame_bytes;
   if ((header.fields.flags & kCompressedFlag) != 0) {
-    RETURN_IF_ERROR(decompress_payload(payload, decompressed_payload_));
+    RETURN_IF_ERROR(decompress_data(payload, kMaxMessageBytes, decompressed_payload_));
     payload = decompressed_payload_;
   }
   return Frame{header.fields.type, payload};

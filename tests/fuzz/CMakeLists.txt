@@ -14,7 +14,7 @@ function(epochfs_add_fuzzer name library)
   add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer -seed=1 -runs=200000 -max_total_time=10)
 endfunction()
 
-epochfs_add_fuzzer(frame_decoder "epochfs_runtime;PkgConfig::xxhash;PkgConfig::zstd" src/net/frame.cpp)
+epochfs_add_fuzzer(frame_decoder "epochfs_runtime;PkgConfig::xxhash" src/net/frame.cpp)
 epochfs_add_fuzzer(log_segment epochfs_storage src/storage/log_format.cpp)
 epochfs_add_fuzzer(record_page epochfs_storage src/storage/record_page.cpp)
 epochfs_add_fuzzer(change_set "epochfs_server;epochfs_test_support;GTest::gtest"
