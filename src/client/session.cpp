@@ -17,7 +17,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       lease(context, opened.lease_duration, opened.request_time, environment.on_inactive),
       blocks(environment.disk_cache, environment.counters.prefetch),
       cache(blocks, environment.counters.prefetch),
-      pipeline(context, lease, cache, blocks, opened.edge_addresses, environment.on_epoch_rejected),
+      pipeline(context, lease, cache, blocks, opened.cluster_map, environment.on_epoch_rejected),
       requester(context, pipeline),
       pending_mutations(context, requester, environment.upper_cache),
       acquirer(context, requester, pipeline, cache),

@@ -16,7 +16,7 @@ constexpr Duration kUnbackedEpochDuration = std::chrono::milliseconds(10);
 }  // namespace
 
 EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
-                             BlockCache& blocks, const std::vector<std::string>& edge_addresses,
+                             BlockCache& blocks, const proto::ClusterMap& cluster_map,
                              std::function<void(const std::string& reason)> on_rejected)
     : context_(context),
       lease_(lease),
@@ -26,7 +26,7 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
       reintegrator_(context, backlog_,
                     {.on_committed = [this](Sequence sequence) { handle_commit(sequence); },
                      .on_rejected = std::move(on_rejected)}),
-      edges_(context, backlog_, edge_addresses,
+      edges_(context, backlog_, cluster_map,
              {.on_change = [this] { handle_edge_change(); },
               .on_flush_needed = [this](Sequence sequence) { request_flush(sequence); }}),
       seal_timer_(context.runtime),

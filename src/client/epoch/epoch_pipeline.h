@@ -19,7 +19,7 @@ namespace epochfs::client {
 class EpochPipeline {
  public:
   EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
-                BlockCache& blocks, const std::vector<std::string>& edge_addresses,
+                BlockCache& blocks, const proto::ClusterMap& cluster_map,
                 std::function<void(const std::string& reason)> on_rejected);
 
   // Brackets the recording of one mutation. Bookkeeping is a mutation whose loss no user notices.
