@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "model/epoch_encoding.h"
 #include "model/fold.h"
 
 namespace epochfs::admin {
@@ -69,7 +70,9 @@ Result<EvictedEpochs> read_evicted_epochs(AdminConnection& connection,
     }
     for (const proto::EdgeEpoch& epoch : reply.epochs()) {
       proto::ChangeSet change_set;
-      if (!change_set.ParseFromString(epoch.change_set()) ||
+      std::string buffer;
+      const Result<std::string_view> serialized = decode_epoch(epoch.change_set(), buffer);
+      if (!serialized || !change_set.ParseFromString(change_sets.emplace_back(*serialized)) ||
           change_set.first_sequence() != request.read_after_sequence() + 1 ||
           change_set.last_sequence() < change_set.first_sequence() ||
           change_set.last_sequence() == UINT64_MAX) {
@@ -77,7 +80,7 @@ Result<EvictedEpochs> read_evicted_epochs(AdminConnection& connection,
                           request.read_after_sequence());
       }
       request.set_read_after_sequence(change_set.last_sequence());
-      folder.append_change_set(change_sets.emplace_back(epoch.change_set()));
+      folder.append_change_set(change_sets.back());
     }
   }
 }

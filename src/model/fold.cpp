@@ -112,6 +112,12 @@ void ChangeSetFolder::append_change_set(std::string_view change_set) {
   }
 }
 
+void ChangeSetFolder::remove_objects(const std::vector<InodeId>& inode_ids) {
+  std::erase_if(changes_, [&](const SerializedChange& change) {
+    return std::ranges::binary_search(inode_ids, change.inode_id);
+  });
+}
+
 std::string ChangeSetFolder::take_serialized_result() && {
   std::ranges::stable_sort(changes_, {}, &SerializedChange::inode_id);
   std::vector<std::span<const SerializedChange>> logs;

@@ -22,6 +22,8 @@ class ChangeSetFolder {
   // `change_set` must parse as a proto::ChangeSet, start right after the previous one, and outlive
   // this object.
   void append_change_set(std::string_view change_set);
+  // Drops the appended changes of the objects in `inode_ids`, which is ascending.
+  void remove_objects(const std::vector<InodeId>& inode_ids);
   [[nodiscard]] std::string take_serialized_result() &&;
   [[nodiscard]] proto::ChangeSet take_result() &&;
 

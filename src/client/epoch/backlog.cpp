@@ -6,20 +6,82 @@
 #include "base/check.h"
 
 namespace epochfs::client {
+namespace {
+
+// Compression at most doubles the backlog, because the time of its commit follows the original
+// size.
+uint64_t get_memory_bytes(const SealedEpoch& epoch) {
+  return sizeof(epoch) + std::max<uint64_t>(epoch.change_set->size(), epoch.size_bytes / 2);
+}
+
+}  // namespace
 
 void Backlog::append_epoch(SealedEpoch epoch) {
   CHECK(epoch.first_sequence == get_sealed_sequence() + 1);
+  epoch.size_bytes = epoch.change_set->size();
   epoch.begin_offset_bytes = total_bytes_;
-  total_bytes_ += sizeof(SealedEpoch) + epoch.change_set->size();
-  epoch.end_offset_bytes = total_bytes_;
+  total_bytes_ += get_memory_bytes(epoch);
+  memory_bytes_ += get_memory_bytes(epoch);
   epochs_.push_back(std::move(epoch));
+  merge_cancellations(epochs_.back().cancellations);
+  count_held_epoch(epochs_.back());
+}
+
+void Backlog::replace_change_set(Sequence first_sequence, std::string compressed_change_set) {
+  if (first_sequence <= committed_sequence_) {
+    return;
+  }
+  SealedEpoch& epoch = get_epoch(first_sequence);
+  const uint64_t previous_memory_bytes = get_memory_bytes(epoch);
+  epoch.change_set = std::make_shared<const std::string>(std::move(compressed_change_set));
+  memory_bytes_ -= previous_memory_bytes - get_memory_bytes(epoch);
+  if (first_sequence > sent_sequence_) {
+    held_memory_bytes_ -= previous_memory_bytes - get_memory_bytes(epoch);
+  }
+}
+
+void Backlog::set_sent_sequence(Sequence sequence) {
+  if (std::exchange(sent_sequence_, sequence) == sequence) {
+    return;
+  }
+  held_memory_bytes_ = 0;
+  for (size_t index = find_epoch_after(sequence) - epochs_.begin(); index < epochs_.size();
+       ++index) {
+    count_held_epoch(epochs_[index]);
+  }
 }
 
 SealedEpoch Backlog::remove_oldest_epoch() {
   SealedEpoch epoch = std::move(epochs_.front());
+  CHECK(epoch.last_sequence <= sent_sequence_);
   epochs_.pop_front();
   committed_sequence_ = epoch.last_sequence;
+  memory_bytes_ -= get_memory_bytes(epoch);
   return epoch;
+}
+
+SealedEpoch& Backlog::get_epoch(Sequence sequence) {
+  return *std::ranges::lower_bound(epochs_, sequence, {}, &SealedEpoch::last_sequence);
+}
+
+// Drops those that no further batch can use, and joins neighbors that name the same epochs.
+void Backlog::merge_cancellations(std::vector<Cancellation>& cancellations) {
+  for (const Cancellation& next : std::exchange(cancellations, {})) {
+    if (next.required_sequence <= sent_sequence_) {
+      continue;
+    }
+    const Sequence source_sequence = get_epoch(next.source_sequence).first_sequence;
+    const Sequence required_sequence = get_epoch(next.required_sequence).first_sequence;
+    if (cancellations.empty() || cancellations.back().source_sequence != source_sequence ||
+        cancellations.back().required_sequence != required_sequence) {
+      cancellations.push_back({source_sequence, required_sequence});
+    }
+    cancellations.back().size_bytes += next.size_bytes;
+  }
+}
+
+void Backlog::count_held_epoch(SealedEpoch& epoch) {
+  held_memory_bytes_ += get_memory_bytes(epoch);
 }
 
 Backlog::Epochs::const_iterator Backlog::find_epoch_after(Sequence sequence) const {

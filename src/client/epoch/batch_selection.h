@@ -7,14 +7,20 @@
 
 namespace epochfs::client {
 
-// Returns how many epochs from `first` on form the next batch: at least one, and preferably those
-// up to `last_due`. It avoids ending a batch within the life of a short-lived object, and
-// exceeds 2 MiB, a quarter of `max_batch_bytes` or `preferred_mutation_count` only to cancel such
-// objects.
-[[nodiscard]] size_t select_batch_length(const Backlog::Epochs& epochs,
-                                         const Backlog::Epochs::const_iterator& first,
-                                         const Backlog::Epochs::const_iterator& last_due,
-                                         uint64_t max_batch_bytes,
-                                         uint64_t preferred_mutation_count);
+// The sizes apply after folding.
+struct BatchLimits {
+  uint64_t max_bytes = 0;
+  uint64_t preferred_bytes = 0;
+  Sequence preferred_last_sequence = 0;
+};
+
+struct BatchSelection {
+  size_t epoch_count = 0;
+  uint64_t folded_bytes = 0;  // An upper estimate.
+};
+
+// Selects the next batch: at least the first of the held epochs, which must exist. It avoids ending
+// a batch between bytes and their cancellation, and exceeds the preferred limits only for that.
+[[nodiscard]] BatchSelection select_batch(const Backlog& backlog, const BatchLimits& limits);
 
 }  // namespace epochfs::client

@@ -5,11 +5,15 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
+#include <deque>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
+#include "base/serialization.h"
+#include "model/epoch_encoding.h"
 #include "model/fold.h"
 
 namespace epochfs::client {
@@ -63,9 +67,17 @@ class PathResolver {
 
 proto::ChangeSet fold_epochs(const Backlog::Epochs::const_iterator& first,
                              const Backlog::Epochs::const_iterator& end) {
+  std::deque<std::string> change_sets;
+  std::string buffer;
   ChangeSetFolder folder;
   for (auto epoch = first; epoch != end; ++epoch) {
-    folder.append_change_set(*epoch->change_set);
+    const std::string_view serialized = decode_epoch(*epoch->change_set, buffer).value();
+    proto::ChangeSet change_set;
+    CHECK(change_set.ParseFromArray(serialized.data(), static_cast<int>(serialized.size())));
+    for (proto::ObjectChange& change : *change_set.mutable_objects()) {
+      change.clear_writes();
+    }
+    folder.append_change_set(change_sets.emplace_back(serialize_message(change_set)));
   }
   return std::move(folder).take_result();
 }

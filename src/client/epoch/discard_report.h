@@ -7,6 +7,7 @@
 namespace epochfs::client {
 
 // Returns the net effect of the epochs from `first` up to `end`, of which there is at least one.
+// It omits their writes.
 [[nodiscard]] proto::ChangeSet fold_epochs(const Backlog::Epochs::const_iterator& first,
                                            const Backlog::Epochs::const_iterator& end);
 

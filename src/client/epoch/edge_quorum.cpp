@@ -51,22 +51,26 @@ void EdgeQuorum::connect_to_edges() {
   }
 }
 
-void EdgeQuorum::send_epochs() { send_epochs_to_first(streams_.size()); }
+void EdgeQuorum::send_epochs(Sequence last_sequence) {
+  released_sequence_ = last_sequence;
+  send_epochs_to_first(streams_.size());
+}
 
-void EdgeQuorum::send_epochs_to_majority() {
+void EdgeQuorum::send_epochs_to_majority(Sequence last_sequence) {
+  released_sequence_ = last_sequence;
   // An edge keeps its rank until another one overtakes it.
   std::ranges::stable_sort(streams_, std::greater(),
                            [](const auto& stream) { return stream->get_durable_sequence(); });
   send_epochs_to_first((streams_.size() / 2) + 1);
   if (!minority_timer_.is_pending()) {
-    minority_timer_.start_once(kMinorityDelay, [this] { send_epochs(); });
+    minority_timer_.start_once(kMinorityDelay, [this] { send_epochs_to_first(streams_.size()); });
   }
 }
 
 void EdgeQuorum::send_epochs_to_first(size_t edge_count) {
   EdgeStream::SharedAppend shared_append;
   for (const auto& stream : std::span(streams_).first(edge_count)) {
-    stream->send_epochs(shared_append);
+    stream->send_epochs(released_sequence_, shared_append);
   }
   update_attachment();
 }

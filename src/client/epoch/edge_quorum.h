@@ -27,11 +27,11 @@ class EdgeQuorum {
   // have saved committed, detaches from them, and attaches to the new ones.
   void follow_cluster_map(const proto::ClusterMap& cluster_map);
 
-  // Call it when the backlog has changed.
-  void send_epochs();
+  // Sends the epochs up to `last_sequence`. Call it when the backlog has changed.
+  void send_epochs(Sequence last_sequence);
   // The same, but only a majority gets the epochs at once. The other edges get them a few
   // milliseconds later, together with those sealed meanwhile.
-  void send_epochs_to_majority();
+  void send_epochs_to_majority(Sequence last_sequence);
 
   // Whether the edges can save new epochs now.
   [[nodiscard]] bool is_available() const { return is_attached() && has_majority(); }
@@ -68,6 +68,7 @@ class EdgeQuorum {
   std::vector<std::string> addresses_;           // Of `streams_`.
   std::vector<std::string> assigned_addresses_;  // By the latest cluster map.
   State state_ = State::kDetached;
+  Sequence released_sequence_ = 0;
   Sequence drain_sequence_ = 0;
   uint64_t change_number_ = 0;
   Timer retry_timer_{context_.runtime};

@@ -11,7 +11,7 @@ namespace epochfs::client {
 namespace {
 
 constexpr uint64_t kWindowBytes = 32 * kMiB;
-constexpr uint64_t kAppendBytes = 2 * kMiB;
+constexpr uint64_t kAppendBytes = 512 * kKiB;
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(250);
 
 }  // namespace
@@ -42,8 +42,8 @@ void EdgeStream::connect_to_edge() {
   connection_->send_message(std::move(message));
 }
 
-void EdgeStream::send_epochs(SharedAppend& shared_append) {
-  released_sequence_ = backlog_.get_sealed_sequence();
+void EdgeStream::send_epochs(Sequence last_sequence, SharedAppend& shared_append) {
+  released_sequence_ = last_sequence;
   send_released_epochs(shared_append);
 }
 
@@ -54,7 +54,7 @@ void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
   const Sequence committed_sequence = backlog_.get_committed_sequence();
   const uint64_t window_bytes = std::min(kWindowBytes, context_.get_backlog_limit_bytes() / 4);
   sent_sequence_ = std::max(sent_sequence_, committed_sequence);
-  while (sent_sequence_ < released_sequence_ && unacknowledged_bytes_ <= window_bytes) {
+  if (sent_sequence_ < released_sequence_ && unacknowledged_bytes_ <= window_bytes) {
     if (!shared_append || shared_append->edge_append().committed_sequence() != committed_sequence ||
         shared_append->edge_append().epochs(0).first_sequence() != sent_sequence_ + 1) {
       shared_append = build_append();
@@ -65,6 +65,13 @@ void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
     sent_committed_sequence_ = committed_sequence;
     appends_.push_back({sent_sequence_, unsent_bytes - backlog_.get_bytes_after(sent_sequence_)});
     unacknowledged_bytes_ += appends_.back().size_bytes;
+    // One append per task bounds the time for which the runtime copies epochs.
+    if (sent_sequence_ < released_sequence_) {
+      context_.runtime.post_task(lifetime_.guard_callback([this] {
+        SharedAppend next_append;
+        send_released_epochs(next_append);
+      }));
+    }
   }
   if (sent_committed_sequence_ < committed_sequence && appends_.empty()) {
     sent_committed_sequence_ = committed_sequence;
@@ -81,8 +88,9 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
   // Each edge may hold its own copy of the message and of its encoding.
   const uint64_t append_bytes = std::min(kAppendBytes, context_.get_backlog_limit_bytes() / 32);
   const auto first = backlog_.find_epoch_after(sent_sequence_);
-  for (auto epoch = first; epoch != backlog_.get_epochs().end() &&
-                           epoch->begin_offset_bytes - first->begin_offset_bytes <= append_bytes;
+  for (auto epoch = first;
+       epoch != backlog_.get_epochs().end() && epoch->last_sequence <= released_sequence_ &&
+       epoch->begin_offset_bytes - first->begin_offset_bytes <= append_bytes;
        ++epoch) {
     proto::EdgeEpoch& copy = *request.add_epochs();
     copy.set_first_sequence(epoch->first_sequence);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/lifetime.h"
 #include "client/epoch/backlog.h"
 #include "client/session_context.h"
 #include "runtime/timer.h"
@@ -21,9 +22,9 @@ class EdgeStream {
   // `on_change` runs when the result of get_durable_sequence changes.
   EdgeStream(SessionContext& context, const Backlog& backlog, std::string address, Task on_change);
 
-  // Sends the epochs that are sealed now and a new committed watermark, as the flow control window
-  // permits.
-  void send_epochs(SharedAppend& shared_append);
+  // Sends the epochs up to `last_sequence` and a new committed watermark, as the flow control
+  // window permits.
+  void send_epochs(Sequence last_sequence, SharedAppend& shared_append);
 
   // Absent unless the edge has answered on the current connection.
   [[nodiscard]] std::optional<Sequence> get_durable_sequence() const { return durable_sequence_; }
@@ -53,6 +54,7 @@ class EdgeStream {
   uint64_t unacknowledged_bytes_ = 0;
   bool is_failure_logged_ = false;
   Timer reconnect_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace epochfs::client

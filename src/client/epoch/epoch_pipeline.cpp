@@ -4,11 +4,12 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/cluster_map.h"
 
 namespace epochfs::client {
 namespace {
 
-// A save that the edges have not confirmed after one to two times this long goes to the datacenter.
+// A save goes to the datacenter once the edges have confirmed no epoch for this long.
 constexpr Duration kEdgeSaveTimeout = std::chrono::milliseconds(150);
 // Mutations under contended leases are sent soon, because a recall would wait for them.
 constexpr Duration kUnbackedEpochDuration = std::chrono::milliseconds(10);
@@ -29,8 +30,19 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
       edges_(context, backlog_, cluster_map,
              {.on_change = [this] { handle_edge_change(); },
               .on_flush_needed = [this](Sequence sequence) { request_flush(sequence); }}),
+      compressor_(context.runtime, backlog_,
+                  [this] {
+                    edges_.send_epochs(compressor_.get_ready_sequence());
+                    context_.retry_operations();
+                  }),
+      can_servers_decompress_(has_format_version(cluster_map, 2)),
       seal_timer_(context.runtime),
       save_timer_(context.runtime) {}
+
+void EpochPipeline::follow_cluster_map(const proto::ClusterMap& cluster_map) {
+  can_servers_decompress_ = has_format_version(cluster_map, 2);
+  edges_.follow_cluster_map(cluster_map);
+}
 
 OpenEpoch& EpochPipeline::begin_mutation(bool is_edge_backed) {
   begin_sequence(is_edge_backed);
@@ -92,12 +104,16 @@ void EpochPipeline::end_mutation() {
 void EpochPipeline::seal_epoch() {
   if (!open_epoch_.is_empty()) {
     append_open_epoch();
-    edges_.send_epochs();
+    if (has_edges() && can_servers_decompress_) {
+      compressor_.compress_newest_epoch();
+    }
+    edges_.send_epochs(compressor_.get_ready_sequence());
   }
 }
 
 void EpochPipeline::append_open_epoch() {
-  SealedEpoch sealed = open_epoch_.seal_epoch(blocks_, context_.runtime.get_time());
+  SealedEpoch sealed = open_epoch_.seal_epoch(blocks_, backlog_.get_sent_sequence());
+  sealed.seal_time = context_.runtime.get_time();
   sealed.is_pending = std::exchange(is_open_epoch_pending_, false);
   backlog_.append_epoch(std::move(sealed));
   const SealedEpoch& epoch = backlog_.get_epochs().back();
@@ -118,9 +134,12 @@ bool EpochPipeline::request_save(Sequence sequence) {
   if (!edges_.is_available() || get_committed_sequence() < last_edgeless_sequence_) {
     return request_flush(sequence);
   }
-  if (sequence > backlog_.get_sealed_sequence()) {
-    append_open_epoch();
-    edges_.send_epochs_to_majority();
+  if (sequence > compressor_.get_ready_sequence()) {
+    if (sequence > backlog_.get_sealed_sequence()) {
+      append_open_epoch();
+    }
+    compressor_.release_epochs();
+    edges_.send_epochs_to_majority(backlog_.get_sealed_sequence());
   }
   requested_save_sequence_ = std::max(requested_save_sequence_, sequence);
   if (!save_timer_.is_pending()) {
@@ -141,8 +160,8 @@ void EpochPipeline::handle_edge_change() {
 }
 
 void EpochPipeline::start_save_timer() {
-  save_timer_.start_once(kEdgeSaveTimeout, [this, sequence = requested_save_sequence_] {
-    if (sequence > saved_sequence_) {
+  save_timer_.start_once(kEdgeSaveTimeout, [this, initial_sequence = saved_sequence_] {
+    if (saved_sequence_ == initial_sequence) {
       PROBE("client.edge_save_timeout");
       request_flush(requested_save_sequence_);
     } else if (requested_save_sequence_ > saved_sequence_) {
@@ -167,15 +186,15 @@ void EpochPipeline::handle_commit(Sequence sequence) {
   while (!backlog_.get_epochs().empty() &&
          backlog_.get_epochs().front().last_sequence <= sequence) {
     const SealedEpoch epoch = backlog_.remove_oldest_epoch();
-    for (const InodeId inode_id : epoch.destroyed_inode_ids) {
-      cache_.erase_if_destroyed(inode_id, epoch.last_sequence);
+    for (const DestroyedObject& object : epoch.destroyed_objects) {
+      cache_.erase_if_destroyed(object.inode_id, epoch.last_sequence);
     }
     if (!epoch.is_edge_backed) {
       unbacked_sequences_.pop_front();
     }
   }
   update_saved_sequence();
-  edges_.send_epochs();
+  edges_.send_epochs(compressor_.get_ready_sequence());
 }
 
 void EpochPipeline::update_saved_sequence() {

@@ -8,6 +8,7 @@
 #include "client/cache/object_cache.h"
 #include "client/epoch/backlog.h"
 #include "client/epoch/edge_quorum.h"
+#include "client/epoch/epoch_compressor.h"
 #include "client/epoch/open_epoch.h"
 #include "client/epoch/reintegrator.h"
 #include "client/link/session_lease.h"
@@ -52,7 +53,7 @@ class EpochPipeline {
   [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
   [[nodiscard]] bool has_edges() const { return edges_.get_edge_count() > 0; }
   [[nodiscard]] const EdgeQuorum& get_edges() const { return edges_; }
-  void follow_cluster_map(const proto::ClusterMap& map) { edges_.follow_cluster_map(map); }
+  void follow_cluster_map(const proto::ClusterMap& cluster_map);
 
  private:
   OpenEpoch& begin_sequence(bool is_edge_backed);
@@ -72,6 +73,8 @@ class EpochPipeline {
   Backlog backlog_;
   Reintegrator reintegrator_;
   EdgeQuorum edges_;
+  EpochCompressor compressor_;
+  bool can_servers_decompress_;
   std::deque<Sequence> unbacked_sequences_;  // The first of each such epoch in the backlog.
   Sequence last_user_sequence_ = 0;
   Sequence last_returned_sequence_ = 0;

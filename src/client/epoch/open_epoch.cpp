@@ -17,8 +17,6 @@ constexpr uint64_t kChangeSetBytes = 128;
 constexpr uint64_t kObjectChangeBytes = 96;
 constexpr uint64_t kEntryChangeBytes = 32;
 constexpr uint64_t kWriteBytes = 32;
-// Batches are cut so that objects with a shorter life are not sent.
-constexpr Duration kShortLifetime = std::chrono::milliseconds(1500);
 
 // Fills in all but the attributes.
 void encode_contents(const PendingChange& change, const BlockCache& blocks,
@@ -49,7 +47,7 @@ void encode_contents(const PendingChange& change, const BlockCache& blocks,
   }
 }
 
-// `message` is empty before and after. It borrows the attributes, which spares their copies.
+// `message` must be empty, and keeps the change without the attributes, which it only borrows.
 // Returns the number of records.
 uint64_t write_change(const PendingChange& change, const BlockCache& blocks,
                       proto::ObjectChange& message, ChangeSetWriter& writer) {
@@ -67,7 +65,6 @@ uint64_t write_change(const PendingChange& change, const BlockCache& blocks,
   message.unsafe_arena_release_expected_version();
   message.unsafe_arena_release_access();
   message.unsafe_arena_release_status();
-  message.Clear();
   return record_count;
 }
 
@@ -96,11 +93,10 @@ PendingChange& OpenEpoch::record_change(Inode& inode) {
   return *inode.pending_change;
 }
 
-void OpenEpoch::record_creation(Inode& inode, TimePoint now) {
+void OpenEpoch::record_creation(Inode& inode) {
   record_access_change(inode);
   inode.pending_change->is_creation = true;
   inode.creation_sequence = accepted_sequence_;
-  inode.creation_time = now;
 }
 
 void OpenEpoch::record_access_change(Inode& inode) {
@@ -167,7 +163,7 @@ void OpenEpoch::record_write(Inode& inode, uint64_t block_index, ByteRange range
   }
 }
 
-void OpenEpoch::record_destruction(Inode& inode, TimePoint now) {
+void OpenEpoch::record_destruction(Inode& inode) {
   PendingChange& change = record_change(inode);
   inode.is_destroyed = true;
   if (change.is_creation) {
@@ -176,15 +172,11 @@ void OpenEpoch::record_destruction(Inode& inode, TimePoint now) {
     change = {};
     return;
   }
-  epoch_.destroyed_inode_ids.push_back(inode.inode_id);
-  if (inode.creation_sequence != 0 && now - inode.creation_time <= kShortLifetime) {
-    epoch_.first_cancelled_sequence =
-        std::min(epoch_.first_cancelled_sequence, inode.creation_sequence);
-    ++epoch_.cancelled_object_count;
-  }
+  epoch_.destroyed_objects.push_back({inode.inode_id, inode.creation_sequence});
 }
 
-SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, TimePoint now) {
+SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence) {
+  write_index_.remove_sent_writes(sent_sequence);
   std::vector<std::pair<InodeId, const PendingChange*>> visible_changes;
   visible_changes.reserve(changes_.size());
   for (const PendingChange& change : changes_) {
@@ -200,14 +192,13 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, TimePoint now) {
   proto::ObjectChange message;
   for (const auto& [inode_id, change] : visible_changes) {
     epoch_.record_count += write_change(*change, blocks, message, writer);
-    epoch_.created_object_count += change->is_creation ? 1 : 0;
+    write_index_.add_change(message, change->inode->creation_sequence, epoch_);
+    message.Clear();
     if (change->inode->is_destroyed) {
       blocks.reset_file(*change->inode);
     }
   }
   epoch_.change_set = std::make_shared<const std::string>(std::move(writer).take_result(charges_));
-  epoch_.object_count = static_cast<uint32_t>(visible_changes.size());
-  epoch_.seal_time = now;
 
   changes_.clear();
   charges_.clear();

@@ -9,6 +9,7 @@
 
 #include "client/cache/block_cache.h"
 #include "client/epoch/backlog.h"
+#include "client/epoch/write_index.h"
 #include "client/overlay/pending_change.h"
 #include "model/space.h"
 
@@ -25,22 +26,23 @@ class OpenEpoch {
 
   // Gives `inode` the version of the current mutation. The other methods for `inode` imply it.
   PendingChange& record_change(Inode& inode);
-  void record_creation(Inode& inode, TimePoint now);
+  void record_creation(Inode& inode);
   void record_access_change(Inode& inode);
   void record_entry_change(Inode& directory, std::string_view name, InodeId previous_child_id,
                            const EntryTarget& target);
   void record_truncation(Inode& inode, uint64_t size_bytes);
   void record_punch(Inode& inode, const BlockRun& run);
   void record_write(Inode& inode, uint64_t block_index, ByteRange range);
-  void record_destruction(Inode& inode, TimePoint now);
+  void record_destruction(Inode& inode);
   void record_charge(ShardId shard_id, const Space& space) { charges_[shard_id] += space; }
 
   // Returns the object that the current mutation destroyed within the epoch of its creation, or 0.
   // The epoch no longer refers to it.
   [[nodiscard]] InodeId take_cancelled_id() { return std::exchange(cancelled_id_, 0); }
 
-  // Requires !is_empty(). Drops the blocks of the destroyed objects.
-  [[nodiscard]] SealedEpoch seal_epoch(BlockCache& blocks, TimePoint now);
+  // Requires !is_empty(). Drops the blocks of the destroyed objects. The result cancels nothing up
+  // to `sent_sequence`.
+  [[nodiscard]] SealedEpoch seal_epoch(BlockCache& blocks, Sequence sent_sequence);
 
   [[nodiscard]] bool is_empty() const { return epoch_.first_sequence == 0; }
   [[nodiscard]] bool is_edge_backed() const { return epoch_.is_edge_backed; }
@@ -54,6 +56,7 @@ class OpenEpoch {
   SealedEpoch epoch_;  // Without its change set.
   std::deque<PendingChange> changes_;
   absl::btree_map<ShardId, Space> charges_;
+  WriteIndex write_index_;
   uint64_t size_bytes_ = 0;
   InodeId cancelled_id_ = 0;
 };

@@ -6,35 +6,33 @@
 #include <iterator>
 #include <memory>
 #include <utility>
-#include <vector>
 
+#include "base/compression.h"
 #include "base/probe.h"
-#include "client/epoch/batch_selection.h"
+#include "client/epoch/batch_folder.h"
 #include "client/link/reply_error.h"
-#include "model/fold.h"
 
 namespace epochfs::client {
 namespace {
 
 constexpr size_t kMaxBatchCount = 64;
 constexpr uint64_t kMaxBatchBytes = 32 * kMiB;
+// Batches commit whole and in order, so large ones leave the link or the shard idle in turn.
+constexpr uint64_t kPreferredBatchBytes = 2 * kMiB;
 // Batches commit in order, so this must last while one connection recovers from a loss.
 constexpr uint64_t kMaxInFlightBytes = 64 * kMiB;
-constexpr uint64_t kMaxHeldBytes = 64 * kMiB;
 // When the oldest epoch is due, those with at least this fraction of its age go with it.
 constexpr int kFoldAgeDivisor = 3;
 
-std::string fold_change_sets(const std::vector<std::shared_ptr<const std::string>>& change_sets) {
-  ChangeSetFolder folder;
-  for (const auto& serialized : change_sets) {
-    folder.append_change_set(*serialized);
-  }
-  return std::move(folder).take_serialized_result();
+// Whether held epochs must be sent, so that writers do not reach `limit_bytes`. The newest quarter
+// can always fold.
+bool is_near_limit(uint64_t held_bytes, uint64_t in_flight_bytes, uint64_t limit_bytes) {
+  return held_bytes >= limit_bytes / 4 && held_bytes + in_flight_bytes >= limit_bytes / 4 * 3;
 }
 
 }  // namespace
 
-Reintegrator::Reintegrator(SessionContext& context, const Backlog& backlog, Handlers handlers)
+Reintegrator::Reintegrator(SessionContext& context, Backlog& backlog, Handlers handlers)
     : context_(context),
       backlog_(backlog),
       handlers_(std::move(handlers)),
@@ -49,10 +47,8 @@ void Reintegrator::request_flush(Sequence sequence) {
 }
 
 void Reintegrator::send_due_batches() {
-  // While it is folded, a batch of small records takes several times its serialized size.
-  const uint64_t max_batch_bytes = std::min(kMaxBatchBytes, context_.get_backlog_limit_bytes() / 4);
   while (can_send_batch()) {
-    const auto first = backlog_.find_epoch_after(sent_sequence_);
+    const auto first = backlog_.find_epoch_after(backlog_.get_sent_sequence());
     const std::optional<EpochIterator> last_due = find_last_due_epoch(first);
     if (!last_due) {
       if (!fold_timer_.is_pending()) {
@@ -62,33 +58,41 @@ void Reintegrator::send_due_batches() {
       }
       return;
     }
-    start_batch(first,
-                first->first_sequence <= last_unfolded_sequence_
-                    ? 1
-                    : select_batch_length(backlog_.get_epochs(), first, *last_due, max_batch_bytes,
-                                          context_.options.epoch_mutation_count));
+    start_batch(first, first->first_sequence <= last_unfolded_sequence_
+                           ? BatchSelection{1, first->size_bytes}
+                           : select_batch(backlog_, get_batch_limits((*last_due)->last_sequence)));
   }
 }
 
+// While it is folded, a batch of small records takes several times its serialized size.
+uint64_t Reintegrator::get_max_batch_bytes() const {
+  return std::min(kMaxBatchBytes, context_.get_backlog_limit_bytes() / 4);
+}
+
+BatchLimits Reintegrator::get_batch_limits(Sequence due_sequence) const {
+  return {.max_bytes = get_max_batch_bytes(),
+          .preferred_bytes = std::min(kPreferredBatchBytes, get_max_batch_bytes() / 4),
+          .preferred_last_sequence = std::min(
+              due_sequence, backlog_.get_sent_sequence() + context_.options.epoch_mutation_count)};
+}
+
 bool Reintegrator::can_send_batch() const {
-  if (is_stopped_ || sent_sequence_ >= backlog_.get_sealed_sequence()) {
+  if (is_stopped_ || backlog_.get_sent_sequence() >= backlog_.get_sealed_sequence()) {
     return false;
   }
-  const uint64_t in_flight_bytes =
-      backlog_.get_size_bytes() - backlog_.get_bytes_after(sent_sequence_);
   return batches_.empty() ||
          (batches_.size() < kMaxBatchCount &&
-          in_flight_bytes < std::min(kMaxInFlightBytes, context_.get_backlog_limit_bytes() / 2));
+          in_flight_bytes_ < std::min(kMaxInFlightBytes, context_.get_backlog_limit_bytes() / 2));
 }
 
 std::optional<Reintegrator::EpochIterator> Reintegrator::find_last_due_epoch(
     const EpochIterator& first) const {
   const auto end = backlog_.get_epochs().end();
-  if (backlog_.get_bytes_after(sent_sequence_) >=
-      std::min(kMaxHeldBytes, context_.get_backlog_limit_bytes() / 2)) {
+  if (is_near_limit(backlog_.get_held_memory_bytes(), in_flight_bytes_,
+                    context_.get_backlog_limit_bytes())) {
     return std::prev(end);
   }
-  if (flush_sequence_ > sent_sequence_) {
+  if (flush_sequence_ > backlog_.get_sent_sequence()) {
     return std::min(backlog_.find_epoch_after(flush_sequence_ - 1), std::prev(end));
   }
   const TimePoint now = context_.runtime.get_time();
@@ -100,21 +104,21 @@ std::optional<Reintegrator::EpochIterator> Reintegrator::find_last_due_epoch(
                                             &SealedEpoch::seal_time));
 }
 
-void Reintegrator::start_batch(const EpochIterator& first, size_t epoch_count) {
-  const auto end = first + static_cast<std::ptrdiff_t>(epoch_count);
+void Reintegrator::start_batch(const EpochIterator& first, const BatchSelection& selection) {
+  const auto end = first + static_cast<std::ptrdiff_t>(selection.epoch_count);
   const Sequence first_sequence = first->first_sequence;
-  sent_sequence_ = std::prev(end)->last_sequence;
-  batches_.push_back({first_sequence, sent_sequence_, epoch_count});
-  if (epoch_count == 1) {
+  backlog_.set_sent_sequence(std::prev(end)->last_sequence);
+  batches_.push_back({first_sequence, backlog_.get_sent_sequence(), selection});
+  in_flight_bytes_ += selection.folded_bytes;
+  if (selection.epoch_count == 1 && !is_compressed_data(*first->change_set)) {
     send_batch(first_sequence, *first->change_set);
     return;
   }
-  std::vector<std::shared_ptr<const std::string>> change_sets;
-  std::transform(first, end, std::back_inserter(change_sets),
-                 [](const SealedEpoch& epoch) { return epoch.change_set; });
   auto result = std::make_shared<std::string>();
   context_.runtime.run_in_background(
-      [result, change_sets = std::move(change_sets)] { *result = fold_change_sets(change_sets); },
+      [result, folder = BatchFolder(first, end), step_bytes = get_max_batch_bytes() / 4] {
+        *result = folder.fold_batch(step_bytes);
+      },
       folds_.guard_callback(
           [this, first_sequence, result] { send_batch(first_sequence, std::move(*result)); }));
 }
@@ -134,9 +138,10 @@ void Reintegrator::receive_reply(const Batch& batch, const proto::Message& reply
       std::min(reply.commit_reply().committed_sequence(), backlog_.get_sealed_sequence());
   while (!batches_.empty() && batches_.front().last_sequence <= committed_sequence) {
     sender_.abandon_batch(batches_.front().first_sequence);
+    in_flight_bytes_ -= batches_.front().selection.folded_bytes;
     batches_.pop_front();
   }
-  sent_sequence_ = std::max(sent_sequence_, committed_sequence);
+  backlog_.set_sent_sequence(std::max(backlog_.get_sent_sequence(), committed_sequence));
   handlers_.on_committed(committed_sequence);
   if (batch.last_sequence > committed_sequence) {
     handle_rejection(batch, reply.has_commit_reply() ? reply.commit_reply().rejection()
@@ -154,10 +159,12 @@ void Reintegrator::handle_rejection(const Batch& batch, const std::string& reaso
     sender_.abandon_batch(abandoned.first_sequence);
   }
   folds_.cancel_callbacks();
-  last_unfolded_sequence_ = std::max(last_unfolded_sequence_, sent_sequence_);
-  flush_sequence_ = std::max(flush_sequence_, sent_sequence_);
-  sent_sequence_ = backlog_.get_committed_sequence();
-  if (batch.epoch_count == 1 && batch.first_sequence == sent_sequence_ + 1) {
+  last_unfolded_sequence_ = std::max(last_unfolded_sequence_, backlog_.get_sent_sequence());
+  flush_sequence_ = std::max(flush_sequence_, backlog_.get_sent_sequence());
+  backlog_.set_sent_sequence(backlog_.get_committed_sequence());
+  in_flight_bytes_ = 0;
+  if (batch.selection.epoch_count == 1 &&
+      batch.first_sequence == backlog_.get_sent_sequence() + 1) {
     is_stopped_ = true;
     handlers_.on_rejected(reason);
   } else {

@@ -8,6 +8,7 @@
 
 #include "base/lifetime.h"
 #include "client/epoch/backlog.h"
+#include "client/epoch/batch_selection.h"
 #include "client/epoch/batch_sender.h"
 #include "client/session_context.h"
 #include "runtime/timer.h"
@@ -25,7 +26,7 @@ class Reintegrator {
     std::function<void(const std::string& reason)> on_rejected;
   };
 
-  Reintegrator(SessionContext& context, const Backlog& backlog, Handlers handlers);
+  Reintegrator(SessionContext& context, Backlog& backlog, Handlers handlers);
 
   // Makes the epochs up to `sequence` due, including those that are sealed later.
   void request_flush(Sequence sequence);
@@ -36,23 +37,25 @@ class Reintegrator {
   struct Batch {
     Sequence first_sequence = 0;
     Sequence last_sequence = 0;
-    size_t epoch_count = 0;
+    BatchSelection selection;
   };
   using EpochIterator = Backlog::Epochs::const_iterator;
 
   [[nodiscard]] std::optional<EpochIterator> find_last_due_epoch(const EpochIterator& first) const;
+  [[nodiscard]] uint64_t get_max_batch_bytes() const;
+  [[nodiscard]] BatchLimits get_batch_limits(Sequence due_sequence) const;
   [[nodiscard]] bool can_send_batch() const;
-  void start_batch(const EpochIterator& first, size_t epoch_count);
+  void start_batch(const EpochIterator& first, const BatchSelection& selection);
   void send_batch(Sequence first_sequence, std::string change_set);
   void receive_reply(const Batch& batch, const proto::Message& reply);
   void handle_rejection(const Batch& batch, const std::string& reason);
 
   SessionContext& context_;
-  const Backlog& backlog_;
+  Backlog& backlog_;
   Handlers handlers_;
   BatchSender sender_;
-  std::deque<Batch> batches_;  // In flight, oldest first.
-  Sequence sent_sequence_ = 0;
+  std::deque<Batch> batches_;     // In flight, oldest first.
+  uint64_t in_flight_bytes_ = 0;  // After folding.
   Sequence flush_sequence_ = 0;
   // After a rejection these epochs go one by one, so that the valid ones among them commit.
   Sequence last_unfolded_sequence_ = 0;

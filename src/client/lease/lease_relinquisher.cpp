@@ -102,7 +102,7 @@ void LeaseRelinquisher::release_object(InodeId inode_id) {
     pipeline_
         .begin_bookkeeping(survives_expiry(status_mode) &&
                            !pending_mutations_.is_blocked(make_object_range(inode_id)))
-        .record_destruction(*inode, context_.runtime.get_time());
+        .record_destruction(*inode);
     pipeline_.end_mutation();
   } else if (is_orphan || (was_retained && (inode == nullptr || !inode->has_access))) {
     schedule_release(inode_id);

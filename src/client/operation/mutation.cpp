@@ -48,7 +48,7 @@ Inode& Mutation::create_inode(InodeId inode_id, proto::Access access) {
   inode.status.set_access_time_ns(time_ns_);
   session_.cache.update_access_bytes(inode);
   session_.blocks.reset_file(inode);
-  epoch_.record_creation(inode, start_time_);
+  epoch_.record_creation(inode);
   change_content(inode);
   return inode;
 }
@@ -96,7 +96,7 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
 
 void Mutation::destroy_if_unused(Inode& inode) {
   if (inode.is_orphan() && !session_.references.contains(inode.inode_id)) {
-    epoch_.record_destruction(inode, start_time_);
+    epoch_.record_destruction(inode);
   }
 }
 

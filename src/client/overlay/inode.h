@@ -38,7 +38,6 @@ struct Inode {
   Sequence last_change_sequence = 0;
   PendingChange* pending_change = nullptr;  // Owned by the open epoch.
   Sequence creation_sequence = 0;           // 0 unless this session created the object.
-  TimePoint creation_time;
 
   // Of the latest part of a listing that reached the client.
   uint64_t listing_position = 0;

@@ -6,9 +6,9 @@
 
 namespace epochfs::server {
 
-Result<proto::ChangeSet> parse_batch(const std::string& data) {
+Result<proto::ChangeSet> parse_batch(std::string_view data) {
   proto::ChangeSet change_set;
-  if (!change_set.ParseFromString(data)) {
+  if (!change_set.ParseFromArray(data.data(), static_cast<int>(data.size()))) {
     return make_error(std::errc::bad_message, "change_set is not a serialized ChangeSet");
   }
   return change_set;

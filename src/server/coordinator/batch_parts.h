@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <string>
+#include <string_view>
 
 #include "base/result.h"
 #include "model/identifiers.h"
@@ -13,7 +13,7 @@ namespace epochfs::server {
 using BatchParts = std::map<ShardId, proto::ChangeSet>;
 
 // `data` must have passed summarize_change_set, which bounds the memory of the result.
-[[nodiscard]] Result<proto::ChangeSet> parse_batch(const std::string& data);
+[[nodiscard]] Result<proto::ChangeSet> parse_batch(std::string_view data);
 
 // Fails unless objects and charges are strictly ascending and name existing shards. Each shard
 // checks the content of its part.

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "model/change_set_summary.h"
+#include "model/epoch_encoding.h"
 #include "model/fold.h"
 #include "server/coordinator/batch_parts.h"
 
@@ -25,8 +27,8 @@ bool has_expected_versions(const proto::ChangeSet& change_set, const VersionMap&
   });
 }
 
-Result<proto::ChangeSet> parse_epoch(const proto::EdgeEpoch& epoch) {
-  ASSIGN_OR_RETURN(proto::ChangeSet change_set, parse_batch(epoch.change_set()));
+Result<proto::ChangeSet> parse_epoch(const proto::EdgeEpoch& epoch, std::string_view serialized) {
+  ASSIGN_OR_RETURN(proto::ChangeSet change_set, parse_batch(serialized));
   if (change_set.first_sequence() != epoch.first_sequence() ||
       change_set.last_sequence() != epoch.last_sequence()) {
     return make_error(std::errc::bad_message,
@@ -47,21 +49,24 @@ void RecoveredEpochs::add_epoch(proto::EdgeEpoch epoch) {
 }
 
 Result<proto::ChangeSet> RecoveredEpochs::fold_next_run(const SliceLimits& limits) {
+  std::deque<std::string> buffers;
   ChangeSetFolder folder;
   VersionMap versions;
   uint64_t run_bytes = 0;
   uint64_t record_count = 0;
   for (run_length_ = 0; run_length_ < std::min(epochs_.size(), max_run_length_); ++run_length_) {
     const proto::EdgeEpoch& epoch = epochs_[run_length_];
-    const Result<ChangeSetSummary> summary = summarize_change_set(epoch.change_set());
-    run_bytes += epoch.change_set().size();
+    const Result<std::string_view> serialized =
+        decode_epoch(epoch.change_set(), buffers.emplace_back());
+    const Result<ChangeSetSummary> summary = serialized.and_then(summarize_change_set);
+    run_bytes += serialized ? serialized->size() : 0;
     record_count += summary ? summary->record_count : 0;
     if (run_length_ > 0 &&
         (run_bytes > limits.written_bytes || record_count > limits.record_count)) {
       break;
     }
     Result<proto::ChangeSet> change_set =
-        summary.and_then([&](const ChangeSetSummary&) { return parse_epoch(epoch); });
+        summary.and_then([&](const ChangeSetSummary&) { return parse_epoch(epoch, *serialized); });
     if (!change_set && run_length_ == 0) {
       return change_set;
     }
@@ -72,7 +77,10 @@ Result<proto::ChangeSet> RecoveredEpochs::fold_next_run(const SliceLimits& limit
       const proto::Version& version = change.status().version();
       versions[change.inode_id()] = {version.session_id(), version.sequence()};
     }
-    folder.append_change_set(epoch.change_set());
+    if (!buffers.back().empty()) {
+      PROBE("coordinator.compressed_epoch_recovered");
+    }
+    folder.append_change_set(*serialized);
   }
   return std::move(folder).take_result();
 }

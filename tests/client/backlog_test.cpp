@@ -1,0 +1,117 @@
+#include "client/client_fixture.h"
+
+namespace epochfs::client {
+namespace {
+
+// Returns bytes that compress to about a quarter.
+std::string make_compressible_content(size_t size_bytes, uint64_t seed = 1) {
+  constexpr size_t kRecordBytes = 256;
+  std::string content = make_content(size_bytes, seed);
+  for (size_t offset = 0; offset < size_bytes; ++offset) {
+    content[offset] = offset % kRecordBytes < kRecordBytes / 4 ? content[offset] : '\0';
+  }
+  return content;
+}
+
+class BacklogTest : public testing::Test {
+ protected:
+  // Writes `content` from offset 0, at about 100 MiB/s, and saves it.
+  void write_content(const std::string& path, std::string_view content) {
+    for (uint64_t offset = 0; offset < content.size(); offset += kMiB) {
+      ASSERT_OK(writer_.write_file(path, offset, content.substr(offset, kMiB)));
+      cluster_.run_for(10ms);
+    }
+    ASSERT_OK(writer_.save_mutations());
+  }
+
+  void create_large_file(const std::string& path, std::string_view content) {
+    ASSERT_OK(writer_.create_file(path));
+    write_content(path, content);
+  }
+
+  uint64_t flush_and_count_uploaded_bytes() {
+    EXPECT_THAT(writer_.flush_mutations(), Succeeds());
+    return writer_.get_status().wan_sent_bytes;
+  }
+
+  SimulatedCluster cluster_;
+  TestClient& writer_ = add_writer(cluster_, "/d");
+};
+
+TEST_F(BacklogTest, ATemporaryFileAboveTheBatchLimitIsNotUploaded) {
+  create_large_file("/d/temporary", make_content(80 * kMiB));
+  ASSERT_OK(writer_.create_file("/d/output", "content"));
+  ASSERT_OK(writer_.unlink_file("/d/temporary"));
+  EXPECT_LT(flush_and_count_uploaded_bytes(), kMiB);
+  EXPECT_EQ(cluster_.add_client().read_file("/d/output"), "content");
+}
+
+// `ar` and `ranlib` each write a temporary file and copy it over the archive.
+TEST_F(BacklogTest, AnArchiveThatIsRewrittenThroughTemporaryFilesIsUploadedOnce) {
+  constexpr uint64_t kArchiveBytes = 20 * kMiB;
+  ASSERT_OK(writer_.create_file("/d/archive"));
+  for (const uint64_t seed : {1, 2}) {
+    const std::string content = make_content(kArchiveBytes, seed);
+    create_large_file("/d/temporary", content);
+    ASSERT_OK(writer_.set_attributes("/d/archive", {.size_bytes = 0}));
+    write_content("/d/archive", content);
+    ASSERT_OK(writer_.unlink_file("/d/temporary"));
+  }
+  EXPECT_LT(flush_and_count_uploaded_bytes(), kArchiveBytes + kMiB);
+  EXPECT_TRUE(cluster_.add_client().read_file("/d/archive") == make_content(kArchiveBytes, 2));
+}
+
+TEST(SlowEdges, ALongSaveDoesNotUploadATemporaryFile) {
+  SimulatedCluster cluster({.lan_link = {.bytes_per_second = 50'000'000}});
+  TestClient& writer = add_writer(cluster, "/d");
+  ASSERT_OK(writer.create_file("/d/temporary"));
+  for (uint64_t offset = 0; offset < 56 * kMiB; offset += kMiB) {
+    ASSERT_OK(writer.write_file("/d/temporary", offset, make_content(kMiB, offset)));
+  }
+  ASSERT_OK(writer.save_mutations());
+  ASSERT_OK(writer.unlink_file("/d/temporary"));
+  ASSERT_OK(writer.flush_mutations());
+  EXPECT_LT(writer.get_status().wan_sent_bytes, kMiB);
+}
+
+TEST_F(BacklogTest, OverwrittenDataIsNotUploaded) {
+  constexpr uint64_t kFileBytes = 8 * kMiB;
+  ASSERT_OK(writer_.create_file("/d/file"));
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    write_content("/d/file", make_compressible_content(kFileBytes, seed));
+  }
+  EXPECT_LT(flush_and_count_uploaded_bytes(), kFileBytes + kMiB);
+  EXPECT_TRUE(cluster_.add_client().read_file("/d/file") ==
+              make_compressible_content(kFileBytes, 6));
+}
+
+TEST_F(BacklogTest, EdgesStoreLargeEpochsCompressedAndRecoveryRestoresThem) {
+  const std::string content = make_compressible_content((6 * kMiB) + 100);
+  create_large_file("/d/file", content);
+  cluster_.run_for(50ms);
+  for (const uint32_t edge_index : {0U, 1U, 2U}) {
+    const uint64_t size_bytes = cluster_.get_edge(0, edge_index).get_edge_node().get_stored_bytes();
+    EXPECT_GT(size_bytes, content.size() / 4);
+    EXPECT_LT(size_bytes, content.size() / 3);
+  }
+  writer_.crash_client();
+  EXPECT_TRUE(cluster_.add_client().read_file("/d/file") == content);
+}
+
+TEST_F(BacklogTest, StalledCompressionDelaysNeitherASaveNorTheStreamToTheEdges) {
+  const std::string content = make_compressible_content(kMiB);
+  writer_.get_process().stall_background_work(1h);
+  ASSERT_OK(writer_.create_file("/d/saved", content));
+  writer_.set_timeout(10ms);
+  ASSERT_OK(writer_.save_mutations());
+  writer_.set_timeout(1s);
+  ASSERT_OK(writer_.create_file("/d/streamed", content));
+  cluster_.run_for(100ms);
+  writer_.crash_client();
+  TestClient& reader = cluster_.add_client();
+  EXPECT_TRUE(reader.read_file("/d/saved") == content);
+  EXPECT_TRUE(reader.read_file("/d/streamed") == content);
+}
+
+}  // namespace
+}  // namespace epochfs::client
