@@ -113,5 +113,43 @@ TEST_F(BacklogTest, StalledCompressionDelaysNeitherASaveNorTheStreamToTheEdges) 
   EXPECT_TRUE(reader.read_file("/d/streamed") == content);
 }
 
+TEST_F(BacklogTest, AWriterKeepsItsLimitDuringACutAndThenPausesAndContinues) {
+  const std::string content = make_content(40 * kMiB);
+  create_large_file("/d/before", content);
+  ASSERT_OK(writer_.flush_mutations());
+  ASSERT_OK(writer_.create_file("/d/during"));
+  const uint64_t granted_bytes = writer_.get_status().unused_grant.bytes;
+  ASSERT_GT(granted_bytes, 6 * kMiB);  // More than the limit of an unmeasured link.
+  cluster_.cut_site(0);
+  cluster_.run_for(10s);
+  writer_.set_timeout(100ms);
+  write_content("/d/during", std::string_view(content).substr(0, 6 * kMiB));
+
+  cluster_.get_world().schedule_task(60s, [this] { cluster_.heal_all_cuts(); });
+  writer_.set_timeout(120s);
+  create_large_file("/d/after", content);
+  TestClient& reader = cluster_.add_client();
+  EXPECT_TRUE(reader.read_file("/d/during") == content.substr(0, 6 * kMiB));
+  EXPECT_TRUE(reader.read_file("/d/after") == content);
+}
+
+TEST(BacklogLimit, ARecallBehindAWriterThatOutrunsTheLinkTakesTwoSeconds) {
+  constexpr uint64_t kBytesPerSecond = 2'500'000;
+  constexpr uint64_t kFileBytes = 64 * kMiB;
+  SimulatedCluster cluster({.wan_link = {.latency = 20ms, .bytes_per_second = kBytesPerSecond}});
+  TestClient& reader = add_writer(cluster, "/reader");
+  TestClient& writer = add_writer(cluster, "/d");
+  const TimePoint start_time = reader.get_process().get_time();
+  ASSERT_OK(writer.create_file("/d/large"));
+  for (uint64_t offset = 0; offset < kFileBytes; offset += kMiB) {
+    ASSERT_OK(writer.write_file("/d/large", offset, make_content(kMiB, offset)));
+  }
+  ASSERT_OK(writer.create_file("/d/small", "x"));
+  reader.set_timeout(2s);
+  ASSERT_OK(reader.get_attributes("/d/small"));
+  // The limit does not leave the link idle.
+  EXPECT_LT(reader.get_process().get_time() - start_time, 1s * kFileBytes / kBytesPerSecond);
+}
+
 }  // namespace
 }  // namespace epochfs::client

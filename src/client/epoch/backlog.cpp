@@ -14,6 +14,11 @@ uint64_t get_memory_bytes(const SealedEpoch& epoch) {
   return sizeof(epoch) + std::max<uint64_t>(epoch.change_set->size(), epoch.size_bytes / 2);
 }
 
+uint64_t get_upload_bytes(const SealedEpoch& epoch) {
+  const uint64_t live_bytes = epoch.size_bytes - std::min(epoch.size_bytes, epoch.cancelled_bytes);
+  return live_bytes * epoch.change_set->size() / epoch.size_bytes;
+}
+
 }  // namespace
 
 void Backlog::append_epoch(SealedEpoch epoch) {
@@ -33,22 +38,26 @@ void Backlog::replace_change_set(Sequence first_sequence, std::string compressed
   }
   SealedEpoch& epoch = get_epoch(first_sequence);
   const uint64_t previous_memory_bytes = get_memory_bytes(epoch);
+  const uint64_t previous_upload_bytes = get_upload_bytes(epoch);
   epoch.change_set = std::make_shared<const std::string>(std::move(compressed_change_set));
   memory_bytes_ -= previous_memory_bytes - get_memory_bytes(epoch);
   if (first_sequence > sent_sequence_) {
+    held_upload_bytes_ -= previous_upload_bytes - get_upload_bytes(epoch);
     held_memory_bytes_ -= previous_memory_bytes - get_memory_bytes(epoch);
   }
 }
 
 void Backlog::set_sent_sequence(Sequence sequence) {
-  if (std::exchange(sent_sequence_, sequence) == sequence) {
-    return;
+  if (std::exchange(sent_sequence_, sequence) != sequence) {
+    count_held_epochs(get_sealed_sequence());
   }
-  held_memory_bytes_ = 0;
-  for (size_t index = find_epoch_after(sequence) - epochs_.begin(); index < epochs_.size();
-       ++index) {
-    count_held_epoch(epochs_[index]);
-  }
+}
+
+uint64_t Backlog::mark_epochs_sent(Sequence last_sequence) {
+  count_held_epochs(last_sequence);
+  const uint64_t upload_bytes = held_upload_bytes_;
+  set_sent_sequence(last_sequence);
+  return upload_bytes;
 }
 
 SealedEpoch Backlog::remove_oldest_epoch() {
@@ -80,8 +89,28 @@ void Backlog::merge_cancellations(std::vector<Cancellation>& cancellations) {
   }
 }
 
+// Computes the totals of the held epochs as if the backlog ended at `last_sequence`.
+void Backlog::count_held_epochs(Sequence last_sequence) {
+  held_memory_bytes_ = 0;
+  held_upload_bytes_ = 0;
+  for (auto epoch = epochs_.begin() + (find_epoch_after(sent_sequence_) - epochs_.cbegin());
+       epoch != epochs_.end() && epoch->last_sequence <= last_sequence; ++epoch) {
+    count_held_epoch(*epoch);
+  }
+}
+
 void Backlog::count_held_epoch(SealedEpoch& epoch) {
+  epoch.cancelled_bytes = 0;
   held_memory_bytes_ += get_memory_bytes(epoch);
+  held_upload_bytes_ += epoch.change_set->size();
+  for (const Cancellation& cancellation : epoch.cancellations) {
+    if (cancellation.required_sequence > sent_sequence_) {
+      SealedEpoch& source = get_epoch(cancellation.source_sequence);
+      held_upload_bytes_ -= get_upload_bytes(source);
+      source.cancelled_bytes += cancellation.size_bytes;
+      held_upload_bytes_ += get_upload_bytes(source);
+    }
+  }
 }
 
 Backlog::Epochs::const_iterator Backlog::find_epoch_after(Sequence sequence) const {

@@ -39,6 +39,7 @@ struct SealedEpoch {
   uint32_t record_count = 0;  // See model/change_set_summary.h.
   // The memory of all the session's epochs before this one, without compression.
   uint64_t begin_offset_bytes = 0;
+  uint64_t cancelled_bytes = 0;  // The part of `size_bytes` that folding all held epochs drops.
 };
 
 // The sealed epochs that the datacenter has not acknowledged, oldest first.
@@ -51,6 +52,8 @@ class Backlog {
   void replace_change_set(Sequence first_sequence, std::string compressed_change_set);
   // The epochs up to `sequence` are in batches or committed. The later ones are *held*.
   void set_sent_sequence(Sequence sequence);
+  // Advances that sequence for one batch, and returns an estimate of its compressed size.
+  uint64_t mark_epochs_sent(Sequence last_sequence);
   // Removes the oldest epoch, which is committed.
   SealedEpoch remove_oldest_epoch();
 
@@ -62,6 +65,8 @@ class Backlog {
   // What all epochs, and the held ones, count against the memory limit.
   [[nodiscard]] uint64_t get_size_bytes() const { return memory_bytes_; }
   [[nodiscard]] uint64_t get_held_memory_bytes() const { return held_memory_bytes_; }
+  // An estimate of the held epochs after folding and compression.
+  [[nodiscard]] uint64_t get_held_upload_bytes() const { return held_upload_bytes_; }
 
   [[nodiscard]] Sequence get_committed_sequence() const { return committed_sequence_; }
   [[nodiscard]] Sequence get_sent_sequence() const { return sent_sequence_; }
@@ -73,6 +78,7 @@ class Backlog {
   // `sequence` must be in the backlog.
   [[nodiscard]] SealedEpoch& get_epoch(Sequence sequence);
   void merge_cancellations(std::vector<Cancellation>& cancellations);
+  void count_held_epochs(Sequence last_sequence);
   void count_held_epoch(SealedEpoch& epoch);
 
   Epochs epochs_;
@@ -81,6 +87,7 @@ class Backlog {
   uint64_t total_bytes_ = 0;
   uint64_t memory_bytes_ = 0;
   uint64_t held_memory_bytes_ = 0;
+  uint64_t held_upload_bytes_ = 0;
 };
 
 }  // namespace epochfs::client

@@ -179,7 +179,8 @@ bool EpochPipeline::request_flush(Sequence sequence) {
 }
 
 bool EpochPipeline::has_capacity() const {
-  return backlog_.get_size_bytes() < context_.get_backlog_limit_bytes();
+  return backlog_.get_size_bytes() < context_.get_backlog_limit_bytes() &&
+         reintegrator_.has_capacity();
 }
 
 void EpochPipeline::handle_commit(Sequence sequence) {

@@ -37,6 +37,11 @@ Reintegrator::Reintegrator(SessionContext& context, Backlog& backlog, Handlers h
       backlog_(backlog),
       handlers_(std::move(handlers)),
       sender_(context),
+      link_estimator_(context,
+                      [this] {
+                        send_due_batches();
+                        context_.retry_operations();
+                      }),
       fold_timer_(context.runtime) {}
 
 void Reintegrator::request_flush(Sequence sequence) {
@@ -46,7 +51,16 @@ void Reintegrator::request_flush(Sequence sequence) {
   }
 }
 
+bool Reintegrator::has_capacity() const {
+  return backlog_.get_held_upload_bytes() + in_flight_upload_bytes_ <
+         link_estimator_.get_limit_bytes();
+}
+
 void Reintegrator::send_due_batches() {
+  if (backlog_.get_held_upload_bytes() + in_flight_upload_bytes_ >=
+      link_estimator_.get_limit_bytes() / 2) {
+    link_estimator_.start_probe();
+  }
   while (can_send_batch()) {
     const auto first = backlog_.find_epoch_after(backlog_.get_sent_sequence());
     const std::optional<EpochIterator> last_due = find_last_due_epoch(first);
@@ -71,7 +85,8 @@ uint64_t Reintegrator::get_max_batch_bytes() const {
 
 BatchLimits Reintegrator::get_batch_limits(Sequence due_sequence) const {
   return {.max_bytes = get_max_batch_bytes(),
-          .preferred_bytes = std::min(kPreferredBatchBytes, get_max_batch_bytes() / 4),
+          .preferred_bytes = std::min({kPreferredBatchBytes, get_max_batch_bytes() / 4,
+                                       link_estimator_.get_limit_bytes() / 8}),
           .preferred_last_sequence = std::min(
               due_sequence, backlog_.get_sent_sequence() + context_.options.epoch_mutation_count)};
 }
@@ -89,7 +104,10 @@ std::optional<Reintegrator::EpochIterator> Reintegrator::find_last_due_epoch(
     const EpochIterator& first) const {
   const auto end = backlog_.get_epochs().end();
   if (is_near_limit(backlog_.get_held_memory_bytes(), in_flight_bytes_,
-                    context_.get_backlog_limit_bytes())) {
+                    context_.get_backlog_limit_bytes()) ||
+      (!link_estimator_.is_probing() &&
+       is_near_limit(backlog_.get_held_upload_bytes(), in_flight_upload_bytes_,
+                     link_estimator_.get_limit_bytes()))) {
     return std::prev(end);
   }
   if (flush_sequence_ > backlog_.get_sent_sequence()) {
@@ -107,8 +125,9 @@ std::optional<Reintegrator::EpochIterator> Reintegrator::find_last_due_epoch(
 void Reintegrator::start_batch(const EpochIterator& first, const BatchSelection& selection) {
   const auto end = first + static_cast<std::ptrdiff_t>(selection.epoch_count);
   const Sequence first_sequence = first->first_sequence;
-  backlog_.set_sent_sequence(std::prev(end)->last_sequence);
-  batches_.push_back({first_sequence, backlog_.get_sent_sequence(), selection});
+  const uint64_t upload_bytes = backlog_.mark_epochs_sent(std::prev(end)->last_sequence);
+  batches_.push_back({first_sequence, backlog_.get_sent_sequence(), selection, upload_bytes});
+  in_flight_upload_bytes_ += upload_bytes;
   in_flight_bytes_ += selection.folded_bytes;
   if (selection.epoch_count == 1 && !is_compressed_data(*first->change_set)) {
     send_batch(first_sequence, *first->change_set);
@@ -128,6 +147,9 @@ void Reintegrator::send_batch(Sequence first_sequence, std::string change_set) {
   if (batch == batches_.end()) {
     return;
   }
+  batch->size_bytes = change_set.size();
+  batch->send_time = context_.runtime.get_time();
+  link_estimator_.record_batch(batch->size_bytes);
   sender_.send_batch(
       first_sequence, std::move(change_set),
       [this, batch = *batch](const proto::Message& reply) { receive_reply(batch, reply); });
@@ -137,8 +159,11 @@ void Reintegrator::receive_reply(const Batch& batch, const proto::Message& reply
   const Sequence committed_sequence =
       std::min(reply.commit_reply().committed_sequence(), backlog_.get_sealed_sequence());
   while (!batches_.empty() && batches_.front().last_sequence <= committed_sequence) {
-    sender_.abandon_batch(batches_.front().first_sequence);
-    in_flight_bytes_ -= batches_.front().selection.folded_bytes;
+    const Batch& committed = batches_.front();
+    sender_.abandon_batch(committed.first_sequence);
+    in_flight_bytes_ -= committed.selection.folded_bytes;
+    in_flight_upload_bytes_ -= committed.upload_bytes;
+    link_estimator_.record_commit(committed.size_bytes, committed.send_time);
     batches_.pop_front();
   }
   backlog_.set_sent_sequence(std::max(backlog_.get_sent_sequence(), committed_sequence));
@@ -163,6 +188,8 @@ void Reintegrator::handle_rejection(const Batch& batch, const std::string& reaso
   flush_sequence_ = std::max(flush_sequence_, backlog_.get_sent_sequence());
   backlog_.set_sent_sequence(backlog_.get_committed_sequence());
   in_flight_bytes_ = 0;
+  in_flight_upload_bytes_ = 0;
+  link_estimator_.forget_batches();
   if (batch.selection.epoch_count == 1 &&
       batch.first_sequence == backlog_.get_sent_sequence() + 1) {
     is_stopped_ = true;

@@ -10,6 +10,7 @@
 #include "client/epoch/backlog.h"
 #include "client/epoch/batch_selection.h"
 #include "client/epoch/batch_sender.h"
+#include "client/epoch/link_estimator.h"
 #include "client/session_context.h"
 #include "runtime/timer.h"
 
@@ -32,12 +33,17 @@ class Reintegrator {
   void request_flush(Sequence sequence);
   // Call it when the backlog has grown.
   void send_due_batches();
+  // Whether the link can carry the backlog within the time that a recall may take.
+  [[nodiscard]] bool has_capacity() const;
 
  private:
   struct Batch {
     Sequence first_sequence = 0;
     Sequence last_sequence = 0;
     BatchSelection selection;
+    uint64_t upload_bytes = 0;  // An estimate of its size after compression.
+    uint64_t size_bytes = 0;    // 0 until it is folded.
+    TimePoint send_time;
   };
   using EpochIterator = Backlog::Epochs::const_iterator;
 
@@ -54,8 +60,10 @@ class Reintegrator {
   Backlog& backlog_;
   Handlers handlers_;
   BatchSender sender_;
+  LinkEstimator link_estimator_;
   std::deque<Batch> batches_;     // In flight, oldest first.
   uint64_t in_flight_bytes_ = 0;  // After folding.
+  uint64_t in_flight_upload_bytes_ = 0;
   Sequence flush_sequence_ = 0;
   // After a rejection these epochs go one by one, so that the valid ones among them commit.
   Sequence last_unfolded_sequence_ = 0;
