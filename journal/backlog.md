@@ -1,0 +1,74 @@
+# Folding large files, compressing for the edges, and bounding the backlog
+
+## Problems
+
+- A batch was limited to 32 MiB before folding, and only deleted objects counted as cancelled. `ar` and
+  `ranlib` each write a temporary file and copy it over the truncated archive, so an archive crossed the
+  link four times.
+- Every edge received every byte.
+- Only memory limited the backlog, and a recall waits for all of it.
+
+All figures are from real mounts of a local cluster on 8 vCPUs, with one disk, an emulated link of 40 ms
+and a clang `-O1` build. Each cell has the range of three alternating runs, unless it says otherwise.
+
+## Cancellations by bytes
+
+Each epoch lists the bytes of earlier epochs that it deletes, truncates or overwrites. That gives the
+folded size of every possible batch, and the bytes that its end would send in vain. It replaces the
+object counts and the lifetime limit of 1.5 s in [fold-time](fold-time.md), whose workloads were not
+measured again. A batch is folded from its newest epoch backwards, in steps, so its memory follows the
+result and not the input.
+
+Spilling held epochs to disk was not built. It would need asynchronous reads for the edges and for the
+discard report, and a read error would lose unsaved epochs. The compressed copy replaces the original
+in memory instead, and epochs are held up to three quarters of the limit, not half.
+
+## Compression for the edges
+
+A large epoch becomes a zstd frame (level 1) in the same opaque field, so edges and their logs are
+unchanged. A new field would be dropped silently by an edge of 0.1.0. Mounts compress only at format
+version 2, when every server can recover such an epoch.
+
+| At 1 Gbit/s | Before | With both, and zstd 3 on the link |
+|---|---|---|
+| `ar` and `ranlib` of 25 MB of C++ objects: uploaded, MB | 21.5 | 4.9 |
+| Written by each edge, MB | 102 | 24 |
+| The flush afterwards, s | 0.40–0.43 | 0.91–1.02 |
+| 60 objects of 1.2 MB, each closed at once: uploaded, MB (the gain of zstd 3) | 15.9 | 14.9 |
+| Written by each edge, MB | 75 | 49 |
+| Median `close`, ms | 7.7–8.5 | 7.5–8.0 |
+| Copy and flush of 400 MiB of random data, s | 4.0–4.6 | 4.4–4.9 |
+
+The goal of a third is missed for files of about one epoch, because a save sends its last epoch as it
+is. Sealing after 256 KiB of data should shorten that tail, and has not been tried.
+
+An archive whose final size exceeds a batch (32 MiB, or a twentieth of the client's memory) still cancels little:
+its content precedes the deletion of the temporary file, so both must be in one batch.
+
+## The rate of the link
+
+No rate is configured, and the bound must hold in a new session.
+
+| Option | Outcome |
+|---|---|
+| Start with a large limit, and lower it | Not built. 64 MiB are accepted before the first commit returns. |
+| Start with a small one, and raise it with commits only | Not built. The first large temporary file would be uploaded, and once its creation is sent, all of it is. |
+| The session's average rate | Not built. On a busy link that is its share, so the limit would shrink until temporary files add to the load. |
+| **Three padded messages, then the highest rate of commits** | 0.6 MB and three round trips, once, in a session whose backlog reaches 2 MiB. |
+
+The probe was measured only on the emulated link. A token bucket above 192 KiB would make it
+overestimate, and the estimate then takes minutes to fall. On a saturated link it would underestimate.
+The shard could repair that by sharing the best estimate among a site's sessions.
+
+## What failed
+
+- **Releasing all epochs to the edges in one task**, when the writer outran the compression. The
+  simulation's limit of 10 ms per task caught it in 5 of 1,000 seeds. A stream now sends one append per task.
+- **A fixed timeout for a save.** A temporary file of 56 MiB was still uploaded while a save went to the
+  datacenter after 150 ms. It no longer is, since the timeout counts only time without progress.
+
+## Not done
+
+`OpenEpoch` and `ObjectLog` still merge changes separately. One class can keep the entries, the
+truncation, the punches and the written ranges for both. The seal would fill the ranges from the block
+cache, and the fold by copying each epoch's writes over them in order.
