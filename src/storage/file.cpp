@@ -88,6 +88,13 @@ Result<void> File::allocate_blocks(uint64_t size_bytes) const {
   return check_call(::fallocate(descriptor_, 0, 0, static_cast<off_t>(size_bytes)), "fallocate");
 }
 
+Result<void> File::write_back_range(uint64_t offset, uint64_t size_bytes) const {
+  return check_call(
+      ::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size_bytes),
+                        SYNC_FILE_RANGE_WRITE_AND_WAIT),
+      "sync_file_range");
+}
+
 Result<void> File::sync_data() const { return check_call(::fdatasync(descriptor_), "fdatasync"); }
 
 Result<void> File::sync_data_and_metadata() const {

@@ -31,6 +31,8 @@ class File {
   [[nodiscard]] Result<void> write_range(uint64_t offset, std::string_view bytes) const;
   [[nodiscard]] Result<void> truncate_to(uint64_t size_bytes) const;
   [[nodiscard]] Result<void> allocate_blocks(uint64_t size_bytes) const;
+  // Waits until the disk has accepted the range. That does not make it durable.
+  [[nodiscard]] Result<void> write_back_range(uint64_t offset, uint64_t size_bytes) const;
   [[nodiscard]] Result<void> sync_data() const;
   [[nodiscard]] Result<void> sync_data_and_metadata() const;
   // Makes all files of its file system durable.

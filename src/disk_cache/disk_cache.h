@@ -1,0 +1,140 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "disk_cache/disk_cache_options.h"
+#include "disk_cache/segment_files.h"
+#include "runtime/timer.h"
+
+namespace epochfs::disk_cache {
+
+inline constexpr uint64_t kMaxValueBytes = kMiB - 1;
+
+// Identifies a group of records, such as the blocks of one version of a file.
+using RecordName = std::array<uint64_t, 4>;
+
+struct RecordKey {
+  RecordName name{};
+  uint64_t index = 0;
+};
+
+enum class Retention : uint8_t {
+  // The record is gone after a restart.
+  kTemporary,
+  // The record may return after a restart even if it was replaced, renamed or erased. Its key must
+  // therefore identify immutable content.
+  kPersistent,
+};
+
+// A persistent cache of checksummed records. It appends them to segment files, keeps an index in
+// memory, and evicts the oldest segment. It never syncs. Damage and I/O errors are misses.
+//
+// It follows the threading rule of its Runtime. Only open_cache performs I/O on the calling thread.
+class DiskCache {
+ public:
+  // Receives one element for each key. It is absent for a miss.
+  using ReadCallback = std::function<void(std::vector<std::optional<std::string>>)>;
+
+  // Loads the index. `runtime` must outlive the result.
+  [[nodiscard]] static Result<std::unique_ptr<DiskCache>> open_cache(Runtime& runtime,
+                                                                     DiskCacheOptions options);
+  DiskCache(Runtime& runtime, DiskCacheOptions options, uint64_t hash_seed);
+
+  // Adds or replaces a record. Erases it and returns false if the value exceeds kMaxValueBytes, the
+  // write queue is full, or a write has recently failed.
+  bool put_record(const RecordKey& key, std::string_view value, Retention retention);
+  // A later read may still miss.
+  [[nodiscard]] bool has_record(const RecordKey& key) const;
+  // Runs `on_read` as a later task. Erases the records that are damaged.
+  void read_records(std::vector<RecordKey> keys, ReadCallback on_read);
+  // Erases the records from `begin_index` up to, but excluding, `end_index`.
+  void erase_records(const RecordName& name, uint64_t begin_index, uint64_t end_index);
+  // Moves all records of `source` to `destination`, without copying their values.
+  void rename_records(const RecordName& source, const RecordName& destination, Retention retention);
+
+  // Runs `on_done` as a later task, once the write queue is empty.
+  void flush_writes(Task on_done);
+  // Includes the write queue.
+  [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
+
+ private:
+  static constexpr int kSegmentIdBitCount = 19;
+
+  struct Location {
+    uint64_t checksum = 0;
+    uint64_t segment_id_bits : kSegmentIdBitCount = 0;
+    uint64_t offset : 24 = 0;
+    uint64_t size_bytes : 20 = 0;
+    uint64_t is_persistent : 1 = 0;
+  };
+  struct Segment {
+    uint64_t data_bytes = 0;
+    uint64_t index_bytes = 0;
+    uint64_t record_count = 0;
+  };
+  // The two halves of the 128-bit hash of a RecordName.
+  struct NameHash {
+    uint64_t index_bits = 0;
+    uint64_t checksum_bits = 0;
+
+    [[nodiscard]] uint64_t get_key_checksum(uint64_t index) const { return checksum_bits + index; }
+  };
+  using IndexKey = std::pair<uint64_t, uint64_t>;  // NameHash::index_bits and RecordKey::index.
+
+  [[nodiscard]] NameHash hash_name(const RecordName& name) const;
+  [[nodiscard]] uint64_t get_segment_id(const Location& location) const;
+  [[nodiscard]] const Location* find_location(const IndexKey& key) const;
+  void load_segment(uint64_t segment_id);
+  void write_entry(uint64_t segment_id, const IndexEntry& entry, Retention retention);
+  void add_entry(uint64_t segment_id, const IndexEntry& entry, Retention retention);
+  void erase_evicted_locations();
+
+  [[nodiscard]] ValueRead plan_read(const RecordKey& key) const;
+  void finish_read(const RecordKey& key, const ValueRead& read);
+
+  [[nodiscard]] bool accepts_writes() const;
+  Segment& get_open_segment();
+  SegmentWrite& get_queued_write(uint64_t segment_id);
+  void enforce_limits();
+  void evict_segment(uint64_t segment_id);
+  void schedule_writes();
+  void start_writes();
+  void finish_writes(const Result<void>& result);
+
+  Runtime& runtime_;
+  const DiskCacheOptions options_;
+  const SegmentFiles files_;
+  const uint64_t hash_seed_;
+
+  // May contain locations in evicted segments, which each insertion erases incrementally.
+  absl::btree_map<IndexKey, Location> index_;
+  IndexKey next_swept_key_;
+  absl::btree_map<uint64_t, Segment> segments_;
+  uint64_t open_segment_id_ = 0;
+  uint64_t stored_bytes_ = 0;
+  uint64_t record_count_ = 0;
+
+  std::vector<SegmentWrite> queued_writes_;
+  std::vector<uint64_t> evicted_segment_ids_;  // Their files still exist.
+  std::shared_ptr<const std::vector<SegmentWrite>> running_writes_;
+  uint64_t unwritten_bytes_ = 0;  // The data of the queued and the running writes.
+  TimePoint write_retry_time_ = TimePoint::min();
+  std::vector<Task> flush_callbacks_;
+  Timer write_timer_{runtime_};
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs::disk_cache

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+
+namespace epochfs::disk_cache {
+
+// The memory of the index for one record: 32 bytes in a B-tree whose nodes are 3/4 full.
+inline constexpr uint64_t kIndexBytesPerRecord = 44;
+
+struct DiskCacheOptions {
+  std::string path;  // An absolute path. The directory is created with mode 0700.
+  // Records that were stored under another identity are removed.
+  std::string identity;
+  uint64_t capacity_bytes = 8 * kGiB;
+  uint64_t max_record_count = 1U << 20U;
+  uint64_t write_queue_bytes = 64 * kMiB;
+  // While the file system has less available, each attempt to write evicts a segment instead.
+  uint64_t min_free_bytes = 0;
+  // Waits until the disk has accepted each write, so that no burst of write-back delays the
+  // synchronous writes of a log on the same disk.
+  bool is_write_through = false;
+
+  [[nodiscard]] bool is_enabled() const { return !path.empty() && capacity_bytes != 0; }
+};
+
+}  // namespace epochfs::disk_cache

@@ -1,0 +1,1 @@
+epochfs_add_test(disk_cache epochfs_disk_cache epochfs_test_support)
