@@ -16,7 +16,7 @@ namespace {
 class SessionClient final : public Client {
  public:
   SessionClient(Runtime& runtime, ClientOptions options, ClientCallbacks callbacks,
-                std::unique_ptr<DiskCache> disk_cache)
+                std::unique_ptr<disk_cache::DiskCache> disk_cache)
       : runtime_(runtime),
         sessions_(runtime, std::move(options), std::move(callbacks), std::move(disk_cache),
                   references_),
@@ -143,10 +143,14 @@ Result<std::unique_ptr<Client>> make_client(Runtime& runtime, ClientOptions opti
   if (options.server_addresses.empty()) {
     return make_error(std::errc::invalid_argument, "server_addresses is empty");
   }
-  std::unique_ptr<DiskCache> disk_cache;
-  if (!options.disk_cache_path.empty() && options.disk_cache_bytes > 0) {
-    ASSIGN_OR_RETURN(disk_cache,
-                     DiskCache::create_cache(options.disk_cache_path, options.disk_cache_bytes));
+  std::unique_ptr<disk_cache::DiskCache> disk_cache;
+  if (options.disk_cache.is_enabled()) {
+    options.disk_cache.max_record_count =
+        options.memory_limit_bytes / 10 / disk_cache::kIndexBytesPerRecord;
+    // The commit of a large file queues all its blocks that are in memory.
+    options.disk_cache.write_queue_bytes =
+        std::max(options.memory_limit_bytes / 8, kMaxTransferBytes);
+    ASSIGN_OR_RETURN(disk_cache, disk_cache::DiskCache::open_cache(runtime, options.disk_cache));
   }
   return std::make_unique<SessionClient>(runtime, std::move(options), std::move(callbacks),
                                          std::move(disk_cache));

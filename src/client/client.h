@@ -16,6 +16,7 @@
 #include "client/client_status.h"
 #include "client/inspect/inspection.h"
 #include "client/operation.h"
+#include "disk_cache/disk_cache_options.h"
 #include "model/key.h"
 #include "runtime/runtime.h"
 
@@ -30,9 +31,8 @@ struct ClientOptions {
 
   // Budget for cached metadata, cached data and the backlog together.
   uint64_t memory_limit_bytes = 768 * kMiB;
-  // File for data evicted from memory. It is created with mode 0600 and unlinked. Empty for none.
-  std::string disk_cache_path;
-  uint64_t disk_cache_bytes = 8 * kGiB;
+  // The client derives the limits on the index and the write queue from `memory_limit_bytes`.
+  disk_cache::DiskCacheOptions disk_cache;
 
   // If false, prefetching stays within the directory of a miss. For programs that divide a tree
   // among several clients, each of which would otherwise fetch the parts of the others.

@@ -13,7 +13,8 @@ constexpr uint64_t kEvictionDivisor = 16;
 }  // namespace
 
 void MemoryGovernor::enforce_limits(const std::function<bool(InodeId)>& is_needed) {
-  blocks_.evict_blocks(context_.get_data_limit_bytes());
+  blocks_.evict_blocks(context_.get_data_limit_bytes(),
+                       pipeline_.get_backlog().get_sealed_sequence());
   if (pushout_sequence_ > pipeline_.get_committed_sequence()) {
     if (cache_.get_memory_bytes() <= next_eviction_bytes_) {
       return;

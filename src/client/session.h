@@ -34,7 +34,7 @@ struct SessionEnvironment {
   ClientCounters& counters;
   ServerClock& clock;
   const ReferenceTable& references;
-  DiskCache* disk_cache = nullptr;
+  disk_cache::DiskCache* disk_cache = nullptr;
   UpperCache* upper_cache = nullptr;
   Task retry_operations;
   Task retry_all_operations;  // Also those that nothing has woken.
@@ -45,7 +45,7 @@ struct SessionEnvironment {
   std::function<void(Task)> run_after_pending_unlocks;  // See ClientCallbacks.
 };
 
-// The components of one session, wired together. Everything cached ends with the session.
+// The components of one session, wired together. Only the disk cache outlives it.
 struct Session {
   Session(const SessionEnvironment& environment, OpenedSession opened);
   Session(const Session&) = delete;

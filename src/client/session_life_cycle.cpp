@@ -24,7 +24,8 @@ constexpr const char* kExpiryReason = "the session's lease expired";
 }  // namespace
 
 SessionLifeCycle::SessionLifeCycle(Runtime& runtime, ClientOptions options,
-                                   ClientCallbacks callbacks, std::unique_ptr<DiskCache> disk_cache,
+                                   ClientCallbacks callbacks,
+                                   std::unique_ptr<disk_cache::DiskCache> disk_cache,
                                    const ReferenceTable& references)
     : runtime_(runtime),
       options_(std::move(options)),
@@ -225,7 +226,7 @@ void SessionLifeCycle::end_session(const proto::SessionState& state) {
                 "session_id={} ended with nothing lost: {}", session_->context.session_id,
                 end_reason_.value_or("its lease expired"));
   }
-  release_session();
+  release_session(committed_sequence);
 }
 
 void SessionLifeCycle::handle_history_loss(const std::string& reason) {
@@ -244,14 +245,15 @@ void SessionLifeCycle::handle_history_loss(const std::string& reason) {
   runtime_.post_task(lifetime_.guard_callback([this] {
     opener_.reset();
     if (session_) {
-      release_session();
+      release_session(/*committed_sequence=*/0);
     } else {
       operations_.retry_operations();
     }
   }));
 }
 
-void SessionLifeCycle::release_session() {
+void SessionLifeCycle::release_session(Sequence committed_sequence) {
+  session_->blocks.end_session(committed_sequence);
   verifier_.end_session(*session_->link, cluster_map_);
   record_lost_locks();
   counters_.ended_sent_bytes += session_->link->get_sent_bytes();
@@ -337,7 +339,13 @@ void SessionLifeCycle::finish_shutdown() {
   opener_.reset();
   gate_.call_error = {std::errc::not_connected, "the client has shut down"};
   operations_.retry_operations();
-  std::exchange(on_shut_down_, nullptr)(gate_.check_nothing_discarded());
+  Task report_result =
+      std::bind_front(std::exchange(on_shut_down_, nullptr), gate_.check_nothing_discarded());
+  if (disk_cache_) {
+    disk_cache_->flush_writes(std::move(report_result));
+  } else {
+    report_result();
+  }
 }
 
 }  // namespace epochfs::client

@@ -25,7 +25,8 @@ class SessionLifeCycle {
  public:
   // `disk_cache` may be null. `references` must outlive this object.
   SessionLifeCycle(Runtime& runtime, ClientOptions options, ClientCallbacks callbacks,
-                   std::unique_ptr<DiskCache> disk_cache, const ReferenceTable& references);
+                   std::unique_ptr<disk_cache::DiskCache> disk_cache,
+                   const ReferenceTable& references);
 
   // Null between sessions.
   [[nodiscard]] Session* get_session() const { return session_.get(); }
@@ -57,7 +58,7 @@ class SessionLifeCycle {
   // know may now denote other objects.
   void handle_history_loss(const std::string& reason);
   // Destroys the session, and opens another one unless the client has stopped.
-  void release_session();
+  void release_session(Sequence committed_sequence);
   void record_discarded_epochs(Sequence committed_sequence);
   void record_lost_locks();
   void invalidate_upper_cache(Task on_done);
@@ -66,7 +67,7 @@ class SessionLifeCycle {
   Runtime& runtime_;
   ClientOptions options_;
   ClientCallbacks callbacks_;
-  std::unique_ptr<DiskCache> disk_cache_;
+  std::unique_ptr<disk_cache::DiskCache> disk_cache_;
   const ReferenceTable& references_;
   ClientCounters counters_;
   ServerClock clock_{runtime_};

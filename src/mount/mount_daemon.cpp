@@ -15,6 +15,7 @@
 #include "fuse/transport/thread_state.h"
 #include "monitor/metrics_server.h"
 #include "mount/control_handlers.h"
+#include "mount/disk_cache_settings.h"
 #include "mount/event_waiter.h"
 #include "mount/memory_budget.h"
 #include "mount/mount_metrics.h"
@@ -324,10 +325,9 @@ Result<client::ClientOptions> MountDaemon::make_client_options() const {
   ASSIGN_OR_RETURN(client.previous_session_id, state_.read_session_id());
   client.memory_limit_bytes = budget_.client_bytes;
   client.fold_duration = mount.fold_duration.value_or(client.fold_duration);
-  client.disk_cache_bytes = mount.disk_cache_bytes.value_or(client.disk_cache_bytes);
-  if (client.disk_cache_bytes != 0) {
-    client.disk_cache_path = state_.get_disk_cache_path();
-  }
+  ASSIGN_OR_RETURN(client.disk_cache, make_disk_cache_options(state_.get_disk_cache_path(),
+                                                              options_.network.credential_path,
+                                                              mount.disk_cache_bytes));
   return client;
 }
 

@@ -102,7 +102,8 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   sync=auto|relay|ignore   How sync(2) is observed. Only ignore works without root; with it,
                            sync and syncfs return without saving (default: auto)
   memory_limit=SIZE        Limit on the daemon's resident size, from 64MiB (default: 1GiB)
-  disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB)
+  disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB,
+                           or a tenth of its file system if that is less)
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
   entry_timeout=DURATION   How long the kernel keeps names and the attributes of closed files.
                            Needs root (default and minimum: the lease)

@@ -23,7 +23,7 @@ class StateDirectory {
   [[nodiscard]] Result<void> write_session_id(SessionId session_id) const;
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  [[nodiscard]] std::filesystem::path get_disk_cache_path() const { return path_ / "cache"; }
+  [[nodiscard]] std::filesystem::path get_disk_cache_path() const { return path_ / "disk-cache"; }
   [[nodiscard]] std::filesystem::path get_log_path() const { return path_ / "mount.log"; }
 
  private:

@@ -1,37 +1,139 @@
-#include "client/cache/disk_cache.h"
-
-#include <filesystem>
-
 #include "client/client_fixture.h"
+#include "model/limits.h"
+#include "support/file_damage.h"
+#include "support/temporary_directory.h"
 
 namespace epochfs::client {
 namespace {
 
-std::string make_cache_path() { return fmt::format("{}/cache-{}", testing::TempDir(), ::getpid()); }
+class CachedData : public testing::Test {
+ protected:
+  TestClient& add_caching_client(uint64_t memory_limit_bytes = kGiB) {
+    return cluster.add_client({.client = {.memory_limit_bytes = memory_limit_bytes,
+                                          .disk_cache = {.path = directory.get_path()}}});
+  }
 
-TEST(DiskCache, NewRecordsOverwriteTheOldest) {
-  const std::unique_ptr<DiskCache> cache = DiskCache::create_cache(make_cache_path(), 10).value();
-  EXPECT_FALSE(std::filesystem::exists(make_cache_path()));
-  const DiskCache::Location first = cache->write_record("aaaa").value();
-  const DiskCache::Location second = cache->write_record("bbbb").value();
-  const DiskCache::Location third = cache->write_record("cccc").value();
+  TestClient& restart_client(TestClient& client) {
+    EXPECT_THAT(client.shut_down(), Succeeds());
+    client.crash_client();
+    return add_caching_client();
+  }
 
-  EXPECT_TRUE(cache->is_overwritten(first));
-  EXPECT_EQ(cache->read_record(first), std::nullopt);
-  EXPECT_FALSE(cache->is_overwritten(second));
-  EXPECT_EQ(cache->read_record(second), "bbbb");
-  EXPECT_EQ(cache->read_record(third), "cccc");
+  void expect_read_without_request(TestClient& client, std::string_view path = "/d/a") const {
+    const uint64_t request_count = client.get_status().block_request_count;
+    EXPECT_TRUE(client.read_file(path) == content);
+    EXPECT_EQ(client.get_status().block_request_count, request_count);
+  }
+
+  TemporaryDirectory directory;
+  SimulatedCluster cluster;
+  TestClient& other = add_writer(cluster, "/d");
+  std::string content = make_content(300 * kKiB);
+};
+
+TEST_F(CachedData, ServesDataThatWasEvictedFromMemory) {
+  TestClient& writer = add_caching_client(4 * kMiB);
+  content = make_content(6 * kMiB);
+  ASSERT_OK(writer.create_file("/d/a", content));
+  expect_read_without_request(writer);
 }
 
-TEST(DiskCache, ServesDataThatWasEvictedFromMemory) {
-  SimulatedCluster cluster;
-  TestClient& writer = add_writer(
-      cluster, "/d",
-      {.client = {.memory_limit_bytes = 4 * kMiB, .disk_cache_path = make_cache_path()}});
-  const std::string content = make_content(6 * kMiB);
-  ASSERT_OK(writer.create_file("/d/a", content));
-  EXPECT_TRUE(writer.read_file("/d/a") == content);
-  EXPECT_EQ(writer.get_status().block_request_count, 0);
+TEST_F(CachedData, SurvivesChangesOfModeAndLinkCount) {
+  ASSERT_OK(other.create_file("/d/a", content));
+  TestClient& reader = cluster.add_client();
+  ASSERT_OK(reader.read_file("/d/a"));
+  ASSERT_OK(other.set_attributes("/d/a", {.mode = 0600}));
+  expect_read_without_request(reader);
+  ASSERT_OK(reader.link_file("/d/a", "/d/b"));
+  expect_read_without_request(other);
+}
+
+TEST_F(CachedData, ReadAndWrittenFilesSurviveARestart) {
+  content = make_content(9 * kMiB);
+  ASSERT_OK(other.create_file("/d/a", content));
+  TestClient& client = add_caching_client(32 * kMiB);
+  ASSERT_OK(client.read_file("/d/a"));
+  ASSERT_OK(client.create_file("/d/temporary", content));
+  ASSERT_OK(client.rename_path("/d/temporary", "/d/b"));
+
+  TestClient& successor = restart_client(client);
+  expect_read_without_request(successor);
+  expect_read_without_request(successor, "/d/b");
+}
+
+TEST_F(CachedData, UnchangedBlocksFollowTheVersionOfAnOwnWrite) {
+  ASSERT_OK(other.create_file("/d/a", content));
+  TestClient& reader = add_caching_client();
+  ASSERT_OK(reader.read_file("/d/a"));
+  TestClient& writer = restart_client(reader);
+  ASSERT_OK(writer.write_file("/d/a", 7, "changed"));
+  content.replace(7, 7, "changed");
+  expect_read_without_request(restart_client(writer));
+}
+
+TEST_F(CachedData, KeepsSavedDataAndDropsDiscardedDataAfterACut) {
+  TestClient& client = add_caching_client();
+  ASSERT_OK(client.create_file("/d/a", content));
+  ASSERT_OK(client.flush_mutations());
+  cluster.run_for(1s);
+  ASSERT_OK(client.create_file("/d/b", content));
+  ASSERT_OK(client.save_mutations());
+  cluster.isolate_host(client.get_address());
+  ASSERT_OK(client.write_file("/d/a", 0, "discarded"));
+  cluster.run_for(60s);
+  cluster.heal_all_cuts();
+  cluster.run_for(10s);
+
+  ASSERT_TRUE(client.get_client().acknowledge_discarded_epochs());
+  expect_read_without_request(client, "/d/b");
+  EXPECT_TRUE(client.read_file("/d/a") == content);
+}
+
+TEST_F(CachedData, FetchesDamagedAndOutdatedBlocksAgain) {
+  ASSERT_OK(other.create_file("/d/a", content));
+  TestClient* client = &add_caching_client();
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_TRUE(client->read_file("/d/a") == content);
+    client = &restart_client(*client);
+    if (round % 3 == 0) {
+      content = make_content(content.size(), round);
+      ASSERT_OK(other.write_file("/d/a", 0, content));
+    } else {
+      damage_random_file(directory.get_path(), cluster.get_world().get_random());
+    }
+  }
+}
+
+TEST_F(CachedData, DropsThePartialBlocksOfAWriteOnlyFile) {
+  proto::Credential credential;
+  credential.set_credential_id(77);
+  credential.set_role(proto::ROLE_CLIENT);
+  credential.add_user_ids(1000);
+  TestClient& writer = cluster.add_client(
+      {.client = {.disk_cache = {.path = directory.get_path()}}, .credential = credential});
+  for (const uint64_t size_bytes : {300 * kKiB, 9 * kMiB}) {
+    const std::string path = fmt::format("/d/{}", size_bytes);
+    content = make_content(size_bytes);
+    ASSERT_OK(other.create_file(path, content, 0622));
+    ASSERT_OK(writer.write_file(path, 7, "changed"));
+    ASSERT_OK(other.set_attributes(path, {.mode = 0666}));
+    EXPECT_TRUE(writer.read_file(path) == content.replace(7, 7, "changed"));
+  }
+}
+
+TEST_F(CachedData, RandomWritesToANewSparseFileFetchNothing) {
+  const InodeId inode_id = other.create_file("/d/a").value();
+  ASSERT_OK(other.set_attributes("/d/a", {.size_bytes = kGiB}));
+  for (int count = 0; count < 500; ++count) {
+    const uint64_t offset = cluster.get_world().get_random().draw_between(1, kGiB - 2);
+    ASSERT_OK(other.write_file("/d/a", offset, "x"));
+    ASSERT_OK(other.flush_mutations());
+    EXPECT_EQ(other.run_attempt([&](Operation& operation) {
+      return operation.read_data(inode_id, offset - 1, 3);
+    }),
+              std::string("\0x\0", 3));
+  }
+  EXPECT_EQ(other.get_status().block_request_count, 0);
 }
 
 }  // namespace

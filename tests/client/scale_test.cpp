@@ -7,6 +7,7 @@
 #include "client/client_fixture.h"
 #include "model/limits.h"
 #include "support/seeded_random.h"
+#include "support/temporary_directory.h"
 
 namespace epochfs::client {
 namespace {
@@ -46,12 +47,13 @@ TEST(Scale, AReadCompletesWhileAppendedBlocksOfItsFileAreEvicted) {
 
 TEST(Scale, ConcurrentReadsAndWritesMatchAStringWhileBothCachesOverflow) {
   for (const uint64_t disk_cache_bytes : {uint64_t{0}, 300 * kKiB}) {
+    const TemporaryDirectory directory;
     SimulatedCluster cluster;
     TestClient& client = add_writer(
         cluster, "/d",
-        {.client = {.memory_limit_bytes = 2 * kMiB,
-                    .disk_cache_path = fmt::format("{}/cache-{}", testing::TempDir(), ::getpid()),
-                    .disk_cache_bytes = disk_cache_bytes}});
+        {.client = {
+             .memory_limit_bytes = 2 * kMiB,
+             .disk_cache = {.path = directory.get_path(), .capacity_bytes = disk_cache_bytes}}});
     std::string expected = make_content(32 * kBlockBytes);
     const InodeId inode_id = client.create_file("/d/a", expected).value();
     SeededRandom random(1);

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
+#include "support/file_damage.h"
 
 namespace epochfs {
 namespace {
@@ -83,6 +84,26 @@ TestClient& SimulatedCluster::add_client(TestClientOptions options) {
   options.client.site_name = cluster_map_.sites(options.site_index).name();
   return clients_.emplace_back(world_, world_.add_process(std::move(process_options)),
                                std::move(options.client), std::move(options.callbacks));
+}
+
+std::string SimulatedCluster::get_cache_path(const std::string& name) {
+  if (!cache_directory_) {
+    cache_directory_.emplace();
+  }
+  return *cache_paths_.insert(cache_directory_->get_path() / name).first;
+}
+
+void SimulatedCluster::schedule_cache_damage(Duration duration) {
+  SeededRandom random(options_.seed);
+  for (uint64_t count = random.draw_below(8); count > 0; --count) {
+    const Duration delay = random.draw_duration(Duration(0), duration);
+    world_.schedule_task(delay, [this, seed = random.draw_number()] {
+      SeededRandom damage_random(seed);
+      for (const std::string& path : cache_paths_) {
+        damage_random_file(path, damage_random);
+      }
+    });
+  }
 }
 
 SimulatedProcess& SimulatedCluster::add_raw_client() {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@
 #include "simulated_cluster/simulated_host.h"
 #include "simulated_cluster/test_client.h"
 #include "support/simulated_world.h"
+#include "support/temporary_directory.h"
 
 namespace epochfs {
 
@@ -112,6 +114,11 @@ class SimulatedCluster {
   void crash_all_servers(CrashKind kind = CrashKind::kPowerLoss);
   void restart_all_servers();
 
+  // Returns a path on the real disk for a disk cache, which is removed with the cluster.
+  [[nodiscard]] std::string get_cache_path(const std::string& name);
+  // Damages a few files of these caches within `duration`.
+  void schedule_cache_damage(Duration duration);
+
   void run_for(Duration duration) { world_.run_for(duration); }
   [[nodiscard]] SimulatedWorld& get_world() { return world_; }
   [[nodiscard]] SimulatedNetwork& get_network() { return world_.get_network(); }
@@ -127,6 +134,8 @@ class SimulatedCluster {
 
   SimulatedClusterOptions options_;
   proto::ClusterMap cluster_map_;
+  std::optional<TemporaryDirectory> cache_directory_;
+  std::set<std::string> cache_paths_;
   SimulatedWorld world_;
   std::vector<std::vector<std::string>> site_addresses_;
   std::deque<SimulatedHost> servers_;

@@ -1,8 +1,5 @@
 #include "simulation/scenario.h"
 
-#include <unistd.h>
-
-#include <filesystem>
 #include <initializer_list>
 #include <utility>
 
@@ -31,12 +28,8 @@ client::ClientOptions draw_client_options(SeededRandom& random) {
   options.epoch_bytes = draw_one_of(random, {kKiB, 64 * kKiB, 4 * kMiB});
   options.epoch_duration = milliseconds(draw_one_of(random, {5, 100, 500}));
   options.exclusive_idle_timeout = milliseconds(draw_one_of(random, {300, 3000, 30'000}));
-  if (random.draw_chance(25)) {
-    // The client unlinks the file at once, so the clients of one process can share the path.
-    options.disk_cache_path =
-        std::filesystem::temp_directory_path() / fmt::format("epochfs_simulation.{}", getpid());
-    options.disk_cache_bytes = draw_one_of(random, {200 * kKiB, kGiB});
-  }
+  options.disk_cache.capacity_bytes =
+      random.draw_chance(25) ? draw_one_of(random, {200 * kKiB, kGiB}) : 0;
   return options;
 }
 

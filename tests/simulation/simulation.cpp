@@ -63,6 +63,7 @@ class Simulation {
   Result<SimulationSummary> run_all_phases() {
     world_.schedule_task(world_.get_random().draw_duration(Duration(0), scenario_.duration),
                          [this] { start_concurrent_check(); });
+    cluster_.schedule_cache_damage(scenario_.duration);
     if (is_free_of_faults() && scenario_.membership_change_count == 0 &&
         scenario_.cluster.edge_options.capacity_bytes >= kGiB) {
       monitor_.expect_epochs_on_edges(scenario_.client.epoch_duration + kMaxEdgeSendDelay);

@@ -15,13 +15,18 @@ constexpr Duration kUsualLockDuration = std::chrono::milliseconds(300);
 constexpr uint64_t kLockedByteCount = 4;
 constexpr Duration kMaxInterruptDelay = std::chrono::milliseconds(200);
 
-TestClientOptions draw_client_options(SeededRandom& random, const Scenario& scenario,
-                                      uint32_t site_index, SessionId previous_session_id) {
+TestClientOptions draw_client_options(SimulatedCluster& cluster, const Scenario& scenario,
+                                      uint32_t home_index, uint32_t site_index,
+                                      SessionId previous_session_id) {
+  SeededRandom& random = cluster.get_world().get_random();
   TestClientOptions options{
       .site_index = site_index, .client = scenario.client, .credential = scenario.credential};
   options.client.previous_session_id = previous_session_id;
   if (random.draw_chance(70)) {
     options.client.home_shard_id = random.draw_below(scenario.cluster.shard_count);
+  }
+  if (options.client.disk_cache.capacity_bytes != 0) {
+    options.client.disk_cache.path = cluster.get_cache_path(fmt::format("home-{}", home_index));
   }
   return options;
 }
@@ -39,7 +44,7 @@ WorkloadClient::WorkloadClient(SimulatedCluster& cluster, Recording& recording,
       home_index_(home_index),
       site_index_(home_index % scenario.cluster.site_count),
       client_(cluster, recording,
-              draw_client_options(world_.get_random(), scenario, site_index_, previous_session_id),
+              draw_client_options(cluster, scenario, home_index, site_index_, previous_session_id),
               options_.max_invalidation_delay),
       threads_(options_.thread_count) {
   client_.set_write_back_handler([this](const auto& ranges) { write_back_pages(ranges); });

@@ -2,235 +2,367 @@
 
 #include <algorithm>
 #include <iterator>
-#include <utility>
+#include <vector>
 
-#include "base/check.h"
 #include "base/probe.h"
-#include "client/overlay/pending_change.h"
 #include "model/limits.h"
 
 namespace epochfs::client {
 namespace {
 
+using disk_cache::Retention;
+
 // The list node and index element of a block.
 constexpr uint64_t kBlockOverheadBytes = 160;
+constexpr uint64_t kHintBytes = 32;
+// No file has this version.
+constexpr DataVersion kChangedTag{};
+constexpr BlockRun kAllBlocks{0, UINT64_MAX};
+// The status of a file up to this size lists all its holes.
+constexpr uint64_t kMaxSmallFileBytes = kBlockBytes * 2 * kMaxHoleCount;
+// Replacing a tag visits each cached block. This many large files therefore keep kChangedTag after
+// their commit, and with it their known holes.
+constexpr size_t kRetainedLargeFileCount = 64;
 
-// Applies to a block that is not cached.
-bool is_hole(const Inode& inode, uint64_t block_index) {
-  return block_index * kBlockBytes >= inode.fetchable_bytes ||
-         contains_block(inode.status.holes(), block_index);
+KeyRange make_block_range(InodeId inode_id, const BlockRun& run) {
+  return {{inode_id, run.begin}, {inode_id, run.end}};
+}
+
+Retention get_retention(const DataVersion& tag) {
+  return tag == kChangedTag ? Retention::kTemporary : Retention::kPersistent;
 }
 
 }  // namespace
 
 bool BlockCache::has_block(const Inode& inode, uint64_t block_index) const {
-  return is_hole(inode, block_index) || find_block(inode, block_index) != nullptr;
+  return find_block(inode, block_index) != index_.end() || is_hole(inode, block_index) ||
+         (disk_cache_ != nullptr &&
+          disk_cache_->has_record({get_record_name(inode.inode_id, get_tag(inode)), block_index}));
 }
 
-bool BlockCache::load_block(Inode& inode, uint64_t block_index) {
-  const auto element = index_.find(Key{inode.inode_id, block_index});
+bool BlockCache::has_blocks(const Inode& inode, const BlockRun& run) const {
+  for (uint64_t block_index = run.begin; block_index < run.end; ++block_index) {
+    if (!has_block(inode, block_index)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool BlockCache::use_block(const Inode& inode, uint64_t block_index) {
+  const auto element = find_block(inode, block_index);
   if (element == index_.end()) {
     return is_hole(inode, block_index);
   }
   const auto block = element->second;
   counters_.used_data_bytes +=
       std::exchange(block->is_prefetched, false) ? block->stored_length : 0;
-  if (block->is_resident) {
-    resident_blocks_.splice(resident_blocks_.end(), resident_blocks_, block);
-    return true;
-  }
-  std::optional<std::string> data;
-  if (block->location && !disk_cache_->is_overwritten(*block->location)) {
-    data = disk_cache_->read_record(*block->location);
-  }
-  if (!data) {
-    erase_block(element);
-    return has_block(inode, block_index);
-  }
-  memory_bytes_ -= get_cost_bytes(*block);
-  block->data = std::move(*data);
-  block->is_resident = true;
-  memory_bytes_ += get_cost_bytes(*block);
-  resident_blocks_.splice(resident_blocks_.end(), spilled_blocks_, block);
+  blocks_.splice(blocks_.end(), blocks_, block);
   return true;
 }
 
 std::string_view BlockCache::get_data(const Inode& inode, uint64_t block_index) const {
-  const Block* block = find_block(inode, block_index);
-  CHECK(block == nullptr || block->is_resident);
-  return block == nullptr ? std::string_view() : block->data;
+  const auto element = find_block(inode, block_index);
+  return element == index_.end() ? std::string_view() : element->second->data;
 }
 
 uint64_t BlockCache::get_stored_length(const Inode& inode, uint64_t block_index) const {
-  const Block* block = find_block(inode, block_index);
-  return block == nullptr ? 0 : block->stored_length;
+  const auto element = find_block(inode, block_index);
+  return element == index_.end() ? 0 : element->second->stored_length;
+}
+
+DataVersion BlockCache::get_tag(const Inode& inode) const {
+  return find_changed_file(inode) != nullptr ? kChangedTag : get_data_version(inode.status);
+}
+
+bool BlockCache::is_tag_current(const Inode& inode, const DataVersion& tag) const {
+  const ChangedFile* file = find_changed_file(inode);
+  return file != nullptr ? tag == kChangedTag || tag == file->base_version
+                         : tag == get_data_version(inode.status);
+}
+
+Sequence BlockCache::get_refetch_sequence(InodeId inode_id) const {
+  const auto file = changed_files_.find(inode_id);
+  return file == changed_files_.end() ? 0 : file->second.refetch_sequence;
 }
 
 uint64_t BlockCache::begin_fetch(InodeId inode_id, const BlockRun& run) {
   for (uint64_t block_index = run.begin; block_index < run.end; ++block_index) {
     ++pending_fetches_[Key{inode_id, block_index}].count;
   }
-  return last_data_generation_;
+  return change_generation_;
 }
 
 bool BlockCache::end_fetch(InodeId inode_id, uint64_t block_index, uint64_t fetch_generation) {
   const auto fetches = pending_fetches_.find(Key{inode_id, block_index});
-  const bool is_current = fetches->second.eviction_generation <= fetch_generation;
+  const bool is_current = fetches->second.change_generation <= fetch_generation;
   if (--fetches->second.count == 0) {
     pending_fetches_.erase(fetches);
   }
   return is_current;
 }
 
-void BlockCache::insert_block(Inode& inode, uint64_t block_index, std::string data,
-                              bool is_prefetched) {
-  counters_.data_bytes += is_prefetched ? data.size() : 0;
-  if (!has_block(inode, block_index)) {
-    add_block(inode, block_index, std::move(data)).is_prefetched = is_prefetched;
+void BlockCache::insert_block(const Inode& inode, uint64_t block_index, std::string data,
+                              BlockSource source) {
+  counters_.data_bytes += source == BlockSource::kPrefetch ? data.size() : 0;
+  if (find_block(inode, block_index) != index_.end() || is_hole(inode, block_index)) {
+    return;
+  }
+  Block& block = add_block(inode, block_index, std::move(data));
+  const bool was_prefetched = unused_prefetches_.erase(block.key) != 0;
+  block.is_prefetched =
+      source == BlockSource::kPrefetch || (source == BlockSource::kDisk && was_prefetched);
+  // Inline data arrives with each lease, so it needs the disk only after its eviction.
+  if (source != BlockSource::kGrant) {
+    copy_to_disk(block);
   }
 }
 
-void BlockCache::write_block(Inode& inode, uint64_t block_index, uint64_t offset,
-                             std::string_view data) {
-  auto element = index_.find(Key{inode.inode_id, block_index});
-  if (element != index_.end() && !element->second->is_resident) {
-    erase_block(element);
-    element = index_.end();
+void BlockCache::begin_change(const Inode& inode, const DataVersion& version) {
+  const InodeId inode_id = inode.inode_id;
+  if (find_changed_file(inode) == nullptr) {
+    // Each mutation changes the data version of an empty file, whose truncation may be uncommitted.
+    const ChangedFile added{.base_version = get_data_version(inode.status),
+                            .refetch_sequence = get_refetch_sequence(inode_id)};
+    forget_change(inode_id);
+    changed_files_.emplace(inode_id, added);
+    if (inode.status.size_bytes() != 0) {
+      replace_tag(inode_id, added.base_version, kChangedTag);
+    }
   }
+  ChangedFile& file = changed_files_.at(inode_id);
+  change_order_.erase({file.version.sequence, inode_id});
+  change_order_.emplace_hint(change_order_.end(), version.sequence, inode_id);
+  file.version = version;
+  file.is_write_only = !rights_.may_read(inode.access);
+  if (inode.status.size_bytes() > kMaxSmallFileBytes &&
+      !std::exchange(file.has_known_holes, true)) {
+    BlockSet holes = inode.status.holes();
+    insert_blocks(holes, {get_block_count(inode.status.size_bytes()), UINT64_MAX});
+    for (int index = 0; index < get_run_count(holes); ++index) {
+      known_holes_.assign_value(make_block_range(inode_id, get_run(holes, index)), true);
+    }
+  }
+}
+
+void BlockCache::write_block(const Inode& inode, uint64_t block_index, uint64_t offset,
+                             std::string_view data) {
+  const BlockRun run{block_index, block_index + 1};
+  invalidate_copies(inode.inode_id, run);
+  if (known_holes_.get_value({inode.inode_id, block_index})) {
+    known_holes_.assign_value(make_block_range(inode.inode_id, run), false);
+  }
+  const auto element = find_block(inode, block_index);
   Block& block = element == index_.end() ? add_block(inode, block_index, {}) : *element->second;
-  memory_bytes_ -= get_cost_bytes(block);
+  block_bytes_ -= get_cost_bytes(block);
   if (block.data.size() < offset) {
     block.data.resize(offset);
   }
   block.data.replace(offset, data.size(), data);
-  memory_bytes_ += get_cost_bytes(block);
-  block.location.reset();
-  block.is_modified = true;
+  block_bytes_ += get_cost_bytes(block);
+  block.write_sequence = changed_files_.at(inode.inode_id).version.sequence;
   block.stored_length = std::max(block.stored_length, offset + data.size());
 }
 
-void BlockCache::truncate_file(Inode& inode, uint64_t size_bytes) {
+void BlockCache::truncate_file(const Inode& inode, uint64_t size_bytes) {
+  punch_blocks(inode, {get_block_count(size_bytes), UINT64_MAX});
   const uint64_t block_index = size_bytes / kBlockBytes;
-  const uint64_t length_bytes = size_bytes % kBlockBytes;
-  erase_blocks(inode, {get_block_count(size_bytes), UINT64_MAX});
-  inode.fetchable_bytes = std::min(inode.fetchable_bytes, size_bytes);
-  inode.data_generation = ++last_data_generation_;
-  if (length_bytes == 0) {
-    return;
-  }
-  if (!load_block(inode, block_index)) {
-    // The server's copy of the last block still has the removed bytes.
-    inode.refetch_sequence = inode.last_change_sequence;
-    return;
-  }
-  if (const auto element = index_.find(Key{inode.inode_id, block_index}); element != index_.end()) {
+  invalidate_copies(inode.inode_id, {block_index, block_index + 1});
+  if (const auto element = find_block(inode, block_index); element != index_.end()) {
     Block& block = *element->second;
-    block.data.resize(std::min<uint64_t>(block.data.size(), length_bytes));
-    block.location.reset();
-    block.is_modified = true;
+    block.data.resize(std::min<uint64_t>(block.data.size(), size_bytes % kBlockBytes));
     // Folding may drop the write that extended the block to its new end.
     block.stored_length = 0;
   }
 }
 
-void BlockCache::punch_blocks(Inode& inode, const BlockRun& run) {
-  erase_blocks(inode, run);
-  inode.data_generation = ++last_data_generation_;
-  // The server still has the blocks, which matters if the hole becomes unlisted.
-  inode.refetch_sequence = inode.last_change_sequence;
+void BlockCache::punch_blocks(const Inode& inode, const BlockRun& run) {
+  erase_blocks(inode.inode_id, run);
+  invalidate_copies(inode.inode_id, run);
+  ChangedFile& file = changed_files_.at(inode.inode_id);
+  file.refetch_sequence = file.version.sequence;  // The server still has the removed bytes.
+  if (file.has_known_holes) {
+    known_holes_.assign_value(make_block_range(inode.inode_id, run), true);
+  }
 }
 
-void BlockCache::reset_file(Inode& inode) {
-  erase_blocks(inode, {0, UINT64_MAX});
-  inode.fetchable_bytes = inode.status.size_bytes();
-  inode.data_generation = ++last_data_generation_;
+void BlockCache::erase_file(InodeId inode_id) {
+  erase_blocks(inode_id, kAllBlocks);
+  forget_change(inode_id);
 }
 
-uint64_t BlockCache::get_max_spilled_count(uint64_t limit_bytes) {
+void BlockCache::handle_commit(Sequence committed_sequence) {
+  const std::vector<std::pair<Sequence, InodeId>> latest_first(
+      std::make_reverse_iterator(change_order_.upper_bound({committed_sequence, UINT64_MAX})),
+      change_order_.rend());
+  size_t large_file_count = 0;
+  for (const auto& [sequence, inode_id] : latest_first) {
+    if (!changed_files_.at(inode_id).has_known_holes ||
+        ++large_file_count > kRetainedLargeFileCount) {
+      finish_change(inode_id);
+    }
+  }
+}
+
+void BlockCache::end_session(Sequence committed_sequence) {
+  while (!change_order_.empty()) {
+    if (const auto [sequence, inode_id] = *change_order_.begin(); sequence <= committed_sequence) {
+      finish_change(inode_id);
+    } else {
+      forget_change(inode_id);
+    }
+  }
+}
+
+void BlockCache::finish_change(InodeId inode_id) {
+  if (const ChangedFile& file = changed_files_.at(inode_id); !file.is_write_only) {
+    replace_tag(inode_id, kChangedTag, file.version);
+  }
+  forget_change(inode_id);
+}
+
+void BlockCache::forget_change(InodeId inode_id) {
+  const auto file = changed_files_.extract(inode_id);
+  if (!file) {
+    return;
+  }
+  change_order_.erase({file.mapped().version.sequence, inode_id});
+  for (auto element = index_.lower_bound(Key{inode_id, 0});
+       element != index_.end() && element->first.inode_id == inode_id;) {
+    element = element->second->tag == kChangedTag ? erase_block(element) : std::next(element);
+  }
+  invalidate_copies(inode_id, kAllBlocks);
+  if (file.mapped().has_known_holes) {
+    known_holes_.assign_value(make_block_range(inode_id, kAllBlocks), false);
+  }
+}
+
+void BlockCache::replace_tag(InodeId inode_id, const DataVersion& old_tag,
+                             const DataVersion& new_tag) {
+  if (disk_cache_ != nullptr) {
+    disk_cache_->rename_records(get_record_name(inode_id, old_tag),
+                                get_record_name(inode_id, new_tag), get_retention(new_tag));
+  }
+  for (auto element = index_.lower_bound(Key{inode_id, 0});
+       element != index_.end() && element->first.inode_id == inode_id; ++element) {
+    if (Block& block = *element->second; block.tag == old_tag) {
+      block.tag = new_tag;
+      if (new_tag != kChangedTag &&
+          (block.key.position != 0 || block.data.size() > kMaxInlineDataBytes)) {
+        copy_to_disk(block);
+      }
+    }
+  }
+}
+
+void BlockCache::copy_to_disk(const Block& block) {
+  const disk_cache::RecordKey key{get_record_name(block.key.inode_id, block.tag),
+                                  block.key.position};
+  if (disk_cache_ == nullptr || disk_cache_->has_record(key)) {
+    return;
+  }
+  // The length of a record becomes `stored_length`. The server stores each byte that is not 0.
+  const std::string_view data = block.data;
+  const uint64_t length_bytes =
+      block.stored_length + (data.substr(block.stored_length).find_last_not_of('\0') + 1);
+  disk_cache_->put_record(key, data.substr(0, length_bytes), get_retention(block.tag));
+}
+
+void BlockCache::invalidate_copies(InodeId inode_id, const BlockRun& run) {
+  if (disk_cache_ != nullptr) {
+    disk_cache_->erase_records(get_record_name(inode_id, kChangedTag), run.begin, run.end);
+  }
+  invalidate_fetches(inode_id, run);
+}
+
+void BlockCache::invalidate_fetches(InodeId inode_id, const BlockRun& run) {
+  for (auto fetches = pending_fetches_.lower_bound(Key{inode_id, run.begin});
+       fetches != pending_fetches_.end() && fetches->first < Key{inode_id, run.end}; ++fetches) {
+    fetches->second.change_generation = ++change_generation_;
+  }
+}
+
+uint64_t BlockCache::get_max_block_count(uint64_t limit_bytes) {
   return limit_bytes / 2 / kBlockOverheadBytes;
 }
 
-void BlockCache::evict_blocks(uint64_t limit_bytes) {
-  while (!spilled_blocks_.empty() &&
-         (spilled_blocks_.size() > get_max_spilled_count(limit_bytes) ||
-          disk_cache_->is_overwritten(
-              spilled_blocks_.front().location.value_or(DiskCache::Location{})))) {
-    const Block& block = spilled_blocks_.front();
-    erase_block(index_.find(Key{block.inode->inode_id, block.block_index}));
+void BlockCache::evict_blocks(uint64_t limit_bytes, Sequence sealed_sequence) {
+  if (get_hint_bytes() > limit_bytes / 2) {
+    known_holes_ = {};
+    unused_prefetches_.clear();
   }
-  for (auto next = resident_blocks_.begin();
-       memory_bytes_ > limit_bytes && next != resident_blocks_.end();) {
-    const auto block = next++;
-    const PendingChange* change = block->inode->pending_change;
-    if (change == nullptr || !change->written_ranges.contains(block->block_index)) {
-      evict_block(block);
+  for (auto next = blocks_.begin(); get_memory_bytes() > limit_bytes && next != blocks_.end();) {
+    const Block& block = *next++;
+    if (block.write_sequence > sealed_sequence) {
+      continue;
     }
+    if (block.tag == kChangedTag && block.write_sequence != 0) {
+      PROBE("client.evict_modified_block");
+      // A fetch that includes cached blocks does not wait for their commit.
+      invalidate_fetches(block.key.inode_id, {block.key.position, block.key.position + 1});
+      Sequence& sequence = changed_files_.at(block.key.inode_id).refetch_sequence;
+      sequence = std::max(sequence, block.write_sequence);
+    }
+    if (block.is_prefetched && disk_cache_ != nullptr) {
+      unused_prefetches_.insert(block.key);
+    }
+    copy_to_disk(block);
+    erase_block(index_.find(block.key));
   }
 }
 
-void BlockCache::evict_block(BlockList::iterator block) {
-  Inode& inode = *block->inode;
-  if (std::exchange(block->is_modified, false)) {
-    PROBE("client.evict_modified_block");
-    inode.refetch_sequence = inode.last_change_sequence;
-    if (const auto fetches = pending_fetches_.find(Key{inode.inode_id, block->block_index});
-        fetches != pending_fetches_.end()) {
-      fetches->second.eviction_generation = ++last_data_generation_;
-    }
-    inode.fetchable_bytes =
-        std::max(inode.fetchable_bytes, (block->block_index * kBlockBytes) + block->data.size());
-  }
-  if (disk_cache_ != nullptr &&
-      (!block->location || disk_cache_->is_overwritten(*block->location))) {
-    block->location = disk_cache_->write_record(block->data);
-  }
-  if (!block->location) {
-    erase_block(index_.find(Key{inode.inode_id, block->block_index}));
-    return;
-  }
-  memory_bytes_ -= get_cost_bytes(*block);
-  std::string().swap(block->data);
-  block->is_resident = false;
-  memory_bytes_ += get_cost_bytes(*block);
-  spilled_blocks_.splice(spilled_blocks_.end(), resident_blocks_, block);
-}
-
-const BlockCache::Block* BlockCache::find_block(const Inode& inode, uint64_t block_index) const {
-  if (inode.cached_block_count == 0) {
+const BlockCache::ChangedFile* BlockCache::find_changed_file(const Inode& inode) const {
+  const auto element = changed_files_.find(inode.inode_id);
+  if (element == changed_files_.end()) {
     return nullptr;
   }
-  const auto element = index_.find(Key{inode.inode_id, block_index});
-  return element == index_.end() ? nullptr : &*element->second;
+  const ChangedFile& file = element->second;
+  const bool is_current = file.version == get_data_version(inode.status) &&
+                          (!file.is_write_only || !rights_.may_read(inode.access));
+  return is_current ? &file : nullptr;
 }
 
-BlockCache::Block& BlockCache::add_block(Inode& inode, uint64_t block_index, std::string data) {
+BlockCache::BlockIndex::const_iterator BlockCache::find_block(const Inode& inode,
+                                                              uint64_t block_index) const {
+  const auto element = index_.find(Key{inode.inode_id, block_index});
+  return element != index_.end() && element->second->tag == get_tag(inode) ? element : index_.end();
+}
+
+bool BlockCache::is_hole(const Inode& inode, uint64_t block_index) const {
+  return block_index >= get_block_count(inode.status.size_bytes()) ||
+         contains_block(inode.status.holes(), block_index) ||
+         (known_holes_.get_value({inode.inode_id, block_index}) &&
+          find_changed_file(inode) != nullptr);
+}
+
+BlockCache::Block& BlockCache::add_block(const Inode& inode, uint64_t block_index,
+                                         std::string data) {
+  erase_blocks(inode.inode_id, {block_index, block_index + 1});  // It may exist with another tag.
   const uint64_t stored_length = data.size();
-  Block& block = resident_blocks_.emplace_back(Block{.inode = &inode,
-                                                     .block_index = block_index,
-                                                     .data = std::move(data),
-                                                     .stored_length = stored_length});
-  index_.emplace(Key{inode.inode_id, block_index}, std::prev(resident_blocks_.end()));
-  ++inode.cached_block_count;
-  memory_bytes_ += get_cost_bytes(block);
+  Block& block = blocks_.emplace_back(Block{.key = {inode.inode_id, block_index},
+                                            .tag = get_tag(inode),
+                                            .data = std::move(data),
+                                            .stored_length = stored_length});
+  index_.emplace(block.key, std::prev(blocks_.end()));
+  block_bytes_ += get_cost_bytes(block);
   return block;
 }
 
 BlockCache::BlockIndex::iterator BlockCache::erase_block(BlockIndex::iterator element) {
-  const auto block = element->second;
-  memory_bytes_ -= get_cost_bytes(*block);
-  --block->inode->cached_block_count;
-  (block->is_resident ? resident_blocks_ : spilled_blocks_).erase(block);
+  block_bytes_ -= get_cost_bytes(*element->second);
+  blocks_.erase(element->second);
   return index_.erase(element);
 }
 
-void BlockCache::erase_blocks(const Inode& inode, const BlockRun& run) {
-  if (inode.cached_block_count == 0) {
-    return;
-  }
-  auto element = index_.lower_bound(Key{inode.inode_id, run.begin});
-  while (element != index_.end() && element->first < Key{inode.inode_id, run.end}) {
+void BlockCache::erase_blocks(InodeId inode_id, const BlockRun& run) {
+  auto element = index_.lower_bound(Key{inode_id, run.begin});
+  while (element != index_.end() && element->first < Key{inode_id, run.end}) {
     element = erase_block(element);
   }
+}
+
+uint64_t BlockCache::get_hint_bytes() const {
+  return kHintBytes * (known_holes_.get_boundary_count() + unused_prefetches_.size());
 }
 
 uint64_t BlockCache::get_cost_bytes(const Block& block) {

@@ -1,93 +1,145 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <list>
-#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
-#include "client/cache/disk_cache.h"
 #include "client/cache/prefetch_counters.h"
 #include "client/overlay/inode.h"
+#include "disk_cache/disk_cache.h"
 #include "model/block_set.h"
-#include "model/key.h"
+#include "model/credential_rights.h"
+#include "model/data_version.h"
+#include "model/range_map.h"
 
 namespace epochfs::client {
 
-// The cached data of the files whose status is leased. Blocks move from memory to the disk cache in
-// LRU order. Only blocks that the open epoch has written must stay in memory.
+enum class BlockSource : uint8_t { kGrant, kRequest, kPrefetch, kDisk };
+
+// File data in memory, in LRU order, above the disk cache. Each block has a tag, and is served only
+// for a leased status with that tag, so the loss of a lease needs no invalidation.
+//
+// The tag is the data version. While the session changes a file, its blocks have one constant tag
+// instead, and are temporary records of the disk cache. They get their version after its commit.
 class BlockCache {
  public:
   // `disk_cache` may be null.
-  BlockCache(DiskCache* disk_cache, PrefetchCounters& counters)
-      : disk_cache_(disk_cache), counters_(counters) {}
+  BlockCache(disk_cache::DiskCache* disk_cache, CredentialRights rights, PrefetchCounters& counters)
+      : disk_cache_(disk_cache), rights_(rights), counters_(counters) {}
 
-  // Whether the block is cached or known to be a hole.
+  // Whether the block is in memory, on disk, or known to be a hole.
   [[nodiscard]] bool has_block(const Inode& inode, uint64_t block_index) const;
-  // Brings the block into memory, and returns whether has_block holds. It then stays in memory
-  // until the next call of evict_blocks.
-  bool load_block(Inode& inode, uint64_t block_index);
-  // Requires load_block. Bytes after the end of the result are zero.
+  [[nodiscard]] bool has_blocks(const Inode& inode, const BlockRun& run) const;
+  // Returns whether the block is in memory or known to be a hole. That then holds until the next
+  // call of evict_blocks.
+  bool use_block(const Inode& inode, uint64_t block_index);
+  // Requires use_block. Bytes after the end of the result are zero.
   [[nodiscard]] std::string_view get_data(const Inode& inode, uint64_t block_index) const;
   // A lower bound on the length of the block on the server, after all accepted mutations.
   [[nodiscard]] uint64_t get_stored_length(const Inode& inode, uint64_t block_index) const;
 
+  [[nodiscard]] DataVersion get_tag(const Inode& inode) const;
+  // Whether the blocks that had `tag` are current, except those that end_fetch rejects.
+  [[nodiscard]] bool is_tag_current(const Inode& inode, const DataVersion& tag) const;
+  [[nodiscard]] static disk_cache::RecordName get_record_name(InodeId inode_id,
+                                                              const DataVersion& tag) {
+    return {inode_id, tag.session_id, tag.sequence};
+  }
+  // A block that is not cached must be fetched after this mutation is committed.
+  [[nodiscard]] Sequence get_refetch_sequence(InodeId inode_id) const;
   // Bracket each fetch of a block. end_fetch takes the result of begin_fetch, and returns false if
-  // a modified copy of the block was evicted in between, so that the fetched data is outdated.
+  // the fetched data may lack a change of this session.
   uint64_t begin_fetch(InodeId inode_id, const BlockRun& run);
   bool end_fetch(InodeId inode_id, uint64_t block_index, uint64_t fetch_generation);
-  // Adds committed data, unless has_block holds.
-  void insert_block(Inode& inode, uint64_t block_index, std::string data,
-                    bool is_prefetched = false);
-  // Requires load_block, unless `data` replaces all of the block's content.
-  void write_block(Inode& inode, uint64_t block_index, uint64_t offset, std::string_view data);
-  // Removes the data from `size_bytes` on, for the mutation inode.last_change_sequence.
-  void truncate_file(Inode& inode, uint64_t size_bytes);
-  // Removes the blocks in `run`, for the mutation inode.last_change_sequence.
-  void punch_blocks(Inode& inode, const BlockRun& run);
-  // Forgets the file's blocks, and those being fetched. Its size must be in inode.status.
-  void reset_file(Inode& inode);
+  // Adds current data, unless the block is in memory or a hole.
+  void insert_block(const Inode& inode, uint64_t block_index, std::string data,
+                    BlockSource source = BlockSource::kGrant);
 
-  void evict_blocks(uint64_t limit_bytes);
-  // Returns how many blocks on disk a cache of `limit_bytes` can index.
-  [[nodiscard]] static uint64_t get_max_spilled_count(uint64_t limit_bytes);
-  [[nodiscard]] uint64_t get_memory_bytes() const { return memory_bytes_; }
+  // Precedes each mutation of the content or size, which gives the file `version`.
+  void begin_change(const Inode& inode, const DataVersion& version);
+  // Requires use_block, unless `data` replaces all of the block's content or the credential may not
+  // read the file.
+  void write_block(const Inode& inode, uint64_t block_index, uint64_t offset,
+                   std::string_view data);
+  // Removes the data from `size_bytes` on.
+  void truncate_file(const Inode& inode, uint64_t size_bytes);
+  void punch_blocks(const Inode& inode, const BlockRun& run);
+  // Forgets a destroyed file.
+  void erase_file(InodeId inode_id);
+
+  void handle_commit(Sequence committed_sequence);
+  // Leaves only committed versions in the disk cache.
+  void end_session(Sequence committed_sequence);
+
+  // Keeps the blocks that were written after `sealed_sequence`, which the open epoch needs.
+  void evict_blocks(uint64_t limit_bytes, Sequence sealed_sequence);
+  // Returns how many blocks `limit_bytes` of memory hold if half of it is data.
+  [[nodiscard]] static uint64_t get_max_block_count(uint64_t limit_bytes);
+  [[nodiscard]] uint64_t get_memory_bytes() const { return block_bytes_ + get_hint_bytes(); }
 
  private:
   struct Block {
-    Inode* inode = nullptr;
-    uint64_t block_index = 0;
+    Key key;  // (inode id, block index)
+    DataVersion tag;
     std::string data;
-    std::optional<DiskCache::Location> location;  // Valid while `data` is unchanged.
-    bool is_resident = true;
-    bool is_modified = false;
-    bool is_prefetched = false;  // And not used yet.
     uint64_t stored_length = 0;
+    Sequence write_sequence = 0;
+    bool is_prefetched = false;  // And not used yet.
+  };
+  // A file whose blocks have the constant tag.
+  struct ChangedFile {
+    DataVersion base_version;
+    DataVersion version;
+    Sequence refetch_sequence = 0;
+    // The credential could not read the file, so its blocks may hold only the session's writes.
+    bool is_write_only = false;
+    bool has_known_holes = false;
   };
   struct PendingFetches {
     uint64_t count = 0;
-    uint64_t eviction_generation = 0;  // Fetches that began before it are outdated.
+    uint64_t change_generation = 0;  // Fetches that began before it are outdated.
   };
   using BlockList = std::list<Block>;
   using BlockIndex = absl::btree_map<Key, BlockList::iterator>;
 
-  [[nodiscard]] const Block* find_block(const Inode& inode, uint64_t block_index) const;
-  Block& add_block(Inode& inode, uint64_t block_index, std::string data);
+  // Returns null also if another session has changed the file since.
+  [[nodiscard]] const ChangedFile* find_changed_file(const Inode& inode) const;
+  [[nodiscard]] BlockIndex::const_iterator find_block(const Inode& inode,
+                                                      uint64_t block_index) const;
+  [[nodiscard]] bool is_hole(const Inode& inode, uint64_t block_index) const;
+  Block& add_block(const Inode& inode, uint64_t block_index, std::string data);
   BlockIndex::iterator erase_block(BlockIndex::iterator element);
-  void erase_blocks(const Inode& inode, const BlockRun& run);
-  void evict_block(BlockList::iterator block);
+  void erase_blocks(InodeId inode_id, const BlockRun& run);
+  // Invalidates the copies that are on disk or being fetched.
+  void invalidate_copies(InodeId inode_id, const BlockRun& run);
+  void invalidate_fetches(InodeId inode_id, const BlockRun& run);
+  void finish_change(InodeId inode_id);
+  void forget_change(InodeId inode_id);
+  void replace_tag(InodeId inode_id, const DataVersion& old_tag, const DataVersion& new_tag);
+  void copy_to_disk(const Block& block);
+  [[nodiscard]] uint64_t get_hint_bytes() const;
   static uint64_t get_cost_bytes(const Block& block);
 
-  DiskCache* disk_cache_;
+  disk_cache::DiskCache* disk_cache_;
+  CredentialRights rights_;
   PrefetchCounters& counters_;
-  BlockIndex index_;           // By (inode id, block index).
-  BlockList resident_blocks_;  // Least recently used first.
-  BlockList spilled_blocks_;   // Oldest first.
+  BlockIndex index_;
+  BlockList blocks_;  // Least recently used first.
+  uint64_t block_bytes_ = 0;
+  absl::flat_hash_map<InodeId, ChangedFile> changed_files_;
+  absl::btree_set<std::pair<Sequence, InodeId>> change_order_;  // Of `changed_files_`.
   absl::btree_map<Key, PendingFetches> pending_fetches_;
-  uint64_t memory_bytes_ = 0;
-  uint64_t last_data_generation_ = 0;
+  uint64_t change_generation_ = 0;
+
+  // Hints, which are dropped when they outgrow their share of the memory.
+  RangeMap<bool> known_holes_;              // Of large changed files. A status lists only some.
+  absl::btree_set<Key> unused_prefetches_;  // Those that were evicted from memory.
 };
 
 }  // namespace epochfs::client

@@ -20,22 +20,47 @@ KeyRange make_block_range(InodeId inode_id, uint64_t first_block_index, uint64_t
   return {{inode_id, first_block_index}, {inode_id, end_block_index}};
 }
 
+// A block that the reply omits is a hole, unless its file is not leased.
+absl::btree_map<Key, std::string> take_block_data(const proto::ReadBlocksRequest& request,
+                                                  proto::ReadBlocksReply& reply) {
+  absl::btree_map<Key, std::string> data;
+  for (const proto::BlockRange& range : request.ranges()) {
+    if (std::ranges::count(reply.unleased_inode_ids(), range.inode_id()) == 0) {
+      for (uint64_t offset = 0; offset < range.block_count(); ++offset) {
+        data.try_emplace(Key{range.inode_id(), range.first_block_index() + offset});
+      }
+    }
+  }
+  for (proto::Block& block : *reply.mutable_blocks()) {
+    data[Key{block.inode_id(), block.block_index()}] = std::move(*block.mutable_data());
+  }
+  return data;
+}
+
 }  // namespace
 
-void BlockFetcher::RequestBuilder::add_block(const Inode& inode, uint64_t block_index) {
-  Request& request = requests_[get_shard_id(inode.inode_id)];
-  if (request.spans.empty() || request.spans.back().inode_id != inode.inode_id ||
-      request.spans.back().end_block_index != block_index) {
-    request.spans.push_back({inode.inode_id, block_index, block_index, inode.data_generation});
+uint64_t BlockFetcher::Request::add_block(const Inode& inode, const DataVersion& tag,
+                                          uint64_t block_index) {
+  if (spans.empty() || spans.back().inode_id != inode.inode_id ||
+      spans.back().end_block_index != block_index) {
+    spans.push_back({inode.inode_id, block_index, block_index, tag});
   }
-  ++request.spans.back().end_block_index;
-  request.is_prefetch = is_prefetch_;
-  request.after_sequence = std::max(request.after_sequence, inode.refetch_sequence);
-  const uint64_t size_bytes =
-      std::min(kBlockBytes, inode.fetchable_bytes - (block_index * kBlockBytes));
-  request.size_bytes += size_bytes;
-  total_bytes_ += size_bytes;
-  if (++request.block_count == kMaxRequestBlockCount ||
+  ++spans.back().end_block_index;
+  ++block_count;
+  const uint64_t block_bytes =
+      std::min(kBlockBytes, inode.status.size_bytes() - (block_index * kBlockBytes));
+  size_bytes += block_bytes;
+  return block_bytes;
+}
+
+void BlockFetcher::RequestBuilder::add_block(const Inode& inode, uint64_t block_index) {
+  const BlockCache& blocks = fetcher_.blocks_;
+  Request& request = requests_[get_shard_id(inode.inode_id)];
+  request.source = is_prefetch_ ? BlockSource::kPrefetch : BlockSource::kRequest;
+  request.after_sequence =
+      std::max(request.after_sequence, blocks.get_refetch_sequence(inode.inode_id));
+  total_bytes_ += request.add_block(inode, blocks.get_tag(inode), block_index);
+  if (request.block_count == kMaxRequestBlockCount ||
       (is_prefetch_ && request.size_bytes >= kPrefetchRequestBytes)) {
     fetcher_.send_request(std::exchange(request, {}));
   }
@@ -44,7 +69,7 @@ void BlockFetcher::RequestBuilder::add_block(const Inode& inode, uint64_t block_
 void BlockFetcher::RequestBuilder::add_missing_blocks(const Inode& inode,
                                                       uint64_t first_block_index,
                                                       uint64_t end_offset) {
-  const uint64_t end_block_index = get_block_count(std::min(end_offset, inode.fetchable_bytes));
+  const uint64_t end_block_index = get_block_count(std::min(end_offset, inode.status.size_bytes()));
   for (uint64_t block_index = first_block_index; block_index < end_block_index; ++block_index) {
     if (!fetcher_.blocks_.has_block(inode, block_index) &&
         !fetcher_.is_in_flight(inode.inode_id, block_index)) {
@@ -63,24 +88,30 @@ void BlockFetcher::RequestBuilder::send_requests() {
 
 std::vector<SharedOutcome> BlockFetcher::fetch_blocks(Inode& inode, std::span<const BlockRun> runs,
                                                       bool includes_cached) {
-  const uint64_t fetchable_block_count = get_block_count(inode.fetchable_bytes);
+  const uint64_t file_block_count = get_block_count(inode.status.size_bytes());
   RequestBuilder builder(*this, /*is_prefetch=*/false);
+  Request disk_request{.source = BlockSource::kDisk};
   for (const BlockRun& run : runs) {
-    const uint64_t end_block_index = std::min(run.end, fetchable_block_count);
-    if (includes_cached) {
-      for (uint64_t block_index = run.begin; block_index < end_block_index; ++block_index) {
-        builder.add_block(inode, block_index);
+    for (uint64_t index = run.begin; index < std::min(run.end, file_block_count); ++index) {
+      if (!includes_cached &&
+          (blocks_.use_block(inode, index) || is_in_flight(inode.inode_id, index))) {
+        continue;
       }
-    } else {
-      builder.add_missing_blocks(inode, run.begin, end_block_index * kBlockBytes);
+      if (!includes_cached && blocks_.has_block(inode, index)) {
+        disk_request.add_block(inode, blocks_.get_tag(inode), index);
+      } else {
+        builder.add_block(inode, index);
+      }
     }
   }
   builder.send_requests();
+  if (!disk_request.spans.empty()) {
+    read_from_disk(std::move(disk_request));
+  }
 
   std::vector<SharedOutcome> outcomes;
   for (const BlockRun& run : runs) {
-    collect_requests(inode.inode_id, {run.begin, std::min(run.end, fetchable_block_count)},
-                     outcomes);
+    collect_requests(inode.inode_id, {run.begin, std::min(run.end, file_block_count)}, outcomes);
   }
   return outcomes;
 }
@@ -107,63 +138,96 @@ bool BlockFetcher::is_in_flight(InodeId inode_id, uint64_t block_index) const {
 void BlockFetcher::send_request(Request request) {
   ++context_.counters.block_request_count;
   in_flight_bytes_ += request.size_bytes;
-  const bool is_urgent =
-      !request.is_prefetch && control_bytes_ + request.size_bytes <= kMaxControlBytes;
+  const bool is_urgent = request.source != BlockSource::kPrefetch &&
+                         control_bytes_ + request.size_bytes <= kMaxControlBytes;
   const uint64_t control_bytes = is_urgent ? request.size_bytes : 0;
   control_bytes_ += control_bytes;
   proto::ShardRequest message;
-  for (Span& span : request.spans) {
-    span.fetch_generation =
-        blocks_.begin_fetch(span.inode_id, {span.first_block_index, span.end_block_index});
+  for (const Span& span : request.spans) {
     proto::BlockRange& range = *message.mutable_read_blocks()->add_ranges();
     range.set_inode_id(span.inode_id);
     range.set_first_block_index(span.first_block_index);
     range.set_block_count(static_cast<uint32_t>(span.end_block_index - span.first_block_index));
   }
-  const SharedOutcome outcome = requester_.send_request(
-      std::move(message),
-      {.shard_id = get_shard_id(request.spans.front().inode_id),
-       .after_sequence = request.after_sequence,
-       .channel = is_urgent ? Channel::kControl : Channel::kBulk,
-       .expected_reply_bytes = request.size_bytes},
-      [this, request, control_bytes](Result<proto::ShardReply> reply) {
-        in_flight_bytes_ -= request.size_bytes;
+  const ShardRequestOptions options{.shard_id = get_shard_id(request.spans.front().inode_id),
+                                    .after_sequence = request.after_sequence,
+                                    .channel = is_urgent ? Channel::kControl : Channel::kBulk,
+                                    .expected_reply_bytes = request.size_bytes};
+  requester_.send_request(
+      message, options,
+      [this, control_bytes, size_bytes = options.expected_reply_bytes,
+       ranges = message.read_blocks(),
+       on_reply = register_request(std::move(request))](Result<proto::ShardReply> reply) {
+        in_flight_bytes_ -= size_bytes;
         control_bytes_ -= control_bytes;
-        for (const Span& span : request.spans) {
-          requests_.update_runs(
-              make_block_range(span.inode_id, span.first_block_index, span.end_block_index),
-              [](const KeyRange&, SharedOutcome& outcome) {
-                if (outcome && outcome->is_finished()) {
-                  outcome.reset();
-                }
-              });
-        }
-        receive_reply(request,
-                      reply && reply->has_read_blocks() ? reply->mutable_read_blocks() : nullptr);
+        on_reply(reply.map([&](proto::ShardReply& body) {
+          return take_block_data(ranges, *body.mutable_read_blocks());
+        }));
       });
+}
+
+void BlockFetcher::read_from_disk(Request request) {
+  std::vector<disk_cache::RecordKey> record_keys;
+  std::vector<Key> keys;
   for (const Span& span : request.spans) {
+    for (uint64_t index = span.first_block_index; index < span.end_block_index; ++index) {
+      record_keys.push_back({BlockCache::get_record_name(span.inode_id, span.tag), index});
+      keys.push_back({span.inode_id, index});
+    }
+  }
+  disk_cache_->read_records(
+      std::move(record_keys),
+      lifetime_.guard_callback(
+          [this, keys = std::move(keys), on_reply = register_request(std::move(request))](
+              std::vector<std::optional<std::string>> values) {
+            BlockData data;
+            for (size_t index = 0; index < keys.size(); ++index) {
+              if (std::optional<std::string>& value = values[index]) {
+                data.emplace(keys[index], std::move(*value));
+              }
+            }
+            on_reply(std::move(data));
+            context_.retry_operations();
+          }));
+}
+
+BlockFetcher::ReplyHandler BlockFetcher::register_request(Request request) {
+  const auto outcome = std::make_shared<RequestOutcome>();
+  for (Span& span : request.spans) {
+    span.fetch_generation =
+        blocks_.begin_fetch(span.inode_id, {span.first_block_index, span.end_block_index});
     requests_.assign_value(
         make_block_range(span.inode_id, span.first_block_index, span.end_block_index), outcome);
   }
+  return [this, outcome, request = std::move(request)](Result<BlockData> data) {
+    outcome->finish();
+    for (const Span& span : request.spans) {
+      requests_.update_runs(
+          make_block_range(span.inode_id, span.first_block_index, span.end_block_index),
+          [&](const KeyRange&, SharedOutcome& latest) {
+            if (latest == outcome) {
+              latest.reset();
+            }
+          });
+    }
+    if (!data) {
+      outcome->error = data.error();
+      data.emplace();
+    }
+    insert_blocks(request, *data);
+  };
 }
 
-void BlockFetcher::receive_reply(const Request& request, proto::ReadBlocksReply* reply) {
-  absl::btree_map<Key, std::string> data_by_block;
-  if (reply != nullptr) {
-    for (proto::Block& block : *reply->mutable_blocks()) {
-      data_by_block[{block.inode_id(), block.block_index()}] = std::move(*block.mutable_data());
-    }
-  }
+void BlockFetcher::insert_blocks(const Request& request, BlockData& data) {
   for (const Span& span : request.spans) {
-    Inode* inode = cache_.find_inode(span.inode_id);
+    const Inode* inode = cache_.find_inode(span.inode_id);
     const bool is_span_current =
-        reply != nullptr && inode != nullptr && inode->has_status &&
-        inode->data_generation == span.data_generation &&
-        std::ranges::count(reply->unleased_inode_ids(), span.inode_id) == 0;
+        inode != nullptr && inode->has_status && blocks_.is_tag_current(*inode, span.tag);
     for (uint64_t index = span.first_block_index; index < span.end_block_index; ++index) {
-      if (blocks_.end_fetch(span.inode_id, index, span.fetch_generation) && is_span_current) {
-        blocks_.insert_block(*inode, index, std::move(data_by_block[Key{span.inode_id, index}]),
-                             request.is_prefetch);
+      const auto block = data.find(Key{span.inode_id, index});
+      if (blocks_.end_fetch(span.inode_id, index, span.fetch_generation) && is_span_current &&
+          block != data.end()) {
+        blocks_.insert_block(*inode, index, std::move(block->second), request.source);
       }
     }
   }

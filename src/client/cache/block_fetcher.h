@@ -14,16 +14,20 @@
 
 namespace epochfs::client {
 
-// Fetches file data into the block cache.
+// Fetches file data into memory, from the disk cache or the shards.
 class BlockFetcher {
  public:
   class RequestBuilder;
 
   BlockFetcher(SessionContext& context, ShardRequester& requester, ObjectCache& cache,
-               BlockCache& blocks)
-      : context_(context), requester_(requester), cache_(cache), blocks_(blocks) {}
+               BlockCache& blocks, disk_cache::DiskCache* disk_cache)
+      : context_(context),
+        requester_(requester),
+        cache_(cache),
+        blocks_(blocks),
+        disk_cache_(disk_cache) {}
 
-  // Requests the blocks in `runs` that are neither cached nor in flight. With `includes_cached`,
+  // Requests the blocks in `runs` that are neither in memory nor in flight. With `includes_cached`,
   // one reply delivers all of them, so that eviction cannot starve the caller. Returns the requests
   // to wait for.
   std::vector<SharedOutcome> fetch_blocks(Inode& inode, std::span<const BlockRun> runs,
@@ -32,6 +36,9 @@ class BlockFetcher {
   void collect_requests(InodeId inode_id, const BlockRun& run,
                         std::vector<SharedOutcome>& outcomes) const;
 
+  [[nodiscard]] bool has_block(const Inode& inode, uint64_t block_index) const {
+    return blocks_.has_block(inode, block_index);
+  }
   // Returns how much a prefetch may add to the data in flight.
   [[nodiscard]] uint64_t get_unused_budget_bytes() const;
 
@@ -40,7 +47,7 @@ class BlockFetcher {
     InodeId inode_id = 0;
     uint64_t first_block_index = 0;
     uint64_t end_block_index = 0;
-    uint64_t data_generation = 0;
+    DataVersion tag;
     uint64_t fetch_generation = 0;
   };
   struct Request {
@@ -48,21 +55,31 @@ class BlockFetcher {
     Sequence after_sequence = 0;
     uint64_t block_count = 0;
     uint64_t size_bytes = 0;
-    bool is_prefetch = false;
+    BlockSource source = BlockSource::kRequest;
+
+    // Returns the size of the block.
+    uint64_t add_block(const Inode& inode, const DataVersion& tag, uint64_t block_index);
   };
+
+  using BlockData = absl::btree_map<Key, std::string>;  // Without the blocks that were not read.
+  using ReplyHandler = std::function<void(Result<BlockData>)>;
 
   [[nodiscard]] bool is_in_flight(InodeId inode_id, uint64_t block_index) const;
   void send_request(Request request);
-  // `reply` is null if the request failed.
-  void receive_reply(const Request& request, proto::ReadBlocksReply* reply);
+  void read_from_disk(Request request);
+  // Marks the blocks as in flight. The result must be called once, as a later task.
+  ReplyHandler register_request(Request request);
+  void insert_blocks(const Request& request, BlockData& data);
 
   SessionContext& context_;
   ShardRequester& requester_;
   ObjectCache& cache_;
   BlockCache& blocks_;
-  RangeMap<SharedOutcome> requests_;  // By (inode id, block index).
+  disk_cache::DiskCache* disk_cache_;  // May be null.
+  RangeMap<SharedOutcome> requests_;   // By (inode id, block index).
   uint64_t in_flight_bytes_ = 0;
   uint64_t control_bytes_ = 0;  // In flight on the control connection.
+  Lifetime lifetime_;
 };
 
 // Groups blocks into requests, by shard and size.

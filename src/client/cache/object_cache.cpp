@@ -108,7 +108,6 @@ void ObjectCache::install_object(proto::Object& object, const RangeMap<LeaseMode
     inode.status = std::move(*object.mutable_status());
     inode.has_status = true;
     inode.is_hot = object.is_hot();
-    blocks_.reset_file(inode);
     if (object.has_inline_data()) {
       blocks_.insert_block(inode, 0, std::move(*object.mutable_inline_data()));
     }
@@ -155,7 +154,6 @@ void ObjectCache::drop_records(Inode& inode, const KeyRange& range) {
   if (range.contains(Key{inode.inode_id, kStatusPosition})) {
     inode.has_status = false;
     inode.is_hot = false;
-    blocks_.reset_file(inode);
   }
   if (range.end > Key{inode.inode_id, kFirstEntryPosition}) {
     record_bytes_ -= inode.entries.get_memory_bytes();

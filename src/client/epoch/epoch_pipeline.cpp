@@ -90,6 +90,7 @@ OpenEpoch& EpochPipeline::begin_sequence(bool is_edge_backed) {
 
 void EpochPipeline::end_mutation() {
   if (const InodeId inode_id = open_epoch_.take_cancelled_id(); inode_id != 0) {
+    blocks_.erase_file(inode_id);
     cache_.erase_if_destroyed(inode_id, get_accepted_sequence());
   }
   if (is_open_epoch_pending_ ||
@@ -184,6 +185,7 @@ bool EpochPipeline::has_capacity() const {
 }
 
 void EpochPipeline::handle_commit(Sequence sequence) {
+  blocks_.handle_commit(sequence);
   while (!backlog_.get_epochs().empty() &&
          backlog_.get_epochs().front().last_sequence <= sequence) {
     const SealedEpoch epoch = backlog_.remove_oldest_epoch();

@@ -195,7 +195,7 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence) {
     write_index_.add_change(message, change->inode->creation_sequence, epoch_);
     message.Clear();
     if (change->inode->is_destroyed) {
-      blocks.reset_file(*change->inode);
+      blocks.erase_file(inode_id);
     }
   }
   epoch_.change_set = std::make_shared<const std::string>(std::move(writer).take_result(charges_));

@@ -168,7 +168,7 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   if (is_in_file && offset < end_offset) {
     const bool is_first_round = state_.block_round_count == 0;
     if (Result<void> loaded = wait_for_blocks(*inode, {&run, 1}); !loaded) {
-      if (is_first_round) {
+      if (is_first_round && !session_->blocks.has_blocks(*inode, run)) {
         session_->read_ahead.record_miss(*inode, offset, end_offset - offset);
       }
       return loaded;
@@ -330,7 +330,7 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
 
   Mutation mutation = begin_mutation(check, costs);
   mutation.drop_privileges(*inode, options.mode_bits_to_clear);
-  mutation.change_content(*inode);
+  mutation.change_data(*inode);
   for (const ByteRange& part : zeroed_ranges) {
     mutation.write_data(*inode, part.begin, std::string(part.end - part.begin, '\0'));
   }

@@ -47,7 +47,6 @@ Inode& Mutation::create_inode(InodeId inode_id, proto::Access access) {
   inode.access = std::move(access);
   inode.status.set_access_time_ns(time_ns_);
   session_.cache.update_access_bytes(inode);
-  session_.blocks.reset_file(inode);
   epoch_.record_creation(inode);
   change_content(inode);
   return inode;
@@ -134,12 +133,18 @@ void Mutation::drop_privileges(Inode& inode, uint32_t mode_bits) {
 
 void Mutation::change_content(Inode& inode) {
   change_status(inode);
-  inode.status.clear_data_version();
   inode.status.set_modification_time_ns(time_ns_);
 }
 
-void Mutation::resize_file(Inode& inode, uint64_t size_bytes) {
+void Mutation::change_data(Inode& inode) {
+  session_.blocks.begin_change(inode,
+                               {session_.context.session_id, epoch_.get_accepted_sequence()});
   change_content(inode);
+  inode.status.clear_data_version();
+}
+
+void Mutation::resize_file(Inode& inode, uint64_t size_bytes) {
+  change_data(inode);
   if (size_bytes < inode.status.size_bytes()) {
     epoch_.record_truncation(inode, size_bytes);
     session_.blocks.truncate_file(inode, size_bytes);
@@ -156,7 +161,7 @@ void Mutation::punch_range(Inode& inode, const ByteRange& range) {
 }
 
 void Mutation::write_data(Inode& inode, uint64_t offset, std::string_view data) {
-  change_content(inode);
+  change_data(inode);
   mark_written(inode.status, {offset, offset + data.size()});
   while (!data.empty()) {
     const uint64_t block_offset = offset % kBlockBytes;

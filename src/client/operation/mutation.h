@@ -43,6 +43,8 @@ class Mutation {
   void drop_privileges(Inode& inode, uint32_t mode_bits);
   // Each sets the modification time too. The blocks that a write covers in part must be loaded.
   void change_content(Inode& inode);
+  // Precedes a change of a regular file's data or size, and implies change_content.
+  void change_data(Inode& inode);
   void resize_file(Inode& inode, uint64_t size_bytes);
   void write_data(Inode& inode, uint64_t offset, std::string_view data);
   // Removes the blocks that `range` covers entirely. Requires change_content.

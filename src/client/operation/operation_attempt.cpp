@@ -224,7 +224,7 @@ Result<void> OperationAttempt::wait_for_blocks(Inode& inode, std::span<const Blo
   bool is_complete = true;
   for (const BlockRun& run : runs) {
     for (uint64_t block_index = run.begin; block_index < run.end; ++block_index) {
-      is_complete = session_->blocks.load_block(inode, block_index) && is_complete;
+      is_complete = session_->blocks.use_block(inode, block_index) && is_complete;
     }
   }
   if (is_complete) {

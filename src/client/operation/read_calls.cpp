@@ -195,7 +195,7 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
   const bool is_first_round = state_.block_round_count == 0;
   const BlockRun run{offset / kBlockBytes, get_block_count(end_offset)};
   if (auto loaded = wait_for_blocks(*inode, {&run, 1}); !loaded) {
-    if (is_first_round) {
+    if (is_first_round && !session_->blocks.has_blocks(*inode, run)) {
       session_->read_ahead.record_miss(*inode, offset, size_bytes);
     }
     return tl::unexpected(std::move(loaded.error()));

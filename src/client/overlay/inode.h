@@ -51,13 +51,6 @@ struct Inode {
   std::optional<TimePoint> backing_retry_time;
 
   std::unique_ptr<PageReservation> page_reservation;  // See Operation::reserve_pages.
-  uint64_t cached_block_count = 0;
-  // A block that is not cached and starts at or after this offset is a hole.
-  uint64_t fetchable_bytes = 0;
-  // Blocks that are not cached must be fetched after this mutation is committed.
-  Sequence refetch_sequence = 0;
-  // Changes when any block that is being fetched may be outdated.
-  uint64_t data_generation = 0;
 
   [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
   // Whether the directory's entries have outgrown the cache, and it has not shrunk much since.

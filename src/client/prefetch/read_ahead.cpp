@@ -47,7 +47,7 @@ void ReadAhead::record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) 
     return;
   }
   fetch_within_file(inode, size_bytes, kMinFileWindowBytes);
-  if (was_read(inode.inode_id) && inode.cached_block_count == 0) {
+  if (was_read(inode.inode_id) && !fetcher_.has_block(inode, 0)) {
     PROBE("client.read_pass_repeated");
     read_ids_.clear();
   }
@@ -180,7 +180,7 @@ void ReadAhead::fetch_neighbors(const Inode& inode, const NeighborOptions& optio
                  }
                  if (const Inode* file = find_unread_file(entry.target)) {
                    builder.add_missing_blocks(*file, 0, prefix_bytes);
-                   unread_bytes += std::min(file->fetchable_bytes, prefix_bytes);
+                   unread_bytes += std::min(file->status.size_bytes(), prefix_bytes);
                  } else if (options.is_continuation && was_read(entry.target.child_id)) {
                    return WalkAction::kSkip;
                  }

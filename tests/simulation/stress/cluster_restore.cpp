@@ -11,6 +11,8 @@ namespace {
 
 using std::chrono::seconds;
 
+constexpr uint64_t kCachedBytes = 8 * kKiB;
+
 Result<void> create_saved_file(TestClient& client, const std::string& path) {
   RETURN_IF_ERROR(client.create_file(path, "content"));
   return client.flush_mutations();
@@ -38,6 +40,18 @@ Result<void> check_old_mount(TestClient& old_mount, TestClient& new_mount,
   return result ? check_file_range(new_mount, path, 0, "content") : Result<void>();
 }
 
+// Mounts with a persistent cache, checks that the file has `expected_byte` throughout, and fills it
+// with `new_byte`.
+Result<void> rewrite_cached_file(SimulatedCluster& cluster, char expected_byte, char new_byte) {
+  TestClient& mount =
+      cluster.add_client({.client = {.disk_cache = {.path = cluster.get_cache_path("mount")}}});
+  RETURN_IF_ERROR(check_file_range(mount, "/cached", 0, std::string(kCachedBytes, expected_byte)));
+  RETURN_IF_ERROR(mount.write_file("/cached", 0, std::string(kCachedBytes, new_byte)));
+  RETURN_IF_ERROR(mount.shut_down());
+  mount.crash_client();
+  return {};
+}
+
 }  // namespace
 
 Result<void> run_cluster_restore(StressRun& run) {
@@ -46,6 +60,8 @@ Result<void> run_cluster_restore(StressRun& run) {
   const Duration lease_duration = cluster.get_options().lease_duration;
   ASSIGN_OR_RETURN(TestClient* const early_writer, run.add_writer("/early"));
   RETURN_IF_ERROR(create_saved_file(*early_writer, "/early/kept"));
+  RETURN_IF_ERROR(early_writer->create_file("/cached", std::string(kCachedBytes, 'a')));
+  RETURN_IF_ERROR(rewrite_cached_file(cluster, 'a', 'b'));
   TestClient& reader = cluster.add_client();
   RETURN_IF_ERROR(reader.list_directory("/early"));
   cluster.run_for(seconds(1));
@@ -58,6 +74,7 @@ Result<void> run_cluster_restore(StressRun& run) {
     cluster.crash_all_servers();
     cluster.restart_all_servers();
   }
+  RETURN_IF_ERROR(rewrite_cached_file(cluster, 'b', 'c'));
   ASSIGN_OR_RETURN(TestClient* const late_writer, run.add_writer("/late"));
   RETURN_IF_ERROR(create_saved_file(*late_writer, "/late/lost"));
   RETURN_IF_ERROR(
@@ -86,6 +103,9 @@ Result<void> run_cluster_restore(StressRun& run) {
   cluster.heal_all_cuts();
   cluster.run_for(2 * lease_duration);
 
+  RETURN_IF_ERROR(rewrite_cached_file(cluster, 'b', 'd'));
+  RETURN_IF_ERROR(new_mount.write_file("/cached", 0, std::string(kCachedBytes, 'e')));
+  RETURN_IF_ERROR(rewrite_cached_file(cluster, 'e', 'f'));
   RETURN_IF_ERROR(check_file_range(new_mount, "/early/kept", 0, "content"));
   RETURN_IF_ERROR(check_old_mount(*early_writer, new_mount, "/early"));
   RETURN_IF_ERROR(check_old_mount(reader, new_mount, "/early"));
