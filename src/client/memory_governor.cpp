@@ -15,6 +15,7 @@ constexpr uint64_t kEvictionDivisor = 16;
 void MemoryGovernor::enforce_limits(const std::function<bool(InodeId)>& is_needed) {
   blocks_.evict_blocks(context_.get_data_limit_bytes(),
                        pipeline_.get_backlog().get_sealed_sequence());
+  cache_.pack_idle_objects();
   if (pushout_sequence_ > pipeline_.get_committed_sequence()) {
     if (cache_.get_memory_bytes() <= next_eviction_bytes_) {
       return;

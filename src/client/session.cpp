@@ -16,7 +16,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               environment.retry_operations},
       lease(context, opened.lease_duration, opened.request_time, environment.on_inactive),
       blocks(environment.disk_cache, rights, environment.counters.prefetch),
-      cache(blocks, environment.counters.prefetch),
+      cache(blocks, environment.counters.prefetch, context.get_metadata_limit_bytes()),
       pipeline(context, lease, cache, blocks, opened.cluster_map, environment.on_epoch_rejected),
       requester(context, pipeline),
       pending_mutations(context, requester, environment.upper_cache),

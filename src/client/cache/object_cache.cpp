@@ -16,7 +16,14 @@ namespace {
 constexpr uint64_t kInodeBytes = sizeof(Inode) + 176;
 constexpr uint64_t kLeaseBoundaryBytes = 48;
 
+uint64_t get_unpacked_bytes(const Inode& inode) {
+  return kInodeBytes + inode.access_bytes + inode.entries.get_memory_bytes();
+}
+
 }  // namespace
+
+ObjectCache::ObjectCache(BlockCache& blocks, PrefetchCounters& counters, uint64_t limit_bytes)
+    : blocks_(blocks), counters_(counters), inodes_(limit_bytes / kInodeBytes) {}
 
 LeaseMode ObjectCache::get_weakest_mode(const KeyRange& range) const {
   if (const LeaseRun& run = find_run(range.begin); range.end <= run.range.end) {
@@ -39,48 +46,70 @@ const ObjectCache::LeaseRun& ObjectCache::find_run(Key key) const {
   return run;
 }
 
-Inode* ObjectCache::find_inode(InodeId inode_id) const {
-  Inode*& slot = get_inode_slot(inode_id);
-  if (slot == nullptr || slot->inode_id != inode_id) {
-    const auto element = inodes_.find(inode_id);
-    if (element == inodes_.end()) {
-      return nullptr;
-    }
-    slot = element->second.get();
-  }
-  return slot->is_destroyed ? nullptr : slot;
+Inode* ObjectCache::unpack_inode(InodeId inode_id) const {
+  return inodes_.find_value(inode_id, [this](const Inode& inode) {
+    PROBE("client.object_unpacked");
+    overlay_bytes_ += get_unpacked_bytes(inode);
+  });
 }
 
-Inode*& ObjectCache::get_inode_slot(InodeId inode_id) const {
-  // Consecutive ids get consecutive slots, and each run of ids starts at an unrelated one.
-  constexpr unsigned kRunBits = 12;
-  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  const uint64_t run_offset = ((inode_id >> kRunBits) * kGoldenRatio) >> 40U;
-  return inode_slots_[(inode_id + run_offset) & (inode_slots_.size() - 1)];
+Inode* ObjectCache::find_inode(InodeId inode_id) const {
+  Inode* inode = unpack_inode(inode_id);
+  return inode == nullptr || inode->is_destroyed ? nullptr : inode;
+}
+
+const Inode* ObjectCache::peek_inode(InodeId inode_id) const {
+  const Inode* inode = inodes_.peek_value(inode_id, peek_buffer_);
+  return inode == nullptr || inode->is_destroyed ? nullptr : inode;
 }
 
 void ObjectCache::visit_inodes(const KeyRange& range,
-                               const std::function<void(Inode&)>& visitor) const {
-  for (auto element = inodes_.lower_bound(range.begin.inode_id);
-       element != inodes_.end() && Key{element->first, 0} < range.end; ++element) {
-    visitor(*element->second);
-  }
+                               const std::function<void(const Inode&)>& visitor) const {
+  std::optional<Inode> buffer;
+  inodes_.visit_ids(range,
+                    [&](InodeId inode_id) { visitor(*inodes_.peek_value(inode_id, buffer)); });
+}
+
+void ObjectCache::visit_inode_ids(const KeyRange& range,
+                                  const std::function<void(InodeId)>& visitor) const {
+  inodes_.visit_ids(range, visitor);
+}
+
+void ObjectCache::visit_reserved_inodes(const KeyRange& range,
+                                        const std::function<void(const Inode&)>& visitor) const {
+  inodes_.visit_unpacked_values(range, [&](const Inode& inode) {
+    if (inode.page_reservation) {
+      visitor(inode);
+    }
+  });
+}
+
+void ObjectCache::update_inodes(const KeyRange& range, const std::function<void(Inode&)>& updater) {
+  inodes_.visit_ids(range, [&](InodeId inode_id) { updater(*unpack_inode(inode_id)); });
+}
+
+void ObjectCache::pack_idle_objects() {
+  inodes_.pack_idle_values([this](const Inode& inode) {
+    const bool is_packable = InodeCodec::is_packable(inode);
+    overlay_bytes_ -= is_packable ? get_unpacked_bytes(inode) : 0;
+    return is_packable;
+  });
 }
 
 void ObjectCache::install_grant(const RangeMap<LeaseMode>& granted,
                                 const RangeMap<LeaseMode>& required,
                                 google::protobuf::RepeatedPtrField<proto::Object>& objects) {
   for (proto::Object& object : objects) {
-    const size_t previous_count = inodes_.size();
-    install_object(object, granted);
+    const uint64_t previous_count = get_object_count();
+    Inode* inode = install_object(object, granted);
     const auto [run, mode] = required.get_run({object.inode_id(), kAccessPosition});
-    if (inodes_.size() > previous_count && mode == proto::LEASE_MODE_NONE &&
+    if (get_object_count() > previous_count && mode == proto::LEASE_MODE_NONE &&
         run.contains(make_object_range(object.inode_id()))) {
-      Inode& inode = get_or_add_inode(object.inode_id());
-      inode.is_prefetched = true;
-      extend_retention(inode);
+      inode->is_prefetched = true;
+      extend_retention(*inode);
       ++counters_.object_count;
     }
+    pack_idle_objects();
   }
   granted.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode granted_mode) {
     if (is_readable(granted_mode)) {
@@ -91,20 +120,26 @@ void ObjectCache::install_grant(const RangeMap<LeaseMode>& granted,
   recent_runs_ = {};
 }
 
-void ObjectCache::install_object(proto::Object& object, const RangeMap<LeaseMode>& granted) {
+Inode* ObjectCache::install_object(proto::Object& object, const RangeMap<LeaseMode>& granted) {
   // A record that is already leased may have changed since the server read it.
   const auto is_new = [&](uint64_t position) {
     const Key key{object.inode_id(), position};
     return is_readable(granted.get_value(key)) && !is_readable(leases_.get_value(key));
   };
+  // A second lookup would count as a use, and delay the packing.
+  Inode* installed = nullptr;
+  const auto get_inode = [&]() -> Inode& {
+    installed = installed != nullptr ? installed : &get_or_add_inode(object.inode_id());
+    return *installed;
+  };
   if (object.has_access() && is_new(kAccessPosition)) {
-    Inode& inode = get_or_add_inode(object.inode_id());
+    Inode& inode = get_inode();
     inode.access = std::move(*object.mutable_access());
     inode.has_access = true;
     update_access_bytes(inode);
   }
   if (object.has_status() && is_new(kStatusPosition)) {
-    Inode& inode = get_or_add_inode(object.inode_id());
+    Inode& inode = get_inode();
     inode.status = std::move(*object.mutable_status());
     inode.has_status = true;
     inode.is_hot = object.is_hot();
@@ -114,9 +149,10 @@ void ObjectCache::install_object(proto::Object& object, const RangeMap<LeaseMode
   }
   for (const proto::Entry& entry : object.entries()) {
     if (const EntryName name = make_entry_name(entry.name()); is_new(name.position)) {
-      set_entry(get_or_add_inode(object.inode_id()), name, {entry.child_id(), entry.child_type()});
+      set_entry(get_inode(), name, {entry.child_id(), entry.child_type()});
     }
   }
+  return installed;
 }
 
 void ObjectCache::limit_leases(const KeyRange& range, LeaseMode limit) {
@@ -127,13 +163,13 @@ void ObjectCache::limit_leases(const KeyRange& range, LeaseMode limit) {
   if (is_readable(limit)) {
     return;
   }
-  auto element = inodes_.lower_bound(range.begin.inode_id);
-  while (element != inodes_.end() && Key{element->first, 0} < range.end) {
-    Inode& inode = *element->second;
+  update_inodes(range, [&](Inode& inode) {
     CHECK(inode.pending_change == nullptr);
     drop_records(inode, range);
-    element = is_in_use(inode) ? std::next(element) : erase_inode(element);
-  }
+    if (!is_in_use(inode)) {
+      erase_inode(inode);
+    }
+  });
 }
 
 bool ObjectCache::is_in_use(const Inode& inode) const {
@@ -156,11 +192,11 @@ void ObjectCache::drop_records(Inode& inode, const KeyRange& range) {
     inode.is_hot = false;
   }
   if (range.end > Key{inode.inode_id, kFirstEntryPosition}) {
-    record_bytes_ -= inode.entries.get_memory_bytes();
+    overlay_bytes_ -= inode.entries.get_memory_bytes();
     inode.entries.erase_entries(
         range.begin.inode_id == inode.inode_id ? range.begin.position : 0,
         range.end.inode_id == inode.inode_id ? range.end.position - 1 : UINT64_MAX);
-    record_bytes_ += inode.entries.get_memory_bytes();
+    overlay_bytes_ += inode.entries.get_memory_bytes();
   }
 }
 
@@ -173,51 +209,41 @@ Inode& ObjectCache::create_inode(InodeId inode_id) {
 }
 
 Inode& ObjectCache::get_or_add_inode(InodeId inode_id) {
-  if (Inode* slot = get_inode_slot(inode_id); slot != nullptr && slot->inode_id == inode_id) {
-    return *slot;
+  if (Inode* inode = unpack_inode(inode_id)) {
+    return *inode;
   }
-  // A session creates objects under ascending ids, so the hint usually saves the search.
-  std::unique_ptr<Inode>& inode = inodes_.try_emplace(inodes_.end(), inode_id)->second;
-  if (!inode) {
-    inode = std::make_unique<Inode>();
-    inode->inode_id = inode_id;
-    record_bytes_ += kInodeBytes;
-    if (inodes_.size() > inode_slots_.size()) {
-      inode_slots_.assign(2 * inode_slots_.size(), nullptr);
-    }
-  }
-  get_inode_slot(inode_id) = inode.get();
-  return *inode;
+  Inode& inode = inodes_.add_value(inode_id);
+  inode.inode_id = inode_id;
+  overlay_bytes_ += get_unpacked_bytes(inode);
+  retention_.set_count(inode_id, 1);
+  return inode;
 }
 
-ObjectCache::Inodes::iterator ObjectCache::erase_inode(Inodes::iterator element) {
-  Inode& inode = *element->second;
+void ObjectCache::erase_inode(Inode& inode) {
   drop_records(inode, make_object_range(inode.inode_id));
-  record_bytes_ -= kInodeBytes + inode.access_bytes;
-  if (Inode*& slot = get_inode_slot(inode.inode_id); slot == &inode) {
-    slot = nullptr;
-  }
-  return inodes_.erase(element);
+  overlay_bytes_ -= get_unpacked_bytes(inode);
+  retention_.set_count(inode.inode_id, 0);
+  inodes_.erase_value(inode.inode_id);
 }
 
 void ObjectCache::set_entry(Inode& directory, const EntryName& name, EntryTarget target) {
-  record_bytes_ -= directory.entries.get_memory_bytes();
+  overlay_bytes_ -= directory.entries.get_memory_bytes();
   directory.entries.exchange_target(name, target);
-  record_bytes_ += directory.entries.get_memory_bytes();
+  overlay_bytes_ += directory.entries.get_memory_bytes();
 }
 
 void ObjectCache::update_access_bytes(Inode& inode) {
-  record_bytes_ -= inode.access_bytes;
+  overlay_bytes_ -= inode.access_bytes;
   inode.access_bytes = get_object_cost(inode.access).bytes +
                        (sizeof(InodeId) * static_cast<uint64_t>(inode.access.parent_ids_size()));
-  record_bytes_ += inode.access_bytes;
+  overlay_bytes_ += inode.access_bytes;
 }
 
 void ObjectCache::erase_if_destroyed(InodeId inode_id, Sequence committed_sequence) {
-  const auto element = inodes_.find(inode_id);
-  if (element != inodes_.end() && element->second->is_destroyed &&
-      element->second->last_change_sequence <= committed_sequence) {
-    erase_inode(element);
+  Inode* inode = unpack_inode(inode_id);
+  if (inode != nullptr && inode->is_destroyed &&
+      inode->last_change_sequence <= committed_sequence) {
+    erase_inode(*inode);
   }
 }
 
@@ -225,29 +251,46 @@ std::vector<KeyRange> ObjectCache::evict_objects(
     uint64_t limit_bytes, bool must_keep_pins,
     const std::function<bool(const Inode&)>& is_evictable) {
   std::vector<KeyRange> ranges;
-  for (uint64_t step_count = (kLongRetentionCount + 1) * inodes_.size();
-       step_count > 0 && !inodes_.empty() && get_memory_bytes() > limit_bytes; --step_count) {
-    auto element = inodes_.lower_bound(next_eviction_id_);
-    if (element == inodes_.end()) {
-      element = inodes_.begin();
+  // The clock stops where it started, once it has passed each object with a count of 0.
+  const std::pair end_position(RetentionCounts::kMaxCount + 1, next_eviction_id_);
+  unsigned wrap_count = 0;
+  while (get_memory_bytes() > limit_bytes &&
+         std::pair(wrap_count, next_eviction_id_) < end_position) {
+    if (const std::optional<InodeId> inode_id = inodes_.find_next_id(next_eviction_id_)) {
+      evict_page(get_page_index(*inode_id), limit_bytes, must_keep_pins, is_evictable, ranges);
+      next_eviction_id_ = (get_page_index(*inode_id) + 1) * PackedPage::kSlotCount;
+    } else {
+      next_eviction_id_ = 0;
     }
-    Inode& inode = *element->second;
-    next_eviction_id_ = inode.inode_id + 1;
+    wrap_count += next_eviction_id_ == 0 ? 1 : 0;
+  }
+  return ranges;
+}
+
+void ObjectCache::evict_page(uint64_t page_index, uint64_t limit_bytes, bool must_keep_pins,
+                             const std::function<bool(const Inode&)>& is_evictable,
+                             std::vector<KeyRange>& ranges) {
+  const InodeId first_id = page_index * PackedPage::kSlotCount;
+  const KeyRange page{{first_id, 0}, {first_id + PackedPage::kSlotCount, 0}};
+  // A large directory is never packed.
+  inodes_.visit_unpacked_values(page, [&](Inode& inode) {
     // A directory that does not fit anyway leaves more of the cache to its children.
     const uint64_t max_entry_bytes = inode.is_oversized() ? limit_bytes / 2 : limit_bytes / 8 * 7;
     if (inode.entries.get_memory_bytes() > max_entry_bytes && is_evictable(inode)) {
+      extend_retention(inode);
       trim_entries(inode, limit_bytes, ranges);
-      continue;
     }
-    if (inode.retention_count > 0) {
-      --inode.retention_count;
-      continue;
-    }
+  });
+  std::optional<Inode> buffer;
+  for (uint64_t mask = ~retention_.decrement_counts(page_index) & inodes_.get_slot_mask(page_index);
+       mask != 0 && get_memory_bytes() > limit_bytes; mask &= mask - 1) {
+    const Inode& inode =
+        *inodes_.peek_value(first_id + static_cast<unsigned>(std::countr_zero(mask)), buffer);
     if (!is_evictable(inode)) {
       continue;
     }
     wasted_object_count_ += inode.is_prefetched ? 1 : 0;
-    const KeyRange range = get_eviction_range(element, must_keep_pins);
+    const KeyRange range = get_eviction_range(inode, must_keep_pins);
     limit_leases(range, proto::LEASE_MODE_NONE);
     if (!ranges.empty() && ranges.back().begin <= range.end && range.begin <= ranges.back().end) {
       ranges.back() = {std::min(ranges.back().begin, range.begin),
@@ -256,7 +299,7 @@ std::vector<KeyRange> ObjectCache::evict_objects(
       ranges.push_back(range);
     }
   }
-  return ranges;
+  pack_idle_objects();  // The directories that have kept their pins are unpacked now.
 }
 
 void ObjectCache::trim_entries(Inode& directory, uint64_t limit_bytes,
@@ -289,9 +332,7 @@ void ObjectCache::trim_entries(Inode& directory, uint64_t limit_bytes,
   }
 }
 
-KeyRange ObjectCache::get_eviction_range(Inodes::const_iterator element,
-                                         bool must_keep_pins) const {
-  const Inode& inode = *element->second;
+KeyRange ObjectCache::get_eviction_range(const Inode& inode, bool must_keep_pins) const {
   if (must_keep_pins && inode.is_directory() &&
       get_mode({inode.inode_id, kAccessPosition}) >= proto::LEASE_MODE_PINNED) {
     return make_object_range(inode.inode_id, kStatusPosition);
@@ -299,25 +340,24 @@ KeyRange ObjectCache::get_eviction_range(Inodes::const_iterator element,
   // Include the nearby ids of deleted objects, whose leases would otherwise accumulate. The bound
   // keeps the range on one shard, and clear of the fresh ids that the session has yet to use.
   constexpr InodeId kMaxGapIdCount = 4096;
-  InodeId first_id = inode.inode_id;
-  if (element != inodes_.begin() && inode.inode_id - std::prev(element)->first <= kMaxGapIdCount) {
-    first_id = std::prev(element)->first + 1;
-  }
-  InodeId end_id = inode.inode_id + 1;
-  if (std::next(element) != inodes_.end() &&
-      std::next(element)->first - inode.inode_id <= kMaxGapIdCount) {
-    end_id = std::next(element)->first;
-  }
+  const std::optional<InodeId> previous_id = inodes_.find_previous_id(inode.inode_id);
+  const std::optional<InodeId> next_id = inodes_.find_next_id(inode.inode_id + 1);
+  const InodeId first_id = previous_id && inode.inode_id - *previous_id <= kMaxGapIdCount
+                               ? *previous_id + 1
+                               : inode.inode_id;
+  const InodeId end_id =
+      next_id && *next_id - inode.inode_id <= kMaxGapIdCount ? *next_id : inode.inode_id + 1;
   return {{first_id, 0}, {end_id, 0}};
 }
 
 uint64_t ObjectCache::estimate_object_count(uint64_t size_bytes) {
-  constexpr uint64_t kTypicalAccessAndNameBytes = 256;
-  return size_bytes / (kInodeBytes + EntryTable::kEntryBytes + kTypicalAccessAndNameBytes);
+  constexpr uint64_t kTypicalRowAndNameBytes = 96;
+  return size_bytes / (EntryTable::kEntryBytes + kTypicalRowAndNameBytes);
 }
 
 uint64_t ObjectCache::get_memory_bytes() const {
-  return record_bytes_ + (kLeaseBoundaryBytes * leases_.get_boundary_count());
+  return overlay_bytes_ + inodes_.get_packed_bytes() +
+         (kLeaseBoundaryBytes * leases_.get_boundary_count());
 }
 
 }  // namespace epochfs::client

@@ -60,7 +60,7 @@ class PathResolver {
   }
 
  private:
-  absl::flat_hash_map<InodeId, std::pair<InodeId, std::string_view>> links_;
+  absl::flat_hash_map<InodeId, std::pair<InodeId, std::string>> links_;
 };
 
 }  // namespace

@@ -285,7 +285,7 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
   const TimePoint retry_time = context_.runtime.get_time() + kBackingRetryDelay;
   request.required.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
     if (mode == proto::LEASE_MODE_EDGE_BACKED) {
-      cache_.visit_inodes(range, [&](Inode& inode) { inode.backing_retry_time = retry_time; });
+      cache_.update_inodes(range, [&](Inode& inode) { inode.backing_retry_time = retry_time; });
     }
   });
   new_grants_.push_back(std::move(granted));

@@ -48,8 +48,8 @@ std::vector<VacantRange> find_vacant_ranges(const ObjectCache& cache,
     });
   };
   Key gap_begin = kAllKeys.begin;
-  cache.visit_inodes(kAllKeys, [&](const Inode& inode) {
-    const KeyRange object = make_object_range(inode.inode_id);
+  cache.visit_inode_ids(kAllKeys, [&](InodeId inode_id) {
+    const KeyRange object = make_object_range(inode_id);
     search_gap({std::exchange(gap_begin, object.end), object.begin});
   });
   search_gap({gap_begin, kAllKeys.end});
@@ -196,19 +196,11 @@ void LeaseRelinquisher::downgrade_idle_leases() {
       idle_keys.assign_value(range, true);
     }
   });
-  // The kernel would have to drop the pages of a mapped file, even if it only reads them.
-  std::vector<KeyRange> mapped_ranges;
-  idle_keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_idle) {
-    cache_.visit_inodes(is_idle ? range : KeyRange{}, [&](const Inode& inode) {
-      if (inode.page_reservation) {
-        mapped_ranges.push_back(make_object_range(inode.inode_id));
-      }
-    });
-  });
   const auto remove_kept_ranges = [&] {
-    for (const KeyRange& range : mapped_ranges) {
-      idle_keys.assign_value(range, false);
-    }
+    // The kernel would have to drop the pages of a mapped file, even if it only reads them.
+    cache_.visit_reserved_inodes(kAllKeys, [&](const Inode& inode) {
+      idle_keys.assign_value(make_object_range(inode.inode_id), false);
+    });
     for (const KeyRange& range : kept_ranges) {
       idle_keys.assign_value(range, false);
     }

@@ -130,8 +130,7 @@ void RecallHandler::write_back_upper_cache(RecallIterator pending) {
   // A call that blocks the write-back must stop waiting for pins; see LeaseCheck.
   bool has_reservation = false;
   for (const KeyRange& range : ranges) {
-    session_.cache.visit_inodes(
-        range, [&](const Inode& inode) { has_reservation |= inode.page_reservation != nullptr; });
+    session_.cache.visit_reserved_inodes(range, [&](const Inode&) { has_reservation = true; });
   }
   if (has_reservation) {
     session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
@@ -149,9 +148,8 @@ bool RecallHandler::is_writing_back(InodeId inode_id) const {
 
 void RecallHandler::recall_held_space(ShardId shard_id) {
   std::vector<KeyRange> ranges;
-  session_.cache.visit_inodes(kAllKeys, [&](const Inode& inode) {
-    if (inode.page_reservation && inode.page_reservation->held_bytes != 0 &&
-        get_shard_id(inode.inode_id) == shard_id) {
+  session_.cache.visit_reserved_inodes(kAllKeys, [&](const Inode& inode) {
+    if (inode.page_reservation->held_bytes != 0 && get_shard_id(inode.inode_id) == shard_id) {
       ranges.push_back(make_object_range(inode.inode_id));
     }
   });

@@ -16,6 +16,7 @@ namespace epochfs::client {
 struct PendingChange;
 
 // The cached records of one object. ObjectCache keeps each record only while its key is leased.
+// An idle object is stored as a packed row; see InodeCodec.
 struct Inode {
   InodeId inode_id = 0;
   bool has_access = false;
@@ -26,8 +27,6 @@ struct Inode {
   bool is_destroyed = false;
   // It arrived with a prefetch, and no operation has used it yet.
   bool is_prefetched = false;
-  // The number of times that the eviction clock passes the object before it evicts it.
-  uint8_t retention_count = 1;
   // Until then the session that created the object may lock all of it without a request.
   bool has_sent_lock_request = false;
   proto::Access access;

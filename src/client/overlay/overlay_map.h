@@ -96,13 +96,23 @@ class OverlayMap {
                                          : std::max(packed_id.value_or(0), *std::prev(next));
   }
 
-  // Each calls `visitor(inode_id)` for the ids with a key in `range`, ascending. The visitor may
-  // change the map.
-  void visit_ids(const KeyRange& range, auto visitor) const {
+  // Bit i is set if the map has the id of slot i of the page.
+  [[nodiscard]] uint64_t get_slot_mask(uint64_t page_index) const {
+    uint64_t mask = table_.get_slot_mask(page_index);
+    for (auto next = unpacked_ids_.lower_bound(page_index * PackedPage::kSlotCount);
+         next != unpacked_ids_.end() && get_page_index(*next) == page_index; ++next) {
+      mask |= get_slot_bit(*next);
+    }
+    return mask;
+  }
+
+  // Each visits the objects with a key in `range`, ascending. The visitor may change the map.
+  void visit_ids(const KeyRange& range, const auto& visitor) const {
     visit_found_ids(&OverlayMap::find_next_id, range, visitor);
   }
-  void visit_unpacked_ids(const KeyRange& range, auto visitor) const {
-    visit_found_ids(&OverlayMap::find_next_unpacked_id, range, visitor);
+  void visit_unpacked_values(const KeyRange& range, const auto& visitor) {
+    visit_found_ids(&OverlayMap::find_next_unpacked_id, range,
+                    [&](InodeId inode_id) { visitor(nodes_.at(inode_id).value); });
   }
 
   // Whether the overlay has grown by a batch since the last sweep.
@@ -159,7 +169,7 @@ class OverlayMap {
     return next == unpacked_ids_.end() ? std::nullopt : std::optional(*next);
   }
 
-  void visit_found_ids(auto find_id, const KeyRange& range, auto& visitor) const {
+  void visit_found_ids(auto find_id, const KeyRange& range, const auto& visitor) const {
     std::optional<InodeId> inode_id = (this->*find_id)(range.begin.inode_id);
     while (inode_id && Key{*inode_id, 0} < range.end) {
       visitor(*inode_id);

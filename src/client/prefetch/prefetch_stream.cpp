@@ -173,8 +173,8 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t 
   ObjectCache& cache = session_.cache;
   const InodeId directory_id = cursor_.get_directory_id();
   // The kernel resolves the path without a request, but the walk needs it.
-  visit_ancestors(cache, directory_id, [](Inode& directory) {
-    ObjectCache::extend_retention(directory);
+  visit_ancestors(cache, directory_id, [&](const Inode& directory) {
+    cache.extend_retention(directory);
     return true;
   });
   const Inode* directory = cache.find_inode(directory_id);
@@ -186,10 +186,10 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t 
   RoundPlan plan;
   const auto visit_target = [&](const EntryTarget& target) {
     if (is_leased(target)) {
-      Inode* inode = cache.find_inode(target.child_id);
+      const Inode* inode = cache.peek_inode(target.child_id);
       if (inode != nullptr && (is_exclusive(last_miss_.mode) ? inode->last_change_sequence == 0
                                                              : inode->is_prefetched)) {
-        ObjectCache::extend_retention(*inode);
+        cache.extend_retention(*inode);
         ++plan.ready_object_count;
       }
       return WalkAction::kDescend;

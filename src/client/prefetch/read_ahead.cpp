@@ -208,7 +208,7 @@ bool ReadAhead::was_read(InodeId inode_id) const {
 
 const Inode* ReadAhead::find_unread_file(const EntryTarget& target) const {
   const Inode* file =
-      target.child_type == proto::FILE_TYPE_REGULAR ? cache_.find_inode(target.child_id) : nullptr;
+      target.child_type == proto::FILE_TYPE_REGULAR ? cache_.peek_inode(target.child_id) : nullptr;
   const bool is_unread = file != nullptr && file->has_status && !was_read(file->inode_id) &&
                          file->last_change_sequence <= pipeline_.get_committed_sequence();
   return is_unread ? file : nullptr;

@@ -16,9 +16,13 @@ constexpr int kCompactionDivisor = 4;
 
 }  // namespace
 
+uint64_t PackedTable::get_slot_mask(uint64_t page_index) const {
+  const auto entry = pages_.find(page_index);
+  return entry == pages_.end() ? 0 : entry->second.live_mask;
+}
+
 bool PackedTable::has_row(InodeId inode_id) const {
-  const auto entry = pages_.find(get_page_index(inode_id));
-  return entry != pages_.end() && (entry->second.live_mask & get_slot_bit(inode_id)) != 0;
+  return (get_slot_mask(get_page_index(inode_id)) & get_slot_bit(inode_id)) != 0;
 }
 
 std::optional<Row> PackedTable::find_row(InodeId inode_id) const {

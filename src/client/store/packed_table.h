@@ -28,6 +28,8 @@ class PackedTable {
  public:
   using Element = std::pair<InodeId, Row>;
 
+  // Bit i is set if the table has the id of slot i of the page.
+  [[nodiscard]] uint64_t get_slot_mask(uint64_t page_index) const;
   [[nodiscard]] bool has_row(InodeId inode_id) const;
   [[nodiscard]] std::optional<Row> find_row(InodeId inode_id) const;
   // Returns the lowest id that is not below `first_id`.
