@@ -1,12 +1,18 @@
 // Selects the options of jemalloc by subcommand.
 
+#include "cli/allocator_options.h"
+
 #include <algorithm>
+#include <cstddef>
 #include <span>
 #include <string_view>
 
 // jemalloc reads this at its first allocation. MALLOC_CONF in the environment overrides it.
 extern "C" {
 const char* malloc_conf = nullptr;
+// Null in a build with sanitizers, which bring their own allocator.
+[[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_bytes, void* new_value,
+                          size_t new_bytes);
 }
 
 namespace epochfs::cli {
@@ -30,4 +36,12 @@ void select_allocator_options(int argument_count, char** arguments, char** /*env
     select_allocator_options;
 
 }  // namespace
+
+void start_allocator_purging() {
+  if (bool is_enabled = true; mallctl != nullptr) {
+    // After a failure, allocations still purge.
+    mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof(is_enabled));
+  }
+}
+
 }  // namespace epochfs::cli

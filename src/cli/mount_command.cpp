@@ -5,6 +5,7 @@
 #include <climits>
 #include <memory>
 
+#include "cli/allocator_options.h"
 #include "cli/command.h"
 #include "mount/mount_daemon.h"
 #include "system/background_process.h"
@@ -36,6 +37,7 @@ Result<void> run_mount(MountArguments arguments) {
     options.network.link_conditions_path = absolute(options.network.link_conditions_path);
   }
   const auto run_daemon = [&](system::ReadinessCallback on_ready) {
+    start_allocator_purging();
     options.on_mounted = std::move(on_ready);
     return mount::run_mount_daemon(options);
   };
