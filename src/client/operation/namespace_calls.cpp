@@ -170,7 +170,7 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
     return make_exists_error(name);
   }
   RETURN_IF_ERROR(wait_for_leases(check));
-  const std::optional<InodeId> inode_id = session_->allocator.peek_id();
+  const std::optional<InodeId> inode_id = session_->allocator.peek_id(parent_id, options.type);
   if (!inode_id) {
     state_.requests.push_back(session_->allocator.request_ids());
     return wait_for_retry();
@@ -180,7 +180,7 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   inherit_group(parent->access, access);
   RETURN_IF_ERROR(authorize_creation(session_->rights, parent->access, access));
-  session_->allocator.consume_id();
+  session_->allocator.consume_id(parent_id, options.type);
   Mutation mutation = begin_mutation(check, costs);
   Inode& inode = mutation.create_inode(*inode_id, std::move(access));
   mutation.add_link(*parent, entry_name, inode);
