@@ -220,7 +220,7 @@ TEST(Prefetch, ATreeThatExceedsTheCacheIsFetchedAboutOnce) {
   TestClient& writer = cluster.add_client();
   create_tree(writer, "/tree", {.depth = 4});
   ASSERT_OK(writer.shut_down());
-  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = 6 * kMiB}});
+  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = 768 * kKiB}});
 
   const size_t path_count = TreeWalker(cluster, reader).walk_tree("/tree");
 
@@ -234,7 +234,7 @@ TEST(Prefetch, DirectoriesThatAreVisitedOutOfReaddirOrderAreFetchedAlthoughTheWi
   const std::vector<std::string> paths =
       create_tree(writer, "/tree", {.depth = 1, .subdirectory_count = 200, .file_count = 64});
   ASSERT_OK(writer.shut_down());
-  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = 56 * kMiB}});
+  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = 7 * kMiB}});
 
   for (const std::string& path : paths) {
     ASSERT_OK(reader.get_attributes(path));
@@ -260,7 +260,7 @@ TEST(Prefetch, StaysWithinTheDirectoryOfAMissIfTreesAreDisabled) {
 
 TEST(Prefetch, CreatesStayLocalInADirectoryWhoseEntriesFillMostOfTheCache) {
   SimulatedCluster cluster;
-  TestClient& writer = add_writer(cluster, "/d", {.client = {.memory_limit_bytes = 2 * kMiB}});
+  TestClient& writer = add_writer(cluster, "/d", {.client = {.memory_limit_bytes = 750 * kKiB}});
   const uint64_t request_count = writer.get_status().lease_request_count;
 
   for (int index = 0; index < 7000; ++index) {
@@ -281,7 +281,7 @@ class LargeDirectory : public testing::Test {
     EXPECT_THAT(writer.shut_down(), Succeeds());
   }
 
-  TestClient& visit_files(uint64_t memory_limit_bytes = 5 * kMiB) {
+  TestClient& visit_files(uint64_t memory_limit_bytes = 900 * kKiB) {
     TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = memory_limit_bytes}});
     for (const std::string& path : paths) {
       EXPECT_THAT(reader.get_attributes(path), Succeeds());
@@ -313,7 +313,7 @@ TEST_F(LargeDirectory, IsFetchedAboutOnceInTheOrderOfInodeIdsOrNames) {
 // As `find` does, with batches that are smaller in proportion to the cache.
 TEST_F(LargeDirectory, WhoseEntriesExceedTheCacheIsListedAndVisitedInBatches) {
   constexpr size_t kBatchCount = 500;
-  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = kMiB}});
+  TestClient& reader = cluster.add_client({.client = {.memory_limit_bytes = 400 * kKiB}});
   const InodeId directory_id = reader.get_attributes("/d").value().inode_id;
   uint64_t position = kFirstEntryPosition;
   for (size_t visited_count = 0; visited_count < kFileCount; visited_count += kBatchCount) {
@@ -341,7 +341,7 @@ TEST_F(LargeDirectory, RandomVisitsShrinkThePrefetch) {
 
 TEST_F(LargeDirectory, LookupsDoNotFetchEntriesThatTheCacheCannotHold) {
   shuffle_paths(500);
-  EXPECT_LT(visit_files(kMiB).get_status().wan_received_bytes, paths.size() * 2 * kKiB);
+  EXPECT_LT(visit_files(400 * kKiB).get_status().wan_received_bytes, paths.size() * 2 * kKiB);
 }
 
 }  // namespace

@@ -55,7 +55,7 @@ TEST(Sharing, ATraversalOfATreeThatExceedsTheCacheDoesNotRefetchWhatItPassed) {
   };
 
   const uint64_t unlimited_bytes = measure_traversal(kGiB);
-  EXPECT_LT(measure_traversal(2 * kMiB), 2 * unlimited_bytes);
+  EXPECT_LT(measure_traversal(256 * kKiB), 2 * unlimited_bytes);
 }
 
 TEST(Sharing, AColdClientDeletesALeasedTreeInFewRequests) {

@@ -48,7 +48,7 @@ def test_a_tree_that_exceeds_the_data_cache_is_refused(start_cluster):
 
 def test_a_tree_that_exceeds_the_metadata_cache_is_refused(start_cluster):
     cluster = start_cluster(rtt="10ms", mounts=1, mount_options="memory_limit=64MiB")
-    for index in range(8000):
+    for index in range(50_000):
         (cluster.mounts[0] / str(index)).mkdir()
 
     result = run_epochfs("warmup", cluster.mounts[0], check=False)
