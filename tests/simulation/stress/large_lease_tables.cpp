@@ -35,7 +35,9 @@ Result<TestClient*> create_tree(StressRun& run, uint64_t file_count, uint64_t di
     if (index < directory_count) {
       RETURN_IF_ERROR(owner->create_directory(fmt::format("/tree/{}", index)));
     }
-    RETURN_IF_ERROR(owner->create_file(get_file_path(index, directory_count)));
+    // Files that are created in one directory get consecutive ids, which the renames interleave.
+    RETURN_IF_ERROR(owner->create_file("/tree/new"));
+    RETURN_IF_ERROR(owner->rename_path("/tree/new", get_file_path(index, directory_count)));
     if (index % 256 == 0) {
       RETURN_IF_ERROR(owner->flush_mutations());
     }
