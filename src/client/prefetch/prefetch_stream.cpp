@@ -29,6 +29,8 @@ constexpr uint64_t kEstimatedSubtreeObjectCount = 16;
 // A larger reply would occupy the shard and the client for more than a round trip.
 constexpr uint64_t kMaxRequestRecordCount = 32768;
 constexpr uint64_t kRecordsPerObject = 2;
+// A parsed object takes about 500 bytes, so a reply takes an eighth of the metadata limit.
+constexpr uint64_t kLimitBytesPerReplyObject = 4 * kKiB;
 // A round waits this long for the replies of the previous one, and then omits their shards.
 constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
 // Without a miss or a use, the rounds end here even if evictions or recalls undo each of them.
@@ -221,6 +223,10 @@ proto::Prefetch PrefetchStream::make_prefetch(std::span<const EntryTarget> roots
   proto::Prefetch prefetch;
   prefetch.set_mode(last_miss_.mode);
   prefetch.set_is_directories_only(last_miss_.is_adding_entry);
+  // A reply is parsed whole, before the cache packs its objects.
+  object_count =
+      std::min(object_count, std::max(kLocalWindow, session_.context.get_metadata_limit_bytes() /
+                                                        kLimitBytesPerReplyObject));
   prefetch.set_record_limit(
       static_cast<uint32_t>(std::min(kRecordsPerObject * object_count, kMaxRequestRecordCount)));
   for (const EntryTarget& root :

@@ -79,11 +79,16 @@ class OutwardWalk {
   bool visit_descendants() {
     std::ranges::reverse(directories_);
     while (!directories_.empty()) {
-      const Inode& directory = *directories_.back();
+      const InodeId directory_id = directories_.back();
       directories_.pop_back();
       const auto earlier_count = std::ssize(directories_);
-      if (!directory.entries.visit_entries(
-              0, [this](const Entry& entry) { return visit_entry(entry); })) {
+      bool is_continued = true;
+      // Unlike find_inode, this leaves the directory packed.
+      cache_.visit_inodes(make_object_range(directory_id), [&](const Inode& directory) {
+        is_continued = directory.entries.visit_entries(
+            0, [this](const Entry& entry) { return visit_entry(entry); });
+      });
+      if (!is_continued) {
         return false;
       }
       std::reverse(directories_.begin() + earlier_count, directories_.end());
@@ -95,9 +100,7 @@ class OutwardWalk {
     const EntryTarget& target = entry.target;
     const WalkAction action = target.child_id == finished_id_ ? WalkAction::kSkip : visitor_(entry);
     if (action == WalkAction::kDescend && target.child_type == proto::FILE_TYPE_DIRECTORY) {
-      if (const Inode* child = cache_.find_inode(target.child_id)) {
-        directories_.push_back(child);
-      }
+      directories_.push_back(target.child_id);
     }
     return action != WalkAction::kStop && ++visit_count_ < options_.max_visit_count;
   }
@@ -105,8 +108,8 @@ class OutwardWalk {
   const ObjectCache& cache_;
   const WalkOptions& options_;
   Visitor visitor_;
-  std::vector<const Inode*> directories_;  // With unvisited entries. The last is next.
-  InodeId finished_id_ = 0;                // The child of the current top that the walk came from.
+  std::vector<InodeId> directories_;  // With unvisited entries. The last is next.
+  InodeId finished_id_ = 0;           // The child of the current top that the walk came from.
   uint64_t visit_count_ = 0;
 };
 
