@@ -172,6 +172,7 @@ class Operation {
   // Together they may cover the `prefetch_bytes` of the result, which a call without ranges
   // returns.
   virtual Result<CacheCapacity> prefetch_data(std::span<const DataRange> ranges) = 0;
+  // Up to a second old, but it covers the latest flush_mutations.
   virtual Result<SpaceUsage> get_space_usage() = 0;
 
   // Each mutation is atomic. An attempt makes at most one, and no call that can wait after it. A

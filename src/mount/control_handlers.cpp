@@ -166,10 +166,9 @@ void handle_metrics(const ControlRequest& /*request*/, const ControlReplyCallbac
 
 void flush_mount(fuse::FuseAdapter& adapter, std::function<void(Result<void>)> on_done) {
   adapter.get_coherence().run_after_write_back(kAllKeys, [&adapter, on_done = std::move(on_done)] {
-    adapter.get_client().run_operation([&adapter, on_done](client::Operation& operation) {
+    adapter.get_client().run_operation([on_done](client::Operation& operation) {
       Result<void> result = operation.flush_mutations();
       if (result || result.error().code != client::kWouldBlock) {
-        adapter.get_recent_usage().discard_usage();
         on_done(std::move(result));
       }
     });

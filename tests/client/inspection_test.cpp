@@ -82,6 +82,36 @@ TEST(SpaceUsage, WaitsForAShardWithoutALeader) {
   EXPECT_GT(usage->value()->used.bytes, kMiB);
 }
 
+TEST(SpaceUsage, ASeriesOfCallsWaitsOnceAndFollowsCommits) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/tree");
+  const uint64_t initial_count = writer.get_space_usage().value().used.inodes;
+  ASSERT_OK(writer.create_file("/tree/file"));
+  ASSERT_OK(writer.get_space_usage());
+
+  for (int call_index = 0; call_index < 200; ++call_index) {
+    cluster.run_for(100ms);
+    const auto usage =
+        writer.start_attempt([](Operation& operation) { return operation.get_space_usage(); });
+    ASSERT_TRUE(usage->has_value()) << call_index;
+  }
+
+  EXPECT_EQ(writer.get_space_usage().value().used.inodes, initial_count + 1);
+}
+
+TEST(SpaceUsage, CoversAFlushDuringARenewal) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/tree");
+  const uint64_t initial_count = writer.get_space_usage().value().used.inodes;
+  ASSERT_OK(writer.create_file("/tree/file"));
+  cluster.run_for(300ms);
+  ASSERT_OK(writer.get_space_usage());
+
+  ASSERT_OK(writer.flush_mutations());
+
+  EXPECT_EQ(writer.get_space_usage().value().used.inodes, initial_count + 1);
+}
+
 TEST(SpaceUsage, ReportsAFullDiskOfTheHomeShard) {
   uint64_t headroom_bytes = kGiB;
   SimulatedCluster cluster({.disk_headroom_getters = {{1, [&] { return headroom_bytes; }}}});

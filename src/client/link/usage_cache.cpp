@@ -11,6 +11,7 @@ namespace epochfs::client {
 namespace {
 
 constexpr Duration kReportTimeout = std::chrono::seconds(1);
+constexpr Duration kRenewalAge = std::chrono::milliseconds(250);
 
 bool is_complete(const proto::ClusterStatusReply& cluster) {
   return std::ranges::all_of(cluster.shards(), &proto::ShardStatus::has_leader_server_id);
@@ -28,41 +29,54 @@ SpaceUsage sum_usage(const proto::ClusterStatusReply& cluster) {
 
 }  // namespace
 
-std::optional<SpaceUsage> UsageCache::get_recent_usage(Sequence sequence) const {
-  const bool is_recent = report_time_ && report_sequence_ >= sequence &&
-                         context_.runtime.get_time() - *report_time_ < kReportTimeout;
-  return is_recent ? std::optional(usage_) : std::nullopt;
+std::optional<SpaceUsage> UsageCache::find_recent_usage() {
+  const Duration age = report_time_ ? context_.runtime.get_time() - *report_time_ : kReportTimeout;
+  if (age >= kReportTimeout) {
+    return std::nullopt;
+  }
+  if (age >= kRenewalAge) {
+    request_usage();
+  }
+  return usage_;
 }
 
-SharedOutcome UsageCache::request_usage(Sequence committed_sequence) {
-  if (request_ && !request_->is_finished()) {
-    return request_;
+SharedOutcome UsageCache::request_usage() {
+  if (!request_ || request_->is_finished()) {
+    request_ = std::make_shared<RequestOutcome>();
+    send_request(request_);
   }
-  request_ = std::make_shared<RequestOutcome>();
-  send_request(committed_sequence);
   return request_;
 }
 
-// The coordinator waits for a silent shard before it answers, which paces the repetitions.
-void UsageCache::send_request(Sequence committed_sequence) {
+void UsageCache::expire_report() {
+  report_time_.reset();
+  request_.reset();
+}
+
+void UsageCache::send_request(const SharedOutcome& request) {
   proto::Message message;
   message.mutable_cluster_status_request();
   context_.link.send_request(std::move(message), Channel::kControl,
-                             [this, committed_sequence](const proto::Message& reply) {
-                               if (!reply.has_cluster_status_reply()) {
-                                 request_->error = get_reply_error(reply);
-                               } else if (is_complete(reply.cluster_status_reply())) {
-                                 usage_ = sum_usage(reply.cluster_status_reply());
-                                 report_time_ = context_.runtime.get_time();
-                                 report_sequence_ = committed_sequence;
-                               } else {
-                                 PROBE("client.usage_incomplete");
-                                 send_request(committed_sequence);
-                                 return;
-                               }
-                               request_->finish();
-                               context_.retry_operations();
-                             });
+                             std::bind_front(&UsageCache::receive_reply, this, request));
+}
+
+void UsageCache::receive_reply(const SharedOutcome& request, const proto::Message& reply) {
+  if (!reply.has_cluster_status_reply()) {
+    request->error = get_reply_error(reply);
+  } else if (!is_complete(reply.cluster_status_reply())) {
+    // The coordinator waits for a silent shard before it answers, which paces the repetitions.
+    PROBE("client.usage_incomplete");
+    send_request(request);
+    return;
+  } else if (request == request_) {
+    usage_ = sum_usage(reply.cluster_status_reply());
+    report_time_ = context_.runtime.get_time();
+  } else if (!report_time_) {
+    // An expired request serves only the calls that were waiting for it.
+    usage_ = sum_usage(reply.cluster_status_reply());
+  }
+  request->finish();
+  context_.retry_operations();
 }
 
 }  // namespace epochfs::client

@@ -266,7 +266,11 @@ Result<void> OperationAttempt::save_mutations() {
 }
 
 Result<void> OperationAttempt::flush_mutations() {
-  return wait_for_sequence(&EpochPipeline::request_flush, conditions_.commits);
+  RETURN_IF_ERROR(wait_for_sequence(&EpochPipeline::request_flush, conditions_.commits));
+  if (session_ != nullptr) {
+    session_->usage.expire_report();
+  }
+  return {};
 }
 
 Mutation OperationAttempt::begin_mutation(const LeaseCheck& check,

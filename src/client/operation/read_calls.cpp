@@ -257,13 +257,11 @@ void OperationAttempt::request_ranges(std::span<const DataRange> ranges) {
 
 Result<SpaceUsage> OperationAttempt::get_space_usage() {
   RETURN_IF_ERROR(begin_read());
-  const Sequence committed_sequence = session_->pipeline.get_committed_sequence();
-  if (const std::optional<SpaceUsage> usage =
-          session_->usage.get_recent_usage(committed_sequence)) {
+  if (const std::optional<SpaceUsage> usage = session_->usage.find_recent_usage()) {
     return *usage;
   }
   if (!state_.usage_request) {
-    state_.usage_request = session_->usage.request_usage(committed_sequence);
+    state_.usage_request = session_->usage.request_usage();
   }
   const RequestOutcome& outcome = *state_.usage_request;
   if (!outcome.is_finished()) {

@@ -183,15 +183,9 @@ void reply_with_usage(fuse_req_t handle, const client::SpaceUsage& usage) {
 }
 
 void handle_statfs(fuse_req_t handle, fuse_ino_t /*inode_id*/) {
-  FuseAdapter& adapter = get_adapter(handle);
-  if (const auto usage = adapter.get_recent_usage().find_usage(adapter.get_client())) {
-    reply_with_usage(handle, *usage);
-    return;
-  }
-  adapter.run_request(
-      handle, [&adapter](FuseRequest& request, client::Operation& operation) -> Result<void> {
+  get_adapter(handle).run_request(
+      handle, [](FuseRequest& request, client::Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const client::SpaceUsage usage, operation.get_space_usage());
-        adapter.get_recent_usage().record_usage(usage);
         reply_with_usage(request.handle, usage);
         return {};
       });

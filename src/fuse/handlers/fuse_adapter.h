@@ -9,7 +9,6 @@
 #include "client/client.h"
 #include "fuse/coherence/coherence.h"
 #include "fuse/handlers/process_checks.h"
-#include "fuse/handlers/recent_usage.h"
 #include "fuse/handlers/request_runner.h"
 #include "fuse/handlers/save_replier.h"
 #include "fuse/handlers/write_back_queue.h"
@@ -53,7 +52,6 @@ class FuseAdapter {
   [[nodiscard]] client::Client& get_client() { return *client_; }
   [[nodiscard]] Coherence& get_coherence() { return coherence_; }
   [[nodiscard]] WriteBackQueue& get_write_back_queue() { return *write_back_queue_; }
-  [[nodiscard]] RecentUsage& get_recent_usage() { return recent_usage_; }
   [[nodiscard]] ProcessChecks& get_process_checks() { return *process_checks_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
@@ -85,7 +83,6 @@ class FuseAdapter {
   const FuseChannel& channel_;
   FuseAdapterOptions options_;
   Coherence coherence_;
-  RecentUsage recent_usage_{runtime_};
   client::Client* client_ = nullptr;
   std::unique_ptr<ProcessChecks> process_checks_;
   std::unique_ptr<RequestRunner> runner_;
