@@ -63,15 +63,6 @@ bool is_valid_cluster_map(const proto::ClusterMap& map) {
          std::ranges::all_of(map.forming_shards(), is_valid);
 }
 
-std::optional<ServerId> draw_other_server(std::vector<ServerId> server_ids, ServerId excluded_id,
-                                          uint64_t random_number) {
-  std::erase(server_ids, excluded_id);
-  if (server_ids.empty()) {
-    return std::nullopt;
-  }
-  return server_ids[random_number % server_ids.size()];
-}
-
 uint32_t count_placements(const proto::ClusterMap& map) {
   return map.shards_size() + map.forming_shards_size();
 }

@@ -42,11 +42,6 @@ inline constexpr uint32_t kLatestFormatVersion = 2;
   return std::ranges::find(server_ids, server_id) != server_ids.end();
 }
 
-// Returns one of `server_ids` other than `excluded_id`, if there is one.
-[[nodiscard]] std::optional<ServerId> draw_other_server(std::vector<ServerId> server_ids,
-                                                        ServerId excluded_id,
-                                                        uint64_t random_number);
-
 // Includes the forming shards.
 [[nodiscard]] uint32_t count_placements(const proto::ClusterMap& map);
 // `shard_id` is below count_placements(map).

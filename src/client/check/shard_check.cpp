@@ -56,17 +56,17 @@ void ShardCheck::request_digests(const proto::ReplicaCheckReply& start_reply) {
     cluster_map_ = map;
     link_options_ = make_link_options(map, link_options_.shard_id);
   }
-  replicas_.resize(link_options_.member_ids.size());
+  replicas_.resize(link_options_.servers.member_ids.size());
   for (size_t index = 0; index < replicas_.size(); ++index) {
-    replicas_[index].server_id = link_options_.member_ids[index];
+    replicas_[index].server_id = link_options_.servers.member_ids[index];
     send_request(replicas_[index], index == 0);
   }
 }
 
 void ShardCheck::send_request(Replica& replica, bool includes_records) {
   ShardLinkOptions options = link_options_;
-  options.member_ids = {replica.server_id};
-  options.fallback_ids.clear();
+  options.servers.member_ids = {replica.server_id};
+  options.servers.fallback_ids.clear();
   options.map_version.reset();
   replica.link = std::make_unique<ShardLink>(runtime_, std::move(options));
   proto::Message message;

@@ -8,7 +8,6 @@
 #include <numeric>
 #include <utility>
 
-#include "base/check.h"
 #include "base/probe.h"
 #include "model/cluster_map.h"
 
@@ -16,9 +15,6 @@ namespace epochfs::client {
 namespace {
 
 constexpr Duration kReconnectDelayStep = std::chrono::milliseconds(10);
-constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(300);
-// One attempt in this many goes to a server that is not a member, in case that all members changed.
-constexpr uint32_t kAttemptsPerFallback = 8;
 
 std::optional<ServerId> get_hinted_leader_id(const proto::NotLeader& hint) {
   return hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt;
@@ -28,33 +24,29 @@ std::optional<ServerId> get_hinted_leader_id(const proto::NotLeader& hint) {
 
 ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map, ShardId shard_id) {
   const auto& addresses = cluster_map.server_addresses();
-  ShardLinkOptions options{.server_addresses = {addresses.begin(), addresses.end()},
-                           .member_ids = list_host_ids(get_placement(cluster_map, shard_id)),
-                           .shard_id = shard_id,
-                           .map_version = cluster_map.version()};
-  for (ServerId server_id = 0; server_id < options.server_addresses.size(); ++server_id) {
+  ShardServers servers{.addresses = {addresses.begin(), addresses.end()},
+                       .member_ids = list_host_ids(get_placement(cluster_map, shard_id))};
+  for (ServerId server_id = 0; server_id < servers.addresses.size(); ++server_id) {
     if (is_server_active(cluster_map, server_id) &&
-        !contains_server(options.member_ids, server_id)) {
-      options.fallback_ids.push_back(server_id);
+        !contains_server(servers.member_ids, server_id)) {
+      servers.fallback_ids.push_back(server_id);
     }
   }
-  return options;
+  return {
+      .servers = std::move(servers), .shard_id = shard_id, .map_version = cluster_map.version()};
 }
 
 ShardLinkOptions make_bootstrap_options(std::vector<std::string> server_addresses) {
-  ShardLinkOptions options{.server_addresses = std::move(server_addresses)};
-  options.member_ids.resize(options.server_addresses.size());
-  std::iota(options.member_ids.begin(), options.member_ids.end(), 0);
-  return options;
+  ShardServers servers{.addresses = std::move(server_addresses)};
+  servers.member_ids.resize(servers.addresses.size());
+  std::iota(servers.member_ids.begin(), servers.member_ids.end(), 0);
+  return {.servers = std::move(servers)};
 }
 
 ShardLink::ShardLink(Runtime& runtime, ShardLinkOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
-      reconnect_timer_(runtime),
-      watch_(runtime, options_.shard_id, make_watch_handlers()) {
-  CHECK(!options_.member_ids.empty());
-  candidate_id_ = options_.member_ids.front();
+      search_(runtime, options_.shard_id, kReconnectDelayStep, make_search_handlers()) {
   connect_to_candidate();
 }
 
@@ -69,7 +61,7 @@ uint64_t ShardLink::send_request(proto::Message message, Channel channel, ReplyH
   request.on_reply = std::move(on_reply);
   transmit_request(request);
   if (options_.map_version) {
-    watch_.start_watching();
+    search_.start_watching();
   }
   return request_id;
 }
@@ -89,7 +81,7 @@ void ShardLink::abandon_request(uint64_t request_id) { remove_request(request_id
 
 void ShardLink::reset_connections() {
   if (!lanes_.empty()) {
-    handle_failure("the connections were reset", candidate_id_);
+    handle_failure("the connections were reset", search_.get_candidate_id());
   }
 }
 
@@ -132,7 +124,7 @@ void ShardLink::send_probe(proto::Message request) {
             probe_target_id_.reset();
             const std::optional<ServerId> leader_id =
                 reply.has_not_leader() ? get_hinted_leader_id(reply.not_leader()) : server_id;
-            failure_count_ = 0;
+            search_.reset_delay();
             handle_failure("it answered only on a new connection", leader_id);
             probe_connections_.clear();
           },
@@ -155,7 +147,7 @@ void ShardLink::connect_to_candidate() {
 
 void ShardLink::open_lanes(size_t lane_count) {
   while (lanes_.size() < lane_count) {
-    lanes_.push_back({connect_to_server(candidate_id_, /*is_bulk=*/!lanes_.empty())});
+    lanes_.push_back({connect_to_server(search_.get_candidate_id(), /*is_bulk=*/!lanes_.empty())});
     lanes_.back().connection->set_handlers({
         .on_message = [this](proto::Message message) { receive_message(std::move(message)); },
         .on_closed = [this](const Error& error) { handle_failure(error.message, std::nullopt); },
@@ -165,7 +157,7 @@ void ShardLink::open_lanes(size_t lane_count) {
 
 std::unique_ptr<Connection> ShardLink::connect_to_server(ServerId server_id, bool is_bulk) {
   return runtime_.connect({
-      .address = options_.server_addresses[server_id],
+      .address = options_.servers.addresses[server_id],
       .service_id = options_.shard_id,
       .peer_role = proto::ROLE_SERVER,
       .is_bulk = is_bulk,
@@ -252,11 +244,11 @@ void ShardLink::receive_message(proto::Message message) {
 
 void ShardLink::confirm_leader() {
   probe_connections_.clear();
-  probe_target_id_ = last_leader_id_ = candidate_id_;
+  probe_target_id_ = last_leader_id_ = search_.get_candidate_id();
   if (std::exchange(is_leader_confirmed_, true)) {
     return;
   }
-  failure_count_ = 0;
+  search_.reset_delay();
   connection_error_.clear();
   awaited_ids_.clear();
   for (auto& [request_id, request] : requests_) {
@@ -267,7 +259,7 @@ void ShardLink::confirm_leader() {
 void ShardLink::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
   if (!options_.map_version || cluster_map.version() <= *options_.map_version ||
       !is_valid_cluster_map(cluster_map) || options_.shard_id >= count_placements(cluster_map) ||
-      std::cmp_less(cluster_map.server_addresses_size(), options_.server_addresses.size())) {
+      std::cmp_less(cluster_map.server_addresses_size(), options_.servers.addresses.size())) {
     return;
   }
   PROBE("client.newer_map");
@@ -279,40 +271,23 @@ void ShardLink::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
   }
 }
 
-LeaderWatch::Handlers ShardLink::make_watch_handlers() {
+LeaderSearch::Handlers ShardLink::make_search_handlers() {
   return {
+      .get_servers = [this] { return options_.servers; },
       .get_received_bytes =
           [this] { return requests_.empty() ? std::nullopt : std::optional(get_received_bytes()); },
-      .choose_witness =
-          [this] {
-            const std::optional<ServerId> id = draw_other_server(options_.member_ids, candidate_id_,
-                                                                 runtime_.generate_random_number());
-            return id ? std::optional(options_.server_addresses[*id]) : std::nullopt;
-          },
-      .follow_hint =
+      .on_other_leader =
           [this](const proto::NotLeader& hint) {
             adopt_cluster_map(hint.cluster_map());
-            if (!hint.has_leader_server_id() || hint.leader_server_id() == candidate_id_) {
-              return false;
-            }
             handle_failure("it is silent, and another server leads", hint.leader_server_id());
-            return true;
+          },
+      .on_attempt =
+          [this] {
+            connect_to_candidate();
+            if (handlers_.on_reconnecting) {
+              handlers_.on_reconnecting();
+            }
           }};
-}
-
-ServerId ShardLink::choose_next_candidate() {
-  const std::vector<ServerId>& fallback_ids = options_.fallback_ids;
-  if (!fallback_ids.empty() && (failure_count_ + 1) % kAttemptsPerFallback == 0) {
-    return fallback_ids[runtime_.generate_random_number() % fallback_ids.size()];
-  }
-  const std::vector<ServerId>& member_ids = options_.member_ids;
-  const auto candidate = std::ranges::find(member_ids, candidate_id_);
-  if (failure_count_ == 0 && candidate != member_ids.end()) {
-    return member_ids[(candidate - member_ids.begin() + 1) % member_ids.size()];
-  }
-  // A fixed order could alternate for ever between a member and the dead leader that it names.
-  return draw_other_server(member_ids, candidate_id_, runtime_.generate_random_number())
-      .value_or(candidate_id_);
 }
 
 ShardLink::ReplyHandler ShardLink::remove_request(uint64_t request_id) {
@@ -328,7 +303,8 @@ ShardLink::ReplyHandler ShardLink::remove_request(uint64_t request_id) {
 }
 
 void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader_id) {
-  connection_error_ = fmt::format("server {}: {}", options_.server_addresses[candidate_id_], error);
+  connection_error_ =
+      fmt::format("server {}: {}", options_.servers.addresses[search_.get_candidate_id()], error);
   if (!awaited_ids_.empty()) {
     connection_error_ +=
         fmt::format("; shard {} waits for servers {}", options_.shard_id, awaited_ids_);
@@ -344,18 +320,9 @@ void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader
     request.lane_index.reset();
   }
 
-  const bool is_hint_usable = leader_id && contains_server(options_.member_ids, *leader_id);
-  candidate_id_ = is_hint_usable ? *leader_id : choose_next_candidate();
-  if (is_hint_usable) {
+  if (search_.schedule_attempt(leader_id)) {
     probe_target_id_ = leader_id;
   }
-  const Duration delay = std::min(kReconnectDelayStep * failure_count_++, kMaxReconnectDelay);
-  reconnect_timer_.start_once(delay, [this] {
-    connect_to_candidate();
-    if (handlers_.on_reconnecting) {
-      handlers_.on_reconnecting();
-    }
-  });
 }
 
 }  // namespace epochfs::client

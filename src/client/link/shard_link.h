@@ -10,19 +10,16 @@
 #include <vector>
 
 #include "model/identifiers.h"
-#include "runtime/leader_watch.h"
+#include "runtime/leader_search.h"
 #include "runtime/revocation_set.h"
 #include "runtime/runtime.h"
-#include "runtime/timer.h"
 
 namespace epochfs::client {
 
 enum class Channel : uint8_t { kControl, kBulk };
 
 struct ShardLinkOptions {
-  std::vector<std::string> server_addresses;  // Indexed by server id.
-  std::vector<ServerId> member_ids;           // Tried in this order.
-  std::vector<ServerId> fallback_ids;  // Asked for a newer map while no member is the leader.
+  ShardServers servers;
   ShardId shard_id = 0;
   size_t bulk_connection_count = 0;
   // Of the map that the servers come from. If it is set, the link follows newer maps.
@@ -105,9 +102,8 @@ class ShardLink {
   void transmit_request(Request& request);
   void receive_message(proto::Message message);
   void confirm_leader();
-  [[nodiscard]] LeaderWatch::Handlers make_watch_handlers();
+  [[nodiscard]] LeaderSearch::Handlers make_search_handlers();
   void adopt_cluster_map(const proto::ClusterMap& cluster_map);
-  [[nodiscard]] ServerId choose_next_candidate();
   ReplyHandler remove_request(uint64_t request_id);
   void handle_failure(std::string error, std::optional<ServerId> leader_id);
 
@@ -117,8 +113,7 @@ class ShardLink {
   RevocationSet revocations_;
   std::function<void(const std::string&)> on_history_lost_;
   std::optional<proto::HistoryPosition> history_position_;
-  Timer reconnect_timer_;
-  LeaderWatch watch_;
+  LeaderSearch search_;
   std::vector<Lane> lanes_;  // Empty between connection attempts.
   std::vector<std::unique_ptr<Connection>> probe_connections_;
   std::optional<ServerId> probe_target_id_;         // The latest confirmed or hinted leader.
@@ -126,8 +121,6 @@ class ShardLink {
   std::optional<ServerId> last_leader_id_;
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_id_ = 1;
-  ServerId candidate_id_ = 0;
-  uint32_t failure_count_ = 0;
   bool is_leader_confirmed_ = false;
   std::string connection_error_;
   std::vector<ServerId> awaited_ids_;  // Of the latest NotLeader since the leader last answered.

@@ -1,8 +1,6 @@
 #include "server/node/shard_channel.h"
 
-#include <algorithm>
 #include <utility>
-#include <vector>
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
@@ -12,7 +10,6 @@ namespace {
 
 constexpr Duration kHelloTimeout = std::chrono::seconds(1);
 constexpr Duration kRetryDelayStep = std::chrono::milliseconds(5);
-constexpr int kMaxRetryDelayStepCount = 30;
 
 }  // namespace
 
@@ -22,9 +19,8 @@ ShardChannel::ShardChannel(Runtime& runtime, const proto::ClusterMap& cluster_ma
       cluster_map_(cluster_map),
       shard_id_(shard_id),
       handlers_(std::move(handlers)),
-      server_id_(get_placement(cluster_map, shard_id).server_ids(0)),
-      timer_(runtime),
-      watch_(runtime, shard_id, make_watch_handlers()) {}
+      hello_timer_(runtime),
+      search_(runtime, shard_id, kRetryDelayStep, make_search_handlers()) {}
 
 void ShardChannel::send_request(uint64_t request_id, proto::PeerRequest request) {
   auto message = std::make_shared<proto::Message>();
@@ -33,51 +29,50 @@ void ShardChannel::send_request(uint64_t request_id, proto::PeerRequest request)
   requests_.emplace(request_id, message);
   if (leader_connection_ != nullptr) {
     leader_connection_->send_shared_message(std::move(message));
-  } else if (!timer_.is_pending()) {
+  } else if (!hello_timer_.is_pending() && !search_.is_attempt_scheduled()) {
     send_hello();
   }
-  watch_.start_watching();
+  search_.start_watching();
 }
 
-std::vector<ServerId> ShardChannel::list_member_ids() const {
-  return list_host_ids(get_placement(cluster_map_, shard_id_));
-}
-
-LeaderWatch::Handlers ShardChannel::make_watch_handlers() {
-  return {.get_received_bytes = [this]() -> std::optional<uint64_t> {
+LeaderSearch::Handlers ShardChannel::make_search_handlers() {
+  return {.get_servers =
+              [this] {
+                const auto& addresses = cluster_map_.server_addresses();
+                return ShardServers{
+                    .addresses = {addresses.begin(), addresses.end()},
+                    .member_ids = list_host_ids(get_placement(cluster_map_, shard_id_))};
+              },
+          .get_received_bytes = [this]() -> std::optional<uint64_t> {
             if (requests_.empty()) {
               return std::nullopt;
             }
             return leader_connection_ == nullptr ? 0 : leader_connection_->get_received_bytes();
           },
-          .choose_witness =
+          .on_other_leader =
+              [this](const proto::NotLeader& hint) { schedule_hello(hint.leader_server_id()); },
+          .on_attempt =
               [this] {
-                const std::optional<ServerId> id = draw_other_server(
-                    list_member_ids(), server_id_, runtime_.generate_random_number());
-                return id ? std::optional(cluster_map_.server_addresses(static_cast<int>(*id)))
-                          : std::nullopt;
-              },
-          .follow_hint =
-              [this](const proto::NotLeader& hint) {
-                if (!hint.has_leader_server_id() || hint.leader_server_id() == server_id_) {
-                  return false;
+                if (requests_.empty()) {
+                  search_connections_.clear();
+                } else {
+                  send_hello();
                 }
-                schedule_hello(hint.leader_server_id());
-                return true;
               }};
 }
 
 void ShardChannel::send_hello() {
-  auto& [connection, is_hello_pending] = search_connections_[server_id_];
+  const ServerId server_id = search_.get_candidate_id();
+  auto& [connection, is_hello_pending] = search_connections_[server_id];
   if (connection == nullptr) {
     PROBE("node.peer_connection_opened");
     connection =
-        runtime_.connect({.address = cluster_map_.server_addresses(static_cast<int>(server_id_)),
+        runtime_.connect({.address = cluster_map_.server_addresses(static_cast<int>(server_id)),
                           .service_id = shard_id_,
                           .is_bulk = true});
     connection->set_handlers(
-        {.on_message = std::bind_front(&ShardChannel::handle_message, this, server_id_),
-         .on_closed = [this, id = server_id_](const Error&) { close_connection(id); }});
+        {.on_message = std::bind_front(&ShardChannel::handle_message, this, server_id),
+         .on_closed = [this, server_id](const Error&) { close_connection(server_id); }});
   }
   if (!std::exchange(is_hello_pending, true)) {
     proto::Message message;
@@ -86,7 +81,7 @@ void ShardChannel::send_hello() {
     hello.set_connection_number(++hello_count_);
     connection->send_message(std::move(message));
   }
-  timer_.start_once(kHelloTimeout, [this] { schedule_hello(std::nullopt); });
+  hello_timer_.start_once(kHelloTimeout, [this] { schedule_hello(std::nullopt); });
 }
 
 void ShardChannel::handle_message(ServerId sender_id, proto::Message message) {
@@ -96,7 +91,7 @@ void ShardChannel::handle_message(ServerId sender_id, proto::Message message) {
     }
     if (message.not_leader().has_leader_server_id()) {
       schedule_hello(message.not_leader().leader_server_id());
-    } else if (sender_id == server_id_) {
+    } else if (sender_id == search_.get_candidate_id()) {
       schedule_hello(std::nullopt);
     }
   } else if (leader_connection_ == nullptr) {
@@ -108,16 +103,16 @@ void ShardChannel::handle_message(ServerId sender_id, proto::Message message) {
       schedule_hello(sender_id);
     }
   } else if (const auto request = requests_.extract(message.request_id())) {
-    failure_count_ = 0;
+    search_.reset_delay();
     handlers_.on_reply(request.mapped()->peer_request(), std::move(message));
   }
 }
 
 void ShardChannel::confirm_leader(ServerId leader_id) {
-  server_id_ = leader_id;
+  search_.confirm_leader(leader_id);
   leader_connection_ = std::move(search_connections_.at(leader_id).connection);
   search_connections_.clear();
-  timer_.cancel();
+  hello_timer_.cancel();
   for (const auto& [request_id, request] : requests_) {
     leader_connection_->send_shared_message(request);
   }
@@ -125,7 +120,7 @@ void ShardChannel::confirm_leader(ServerId leader_id) {
 
 void ShardChannel::close_connection(ServerId server_id) {
   search_connections_.erase(server_id);
-  if (server_id == server_id_) {
+  if (server_id == search_.get_candidate_id()) {
     schedule_hello(std::nullopt);
   }
 }
@@ -133,21 +128,8 @@ void ShardChannel::close_connection(ServerId server_id) {
 void ShardChannel::schedule_hello(std::optional<ServerId> leader_id) {
   PROBE("node.peer_reconnection");
   leader_connection_.reset();
-  const std::vector<ServerId> member_ids = list_member_ids();
-  if (leader_id && contains_server(member_ids, *leader_id)) {
-    server_id_ = *leader_id;
-  } else {
-    member_index_ = (member_index_ + 1) % member_ids.size();
-    server_id_ = member_ids[member_index_];
-  }
-  timer_.start_once(kRetryDelayStep * failure_count_, [this] {
-    if (requests_.empty()) {
-      search_connections_.clear();
-    } else {
-      send_hello();
-    }
-  });
-  failure_count_ = std::min(failure_count_ + 1, kMaxRetryDelayStepCount);
+  hello_timer_.cancel();
+  search_.schedule_attempt(leader_id);
 }
 
 }  // namespace epochfs::server

@@ -10,7 +10,7 @@
 #include "model/identifiers.h"
 #include "proto/cluster.pb.h"
 #include "proto/peer.pb.h"
-#include "runtime/leader_watch.h"
+#include "runtime/leader_search.h"
 #include "runtime/runtime.h"
 #include "runtime/timer.h"
 
@@ -46,8 +46,7 @@ class ShardChannel {
   };
 
   void send_hello();
-  [[nodiscard]] LeaderWatch::Handlers make_watch_handlers();
-  [[nodiscard]] std::vector<ServerId> list_member_ids() const;
+  [[nodiscard]] LeaderSearch::Handlers make_search_handlers();
   void handle_message(ServerId sender_id, proto::Message message);
   void confirm_leader(ServerId leader_id);
   void close_connection(ServerId server_id);
@@ -62,11 +61,8 @@ class ShardChannel {
   std::map<uint64_t, std::shared_ptr<const proto::Message>> requests_;  // Unanswered, by id.
   std::unique_ptr<Connection> leader_connection_;
   std::map<ServerId, MemberConnection> search_connections_;  // Empty once a leader is confirmed.
-  ServerId server_id_ = 0;   // Of the leader, or the destination of the latest or next hello.
-  size_t member_index_ = 0;  // Of the server that was last tried without a hint.
-  int failure_count_ = 0;    // Since the last answered request.
-  Timer timer_;              // The timeout of the hello, or the delay before the next one.
-  LeaderWatch watch_;
+  Timer hello_timer_;
+  LeaderSearch search_;
 };
 
 }  // namespace epochfs::server
