@@ -30,6 +30,30 @@ TEST(Failover, ARecallResumesSoonAfterAnyOfItsLeadersIsKilled) {
   }
 }
 
+TEST(Failover, ABatchIsSentOnceAlthoughItsConnectionStalls) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  int sent_count = 0;
+  bool has_stalled = false;
+  cluster.get_network().set_hooks(
+      {.on_send =
+           [&](const Transmission& sent) {
+             sent_count += sent.message.has_commit_request() ? 1 : 0;
+           },
+       .draw_fault =
+           [&](const Transmission& sent) {
+             return sent.message.has_commit_request() && !std::exchange(has_stalled, true)
+                        ? DeliveryFault{.delay = 8s, .delays_keepalives = true}
+                        : DeliveryFault();
+           }});
+
+  EXPECT_THAT(writer.create_file("/d/f"), Succeeds());
+  EXPECT_THAT(writer.flush_mutations(), Succeeds());
+
+  cluster.get_network().set_hooks({});
+  EXPECT_EQ(sent_count, 1);
+}
+
 TEST(Failover, AnOrphanIsFreedAlthoughTheRecallOfItsLastReferenceIsLost) {
   SimulatedCluster cluster;
   TestClient& writer = add_writer(cluster, "/d", {.client = {.home_shard_id = 0}});

@@ -223,6 +223,10 @@ void SimulatedNetwork::deliver_message(const EndpointPointer& receiver) {
   const Transmission transmission{*receiver->peer_process, receiver->process,
                                   receiver->connection_id, segment.payload.size(), message};
   const DeliveryFault fault = hooks_.draw_fault ? hooks_.draw_fault(transmission) : DeliveryFault();
+  if (std::exchange(receiver->are_keepalives_delayed, fault.delays_keepalives) !=
+      fault.delays_keepalives) {
+    update_idle_timeout(receiver);
+  }
   if (fault.delay > Duration(0)) {
     segment.arrival_time = scheduler_.get_elapsed_time() + fault.delay;
     receiver->incoming_segments.push_front(std::move(segment));
@@ -253,6 +257,7 @@ void SimulatedNetwork::update_idle_timeout(const EndpointPointer& endpoint) {
   const EndpointPointer& peer = endpoint->peer;
   const bool receives_keepalives =
       peer != nullptr && !peer->is_closed && !peer->process->is_paused() &&
+      !endpoint->are_keepalives_delayed &&
       !is_cut(endpoint->peer_address, endpoint->process->options_.address);
   TaskGroup& tasks = endpoint->process->tasks_;
   if (receives_keepalives) {

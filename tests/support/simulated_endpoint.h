@@ -38,7 +38,8 @@ struct SimulatedNetwork::Endpoint {
   Duration stall_message_time{0};  // Of the latest call of set_stall_message.
   bool has_stall_task = false;
   bool is_closed = false;
-  bool is_reset = false;          // It exchanges nothing more, and its failure is scheduled.
+  bool is_reset = false;  // It exchanges nothing more, and its failure is scheduled.
+  bool are_keepalives_delayed = false;
   bool has_pending_task = false;  // A handshake or a delivery is scheduled.
 };
 

@@ -36,6 +36,7 @@ struct Transmission {
 struct DeliveryFault {
   Duration delay{0};  // Like a retransmission, it also delays the later messages of the connection.
   bool is_connection_reset = false;
+  bool delays_keepalives = false;  // The receiver's idle timeout runs during `delay`.
 };
 
 // Each hook is optional. None may crash a process or change the network before it returns.

@@ -15,6 +15,9 @@ namespace epochfs::client {
 namespace {
 
 constexpr Duration kReconnectDelayStep = std::chrono::milliseconds(10);
+// The control connection detects a lost server. On a saturated link a bulk connection is silent for
+// seconds while TCP retransmits, and a reconnection would send every batch in flight again.
+constexpr Duration kBulkIdleTimeout = std::chrono::seconds(20);
 
 std::optional<ServerId> get_hinted_leader_id(const proto::NotLeader& hint) {
   return hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt;
@@ -162,6 +165,7 @@ std::unique_ptr<Connection> ShardLink::connect_to_server(ServerId server_id, boo
       .peer_role = proto::ROLE_SERVER,
       .is_bulk = is_bulk,
       .is_compressed = true,
+      .idle_timeout = is_bulk ? kBulkIdleTimeout : ConnectOptions().idle_timeout,
   });
 }
 
