@@ -42,3 +42,14 @@ A read that finds a corrupt block cannot return an error: the store's interface 
 caller has changed its memory ahead of the commit. Stopping only that replica would mean unwinding
 through code that is not written for it. The server flags the directory and executes itself again,
 which is a crash as far as the protocols are concerned. Its other shards pay one failover.
+
+## One search for clients and shards
+
+`ShardLink` and `ShardChannel` each chose the next member, counted failures and picked a witness.
+`LeaderSearch` now does that for both. They differed in one rule: a client drew a random member, and a
+shard took the members in turn. Taking turns reaches every member in a bounded number of attempts, so
+both do that, starting after the leader that failed. The simulated failover tests pass with their
+limits unchanged; `bench/lease_failover.py` was not repeated.
+
+Their connections stay separate. A shard needs ordered delivery behind a hello, and a client sends its
+requests at once, on four connections.

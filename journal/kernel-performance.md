@@ -139,6 +139,9 @@ A no-op build sent under 3,000 requests, yet took 0.3 s longer than on ext4. `st
 `fstatfs` calls from `rm -rf` that took 0.27 s together, because each commit outdated the client's
 report. The adapter now answers from a report of up to 1 s and renews it in the background.
 
+That cache sat above the client's, so the two ages could add up to 2 s. The client's `UsageCache` has
+since taken over both rules, and a flush expires its report.
+
 ## Opens
 
 Building `kernel/`, `mm/`, `fs/` and `lib/` of tinyconfig sends 272,000 OPEN and as many RELEASE

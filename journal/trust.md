@@ -106,10 +106,24 @@ All on the simulated cluster, with three shards.
 | No change log | The directed test in `tests/participant` only. The 20 racing seeds missed it. |
 | No sticky check on the client | 3 directed cases, and 4 of the 20 random histories |
 
+## Revoking an edge
+
+An edge that caches data keeps far more than uncommitted epochs, so its credential must be revocable.
+A revoked edge counts as unreachable, which every path already handles.
+
+| Option | Result |
+|---|---|
+| A check in the TLS handshake | It leaves open connections alone, and the simulator has no TLS. Not built. |
+| The ids in the cluster map | A second list with its own distribution, and the root shard does not know the role of an id. Not built. |
+| A wrapper of `Connection` that checks the peer's first message, and again when the list grows | Chosen. Nothing confidential is sent before an edge's first answer. |
+
+A renewal carries the number of ids that the mount knows, so the list is sent only when it has grown.
+The list includes the ids of clients, which are serial numbers.
+
 ## Open points
 
 - A denied request still causes its recalls.
 - A request keeps its ranges reserved while another shard waits for an ancestor that a cut office
   holds edge-backed.
-- Server and edge credentials cannot be revoked. That needs a check on followers and in the TLS
+- Server credentials cannot be revoked. That needs a check on followers and in the TLS
   handshake.
