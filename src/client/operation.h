@@ -135,7 +135,7 @@ class Operation {
 
   // Not null from the call of a pending mutation on, and throughout the following attempt.
   //
-  // A mutation is pending if the edges cannot save it or it changes the entries of a hot directory.
+  // A mutation is pending if the edges cannot save it or it changes a hot object.
   // Its call fails with kWouldBlock. The next attempt runs after the commit and must repeat the
   // same calls, which get the same answers, while the mutation returns its result. If the session
   // ends without the commit, the operation starts again instead. Cancelling does not undo the
@@ -147,10 +147,11 @@ class Operation {
   // instant during the operation, which can precede the state that the other calls see.
   virtual void set_status_lease_optional(bool /*is_optional*/) {}
 
-  // Sees every change that returned before the operation started. For a hot directory that takes a
+  // Sees every change that returned before the operation started. For a hot object that takes a
   // round trip.
   virtual Result<InodeView> get_attributes(InodeId inode_id) = 0;
-  // For a permission check. A status that is not leased may be outdated, as in look_up_entry.
+  // For a permission check or the size of a file. The times and entry counts in a status that is
+  // not leased may be outdated, as in look_up_entry.
   virtual Result<InodeView> get_access_attributes(InodeId inode_id) = 0;
   // Unlike get_attributes, it does not conflict with another client's changes within a directory.
   virtual Result<const proto::Access*> get_access(InodeId inode_id) = 0;

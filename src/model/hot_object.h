@@ -4,9 +4,10 @@
 
 #include "proto/model.pb.h"
 
-// A hot directory is one whose entries several sessions change at once. Each leases single names,
-// and the shard merges their changes into the status, on which nobody has an exact lease. A change
-// returns once the shard has applied it, and each read of the status is a request to the shard.
+// An object is hot while several sessions make mergeable changes to it: changes to the entries of a
+// directory, under leases on single names, or to the times of a regular file. The shard then
+// computes the status from each change, and no lease keeps its times and entry counts current. A
+// change returns once the shard has applied it, and each read of those fields is a request.
 namespace epochfs {
 
 // What some entry changes do to the status of their directory.
@@ -29,5 +30,8 @@ struct DirectoryDelta {
 
 // The modification and change times always advance, whichever clock `delta.time_ns` came from.
 void merge_directory_delta(const DirectoryDelta& delta, proto::Status& status);
+// Applies the time updates of `change` to the status of a hot file. Its change time always
+// advances.
+void merge_time_updates(const proto::Status& change, proto::Status& status);
 
 }  // namespace epochfs

@@ -51,13 +51,30 @@ class HotDirectory : public testing::Test {
   uint64_t name_count_ = 0;
 };
 
-TEST_F(HotDirectory, TwoWritersLeaseTheStatus) {
+TEST_F(HotDirectory, TwoOccasionalWritersLeaseTheStatus) {
   const std::vector<TestClient*> writers = add_writers(2);
   for (size_t round = 0; round < 20; ++round) {
+    cluster_.run_for(1s);
     ASSERT_OK(writers[round % 2]->create_directory(make_path()));
     EXPECT_FALSE(is_hot(owner_));
     EXPECT_EQ(read_status(owner_).subdirectory_count(), name_count_);
   }
+}
+
+TEST_F(HotDirectory, TwoBusyWritersCreateALookedUpNameInOneRoundTrip) {
+  const std::vector<TestClient*> writers = add_writers(2);
+  for (size_t round = 0; round < 4; ++round) {
+    ASSERT_OK(writers[round % 2]->create_directory(make_path()));
+  }
+  for (size_t round = 0; round < 400; ++round) {
+    const std::string path = make_path();
+    ASSERT_THAT(writers[round % 2]->get_attributes(path),
+                FailsWith(std::errc::no_such_file_or_directory));
+    const Duration start_time = get_time();
+    ASSERT_OK(writers[round % 2]->create_directory(path));
+    ASSERT_LT(get_time() - start_time, 3 * kRoundTrip / 2) << "round=" << round;
+  }
+  EXPECT_EQ(read_status(owner_).subdirectory_count(), name_count_);
 }
 
 TEST_F(HotDirectory, ManyWritersProceedInParallel) {

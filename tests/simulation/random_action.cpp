@@ -51,6 +51,8 @@ class ActionAttempt {
         return rename_entry();
       case ActionKind::kList:
         return list_directory();
+      case ActionKind::kUseCacheEntry:
+        return use_cache_entry();
       default:
         return use_object();
     }
@@ -285,6 +287,31 @@ class ActionAttempt {
             .data_seed = random_.draw_number(),
             .write_options = {.is_append = random_.draw_chance(20),
                               .mode_bits_to_clear = random_.draw_chance(50) ? S_ISUID : 0U}};
+  }
+
+  Result<void> use_cache_entry() {
+    const ObjectHandle root{kRootInodeId};
+    const std::string name = "cache-entry";
+    ASSIGN_OR_RETURN(const auto file, look_up_child(root, name));
+    if (!file || random_.draw_chance(1)) {
+      return perform_last_call({.kind = file ? CallKind::kUnlink : CallKind::kCreate, .name = name},
+                               root);
+    }
+    if (random_.draw_chance(5)) {
+      return perform_last_call(draw_data_call(), *file);
+    }
+    if (random_.draw_chance(50)) {
+      return perform_last_call(
+          {.kind = random_.draw_chance(70) ? CallKind::kGetAttributes : CallKind::kRead,
+           .size_bytes = kMiB},
+          *file);
+    }
+    const std::array<std::optional<int64_t>, 3> times_ns = {
+        std::nullopt, client::kCurrentTime, static_cast<uint32_t>(random_.draw_number())};
+    return perform_last_call({.kind = CallKind::kSetAttributes,
+                              .changes = {.access_time_ns = random_.draw_element(times_ns),
+                                          .modification_time_ns = random_.draw_element(times_ns)}},
+                             *file);
   }
 
   Result<void> use_object() {

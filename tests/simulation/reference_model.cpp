@@ -112,11 +112,25 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
     PROBE("simulation.file_snapshot_checked_exactly");
   }
   RETURN_IF_ERROR(check_value("size_bytes", object.content.size(), status.size_bytes()));
-  if (!outcome.is_status_leased && object.is_directory()) {
-    // The kernel shows the status of a lookup to nobody if it may not cache it.
-    if (call.kind == CallKind::kLookUp) {
+  // The kernel shows the times and counts of another call to nobody if it may not cache them.
+  if (!outcome.is_status_leased && call.kind != CallKind::kGetAttributes) {
+    return {};
+  }
+  if (const std::optional<MergedTimes>& times = object.merged_times) {
+    PROBE("simulation.merged_times_checked");
+    const auto index = outcome.is_status_leased ? std::nullopt : std::optional(outcome.start_index);
+    RETURN_IF_ERROR(
+        times->access_time.check_read("access_time_ns", status.access_time_ns(), index));
+    RETURN_IF_ERROR(
+        times->change_time.check_read("change_time_ns", status.change_time_ns(), index));
+    RETURN_IF_ERROR(times->modification_time.check_read("modification_time_ns",
+                                                        status.modification_time_ns(), index));
+    if (!outcome.is_status_leased) {
       return {};
     }
+    object.merged_times.reset();
+  }
+  if (!outcome.is_status_leased && object.is_directory()) {
     // A stat may miss only the changes that had not returned when it started.
     CountBounds entries{std::ssize(object.entries)};
     CountBounds subdirectories{subdirectory_count};

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "simulation/file_system_call.h"
+#include "simulation/merged_time.h"
 
 namespace epochfs {
 
@@ -48,6 +49,12 @@ class ReferenceModel {
  private:
   using ErrorSet = std::set<std::errc>;
 
+  struct MergedTimes {
+    MergedTime access_time;
+    MergedTime modification_time;
+    MergedTime change_time;
+  };
+
   // What one mutation did to the status of a directory.
   struct DirectoryChange {
     size_t return_index = 0;
@@ -68,6 +75,8 @@ class ReferenceModel {
     std::optional<int64_t> access_time_ns;
     std::optional<int64_t> modification_time_ns;
     std::optional<int64_t> change_time_ns;
+    // From a change to the hot file until its status is leased or changed in another way.
+    std::optional<MergedTimes> merged_times;
     std::map<std::string, InodeId> entries;
     std::vector<DirectoryChange> directory_changes;
     std::vector<FileChange> file_changes;
@@ -76,7 +85,14 @@ class ReferenceModel {
 
     [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
     [[nodiscard]] bool is_orphan() const { return access.parent_ids().empty(); }
-    void mark_modified() { modification_time_ns = change_time_ns = std::nullopt; }
+    void mark_changed() {
+      change_time_ns.reset();
+      merged_times.reset();
+    }
+    void mark_modified() {
+      modification_time_ns.reset();
+      mark_changed();
+    }
   };
 
   // reference_model_errors.cpp. A call with several defects may report any of them.
@@ -92,6 +108,7 @@ class ReferenceModel {
   Result<void> create_object(const FileSystemCall& call, InodeId inode_id);
   void rename_entry(const FileSystemCall& call);
   void set_attributes(const FileSystemCall& call);
+  void merge_times(const FileSystemCall& call, const CallOutcome& outcome);
   void allocate_range(const FileSystemCall& call);
   Result<void> write_data(const FileSystemCall& call, uint64_t reported_offset);
   void record_directory_change(Object& directory, int entry_count, const Object& child) const;

@@ -42,7 +42,8 @@ uint64_t count_written_bytes(std::string_view content) {
 Result<void> ReferenceModel::apply_mutation(const FileSystemCall& call,
                                             const CallOutcome& outcome) {
   return_index_ = outcome.return_index ? *outcome.return_index : 0;
-  if (Object& object = objects_.at(call.inode_id); !object.is_directory()) {
+  if (Object& object = objects_.at(call.inode_id);
+      !object.is_directory() && outcome.is_status_leased) {
     object.file_changes.push_back({return_index_, object.content.size()});
   }
   switch (call.kind) {
@@ -60,7 +61,11 @@ Result<void> ReferenceModel::apply_mutation(const FileSystemCall& call,
       rename_entry(call);
       break;
     case CallKind::kSetAttributes:
-      set_attributes(call);
+      if (outcome.is_status_leased) {
+        set_attributes(call);
+      } else {
+        merge_times(call, outcome);
+      }
       break;
     default:
       remove_entry(call.inode_id, call.name);
@@ -122,8 +127,30 @@ void ReferenceModel::set_attributes(const FileSystemCall& call) {
   }
   change_time(changes.access_time_ns, object.access_time_ns);
   change_time(changes.modification_time_ns, object.modification_time_ns);
-  object.change_time_ns.reset();
+  object.mark_changed();
   record_directory_change(object, 0, object);
+}
+
+// The shard assigns a current time that is at least the client's.
+void ReferenceModel::merge_times(const FileSystemCall& call, const CallOutcome& outcome) {
+  Object& object = objects_.at(call.inode_id);
+  if (!object.merged_times) {
+    object.merged_times = {MergedTime(std::exchange(object.access_time_ns, std::nullopt)),
+                           MergedTime(std::exchange(object.modification_time_ns, std::nullopt)),
+                           MergedTime(std::exchange(object.change_time_ns, std::nullopt))};
+  }
+  const auto add_update = [&](std::optional<int64_t> time_ns, MergedTime& time) {
+    if (time_ns == client::kCurrentTime) {
+      time.add_update({outcome.attributes.value().status.change_time_ns(), INT64_MAX,
+                       outcome.start_index, return_index_});
+    } else if (time_ns) {
+      time.add_update({*time_ns, *time_ns, outcome.start_index, return_index_});
+    }
+  };
+  MergedTimes& times = *object.merged_times;
+  add_update(call.changes.access_time_ns, times.access_time);
+  add_update(call.changes.modification_time_ns, times.modification_time);
+  add_update(client::kCurrentTime, times.change_time);
 }
 
 void ReferenceModel::allocate_range(const FileSystemCall& call) {
@@ -171,7 +198,7 @@ void ReferenceModel::add_entry(InodeId parent_id, const std::string& name, Inode
   Object& child = objects_.at(child_id);
   child.access.add_parent_ids(parent_id);
   std::sort(child.access.mutable_parent_ids()->begin(), child.access.mutable_parent_ids()->end());
-  child.change_time_ns.reset();
+  child.mark_changed();
   record_directory_change(parent, 1, child);
   record_directory_change(child, 0, child);
 }
@@ -182,7 +209,7 @@ void ReferenceModel::remove_entry(InodeId parent_id, const std::string& name) {
   parent.mark_modified();
   auto& parent_ids = *child.access.mutable_parent_ids();
   parent_ids.erase(std::find(parent_ids.begin(), parent_ids.end(), parent_id));
-  child.change_time_ns.reset();
+  child.mark_changed();
   record_directory_change(parent, -1, child);
   record_directory_change(child, 0, child);
 }

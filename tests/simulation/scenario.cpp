@@ -174,6 +174,10 @@ Scenario draw_scenario(uint64_t seed) {
     scenario.upgrade_time =
         random.draw_chance(50) ? Duration(0) : random.draw_duration(Duration(0), scenario.duration);
   }
+  if (random.draw_chance(25)) {
+    std::vector<ActionKind>& actions = scenario.workload.actions;
+    actions.insert(actions.end(), actions.size() / 2, ActionKind::kUseCacheEntry);
+  }
   return scenario;
 }
 

@@ -29,6 +29,7 @@ enum class ActionKind : uint8_t {
   kSave,
   kFlush,
   kLock,
+  kUseCacheEntry,  // Sets the times of, stats or reads a file that all clients use.
 };
 
 enum class FaultKind : uint8_t {

@@ -26,7 +26,7 @@ struct CommitWait {
 
 // The mutations of a session that are applied to its cache, but whose calls return only after the
 // commit. These are the mutations that recovery could not apply, because other sessions may take
-// their leases after an expiry, and the entry changes in hot directories.
+// their leases after an expiry, and the changes to hot objects.
 //
 // No call uses a key that a pending mutation has changed. Nothing therefore depends on it, and the
 // edges get an empty epoch in its place: if the session ends before the commit, recovery keeps all
@@ -36,7 +36,7 @@ class PendingMutations {
   // What one mutation has changed.
   struct Changes {
     std::vector<KeyRange> keys;
-    // Those of its hot directories. A status read there does not wait for a lease, so the call
+    // Those of its hot objects. A status read there does not wait for a lease, so the call
     // returns only after they have applied the mutation.
     absl::btree_set<ShardId> hot_shard_ids;
   };

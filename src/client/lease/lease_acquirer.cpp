@@ -133,7 +133,7 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
                                                    Extent extent) const {
   // The held leases are required too, so that the grant gives the operation all of them at once.
   absl::btree_map<InodeId, RangeMap<LeaseMode>> required_by_object;
-  absl::btree_map<InodeId, bool> is_entry_change_by_object;
+  absl::btree_map<InodeId, bool> is_mergeable_by_object;
   proto::AcquireRequest request;
   for (const LeaseNeed& need : needs.needs) {
     const InodeId inode_id = need.range.begin.inode_id;
@@ -142,13 +142,12 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
     }
     raise_mode(required_by_object[inode_id], need.range, need.mode);
     if (is_exclusive(need.mode) && need.range.contains(Key{inode_id, kStatusPosition})) {
-      is_entry_change_by_object.try_emplace(inode_id, true).first->second &=
-          need.is_for_entry_change;
+      is_mergeable_by_object.try_emplace(inode_id, true).first->second &= need.is_mergeable;
     }
   }
-  for (const auto& [inode_id, is_entry_change] : is_entry_change_by_object) {
-    if (is_entry_change) {
-      request.add_entry_change_directory_ids(inode_id);
+  for (const auto& [inode_id, is_mergeable] : is_mergeable_by_object) {
+    if (is_mergeable) {
+      request.add_mergeable_inode_ids(inode_id);
     }
   }
   for (const LeaseNeed& need : needs.needs) {
@@ -234,6 +233,7 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
         std::max(request->after_sequence, get_released_sequence(make_object_range(inode_id)));
   }
   const uint32_t record_limit = message.prefetch().record_limit();
+  message.set_accepts_hot_files(true);
   proto::ShardRequest shard_request;
   *shard_request.mutable_acquire() = std::move(message);
   request->outcome = requester_.send_request(

@@ -16,8 +16,8 @@ struct LeaseNeed {
   KeyRange range;  // Within one object.
   LeaseMode mode = proto::LEASE_MODE_NONE;
   bool is_held = false;
-  bool is_for_entry_change = false;  // A status, which a hot directory grants in shared mode.
-  bool is_status_read = false;       // A snapshot can replace the lease on the status.
+  bool is_mergeable = false;    // A status, which a hot object grants in shared mode.
+  bool is_status_read = false;  // A snapshot can replace the lease on the status.
 };
 
 using LeaseNeedList = absl::InlinedVector<LeaseNeed, 12>;

@@ -19,17 +19,21 @@ bool is_in_flight(const SharedOutcome& request) { return request && !request->is
 const proto::Status* StatusSnapshots::find_status(InodeId inode_id, TimePoint start_time,
                                                   const StatusOptions& options) {
   const auto element = snapshots_.find(inode_id);
-  if (element == snapshots_.end() || !(element->second.is_hot || options.is_lease_optional)) {
+  if (element == snapshots_.end()) {
     return nullptr;
   }
   Snapshot& snapshot = element->second;
+  const Inode* inode = cache_.find_inode(inode_id);
+  const bool has_fixed_size =
+      inode != nullptr && (inode->is_directory() || (snapshot.is_hot && inode->is_hot));
+  if (!options.is_lease_optional && !(snapshot.is_hot && has_fixed_size)) {
+    return nullptr;
+  }
   if (snapshot.request_time >= start_time) {
     return &snapshot.status;
   }
   // The kernel stores the size in every reply, so that of a file with a writer must be current.
-  const Inode* inode = cache_.find_inode(inode_id);
-  if (options.needs_current_status ||
-      !(snapshot.is_hot || (inode != nullptr && inode->is_directory()))) {
+  if (options.needs_current_status || !has_fixed_size) {
     return nullptr;
   }
   if (runtime_.get_time() - snapshot.reply_time > kLeaseRetryInterval &&

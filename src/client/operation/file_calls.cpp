@@ -36,7 +36,12 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   const bool is_access_changed =
       changes.mode || changes.user_id || changes.group_id || changes.extended_attribute ||
       (changes.size_bytes && has_privileges(session_->cache.find_inode(inode_id), 0));
-  check.require_object_change(inode_id, is_access_changed);
+  const bool changes_times = changes.access_time_ns || changes.modification_time_ns;
+  if (changes_times && !is_access_changed && !changes.size_bytes) {
+    check.require_time_change(inode_id);
+  } else {
+    check.require_object_change(inode_id, is_access_changed);
+  }
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode,
                    changes.size_bytes ? get_regular_file(inode_id) : get_inode(inode_id));
@@ -45,11 +50,11 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   if (is_access_changed) {
     ASSIGN_OR_RETURN(access, apply_access_changes(inode->access, changes));
   }
-  RETURN_IF_ERROR(session_->rights.authorize_update(
-      {.before = &inode->access,
-       .after = is_access_changed ? access : inode->access,
-       .changes_data = changes.size_bytes.has_value(),
-       .changes_times = changes.access_time_ns || changes.modification_time_ns}));
+  RETURN_IF_ERROR(
+      session_->rights.authorize_update({.before = &inode->access,
+                                         .after = is_access_changed ? access : inode->access,
+                                         .changes_data = changes.size_bytes.has_value(),
+                                         .changes_times = changes_times}));
   if (changes.size_bytes) {
     RETURN_IF_ERROR(adjust_page_reservation(*inode, *changes.size_bytes));
   }
@@ -67,15 +72,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   if (changes.size_bytes) {
     mutation.resize_file(*inode, *changes.size_bytes);
   }
-  const auto resolve_time = [&](int64_t time_ns) {
-    return time_ns == kCurrentTime ? mutation.get_time_ns() : time_ns;
-  };
-  if (changes.access_time_ns) {
-    inode->status.set_access_time_ns(resolve_time(*changes.access_time_ns));
-  }
-  if (changes.modification_time_ns) {
-    inode->status.set_modification_time_ns(resolve_time(*changes.modification_time_ns));
-  }
+  mutation.set_times(*inode, changes);
   return finish_mutation(mutation, *inode);
 }
 

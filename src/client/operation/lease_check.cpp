@@ -24,6 +24,11 @@ const proto::Status* LeaseCheck::require_attributes(InodeId inode_id, InodeId di
       is_held ? nullptr
               : session_.acquirer.get_snapshots().find_status(
                     inode_id, needs_.start_time.value_or(start_time_), options);
+  // The lease on a hot file keeps its size current, so a call that needs no times never waits.
+  if (status == nullptr && !is_held && !options.needs_current_status && is_hot(inode_id)) {
+    const Inode& inode = *session_.cache.find_inode(inode_id);
+    status = inode.is_directory() ? nullptr : &inode.status;
+  }
   if (status != nullptr) {
     require_access(inode_id, directory_id);
   } else {
@@ -34,6 +39,14 @@ const proto::Status* LeaseCheck::require_attributes(InodeId inode_id, InodeId di
                  {inode_id, directory_id});
   }
   return status;
+}
+
+void LeaseCheck::require_data(InodeId inode_id) {
+  // The status of a hot directory is never granted, and its type alone fails the call.
+  const Inode* inode = session_.cache.find_inode(inode_id);
+  const uint64_t last_position =
+      inode != nullptr && inode->is_directory() ? kAccessPosition : kStatusPosition;
+  require_shared({{inode_id, kAccessPosition}, {inode_id, last_position + 1}}, {inode_id});
 }
 
 void LeaseCheck::require_committed(const KeyRange& range) {
@@ -90,23 +103,44 @@ void LeaseCheck::require_write_back(InodeId inode_id, bool is_access_changed) {
   skips_missing_leases_ = false;
 }
 
+void LeaseCheck::require_time_change(InodeId inode_id) {
+  const Inode* file = session_.cache.find_inode(inode_id);
+  // Reserved pages need the exclusive lease anyway.
+  if (file == nullptr || file->access.type() != proto::FILE_TYPE_REGULAR ||
+      file->page_reservation || needs_.was_denied) {
+    require_object_change(inode_id, /*is_access_changed=*/false);
+    return;
+  }
+  const bool is_merged = require_mergeable_status(inode_id, true, {inode_id});
+  require_access(inode_id);
+  if (!is_merged) {
+    require_pins(file->get_parent_id());
+  }
+}
+
 void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name,
                                       const EntryChangeOptions& options) {
   const LeaseMiss miss{
       .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = options.is_adding};
   // The session's own directories, and a series of changes, should not cost a round trip each.
-  const bool has_merged_status = is_hot(directory_id);
   const bool prefers_edge_backing =
-      !has_merged_status &&
+      !is_hot(directory_id) &&
       (options.prefers_edge_backing || session_.allocator.is_own_id(directory_id) ||
        is_last_writer(directory_id));
-  changes_hot_directory_ = changes_hot_directory_ || has_merged_status;
   require_exclusive({directory_id, name.position}, prefers_edge_backing, miss);
-  LeaseNeed status = make_exclusive_need({directory_id, kStatusPosition}, prefers_edge_backing);
-  status.is_held = status.is_held || has_merged_status;
-  status.is_for_entry_change = true;
-  require_mode(status, miss);
+  require_mergeable_status(directory_id, prefers_edge_backing, miss);
   require_pins(directory_id);
+}
+
+bool LeaseCheck::require_mergeable_status(InodeId inode_id, bool prefers_edge_backing,
+                                          const LeaseMiss& miss) {
+  const bool is_merged = is_hot(inode_id);
+  changes_hot_object_ = changes_hot_object_ || is_merged;
+  LeaseNeed status = make_exclusive_need({inode_id, kStatusPosition}, prefers_edge_backing);
+  status.is_held = status.is_held || is_merged;
+  status.is_mergeable = true;
+  require_mode(status, miss);
+  return is_merged;
 }
 
 void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {

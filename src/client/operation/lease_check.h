@@ -18,6 +18,8 @@ class LeaseCheck {
   // Returns the snapshot that replaces the cached status, or null.
   const proto::Status* require_attributes(InodeId inode_id, InodeId directory_id = 0,
                                           const StatusOptions& options = {});
+  // For a read of the size and data of a file.
+  void require_data(InodeId inode_id);
   // Waits for the pending mutations that have changed a key in `range`. The other methods imply it.
   void require_committed(const KeyRange& range);
   // The keys of `directory_id` in `range`, which are entries.
@@ -28,6 +30,8 @@ class LeaseCheck {
   // The same for a file with reserved pages. It requires only leases that the session holds,
   // because a recall may be waiting for the change. Only edge saves need the others.
   void require_write_back(InodeId inode_id, bool is_access_changed);
+  // For a change to the object's times only.
+  void require_time_change(InodeId inode_id);
   // For the write-back of pages, which arrives one page at a time and has no caller to inform.
   void skip_commit_wait() { skips_commit_wait_ = true; }
 
@@ -46,7 +50,7 @@ class LeaseCheck {
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
   // Whether the mutation is pending (PendingMutations), so that its call waits for the commit.
   [[nodiscard]] bool must_wait_for_commit() const {
-    return changes_hot_directory_ ||
+    return changes_hot_object_ ||
            (!is_edge_backed_ && !skips_commit_wait_ && session_.pipeline.has_edges());
   }
   // Whether all exclusive leases and pins that were required survive expiry.
@@ -57,6 +61,8 @@ class LeaseCheck {
   void require_shared(const KeyRange& range, const LeaseMiss& miss);
   void require_exclusive(Key key, bool prefers_edge_backing, const LeaseMiss& miss);
   LeaseNeed make_exclusive_need(Key key, bool prefers_edge_backing);
+  // Returns whether the object is hot.
+  bool require_mergeable_status(InodeId inode_id, bool prefers_edge_backing, const LeaseMiss& miss);
   void require_pins(InodeId directory_id);
   [[nodiscard]] bool is_hot(InodeId inode_id) const;
   [[nodiscard]] bool is_last_writer(InodeId inode_id) const;
@@ -70,7 +76,7 @@ class LeaseCheck {
   bool skips_missing_leases_ = false;
   bool skips_commit_wait_ = false;
   bool is_edge_backed_ = true;
-  bool changes_hot_directory_ = false;
+  bool changes_hot_object_ = false;
 };
 
 }  // namespace epochfs::client

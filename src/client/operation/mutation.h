@@ -23,8 +23,6 @@ class Mutation {
   Mutation& operator=(const Mutation&) = delete;
   ~Mutation();
 
-  [[nodiscard]] int64_t get_time_ns() const { return time_ns_; }
-
   // Starts the commit of a mutation whose check required that. Call it after the last change.
   [[nodiscard]] std::shared_ptr<CommitWait> start_commit();
 
@@ -39,6 +37,8 @@ class Mutation {
   // Each sets the change time. Call change_access after modifying inode.access.
   void change_status(Inode& inode);
   void change_access(Inode& inode);
+  // Applies the access and modification times of `changes`. Requires change_status.
+  void set_times(Inode& inode, const AttributeChanges& changes);
   // Applies remove_privileges. Changes nothing unless has_privileges holds.
   void drop_privileges(Inode& inode, uint32_t mode_bits);
   // Each sets the modification time too. The blocks that a write covers in part must be loaded.

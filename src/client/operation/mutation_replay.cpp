@@ -36,7 +36,7 @@ MutationReplay::MutationReplay(const ObjectCache& cache, const LeaseNeedList& ne
 
 void MutationReplay::record_result(const InodeView& inode, bool is_creation) {
   result_ = {*inode.access, *inode.status};
-  mutation_.inode = {inode.inode_id, &result_.access, &result_.status};
+  mutation_.inode = {inode.inode_id, &result_.access, &result_.status, inode.is_status_leased};
   is_creation_ = is_creation;
 }
 

@@ -28,7 +28,7 @@ bool is_continuation(const LeaseNeed& current, const LeaseNeed& earlier) {
 bool is_still_held(Session& session, LeaseNeed need) {
   const InodeId inode_id = need.range.begin.inode_id;
   const Inode* inode = session.cache.find_inode(inode_id);
-  if (need.is_for_entry_change && inode != nullptr && inode->is_hot) {
+  if (need.is_mergeable && inode != nullptr && inode->is_hot) {
     return true;
   }
   if (!is_exclusive(need.mode) && need.range.contains(Key{inode_id, kStatusPosition}) &&

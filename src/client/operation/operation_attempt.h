@@ -152,7 +152,7 @@ class OperationAttempt final : public Operation {
 [[nodiscard]] Result<void> check_file_range(uint64_t offset, uint64_t size_bytes);
 
 [[nodiscard]] inline InodeView make_view(const Inode& inode) {
-  return {inode.inode_id, &inode.access, &inode.status};
+  return {inode.inode_id, &inode.access, &inode.status, /*is_status_leased=*/!inode.is_hot};
 }
 
 }  // namespace epochfs::client

@@ -84,7 +84,8 @@ std::optional<InodeView> OperationAttempt::peek_attributes(InodeId inode_id) {
   const bool is_serving =
       session_ != nullptr && session_->lease.is_valid() && !gate_.discarded_changes;
   Inode* inode = is_serving ? session_->cache.find_inode(inode_id) : nullptr;
-  if (inode == nullptr || !inode->has_access || !inode->has_status || inode->is_hot ||
+  if (inode == nullptr || !inode->has_access || !inode->has_status ||
+      (inode->is_hot && inode->is_directory()) ||
       session_->pending_mutations.is_blocked({{inode_id, 0}, {inode_id, kFirstEntryPosition}})) {
     return std::nullopt;
   }
@@ -174,7 +175,7 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
 Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offset,
                                                 uint64_t size_bytes) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
-  check.require_attributes(inode_id);
+  check.require_data(inode_id);
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
   if (!session_->rights.may_read(inode->access)) {
@@ -224,7 +225,7 @@ Result<CacheCapacity> OperationAttempt::prefetch_data(std::span<const DataRange>
       return wait_in_queue(conditions_.prefetch_budget);
     }
     for (const DataRange& range : ranges) {
-      check.require_attributes(range.inode_id);
+      check.require_data(range.inode_id);
     }
     RETURN_IF_ERROR(wait_for_leases(check));
     ++state_.block_round_count;

@@ -93,7 +93,8 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     ASSIGN_OR_RETURN(view, operation.get_access_attributes(inode_id));
   }
   // A current snapshot costs a round trip, which a path walk does not need.
-  if (!view.is_status_leased && !is_own &&
+  // A GETATTR with a file handle is no stat, and uses only the size.
+  if (!view.is_status_leased && !is_own && !has_file_handle &&
       (request.needs_current_status || !kernel_.is_checking_permission(request.thread_id))) {
     request.needs_current_status = true;
     ASSIGN_OR_RETURN(view, operation.get_attributes(inode_id));

@@ -190,7 +190,7 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   if (request.is_held) {
     track_request(request);
   }
-  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
   if (inode->is_size_confirmed && inode->reported.size_bytes == view.get_size_bytes()) {
     return {};
   }
@@ -380,7 +380,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   }
   ASSIGN_OR_RETURN(std::string data,
                    operation.read_data(inode_id, range.begin, range.end - range.begin));
-  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
   if (range.end > view.get_size_bytes()) {
     // If another client has shrunk the file, only the held truncation can lower the kernel's size.
     const uint64_t size_bytes = view.get_size_bytes();

@@ -137,7 +137,7 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
           if (!saved.is_truncation) {  // The kernel would ignore a refresh.
             RETURN_IF_ERROR(coherence.prepare_setattr(saved, next, inode_id, std::nullopt));
           }
-          return next.get_attributes(inode_id).map([&](const client::InodeView& view) {
+          return next.get_access_attributes(inode_id).map([&](const client::InodeView& view) {
             reply_with_attributes(saved, coherence.make_setattr_reply(saved, view));
           });
         }));

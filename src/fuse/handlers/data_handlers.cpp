@@ -168,7 +168,7 @@ void handle_lseek(fuse_req_t handle, fuse_ino_t inode_id, off_t offset, int when
   const auto find_offset = [=, &adapter, file_handle = info->fh](
                                FuseRequest& request, client::Operation& operation) -> Result<void> {
     RETURN_IF_ERROR(adapter.find_open_file(file_handle));
-    ASSIGN_OR_RETURN(const client::InodeView inode, operation.get_attributes(inode_id));
+    ASSIGN_OR_RETURN(const client::InodeView inode, operation.get_access_attributes(inode_id));
     const auto found_offset = whence == SEEK_DATA ? find_data_offset(*inode.status, offset)
                                                   : find_hole_offset(*inode.status, offset);
     if (!found_offset) {

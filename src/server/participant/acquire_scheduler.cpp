@@ -265,13 +265,14 @@ bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
 }
 
 bool AcquireScheduler::prepare_grant(Waiter& waiter) {
-  hot_objects_.switch_directories(waiter.id.origin, waiter.request);
+  hot_objects_.switch_objects(waiter.id.origin, waiter.request);
   const SessionId session_id = waiter.get_session_id();
   return std::ranges::none_of(waiter.request.required(),
                               [&](const proto::Lease& lease) {
                                 return recalls_.overlaps_recall(session_id, get_range(lease));
                               }) &&
-         !has_required_conflict(tables_.leases, session_id, waiter.request);
+         !has_required_conflict(tables_.leases, session_id, waiter.request) &&
+         !hot_objects_.awaits_cooling(waiter.request);
 }
 
 bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) {
@@ -448,6 +449,7 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
   draft.move_objects(grant);
   waiter.status_reads.add_snapshots(tables_.objects, waiter.paths.get(), waiter.request, grant);
   hot_objects_.add_snapshots(session_id, waiter.request, grant);
+  hot_objects_.upgrade_absent_names(session_id, CredentialRights(waiter.credential), grant);
   return reply;
 }
 

@@ -52,6 +52,7 @@ class AcquireScheduler {
     changes_.record_part(session_id, part);
     for (const proto::ObjectChange& change : part.objects()) {
       contention_.record_change(change.inode_id(), session_id);
+      hot_objects_.record_change(session_id, change);
     }
   }
   void record_subtree_writer(InodeId directory_id, SessionId writer_id) {
@@ -122,7 +123,7 @@ class AcquireScheduler {
   // Returns whether the waiter was answered.
   bool evaluate_waiter(Waiter& waiter, GrantBudget& budget);
   // Returns whether no lease and no recall blocks the required ranges, after it has switched the
-  // hot directories among them.
+  // hot objects among them.
   bool prepare_grant(Waiter& waiter);
   // Each also makes the next release of the awaited holder wake the waiter.
   [[nodiscard]] bool is_waiting_for_recovery(const Waiter& waiter);

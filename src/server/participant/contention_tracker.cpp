@@ -13,6 +13,10 @@ constexpr int kContendedConflictCount = 3;
 // Saving a document takes fewer changes, and writing a log or a large file takes more.
 constexpr uint64_t kSoleWriterChangeCount = 16;
 constexpr size_t kManyHolderCount = 8;
+// Two writers make an object hot if they alternate this often, each within the timeout. One that
+// takes over the other's finished work does not.
+constexpr int kHotAlternationCount = 3;
+constexpr Duration kAlternationTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -68,14 +72,21 @@ bool ContentionTracker::is_contended(const History& history, TimePoint now) {
          now - history.last_conflict_time <= kHistoryTimeout;
 }
 
-void ContentionTracker::record_writer(InodeId directory_id, SessionId writer_id,
-                                      size_t holder_count, TimePoint now) {
-  History& history = record_event(directory_id, now);
-  if (history.entry_writers.count_others(writer_id, now - kHotTimeout) == 2 ||
+void ContentionTracker::record_writer(InodeId inode_id, SessionId writer_id, size_t holder_count,
+                                      TimePoint now) {
+  History& history = record_event(inode_id, now);
+  RecentWriters& recent = history.merging_writers;
+  if (recent.count_others(writer_id, now - kAlternationTimeout) == 0) {
+    history.alternation_count = 0;
+  } else if (recent.writers[0].session_id != writer_id) {
+    history.alternation_count = std::min(history.alternation_count + 1, kHotAlternationCount);
+  }
+  if (recent.count_others(writer_id, now - kHotTimeout) == 2 ||
+      history.alternation_count == kHotAlternationCount ||
       (holder_count >= kManyHolderCount && is_contended(history, now))) {
     history.last_hot_time = now;
   }
-  history.entry_writers.add_writer(writer_id, now);
+  recent.add_writer(writer_id, now);
 }
 
 void ContentionTracker::RecentWriters::add_writer(SessionId session_id, TimePoint now) {
@@ -92,8 +103,17 @@ size_t ContentionTracker::RecentWriters::count_others(SessionId session_id,
   }));
 }
 
-bool ContentionTracker::is_hot(InodeId directory_id, TimePoint now) const {
-  const auto history = histories_.find(directory_id);
+void ContentionTracker::forbid_hot_state(InodeId inode_id, TimePoint now) {
+  record_event(inode_id, now).min_hot_time = now + kHotTimeout;
+}
+
+bool ContentionTracker::is_hot_state_forbidden(InodeId inode_id, TimePoint now) const {
+  const auto history = histories_.find(inode_id);
+  return history != histories_.end() && now < history->second.min_hot_time;
+}
+
+bool ContentionTracker::is_hot(InodeId inode_id, TimePoint now) const {
+  const auto history = histories_.find(inode_id);
   return history != histories_.end() && history->second.last_hot_time &&
          now - *history->second.last_hot_time <= kHotTimeout;
 }

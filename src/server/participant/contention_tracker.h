@@ -33,11 +33,15 @@ class ContentionTracker {
   // Whether `session_id` has made all of a long series of latest changes to a recalled object.
   [[nodiscard]] bool is_sole_writer(InodeId inode_id, SessionId session_id) const;
 
-  // Reports that `writer_id` has asked to change entries of a directory that is hot, or whose
-  // status `holder_count` other sessions hold.
-  void record_writer(InodeId directory_id, SessionId writer_id, size_t holder_count, TimePoint now);
-  // Whether the directory recently had several writers, or one that kept recalling many readers.
-  [[nodiscard]] bool is_hot(InodeId directory_id, TimePoint now) const;
+  // Reports that `writer_id` makes a mergeable change to an object whose status
+  // `holder_count` other sessions hold.
+  void record_writer(InodeId inode_id, SessionId writer_id, size_t holder_count, TimePoint now);
+  // Whether the object recently had several writers, or one that kept recalling many readers.
+  [[nodiscard]] bool is_hot(InodeId inode_id, TimePoint now) const;
+
+  // Reports a request that cannot be granted while the object is hot.
+  void forbid_hot_state(InodeId inode_id, TimePoint now);
+  [[nodiscard]] bool is_hot_state_forbidden(InodeId inode_id, TimePoint now) const;
 
  private:
   struct Writer {
@@ -58,9 +62,11 @@ class ContentionTracker {
     int conflict_count = 0;
     SessionId last_changer_id = 0;
     uint64_t change_count = 0;  // The consecutive commits of that session.
-    RecentWriters entry_writers;
+    RecentWriters merging_writers;
+    int alternation_count = 0;  // The consecutive quick changes of the latest of those.
     RecentWriters subtree_writers;
     std::optional<TimePoint> last_hot_time;
+    TimePoint min_hot_time = TimePoint::min();
   };
 
   [[nodiscard]] static bool is_contended(const History& history, TimePoint now);

@@ -4,6 +4,24 @@
 #include "model/hot_object.h"
 
 namespace epochfs::server {
+namespace {
+
+DirectoryDelta get_directory_delta(const ShardObjectStore& objects,
+                                   const proto::ObjectChange& change) {
+  DirectoryDelta delta{.time_ns = change.status().change_time_ns()};
+  for (const proto::EntryChange& entry : change.entries()) {
+    if (const auto child = objects.find_entry(change.inode_id(), entry.name());
+        child.inode_id != 0) {
+      delta.count_entry(child.type, -1);
+    }
+    if (entry.child_id() != 0) {
+      delta.count_entry(entry.child_type(), 1);
+    }
+  }
+  return delta;
+}
+
+}  // namespace
 
 bool is_hot_object_change(const ShardTables& tables, const proto::ObjectChange& change) {
   return change.has_expected_version() && !change.has_access() && !change.is_unreferenced() &&
@@ -14,23 +32,17 @@ proto::ObjectChange rebase_hot_object_change(const ShardTables& tables,
                                              const proto::ObjectChange& change) {
   proto::Object record;
   CHECK(tables.objects.read_inode(change.inode_id(), record), "hot inode_id={}", change.inode_id());
-  DirectoryDelta delta{.time_ns = change.status().change_time_ns()};
-  for (const proto::EntryChange& entry : change.entries()) {
-    if (const auto child = tables.objects.find_entry(change.inode_id(), entry.name());
-        child.inode_id != 0) {
-      delta.count_entry(child.type, -1);
-    }
-    if (entry.child_id() != 0) {
-      delta.count_entry(entry.child_type(), 1);
-    }
-  }
   proto::ObjectChange rebased;
   rebased.set_inode_id(change.inode_id());
   *rebased.mutable_expected_version() = record.status().version();
   *rebased.mutable_entries() = change.entries();
   rebased.set_allocated_status(record.release_status());
   *rebased.mutable_status()->mutable_version() = change.status().version();
-  merge_directory_delta(delta, *rebased.mutable_status());
+  if (record.access().type() == proto::FILE_TYPE_DIRECTORY) {
+    merge_directory_delta(get_directory_delta(tables.objects, change), *rebased.mutable_status());
+  } else {
+    merge_time_updates(change.status(), *rebased.mutable_status());
+  }
   return rebased;
 }
 

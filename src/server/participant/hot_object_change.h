@@ -5,8 +5,8 @@
 
 namespace epochfs::server {
 
-// Whether `change` is to the entries of a hot directory, for which a shared lease on the status
-// suffices. The expected version and the counts of such a change are meaningless.
+// Whether the shard merges `change` into a hot object, so that a shared lease on the status
+// suffices. It uses only the entries, the version and the times of such a change.
 [[nodiscard]] bool is_hot_object_change(const ShardTables& tables,
                                         const proto::ObjectChange& change);
 

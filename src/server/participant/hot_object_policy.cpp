@@ -6,24 +6,33 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "model/cluster_map.h"
+#include "server/participant/hot_object_change.h"
 #include "server/participant/session_progress.h"
 
 namespace epochfs::server {
 namespace {
 
+// Release 0.1.0 would merge a change to a hot file like one to a directory.
+constexpr uint32_t kHotFileFormatVersion = 2;
+
 constexpr KeyRange get_status_range(InodeId inode_id) {
   return make_key_range(inode_id, kStatusPosition);
 }
 
-bool is_entry_change(const proto::AcquireRequest& request, InodeId directory_id) {
-  return std::ranges::count(request.entry_change_directory_ids(), directory_id) != 0;
+bool covers_status(const proto::Lease& lease) {
+  return get_range(lease).overlaps(get_status_range(lease.begin_inode_id()));
+}
+
+bool is_mergeable(const proto::AcquireRequest& request, InodeId inode_id) {
+  return std::ranges::count(request.mergeable_inode_ids(), inode_id) != 0;
 }
 
 bool is_single_key(const KeyRange& range) {
   return range == make_key_range(range.begin.inode_id, range.begin.position);
 }
 
-// Appends what remains of a required lease on a hot directory. `status_mode` is the strongest mode
+// Appends what remains of a required lease on a hot object. `status_mode` is the strongest mode
 // that it may keep on the status.
 void append_narrowed_lease(const proto::Lease& lease, LeaseMode status_mode,
                            google::protobuf::RepeatedPtrField<proto::Lease>& leases) {
@@ -55,16 +64,23 @@ HotObjectPolicy::HotObjectPolicy(ShardContext& context, ShardTables& tables,
 
 void HotObjectPolicy::record_request(SessionId session_id, CredentialRights rights,
                                      const proto::AcquireRequest& request) {
-  for (const InodeId directory_id : request.entry_change_directory_ids()) {
+  for (const InodeId inode_id : request.mergeable_inode_ids()) {
     size_t holder_count = 0;
-    tables_.leases.visit_conflicts(session_id, get_status_range(directory_id),
+    tables_.leases.visit_conflicts(session_id, get_status_range(inode_id),
                                    proto::LEASE_MODE_EXCLUSIVE,
                                    [&](SessionId, const KeyRange&) { ++holder_count; });
-    if ((holder_count != 0 || tables_.hot_objects.contains(directory_id)) &&
-        may_change_entries(session_id, rights, directory_id)) {
-      contention_.record_writer(directory_id, session_id, holder_count,
+    // Between a release and the next grant, even a contended status has no holder.
+    if (may_merge_changes(session_id, rights, inode_id)) {
+      contention_.record_writer(inode_id, session_id, holder_count,
                                 context_.get_runtime().get_time());
     }
+  }
+}
+
+void HotObjectPolicy::record_change(SessionId session_id, const proto::ObjectChange& change) {
+  if (is_hot_object_change(tables_, change)) {
+    contention_.record_writer(change.inode_id(), session_id, /*holder_count=*/0,
+                              context_.get_runtime().get_time());
   }
 }
 
@@ -77,36 +93,40 @@ void HotObjectPolicy::narrow_request(proto::AcquireRequest& request) {
   }
   google::protobuf::RepeatedPtrField<proto::Lease> narrowed;
   for (proto::Lease& lease : *request.mutable_required()) {
-    const InodeId directory_id = lease.begin_inode_id();
-    if (is_hot(lease) && !should_be_hot(directory_id)) {
-      cool_directory(directory_id);
+    const InodeId inode_id = lease.begin_inode_id();
+    const bool is_file = is_hot_file(inode_id);
+    if (is_file && covers_status(lease) && !request.accepts_hot_files()) {
+      contention_.forbid_hot_state(inode_id, context_.get_runtime().get_time());
+    }
+    if (is_hot(lease) && !should_be_hot(inode_id)) {
+      cool_object(inode_id);
     }
     if (!is_hot(lease)) {
       narrowed.Add(std::move(lease));
-    } else if (is_entry_change(request, directory_id) && should_be_hot(directory_id)) {
+    } else if (is_mergeable(request, inode_id) && should_be_hot(inode_id)) {
       append_narrowed_lease(lease, proto::LEASE_MODE_SHARED, narrowed);
     } else {
       append_narrowed_lease(
-          lease, is_exclusive(lease.mode()) ? lease.mode() : proto::LEASE_MODE_NONE, narrowed);
+          lease, is_file || is_exclusive(lease.mode()) ? lease.mode() : proto::LEASE_MODE_NONE,
+          narrowed);
     }
   }
   *request.mutable_required() = std::move(narrowed);
 }
 
-void HotObjectPolicy::switch_directories(const RecallOrigin& origin,
-                                         proto::AcquireRequest& request) {
+void HotObjectPolicy::switch_objects(const RecallOrigin& origin, proto::AcquireRequest& request) {
   for (const proto::Lease& lease : request.required()) {
-    const InodeId directory_id = lease.begin_inode_id();
-    const KeyRange status_range = get_status_range(directory_id);
-    if (!is_exclusive(lease.mode()) || !get_range(lease).overlaps(status_range)) {
+    const InodeId inode_id = lease.begin_inode_id();
+    const KeyRange status_range = get_status_range(inode_id);
+    if (!is_exclusive(lease.mode()) || !covers_status(lease)) {
       continue;
     }
-    const bool is_hot = is_entry_change(request, directory_id) && should_be_hot(directory_id);
-    if (is_hot == tables_.hot_objects.contains(directory_id)) {
+    const bool is_hot = is_mergeable(request, inode_id) && should_be_hot(inode_id);
+    if (is_hot == tables_.hot_objects.contains(inode_id)) {
       continue;
     }
-    if (!is_status_held(directory_id)) {
-      set_hot(directory_id, is_hot);
+    if (!is_status_held(inode_id)) {
+      set_hot(inode_id, is_hot);
     } else if (is_readable(tables_.leases.get_mode(origin.waiter_session_id, status_range.begin))) {
       PROBE("participant.requester_status_recalled");
       LeaseLimits limits;
@@ -117,98 +137,155 @@ void HotObjectPolicy::switch_directories(const RecallOrigin& origin,
   narrow_request(request);
 }
 
+bool HotObjectPolicy::awaits_cooling(const proto::AcquireRequest& request) const {
+  return std::ranges::any_of(request.required(), [&](const proto::Lease& lease) {
+    return covers_status(lease) && tables_.hot_objects.contains(lease.begin_inode_id()) &&
+           !should_be_hot(lease.begin_inode_id());
+  });
+}
+
 void HotObjectPolicy::adapt_recall(SessionId holder_id, LeaseLimits& limits) {
   std::vector<std::pair<InodeId, LeaseMode>> listings;
   limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
-    const InodeId directory_id = range.begin.inode_id;
+    const InodeId inode_id = range.begin.inode_id;
     if (range.begin.position >= kFirstEntryPosition && is_single_key(range) &&
-        tables_.hot_objects.contains(directory_id) &&
+        tables_.hot_objects.contains(inode_id) &&
         tables_.leases.get_mode(holder_id, range.end) > limit &&
         is_readable(tables_.leases.get_mode(holder_id, range.end))) {
-      listings.emplace_back(directory_id, limit);
+      listings.emplace_back(inode_id, limit);
     }
   });
-  for (const auto& [directory_id, limit] : listings) {
+  for (const auto& [inode_id, limit] : listings) {
     PROBE("participant.hot_listing_recalled");
-    limits.add_limit(make_object_range(directory_id, kFirstEntryPosition), limit);
+    limits.add_limit(make_object_range(inode_id, kFirstEntryPosition), limit);
   }
 }
 
 void HotObjectPolicy::add_snapshots(SessionId session_id, const proto::AcquireRequest& request,
                                     proto::AcquireReply& grant) {
-  absl::btree_set<InodeId> directory_ids;
+  absl::btree_set<InodeId> inode_ids;
   for (const proto::Lease& lease : request.required()) {
-    if (tables_.hot_objects.contains(lease.begin_inode_id())) {
-      directory_ids.insert(lease.begin_inode_id());
+    if (tables_.hot_objects.contains(lease.begin_inode_id()) &&
+        (covers_status(lease) || !is_hot_file(lease.begin_inode_id()))) {
+      inode_ids.insert(lease.begin_inode_id());
     }
   }
-  if (directory_ids.empty()) {
+  if (inode_ids.empty()) {
     return;
   }
   for (proto::Object& object : *grant.mutable_objects()) {
-    object.set_is_hot(object.has_status() && directory_ids.contains(object.inode_id()));
+    object.set_is_hot(object.has_status() && inode_ids.contains(object.inode_id()));
   }
-  for (const InodeId directory_id : directory_ids) {
+  for (const InodeId inode_id : inode_ids) {
     proto::StatusSnapshot& snapshot = *grant.add_snapshots();
-    snapshot.set_inode_id(directory_id);
+    snapshot.set_inode_id(inode_id);
     proto::Object record;
-    CHECK(tables_.objects.read_inode(directory_id, record), "hot inode_id={}", directory_id);
+    CHECK(tables_.objects.read_inode(inode_id, record), "hot inode_id={}", inode_id);
     snapshot.set_allocated_status(record.release_status());
     snapshot.set_applied_sequence(
         read_session_progress(context_.get_records(), session_id).applied_sequence);
   }
 }
 
-// A hot directory slows its readers down, so a request that will be refused must not
+void HotObjectPolicy::upgrade_absent_names(SessionId session_id, CredentialRights rights,
+                                           proto::AcquireReply& grant) {
+  for (proto::Lease& lease : *grant.mutable_leases()) {
+    const LeaseRange name{get_range(lease), proto::LEASE_MODE_EXCLUSIVE};
+    const InodeId directory_id = lease.begin_inode_id();
+    if (lease.mode() != proto::LEASE_MODE_SHARED || !is_hot_name(lease) ||
+        !is_readable(tables_.leases.get_mode(session_id, {directory_id, kStatusPosition})) ||
+        tables_.leases.has_conflict(session_id, name.range, name.mode)) {
+      continue;
+    }
+    bool is_absent = true;
+    tables_.objects.visit_entries(name.range, [&](const EntryRecord&) {
+      is_absent = false;
+      return false;
+    });
+    if (is_absent && may_merge_changes(session_id, rights, directory_id)) {
+      PROBE("participant.absent_name_upgraded");
+      tables_.leases.raise_leases(session_id, {&name, 1});
+      lease.set_mode(name.mode);
+    }
+  }
+}
+
+bool HotObjectPolicy::is_hot_name(const proto::Lease& lease) const {
+  return lease.begin_position() >= kFirstEntryPosition && is_single_key(get_range(lease)) &&
+         tables_.hot_objects.contains(lease.begin_inode_id());
+}
+
+bool HotObjectPolicy::is_hot_file(InodeId inode_id) const {
+  if (!tables_.hot_objects.contains(inode_id)) {
+    return false;
+  }
+  proto::Object record;
+  return tables_.objects.read_inode(inode_id, record) &&
+         record.access().type() == proto::FILE_TYPE_REGULAR;
+}
+
+// A hot object slows its readers down, so a request that will be refused must not
 // count. Its path is not checked yet, but a lease on the access key proves an earlier check.
-bool HotObjectPolicy::may_change_entries(SessionId session_id, CredentialRights rights,
-                                         InodeId directory_id) const {
+bool HotObjectPolicy::may_merge_changes(SessionId session_id, CredentialRights rights,
+                                        InodeId inode_id) const {
   if (!rights.is_restricted()) {
     return true;
   }
   proto::Object record;
-  return is_readable(tables_.leases.get_mode(session_id, {directory_id, kAccessPosition})) &&
-         tables_.objects.read_inode(directory_id, record) &&
-         rights.authorize_entry_change(record.access());
+  return is_readable(tables_.leases.get_mode(session_id, {inode_id, kAccessPosition})) &&
+         tables_.objects.read_inode(inode_id, record) &&
+         (record.access().type() == proto::FILE_TYPE_DIRECTORY
+              ? rights.authorize_entry_change(record.access()).has_value()
+              : rights.may_write(record.access()));
 }
 
-bool HotObjectPolicy::should_be_hot(InodeId directory_id) const {
+bool HotObjectPolicy::should_be_hot(InodeId inode_id) const {
   const TimePoint now = context_.get_runtime().get_time();
-  if (!contention_.is_hot(directory_id, now)) {
-    // A new leader has not seen the requests that made the directory hot.
-    return now - term_start_time_ <= kHotTimeout && tables_.hot_objects.contains(directory_id);
+  if (contention_.is_hot_state_forbidden(inode_id, now)) {
+    return false;
+  }
+  if (!contention_.is_hot(inode_id, now)) {
+    // A new leader has not seen the requests that made the object hot.
+    return now - term_start_time_ <= kHotTimeout && tables_.hot_objects.contains(inode_id);
+  }
+  if (tables_.hot_objects.contains(inode_id)) {
+    return true;
   }
   proto::Object record;
-  return tables_.hot_objects.contains(directory_id) ||
-         (tables_.objects.read_inode(directory_id, record) &&
-          record.access().type() == proto::FILE_TYPE_DIRECTORY &&
-          !record.access().parent_ids().empty());
+  if (!tables_.objects.read_inode(inode_id, record) || record.access().parent_ids().empty()) {
+    return false;
+  }
+  return record.access().type() == proto::FILE_TYPE_DIRECTORY ||
+         (record.access().type() == proto::FILE_TYPE_REGULAR &&
+          has_format_version(context_.get_cluster_map(), kHotFileFormatVersion));
 }
 
-bool HotObjectPolicy::is_status_held(InodeId directory_id) const {
-  return tables_.leases.has_conflict(lease::kNoSessionId, get_status_range(directory_id),
+bool HotObjectPolicy::is_status_held(InodeId inode_id) const {
+  return tables_.leases.has_conflict(lease::kNoSessionId, get_status_range(inode_id),
                                      proto::LEASE_MODE_EXCLUSIVE);
 }
 
-void HotObjectPolicy::set_hot(InodeId directory_id, bool is_hot) {
-  tables_.hot_objects.set_marker(directory_id, is_hot);
-  if (is_hot) {
+void HotObjectPolicy::set_hot(InodeId inode_id, bool is_hot) {
+  tables_.hot_objects.set_marker(inode_id, is_hot);
+  if (is_hot_file(inode_id)) {
+    PROBE("participant.file_became_hot");
+  } else if (is_hot) {
     PROBE("participant.directory_became_hot");
   } else {
-    PROBE("participant.directory_cooled");
+    PROBE("participant.object_cooled");
   }
 }
 
-// Nobody waits for these recalls, so an unreachable writer delays no reader.
-void HotObjectPolicy::cool_directory(InodeId directory_id) {
-  if (!is_status_held(directory_id)) {
-    set_hot(directory_id, false);
+// No reader of a directory waits for these recalls, so an unreachable writer delays no path walk.
+void HotObjectPolicy::cool_object(InodeId inode_id) {
+  if (!is_status_held(inode_id)) {
+    set_hot(inode_id, false);
     return;
   }
   LeaseLimits limits;
-  limits.add_limit(get_status_range(directory_id), proto::LEASE_MODE_NONE);
+  limits.add_limit(get_status_range(inode_id), proto::LEASE_MODE_NONE);
   tables_.leases.visit_conflicts(
-      lease::kNoSessionId, get_status_range(directory_id), proto::LEASE_MODE_EXCLUSIVE,
+      lease::kNoSessionId, get_status_range(inode_id), proto::LEASE_MODE_EXCLUSIVE,
       [&](SessionId holder_id, const KeyRange&) {
         recalls_.share_or_start_recall(holder_id, limits, {.priority = UINT64_MAX});
       });

@@ -8,11 +8,11 @@
 
 namespace epochfs::server {
 
-// Decides which directories are hot (model/hot_object.h), and adapts lease requests to that.
+// Decides which objects are hot (model/hot_object.h), and adapts lease requests to that.
 //
-// A directory becomes hot, or stops being hot, only while no session holds its status. So each
-// holder knows what its lease means. While the directory is hot, the status is never leased
-// exclusively, only writers lease it at all, and each read of it is a request.
+// An object becomes hot, or stops being hot, only while no session holds its status. So each holder
+// knows what its lease means. While the object is hot, the status is never leased exclusively. Only
+// writers lease that of a directory. That of a file still covers its size and data.
 class HotObjectPolicy {
  public:
   HotObjectPolicy(ShardContext& context, ShardTables& tables, RecallDispatcher& recalls,
@@ -21,25 +21,37 @@ class HotObjectPolicy {
   // Call it once for each request.
   void record_request(SessionId session_id, CredentialRights rights,
                       const proto::AcquireRequest& request);
-  // Weakens or removes the required ranges that a hot directory makes unnecessary.
+  // Call it before `change` is applied. A holder of a hot status needs no request for its changes.
+  void record_change(SessionId session_id, const proto::ObjectChange& change);
+  // Weakens or removes the required ranges that a hot object makes unnecessary.
   void narrow_request(proto::AcquireRequest& request);
-  // Call it before a narrowed request is granted. It changes the state of each directory that the
+  // Call it before a narrowed request is granted. It changes the state of each object that the
   // request needs in the other state. If a lease prevents that, the request is not grantable.
-  void switch_directories(const RecallOrigin& origin, proto::AcquireRequest& request);
+  void switch_objects(const RecallOrigin& origin, proto::AcquireRequest& request);
+  // Whether a narrowed request must wait until the recalled holders of a hot status have released
+  // it.
+  [[nodiscard]] bool awaits_cooling(const proto::AcquireRequest& request) const;
   // Call it before a recall is sent. A session that holds many names of a hot directory loses them
   // all at once.
   void adapt_recall(SessionId holder_id, LeaseLimits& limits);
-  // Marks the hot directories in `grant`, and adds a snapshot of each that `request` names.
+  // Marks the hot objects in `grant`, and adds a snapshot of each that `request` names.
   void add_snapshots(SessionId session_id, const proto::AcquireRequest& request,
                      proto::AcquireReply& grant);
+  // Makes a writer's leases on single absent names of a hot directory exclusive, where nothing
+  // conflicts. The kernel looks up each name before it creates it, which then needs no request.
+  void upgrade_absent_names(SessionId session_id, CredentialRights rights,
+                            proto::AcquireReply& grant);
 
  private:
-  [[nodiscard]] bool may_change_entries(SessionId session_id, CredentialRights rights,
-                                        InodeId directory_id) const;
-  [[nodiscard]] bool should_be_hot(InodeId directory_id) const;
-  [[nodiscard]] bool is_status_held(InodeId directory_id) const;
-  void set_hot(InodeId directory_id, bool is_hot);
-  void cool_directory(InodeId directory_id);
+  // Whether `lease` covers exactly one name of a hot object.
+  [[nodiscard]] bool is_hot_name(const proto::Lease& lease) const;
+  [[nodiscard]] bool is_hot_file(InodeId inode_id) const;
+  [[nodiscard]] bool may_merge_changes(SessionId session_id, CredentialRights rights,
+                                       InodeId inode_id) const;
+  [[nodiscard]] bool should_be_hot(InodeId inode_id) const;
+  [[nodiscard]] bool is_status_held(InodeId inode_id) const;
+  void set_hot(InodeId inode_id, bool is_hot);
+  void cool_object(InodeId inode_id);
 
   ShardContext& context_;
   ShardTables& tables_;

@@ -32,6 +32,10 @@ Result<void> check_resulting_state(const proto::Access& access, const proto::Obj
     return make_error(kInvalid, "size_bytes={} with reserved_bytes={} requires a regular file",
                       status.size_bytes(), status.reserved_bytes());
   }
+  if (status.access_time_update() != proto::TIME_UPDATE_NONE ||
+      status.modification_time_update() != proto::TIME_UPDATE_NONE) {
+    return make_error(kInvalid, "a time update requires a hot file");
+  }
   if (access.type() != proto::FILE_TYPE_DIRECTORY && !change.entries().empty()) {
     return make_error(kInvalid, "entries require a directory");
   }
@@ -144,6 +148,13 @@ Result<void> PartValidator::check_object_slice(uint64_t record_limit) {
 
 Result<void> PartValidator::begin_object(const proto::ObjectChange& change) {
   RETURN_IF_ERROR(load_expected_record(change));
+  // Readers hold the same lease, and a time that equals the stored one may differ when it is
+  // applied.
+  if (rebased_change_ && !writer_.rights.may_write(record_.access())) {
+    return make_error(std::errc::permission_denied,
+                      "the credential may not write to a hot object with mode={:o}",
+                      record_.access().mode());
+  }
   if (writer_.rights.is_restricted()) {
     RETURN_IF_ERROR(authorize_change(writer_.rights, record_, change, reply_));
   }

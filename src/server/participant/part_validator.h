@@ -57,7 +57,7 @@ class PartValidator final : public PartValidation {
   uint64_t rewritten_bytes_ = 0;  // Only without the sliced format.
   // Of the current object. Its items are its entries, and then its writes.
   std::optional<int> next_item_index_;
-  std::optional<proto::ObjectChange> rebased_change_;  // For a hot directory.
+  std::optional<proto::ObjectChange> rebased_change_;  // For a hot object.
   proto::Object record_;                               // Before the change.
   std::vector<InodeId> changed_parent_ids_;            // Only a buffer.
   uint64_t entry_count_ = 0;

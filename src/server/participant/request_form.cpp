@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::errc kInvalid = std::errc::invalid_argument;
 constexpr int kMaxRequiredRangeCount = 8192;
-constexpr int kMaxEntryChangeDirectoryCount = 256;
+constexpr int kMaxMergeableInodeCount = 256;
 constexpr int kMaxRangeCount = kMaxGrantRecordCount;
 
 Result<void> check_range_count(std::string_view field_name, int range_count, int limit) {
@@ -39,9 +39,8 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
                            const InodeIdAllocator& inode_ids) {
   RETURN_IF_ERROR(check_range_count("required", request.required_size(), kMaxRequiredRangeCount));
   RETURN_IF_ERROR(check_range_count("desired", request.desired_size(), kMaxRangeCount));
-  RETURN_IF_ERROR(check_range_count("entry_change_directory_ids",
-                                    request.entry_change_directory_ids_size(),
-                                    kMaxEntryChangeDirectoryCount));
+  RETURN_IF_ERROR(check_range_count("mergeable_inode_ids", request.mergeable_inode_ids_size(),
+                                    kMaxMergeableInodeCount));
   RETURN_IF_ERROR(
       check_range_count("status_read_ids", request.status_read_ids_size(), kMaxStatusReadCount));
   RETURN_IF_ERROR(check_range_count("committed_status_ids", request.committed_status_ids_size(),

@@ -1,0 +1,60 @@
+"""Several mounts set the times of one file at once."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import TIMEOUT_SECONDS
+
+CONTENT = bytes(range(256)) * 1000
+
+
+def get_request_count(cluster):
+    return cluster.get_status(0)["leases"]["request_count"]
+
+
+@pytest.fixture(params=[2, 4])
+def hot_cluster(start_cluster, request):
+    """A cluster whose mounts have just read and touched the file "hot" alternately."""
+    cluster = start_cluster(mounts=request.param, rtt="10ms")
+    (cluster.mounts[0] / "hot").write_bytes(CONTENT)
+    for mount in 4 * cluster.mounts:
+        assert (mount / "hot").read_bytes() == CONTENT
+        os.utime(mount / "hot")
+
+    # The tests would also pass on a leased file. Only a hot one needs no lease request for this.
+    request_count = get_request_count(cluster)
+    for mount in 10 * cluster.mounts:
+        os.utime(mount / "hot")
+    assert get_request_count(cluster) < request_count + 10
+    return cluster
+
+
+def test_a_stat_sees_every_time_change_that_has_returned(hot_cluster):
+    paths = [mount / "hot" for mount in hot_cluster.mounts]
+    with paths[0].open("rb") as file:
+        for index, writer in enumerate(3 * paths):
+            os.utime(writer, ns=(index, index + 100))
+            assert os.pread(file.fileno(), len(CONTENT), 0) == CONTENT
+            for status in [os.fstat(file.fileno()), *map(os.stat, paths)]:
+                assert (status.st_atime_ns, status.st_mtime_ns) == (index, index + 100)
+    hot_cluster.check_file_system(0)
+
+
+def test_appends_between_concurrent_time_changes_reach_every_reader(hot_cluster):
+    def touch_and_append(index):
+        path = hot_cluster.mounts[index] / "hot"
+        for number in range(5):
+            for _ in range(8):
+                os.utime(path)
+            record = f"<{index}:{number}>".encode()
+            with path.open("ab") as file:
+                file.write(record)
+            data = (hot_cluster.mounts[index - 1] / "hot").read_bytes()
+            assert data.startswith(CONTENT)
+            assert data.count(record) == 1
+
+    indexes = range(len(hot_cluster.mounts))
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(touch_and_append, indexes, timeout=TIMEOUT_SECONDS))
+    hot_cluster.check_file_system(0)

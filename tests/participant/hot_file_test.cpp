@@ -1,0 +1,128 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "participant/change_recorder.h"
+
+namespace epochfs::server {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr SessionId kCreator = 1;
+constexpr SessionId kWriter = 4;
+constexpr SessionId kReader = 5;
+
+// Holds /file, with mode 0644 and owned by user 0.
+class HotFileLeases : public testing::Test {
+ protected:
+  HotFileLeases() {
+    creator.write_data(file_id, 0, "content");
+    creator.commit_changes();
+  }
+
+  proto::AcquireRequest make_read_request() const {
+    proto::AcquireRequest request =
+        make_acquire({{file_id, kAccessPosition}, {file_id, kStatusPosition + 1}}, kShared);
+    request.set_accepts_hot_files(true);
+    return request;
+  }
+
+  proto::Object read_file(SessionId session_id) {
+    return shard.await_acquire(session_id, make_read_request()).shard().acquire().objects().at(0);
+  }
+
+  // Sessions 2 to kWriter ask to change the times.
+  void request_time_changes() {
+    proto::AcquireRequest request = make_read_request();
+    *request.add_required() = make_lease(make_key_range(file_id, kStatusPosition), kExclusive);
+    request.add_mergeable_inode_ids(file_id);
+    for (SessionId session_id = 2; session_id <= kWriter; ++session_id) {
+      read_file(session_id);
+      shard.await_acquire(session_id, request);
+    }
+  }
+
+  proto::ChangeSet make_time_change(SessionId session_id) const {
+    proto::ChangeSet part;
+    part.set_first_sequence(1);
+    part.set_last_sequence(1);
+    proto::ObjectChange& change = *part.add_objects();
+    change.set_inode_id(file_id);
+    change.mutable_expected_version()->set_session_id(kCreator);
+    change.mutable_expected_version()->set_sequence(1);
+    proto::Status& status = *change.mutable_status();
+    status.mutable_version()->set_session_id(session_id);
+    status.mutable_version()->set_sequence(1);
+    status.set_modification_time_ns(7);
+    status.set_modification_time_update(proto::TIME_UPDATE_GIVEN);
+    return part;
+  }
+
+  FakeShard shard;
+  ChangeRecorder creator{shard, kCreator};
+  InodeId file_id = creator.create_object(kRootInodeId, "file");
+};
+
+TEST_F(HotFileLeases, ASharedLeaseChangesOnlyTheTimes) {
+  request_time_changes();
+  proto::ChangeSet part = make_time_change(kWriter);
+  proto::ObjectChange& change = *part.mutable_objects(0);
+  change.set_truncation_offset(0);
+  change.mutable_status()->set_size_bytes(1);
+  change.add_writes()->set_data("x");
+  *change.mutable_access() = read_file(kWriter).access();
+  EXPECT_THAT(shard.commit_part(kWriter, part), HasSubstr("no exclusive lease"));
+  change.clear_access();
+  ASSERT_EQ(shard.commit_part(kWriter, part), "");
+  const proto::Object file = read_file(kReader);
+  EXPECT_EQ(file.inline_data(), "content");
+  EXPECT_EQ(file.status().size_bytes(), 7);
+  EXPECT_EQ(file.status().modification_time_ns(), 7);
+  EXPECT_EQ(file.status().modification_time_update(), proto::TIME_UPDATE_NONE);
+}
+
+TEST_F(HotFileLeases, AChangeNeedsTheLeaseAndWritePermission) {
+  request_time_changes();
+  shard.credentials[kReader].add_user_ids(100);
+  EXPECT_THAT(shard.commit_part(kReader, make_time_change(kReader)),
+              HasSubstr("no exclusive lease"));
+  ASSERT_TRUE(read_file(kReader).is_hot());
+  proto::ChangeSet part = make_time_change(kReader);
+  EXPECT_THAT(shard.commit_part(kReader, part), HasSubstr("may not write"));
+  part.mutable_objects(0)->mutable_status()->clear_modification_time_update();
+  EXPECT_THAT(shard.commit_part(kReader, part), HasSubstr("may not write"));
+}
+
+TEST_F(HotFileLeases, SessionsWithoutWritePermissionDoNotMakeAFileHot) {
+  for (SessionId session_id = 2; session_id <= kWriter; ++session_id) {
+    shard.credentials[session_id].add_user_ids(100);
+  }
+  request_time_changes();
+  EXPECT_FALSE(read_file(kReader).is_hot());
+}
+
+TEST_F(HotFileLeases, NoFileIsHotUntilAllServersAreUpgraded) {
+  shard.set_format_version(1);
+  request_time_changes();
+  EXPECT_THAT(shard.commit_part(kWriter, make_time_change(kWriter)),
+              HasSubstr("a time update requires a hot file"));
+  EXPECT_FALSE(read_file(kReader).is_hot());
+}
+
+TEST_F(HotFileLeases, AnOldMountGetsAnExactStatus) {
+  request_time_changes();
+  ASSERT_EQ(shard.commit_part(kWriter, make_time_change(kWriter)), "");
+  EXPECT_THAT(
+      shard.acquire_range(kReader, make_key_range(file_id, kAccessPosition), kShared).snapshots(),
+      testing::IsEmpty());
+  const PendingReply reply = shard.send_acquire(kReader, make_object_range(file_id), kShared);
+  ASSERT_FALSE(reply->has_value());
+  shard.release_recalled_leases();
+  const proto::AcquireReply& grant = reply->value().shard().acquire();
+  EXPECT_THAT(grant.snapshots(), testing::IsEmpty());
+  EXPECT_FALSE(grant.objects().at(0).is_hot());
+  EXPECT_EQ(grant.objects().at(0).status().modification_time_ns(), 7);
+}
+
+}  // namespace
+}  // namespace epochfs::server
