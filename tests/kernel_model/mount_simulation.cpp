@@ -64,6 +64,9 @@ class MountSimulation {
         workload_(draw_workload_options(random_)),
         fault_level_(draw_one_of(random_, {FaultLevel::kNone, FaultLevel::kNone, FaultLevel::kShort,
                                            FaultLevel::kLong, FaultLevel::kLong})) {
+    if (seed >= kFirstHotFileSeed) {
+      add_time_changes(workload_);
+    }
     spdlog::debug("fault_level={} capacity_bytes={} {}", static_cast<int>(fault_level_),
                   cluster_.get_options().capacity_bytes, describe_workload(workload_));
     for (uint32_t index = 0, count = random_.draw_between(2, 3); index < count; ++index) {

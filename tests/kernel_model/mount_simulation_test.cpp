@@ -70,6 +70,15 @@ TEST_P(MountSimulation, GivesOnlyRightAnswers) {
 #endif
 }
 
+TEST_P(MountSimulation, GivesOnlyRightAnswersForAHotFile) {
+  const uint64_t first_seed = kFirstHotFileSeed + GetParam();
+  for (uint64_t seed = first_seed; seed < first_seed + (kSeedsPerGroup / 10) + 10; ++seed) {
+    const Result<uint64_t> result = run_mount_simulation(seed);
+    EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;
+  }
+  EXPECT_NE(get_probe_counter("client.hot_file_change"), 0);
+}
+
 TEST_P(MountSimulation, ReplaysExactlyFromItsSeed) {
   const uint64_t expected = run_mount_simulation(GetParam()).value();
   // Another run in between changes the addresses that the allocator returns.

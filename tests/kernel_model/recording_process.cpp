@@ -215,6 +215,12 @@ void RecordingProcess::list_entries(const std::string& path,
   finish_call(std::move(call), result);
 }
 
+void RecordingProcess::touch_file(const std::string& path) {
+  Call call = start_call(SYS_utimensat, "utimensat " + path);
+  const Result<void> result = set_current_times(machine_, path);
+  finish_call(std::move(call), result);
+}
+
 void RecordingProcess::set_mode(const std::string& path, mode_t mode) {
   Call call = start_call(SYS_fchmodat, fmt::format("chmod {:o} {}", mode, path));
   const Result<InodeId> result = change_mode(machine_, path, mode);

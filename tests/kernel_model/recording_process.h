@@ -55,6 +55,7 @@ class RecordingProcess {
   void stat_entry(const std::string& path, std::string_view child_name = {});
   // Lists a directory, and records each of `names` that it lacks as absent.
   void list_entries(const std::string& path, const std::vector<std::string>& names);
+  void touch_file(const std::string& path);
   void set_mode(const std::string& path, mode_t mode);
   // As another user than the owner: access(2) or open(2) of a file, or a search of a directory.
   void probe_permission(const std::string& path, bool uses_open);

@@ -72,6 +72,7 @@ class Program {
     }
   }
 
+  void touch_file() { process_.touch_file(kFiles[0]); }
   void change_mode() {
     // The groups of a hidden thread are unknown, so the group is never denied more than others.
     mode_t mode = random_.draw_below(0100) << 3;
@@ -250,6 +251,7 @@ constexpr auto kActions = std::to_array<Action>({
     {"rewrite", &Program::rewrite_file, ActionGroup::kData},
     {"log", &Program::use_log, ActionGroup::kData},
     {"close", &Program::close_oldest_descriptor, ActionGroup::kData},
+    {"touch", &Program::touch_file, ActionGroup::kPermissions, 0},  // See add_time_changes.
 });
 
 }  // namespace
@@ -274,6 +276,12 @@ WorkloadOptions draw_workload_options(SeededRandom& random) {
     }
   }
   return options;
+}
+
+void add_time_changes(WorkloadOptions& options) {
+  std::vector<size_t>& indexes = options.action_indexes;
+  const auto* const action = std::ranges::find(kActions, "touch", &Action::name);
+  indexes.insert(indexes.end(), indexes.size(), static_cast<size_t>(action - kActions.begin()));
 }
 
 std::string describe_workload(const WorkloadOptions& options) {

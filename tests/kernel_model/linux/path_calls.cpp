@@ -179,6 +179,17 @@ Result<InodeId> check_access(Machine& machine, std::string_view path, int mask) 
   });
 }
 
+// do_utimes_path and fuse_setattr.
+Result<void> set_current_times(Machine& machine, std::string_view path) {
+  return retry_if_stale([&](bool is_forced) -> Result<void> {
+    ASSIGN_OR_RETURN(const DentryPointer dentry, walk_path(machine, path, is_forced));
+    const Semaphore::Guard lock(machine.scheduler, dentry->inode->lock, true);
+    return set_attributes(*dentry->inode, {},
+                          FUSE_SET_ATTR_ATIME | FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME |
+                              FUSE_SET_ATTR_MTIME_NOW);
+  });
+}
+
 // chmod_common and fuse_setattr.
 Result<InodeId> change_mode(Machine& machine, std::string_view path, mode_t mode) {
   return retry_if_stale([&](bool is_forced) -> Result<InodeId> {

@@ -15,6 +15,7 @@ Result<struct stat> stat_path(Machine& machine, std::string_view path);
 // access(2). Returns the inode that was checked.
 Result<InodeId> check_access(Machine& machine, std::string_view path, int mask);
 // Returns the inode that was changed.
+Result<void> set_current_times(Machine& machine, std::string_view path);
 Result<InodeId> change_mode(Machine& machine, std::string_view path, mode_t mode);
 
 // The mode is 0777.
