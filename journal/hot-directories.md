@@ -28,7 +28,8 @@ are unchanged.
 A first draft advanced the stored modification time when a listing was recalled. That would have
 changed a time without a mutation. The shard then kept that time in memory, for snapshots only.
 
-Two writers never make a directory hot, so two mounts that alternate see exact times and link counts.
+Two writers never made a directory hot, so that two mounts that alternate saw exact times and link
+counts. That [changed](hot-files.md) once the status was exact.
 
 Requests were first counted before their permission check. Three sessions of a restricted credential
 could then make any directory hot, even one that they could not reach, and its owner saw a new
