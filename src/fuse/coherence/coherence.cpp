@@ -95,7 +95,6 @@ void Coherence::finish_request(Request& request) {
   if (request.kind == RequestKind::kMutation) {
     if (!request.restarts_call) {
       restarted_calls_.erase(request.thread_id);
-      restarted_rename_ids_.erase(request.thread_id);
     }
     if (!replies_.contains(request.thread_id)) {
       if (request.is_truncation) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <deque>
@@ -419,7 +420,6 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;
   // The thread and result of each lookup that the kernel is about to repeat for a new dentry.
   absl::flat_hash_set<std::pair<pid_t, InodeId>> repeated_lookups_;
-  absl::flat_hash_map<pid_t, InodeId> restarted_rename_ids_;  // See restart_stale_rename.
   absl::flat_hash_map<InodeId, RecentFills> recent_fills_;
   // Until these times, the names of a directory that was fenced are not cached.
   absl::btree_map<InodeId, TimePoint> contention_end_times_;

@@ -91,13 +91,8 @@ Result<void> Coherence::restart_stale_rename(Request& request, InodeId parent_id
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  if (!call.is_rename) {
-    return {};
-  }
-  // A loop can repeat the registers of its previous rename for another file.
-  const InodeId previous_id = std::exchange(restarted_rename_ids_[request.thread_id], child_id);
-  if (std::exchange(restarted_calls_[request.thread_id], call.registers) == call.registers &&
-      (previous_id == 0 || previous_id == child_id)) {
+  if (!call.is_rename ||
+      std::exchange(restarted_calls_[request.thread_id], call.registers) == call.registers) {
     return {};
   }
   PROBE("fuse.stale_rename_restarted");
