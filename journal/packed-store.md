@@ -46,8 +46,24 @@ clang `-O1`. Resident bytes per file after `find -ls`, one figure per run:
 | Packed objects | 437 |
 | jemalloc's background thread | 249 |
 | Packing during the installation of a grant | 198; 238 |
+| With the persistent data cache | 208; 215 |
 
-@RESULTS@
+`many_files.py` with 16 processes, at 40 ms with defaults; the cluster and the job share 8 CPUs. With
+100,000 files both versions cache everything, so these three alternating runs show only the cost. Both
+have the packed kernel table.
+
+| | Unpacked objects | Packed objects and id runs |
+|---|---|---|
+| Create, s | 17.2, 14.1, 14.0 | 16.9, 15.8, 17.8 |
+| Read, s | 1.7, 1.4, 1.4 | 1.7, 1.4, 1.7 |
+| Delete, s | 1.4, 1.3, 1.2 | 1.6, 1.5, 1.9 |
+| The mount's user time, s | 22.3, 19.2, 19.3 | 23.3, 22.5, 25.4 |
+| Peak resident size, MiB | 218, 230, 222 | 170, 189, 172 |
+
+One run with 1 million files took 244 s to create, 115 s to read and 21 s to delete. It evicted no
+object, downloaded 119 kB, peaked at 284 MiB and ended with 2 exclusive lease ranges. Its operations
+waited 96 s for misses, presumably on the disk cache. Two million files were not run, and would take far
+longer than the goal of 240 s on these CPUs.
 
 ## What failed
 
@@ -69,6 +85,12 @@ depth-first copy reserves none, because a `mkdir` resets the detection. 256 is t
 prefetch recalls. Directories always take the next id, so their ids still follow their creation.
 
 ## What remains
+
+A writer of 100,000 directories can exceed `memory_limit=64MiB`. It peaked at 57.8, 61.0, 62.3 and 68.9
+MiB, against 51.3 with unpacked objects and 43.8 before the prefetch state left `Inode`. The suspected
+cause is `ActivityTracker`, which keeps every directory of the last 30 s outside the budget.
+
+The added CPU time has not been profiled with packed files that have data.
 
 Pages are not stored on disk, so a new session fetches all records again. The steps:
 
