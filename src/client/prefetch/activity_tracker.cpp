@@ -97,12 +97,24 @@ void ActivityTracker::record_change(const Inode& inode, TimePoint now) {
   record_activity(inode, &DirectoryActivity::change, now);
 }
 
+// The oldest go first. The activity of a subtree also counts for its ancestors, so those stay.
+void ActivityTracker::prune_directories(TimePoint now) {
+  constexpr uint64_t kLimitBytesPerDirectory = 64 * sizeof(DirectoryActivity);
+  constexpr uint64_t kMinDirectoryCount = 1024;
+  const uint64_t max_count =
+      std::max(kMinDirectoryCount, context_.get_metadata_limit_bytes() / kLimitBytesPerDirectory);
+  Duration max_age = kActivityTimeout + kActivityResolution;
+  do {
+    absl::erase_if(directories_,
+                   [&](const auto& element) { return element.second.use.time < now - max_age; });
+    max_age /= 2;
+  } while (directories_.size() > max_count && max_age > 2 * kActivityResolution);
+  pruning_size_ = 2 * directories_.size();
+}
+
 void ActivityTracker::record_activity(const Inode& inode, ActivityField field, TimePoint now) {
   if (directories_.size() > pruning_size_) {
-    absl::erase_if(directories_, [&](const auto& element) {
-      return element.second.use.time < now - kActivityTimeout - kActivityResolution;
-    });
-    pruning_size_ = 2 * directories_.size();
+    prune_directories(now);
   }
   InodeId directory_id = inode.is_directory() ? inode.inode_id : inode.get_parent_id();
   bool is_file_use = field == &DirectoryActivity::use && !inode.is_directory();

@@ -46,6 +46,7 @@ class ActivityTracker {
   using ActivityField = SubtreeActivity DirectoryActivity::*;
   class ActiveSubtrees;
 
+  void prune_directories(TimePoint now);
   void record_activity(const Inode& inode, ActivityField field, TimePoint now);
   [[nodiscard]] DirectoryActivity get_activity(InodeId directory_id) const;
   [[nodiscard]] TimePoint get_activity_time(const Inode& inode, ActivityField field,
