@@ -56,6 +56,21 @@ No rate is configured, and the bound must hold in a new session.
 | The session's average rate | Not built. On a busy link that is its share, so the limit would shrink until temporary files add to the load. |
 | **Three padded messages, then the highest rate of commits** | 0.6 MB and three round trips, once, in a session whose backlog reaches 2 MiB. |
 
+The host's speed varied by a factor of two during these runs, and the newer build has other changes too.
+
+| | Before | With everything |
+|---|---|---|
+| `stat` behind 64 MiB of random data at 20 Mbit/s, s | 27.1–27.2 | 0.6–0.9 |
+| Share uploaded of a temporary file of 40 or 56 MiB | 1.00, one run | 0.00 |
+| `ar` and `ranlib`: uploaded, MB | 21.5 | 4.9; 15.0 in a run of 6.9 s, which exceeds `fold_time` |
+| Median `close` of the objects, ms | 7.0–8.7 | 8.1–11.1 |
+| Copy and flush of 400 MiB, s | 4.1–5.4 | 4.7–7.1 |
+| Last of 200 waiters behind 100,000 creates, s | 3.7–6.3 | 6.4, 12.7; a third run had made only 56,000 creates after 60 s |
+| Creates in 10 s, and their flush; one simultaneous run | 54,925; 0.88 s | 67,591; 1.17 s |
+
+The slower waiters are unexplained. The last row shows no slower creation, and 16 against 17 µs of flush
+per create, so 100,000 creates miss the goal of 1 s either way. That flush has not been profiled.
+
 The probe was measured only on the emulated link. A token bucket above 192 KiB would make it
 overestimate, and the estimate then takes minutes to fall. On a saturated link it would underestimate.
 The shard could repair that by sharing the best estimate among a site's sessions.
