@@ -142,8 +142,13 @@ class TreeImport {
     completions.reserve(sessions_.size());
     for (size_t index = 0; index < sessions_.size(); ++index) {
       completions.push_back(std::async(std::launch::async, [this, &function, index] {
-        if (const Result<void> result = function(index); !result) {
-          stop_import(result.error());
+        try {
+          if (const Result<void> result = function(index); !result) {
+            stop_import(result.error());
+          }
+        } catch (const std::exception& exception) {
+          // The other workers would wait for this one for ever.
+          stop_import({std::errc::io_error, exception.what()});
         }
       }));
     }

@@ -150,6 +150,17 @@ def test_file_never_replaces_a_directory_with_entries(shared_cluster, source, de
     assert (destination / "name/kept").read_text() == "content"
 
 
+def test_import_ends_if_it_cannot_report_a_failure(shared_cluster, source, destination):
+    (destination / "name/entry").mkdir(parents=True)
+    (source / "name").touch()
+    arguments = get_import_arguments(shared_cluster, source, destination.name)
+
+    with open("/dev/full", "wb") as full_device:
+        result = subprocess.run([EPOCHFS, *arguments], stderr=full_device, timeout=30, check=False)
+
+    assert result.returncode != 0
+
+
 def test_destination_is_not_imported_into_itself(shared_cluster, destination):
     destination.mkdir()
     (destination / "file").touch()
