@@ -87,3 +87,9 @@ The shard could repair that by sharing the best estimate among a site's sessions
 `OpenEpoch` and `ObjectLog` still merge changes separately. One class can keep the entries, the
 truncation, the punches and the written ranges for both. The seal would fill the ranges from the block
 cache, and the fold by copying each epoch's writes over them in order.
+
+## Three edges per session: reverted
+
+941b477 made each session use three of its site's edges. A site with five edges then survived the loss of one
+disk instead of two, and the simulator's fault budget had to shrink to match. That trades a guarantee for
+capacity, so it is reverted. A replica count in the site's configuration would allow both.

@@ -1,7 +1,5 @@
 #include "model/cluster_map.h"
 
-#include <xxhash.h>
-
 #include <cctype>
 #include <charconv>
 #include <set>
@@ -121,18 +119,6 @@ std::vector<std::string> list_edge_addresses(const proto::ClusterMap& map,
   return site == nullptr
              ? std::vector<std::string>()
              : std::vector(site->edge_addresses().begin(), site->edge_addresses().end());
-}
-
-std::vector<std::string> select_session_edges(const proto::ClusterMap& map,
-                                              std::string_view site_name, SessionId session_id) {
-  std::vector<std::string> addresses = list_edge_addresses(map, site_name);
-  // Rendezvous hashing. A server of format version 1 accepts only the whole list.
-  while (addresses.size() > kEdgesPerSession && has_format_version(map, 2)) {
-    addresses.erase(std::ranges::min_element(addresses, {}, [&](const std::string& address) {
-      return XXH64(address.data(), address.size(), session_id);
-    }));
-  }
-  return addresses;
 }
 
 std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map) {

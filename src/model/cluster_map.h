@@ -16,8 +16,6 @@ namespace epochfs {
 inline constexpr uint32_t kMaxServerCount = 256;
 inline constexpr uint32_t kMaxShardCount = 1024;
 inline constexpr uint32_t kMaxEdgesPerSite = 9;
-// A session uses this many of its site's edges, so that further edges add capacity.
-inline constexpr size_t kEdgesPerSession = 3;
 inline constexpr size_t kMaxClusterNameLength = 63;
 // The newest version of the stored formats that this program reads and writes.
 inline constexpr uint32_t kLatestFormatVersion = 2;
@@ -70,11 +68,6 @@ inline constexpr uint32_t kLatestFormatVersion = 2;
 // Empty if there is no such site.
 [[nodiscard]] std::vector<std::string> list_edge_addresses(const proto::ClusterMap& map,
                                                            std::string_view site_name);
-// The edges of the site that a session uses, in the site's order. Adding or removing an edge
-// changes the result only for the sessions that use that edge.
-[[nodiscard]] std::vector<std::string> select_session_edges(const proto::ClusterMap& map,
-                                                            std::string_view site_name,
-                                                            SessionId session_id);
 [[nodiscard]] std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map);
 
 // Whether both stem from cluster files with the same placement.

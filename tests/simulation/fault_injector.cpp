@@ -152,7 +152,7 @@ void FaultInjector::register_hosts() {
     for (uint32_t edge_index = 0; edge_index < options.edge_count; ++edge_index) {
       hosts.push_back(&cluster_.get_edge(site_index, edge_index));
     }
-    register_group(hosts, std::min(hosts.size(), kEdgesPerSession));
+    register_group(hosts, hosts.size());
   }
 }
 

@@ -18,6 +18,7 @@ constexpr Duration kUnbackedEpochDuration = std::chrono::milliseconds(10);
 
 EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
                              BlockCache& blocks, const proto::ClusterMap& cluster_map,
+                             const std::vector<std::string>& edge_addresses,
                              std::function<void(const std::string& reason)> on_rejected)
     : context_(context),
       lease_(lease),
@@ -27,7 +28,7 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
       reintegrator_(context, backlog_,
                     {.on_committed = [this](Sequence sequence) { handle_commit(sequence); },
                      .on_rejected = std::move(on_rejected)}),
-      edges_(context, backlog_, cluster_map,
+      edges_(context, backlog_, edge_addresses,
              {.on_change = [this] { handle_edge_change(); },
               .on_flush_needed = [this](Sequence sequence) { request_flush(sequence); }}),
       compressor_(context.runtime, backlog_,
@@ -35,12 +36,12 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
                     edges_.send_epochs(compressor_.get_ready_sequence());
                     context_.retry_operations();
                   }),
-      can_servers_decompress_(has_format_version(cluster_map, 2)),
+      has_upgraded_servers_(has_format_version(cluster_map, 2)),
       seal_timer_(context.runtime),
       save_timer_(context.runtime) {}
 
 void EpochPipeline::follow_cluster_map(const proto::ClusterMap& cluster_map) {
-  can_servers_decompress_ = has_format_version(cluster_map, 2);
+  has_upgraded_servers_ = has_format_version(cluster_map, 2);
   edges_.follow_cluster_map(cluster_map);
 }
 
@@ -105,7 +106,7 @@ void EpochPipeline::end_mutation() {
 void EpochPipeline::seal_epoch() {
   if (!open_epoch_.is_empty()) {
     append_open_epoch();
-    if (has_edges() && can_servers_decompress_) {
+    if (has_edges() && has_upgraded_servers_) {
       compressor_.compress_newest_epoch();
     }
     edges_.send_epochs(compressor_.get_ready_sequence());
@@ -113,7 +114,8 @@ void EpochPipeline::seal_epoch() {
 }
 
 void EpochPipeline::append_open_epoch() {
-  SealedEpoch sealed = open_epoch_.seal_epoch(blocks_, backlog_.get_sent_sequence());
+  SealedEpoch sealed =
+      open_epoch_.seal_epoch(blocks_, backlog_.get_sent_sequence(), has_upgraded_servers_);
   sealed.seal_time = context_.runtime.get_time();
   sealed.is_pending = std::exchange(is_open_epoch_pending_, false);
   backlog_.append_epoch(std::move(sealed));

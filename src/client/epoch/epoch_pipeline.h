@@ -21,6 +21,7 @@ class EpochPipeline {
  public:
   EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
                 BlockCache& blocks, const proto::ClusterMap& cluster_map,
+                const std::vector<std::string>& edge_addresses,
                 std::function<void(const std::string& reason)> on_rejected);
 
   // Brackets the recording of one mutation. Bookkeeping is a mutation whose loss no user notices.
@@ -74,7 +75,7 @@ class EpochPipeline {
   Reintegrator reintegrator_;
   EdgeQuorum edges_;
   EpochCompressor compressor_;
-  bool can_servers_decompress_;
+  bool has_upgraded_servers_;
   std::deque<Sequence> unbacked_sequences_;  // The first of each such epoch in the backlog.
   Sequence last_user_sequence_ = 0;
   Sequence last_returned_sequence_ = 0;

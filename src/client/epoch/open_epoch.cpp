@@ -50,7 +50,8 @@ void encode_contents(const PendingChange& change, const BlockCache& blocks,
 // `message` must be empty, and keeps the change without the attributes, which it only borrows.
 // Returns the number of records.
 uint64_t write_change(const PendingChange& change, const BlockCache& blocks,
-                      proto::ObjectChange& message, ChangeSetWriter& writer) {
+                      bool includes_data_version, proto::ObjectChange& message,
+                      ChangeSetWriter& writer) {
   encode_contents(change, blocks, message);
   proto::Version expected_version;
   expected_version.set_session_id(change.expected_session_id);
@@ -59,8 +60,13 @@ uint64_t write_change(const PendingChange& change, const BlockCache& blocks,
                                                                          : &expected_version);
   message.unsafe_arena_set_allocated_access(change.is_access_changed ? &change.inode->access
                                                                      : nullptr);
-  message.unsafe_arena_set_allocated_status(&change.inode->status);
+  proto::Status& status = change.inode->status;
+  message.unsafe_arena_set_allocated_status(&status);
+  proto::Version* omitted_version = includes_data_version ? nullptr : status.release_data_version();
   writer.append_object(message);
+  if (omitted_version != nullptr) {
+    status.set_allocated_data_version(omitted_version);
+  }
   const uint64_t record_count = count_records(message);
   message.unsafe_arena_release_expected_version();
   message.unsafe_arena_release_access();
@@ -175,7 +181,8 @@ void OpenEpoch::record_destruction(Inode& inode) {
   epoch_.destroyed_objects.push_back({inode.inode_id, inode.creation_sequence});
 }
 
-SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence) {
+SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence,
+                                  bool has_upgraded_servers) {
   write_index_.remove_sent_writes(sent_sequence);
   std::vector<std::pair<InodeId, const PendingChange*>> visible_changes;
   visible_changes.reserve(changes_.size());
@@ -191,7 +198,7 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence) {
                          kChangeSetBytes + size_bytes_);
   proto::ObjectChange message;
   for (const auto& [inode_id, change] : visible_changes) {
-    epoch_.record_count += write_change(*change, blocks, message, writer);
+    epoch_.record_count += write_change(*change, blocks, has_upgraded_servers, message, writer);
     write_index_.add_change(message, change->inode->creation_sequence, epoch_);
     message.Clear();
     if (change->inode->is_destroyed) {

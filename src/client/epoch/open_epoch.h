@@ -42,7 +42,10 @@ class OpenEpoch {
 
   // Requires !is_empty(). Drops the blocks of the destroyed objects. The result cancels nothing up
   // to `sent_sequence`.
-  [[nodiscard]] SealedEpoch seal_epoch(BlockCache& blocks, Sequence sent_sequence);
+  // A shard of release 0.1.0 rejects a data version, so it is sent only with
+  // `has_upgraded_servers`.
+  [[nodiscard]] SealedEpoch seal_epoch(BlockCache& blocks, Sequence sent_sequence,
+                                       bool has_upgraded_servers);
 
   [[nodiscard]] bool is_empty() const { return epoch_.first_sequence == 0; }
   [[nodiscard]] bool is_edge_backed() const { return epoch_.is_edge_backed; }

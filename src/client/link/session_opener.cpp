@@ -75,6 +75,7 @@ Result<void> SessionOpener::adopt_cluster_map(const proto::ClusterMap& cluster_m
     return make_error(std::errc::invalid_argument, "the cluster has no site named {:?}",
                       options_.site_name);
   }
+  session_.edge_addresses = list_edge_addresses(cluster_map, options_.site_name);
   return {};
 }
 
@@ -106,6 +107,7 @@ void SessionOpener::open_session(ShardId shard_id) {
   session_.link = std::make_unique<ShardLink>(runtime_, std::move(link_options));
   session_.link->set_handlers({.on_newer_map = [this](const proto::ClusterMap& cluster_map) {
     session_.cluster_map = cluster_map;
+    session_.edge_addresses = list_edge_addresses(cluster_map, options_.site_name);
   }});
   session_.request_time = runtime_.get_time();
 

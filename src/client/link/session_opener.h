@@ -20,6 +20,7 @@ struct OpenedSession {
   std::optional<proto::HistoryPosition> root_position;  // At which the home shard was assigned.
   proto::Credential credential;
   proto::ClusterMap cluster_map;
+  std::vector<std::string> edge_addresses;
   std::unique_ptr<ShardLink> link;  // To the home shard.
 };
 

@@ -121,13 +121,9 @@ proto::Message CoordinatedSession::set_edge_attachment(
   }
   if (request.is_attached()) {
     const proto::ClusterMap& map = session_.leader.get_cluster_map();
-    std::vector<std::string> addresses = list_edge_addresses(map, record.site_name());
-    const size_t min_edge_count = std::clamp<size_t>(addresses.size(), 1, kEdgesPerSession);
-    std::erase_if(addresses, [&](const std::string& address) {
-      return std::ranges::count(request.edge_addresses(), address) == 0;
-    });
-    if (addresses.size() < min_edge_count ||
-        !std::ranges::equal(request.edge_addresses(), addresses)) {
+    if (request.edge_addresses().empty() ||
+        !std::ranges::equal(request.edge_addresses(),
+                            list_edge_addresses(map, record.site_name()))) {
       PROBE("coordinator.stale_edges_refused");
       proto::Message reply;
       *reply.mutable_cluster_map() = map;
