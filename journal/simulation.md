@@ -301,3 +301,15 @@ Longer sweeps showed five checks to be wrong. No limit changed.
 | Lease ranges seemed to raise a failover's work from 2.5 to 4.2 ms. The cheapest baseline had half as many messages. | All tasks within 2 s of the crash count, so every reconnection does. The tasks that read a store are also checked by themselves. |
 | A failover took 2.1 s behind a release that advanced 4 segments per commit. | Half of those runs use the default of 256. The others keep 4, and their writer never downgrades idle leases. |
 | A client's task was charged 212 MB when the recorded history grew. | The recording is not counted. |
+
+## Open failures at 16fbd0f
+
+None is diagnosed. Before the status reads, hot files, packed pages and persistent cache, 24,000 new seeds of
+`simulate` passed at 80fea0b.
+
+| Program | Failing seeds | Failure |
+|---|---|---|
+| `simulate`, 12,500 seeds | 2401148 | An operation is stuck. |
+| | 2602422 | A task costs 72 ms, against a limit of 50. |
+| `simulate_mounts`, 40,000 seeds | 2404974 | A load misses a `write` of its own mount. |
+| | 2607392 | A `read` returns a false hole. |
