@@ -145,7 +145,7 @@ class Coherence final : public client::UpperCache {
   void record_rename(const Request& request, InodeId source_parent_id, std::string_view source_name,
                      InodeId target_parent_id, std::string_view target_name, bool is_exchange);
 
-  // Open files and pages; see files.cpp and pages.cpp. `flags` are those of open(2).
+  // Open files; see opens.cpp, reads.cpp and writes.cpp. `flags` are those of open(2).
   // For a writable handle, it must succeed before a truncation and open_file, in the same attempt.
   Result<void> prepare_open(Request& request, const client::Operation& operation, InodeId inode_id,
                             int flags);
@@ -169,6 +169,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] KeyRange get_range_below_name(InodeId parent_id, std::string_view name);
 
  private:
+  static constexpr uint16_t kMaxJobPollCount = 50;
+
   // The work in progress on one inode.
   struct Activity {
     std::vector<RequestPointer> held_requests;  // Those whose `file_id` it is.
@@ -339,20 +341,23 @@ class Coherence final : public client::UpperCache {
   void look_up_next_orphan();
   void evict_unused_entries();
 
-  // files.cpp
+  // opens.cpp
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
   Result<void> restart_truncating_create(Request& request, InodeId inode_id);
   Result<void> follow_revalidations(Request& open, InodeId inode_id);
-  Result<void> follow_truncation_replies(Request& fill);
-  Result<void> follow_direct_write(Request& fill, uint64_t size_bytes);
+
+  // truncations.cpp
   Result<void> follow_page_job(Request& request);
   Result<void> follow_fills(Request& request, client::Operation& operation, uint64_t size_bytes);
-  Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
-  Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
-                             const ByteRange& range);
+
+  // reads.cpp
+  Result<void> follow_truncation_replies(Request& fill);
+  Result<void> follow_direct_write(Request& fill, uint64_t size_bytes);
   [[nodiscard]] bool blocks_truncation(const Request& fill, client::Operation& operation);
   Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
   [[nodiscard]] bool is_plain_read(Request& request, const OpenMode& mode);
+
+  // writes.cpp
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
   Result<void> prepare_cached_write(Request& request, client::Operation& operation);
   void record_fill(const Request& fill, const KernelInode& inode);
@@ -381,6 +386,9 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] std::optional<ByteRange> find_locked_page(const Request& request) const;
   [[nodiscard]] std::vector<InodeId> find_reserved_files(const std::vector<KeyRange>& ranges) const;
   void drop_pages(InodeId inode_id, const ByteRange& range, Task on_done);
+  Result<void> exclude_pages(Request& request, InodeId inode_id, const ByteRange& range);
+  Result<void> reserve_pages(client::Operation& operation, InodeId inode_id,
+                             const ByteRange& range);
   void discard_pages(InodeId inode_id, const ByteRange& range);
   void start_page_job(InodeId inode_id);
   void finish_page_job(InodeId inode_id);

@@ -102,6 +102,25 @@ void Coherence::drop_pages(InodeId inode_id, const ByteRange& range, Task on_don
   }
 }
 
+// Succeeds once the kernel has no page in `range`. None is filled until `request` is answered.
+Result<void> Coherence::exclude_pages(Request& request, InodeId inode_id, const ByteRange& range) {
+  if (request.file_id != inode_id && request.is_tracked) {
+    return make_error(std::errc{ESTALE}, "the target of the request is no longer inode_id={}",
+                      request.file_id);
+  }
+  request.file_id = inode_id;
+  if (request.is_held) {
+    track_request(request);
+  }
+  if (std::exchange(request.excludes_fills, true) || !may_have_pages(inode_id, range)) {
+    return {};
+  }
+  hold_request(request);
+  drop_pages(inode_id, range,
+             [this, held = request.shared_from_this()] { resume_request_(held, {}); });
+  return tl::unexpected(Error{kPostponed});
+}
+
 // Drops the pages of a request after its reply. Until then each write-back of the file fails, even
 // if the reason for refusing its stores has ended.
 void Coherence::discard_pages(InodeId inode_id, const ByteRange& range) {
@@ -198,6 +217,21 @@ KeyRange Coherence::get_range_below_name(InodeId parent_id, std::string_view nam
   const InodeId child_id =
       reserved_ids_.empty() ? 0 : inodes_.find_child(parent_id, name).value_or(0);
   return get_range_below_inode(child_id);
+}
+
+Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inode_id,
+                                      const ByteRange& range) {
+  RETURN_IF_ERROR(operation.reserve_pages(inode_id, range.begin, range.end - range.begin));
+  reserved_ids_.insert(inode_id);
+  // With an outdated size, the kernel also fills pages beyond the end, which an extension keeps.
+  const std::optional<client::InodeView> view =
+      range.end == 0 ? std::nullopt : operation.peek_attributes(inode_id);
+  const uint64_t page_bytes = options_.page_bytes;
+  const uint64_t offset = view ? std::max(range.begin, (view->get_size_bytes() + page_bytes - 1) /
+                                                           page_bytes * page_bytes)
+                               : range.end;
+  return offset < range.end ? operation.reserve_pages(inode_id, offset, range.end - offset)
+                            : Result<void>();
 }
 
 // The file must have no page that a writable mapping could reach.

@@ -1,0 +1,146 @@
+// Opening and closing files.
+//
+// The kernel sends no request when a mapping makes a page dirty, nor for mmap itself. So while a
+// file has a handle that allows a shared writable mapping, each page is reserved before it is
+// filled, and stays reserved until it has been written back and dropped.
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+
+// The page cache splits a write at a partial page, and stores an append at a stale offset. But a
+// direct read pins its buffer, and loses its data if that is a mapped page which is dropped
+// meanwhile. So a handle that can read is direct only if it appends.
+OpenMode Coherence::choose_open_mode(int flags) const {
+  if ((flags & O_ACCMODE) != O_RDWR) {
+    return {.is_direct = (flags & O_ACCMODE) == O_WRONLY};
+  }
+  const bool is_direct = (flags & O_APPEND) != 0;
+  return {.is_direct = is_direct, .is_mappable = kernel_.has_direct_mappings() || !is_direct};
+}
+
+// The first mappable handle must not reach the pages that were filled without a reservation.
+Result<void> Coherence::prepare_open(Request& request, const client::Operation& operation,
+                                     InodeId inode_id, int flags) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || operation.get_pending_mutation() != nullptr) {
+    return {};
+  }
+  RETURN_IF_ERROR(follow_revalidations(request, inode_id));
+  const bool truncates = (flags & O_TRUNC) != 0;
+  if (truncates) {
+    RETURN_IF_ERROR(restart_truncating_create(request, inode_id));
+  }
+  const bool is_first_mappable = inode->mappable_count == 0 && choose_open_mode(flags).is_mappable;
+  // A refresh that has already started has not acquired the lease that the fills will need.
+  if (Activity* activity = find_activity(inode_id);
+      is_first_mappable && activity != nullptr && !request.excludes_fills &&
+      (activity->is_refreshing || activity->truncation_bytes)) {
+    return postpone_request(request, activity->waiters);
+  }
+  return truncates || is_first_mappable ? exclude_pages(request, inode_id, kAllPages)
+                                        : Result<void>();
+}
+
+// A thread that revalidates the name of a changed file drops its pages, and only then starts the
+// name's timeout. If it could sleep on a page that a new handle has locked, that timeout would
+// follow the expiry by a recall.
+Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
+  const auto file = revalidated_files_.find(inode_id);
+  if (file == revalidated_files_.end()) {
+    return {};
+  }
+  std::vector<pid_t> thread_ids = find_threads({make_object_range(inode_id)});
+  std::erase_if(thread_ids, [&](pid_t thread_id) {
+    return thread_id == open.thread_id || replies_.at(thread_id).child_id != inode_id;
+  });
+  if (thread_ids.empty()) {
+    revalidated_files_.erase(file);
+    return {};
+  }
+  PROBE("fuse.open_follows_revalidation");
+  if (file->second == 0) {
+    file->second = ++last_sequence_;
+  }
+  hold_request(open);
+  invalidate_inodes({}, std::move(thread_ids),
+                    [this, inode_id, sequence = file->second,
+                     held = open.shared_from_this()](const std::vector<InodeId>&) {
+                      if (const auto entry = revalidated_files_.find(inode_id);
+                          entry != revalidated_files_.end() && entry->second == sequence) {
+                        revalidated_files_.erase(entry);
+                      }
+                      resume_request_(held, {});
+                    });
+  return tl::unexpected(Error{kPostponed});
+}
+
+// Only a CREATE carries O_TRUNC, and it does not lock the existing file. After ESTALE the kernel
+// repeats the call once, and truncates with a SETATTR. Succeeds if that restart is used up.
+Result<void> Coherence::restart_truncating_create(Request& request, InodeId inode_id) {
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  const auto [entry, is_new] = restarted_calls_.try_emplace(request.thread_id);
+  if (std::exchange(entry->second, call.registers) == call.registers && !is_new) {
+    return {};
+  }
+  PROBE("fuse.truncating_create_restarted");
+  request.restarts_call = true;
+  return make_error(std::errc{ESTALE}, "O_TRUNC needs the lock of inode_id={}", inode_id);
+}
+
+OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
+  restarted_calls_.erase(thread_id);
+  const OpenMode mode = choose_open_mode(flags);
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    ++inode->open_count;
+    ++inode->recent_open_count;
+    inode->mappable_count += mode.is_mappable ? 1 : 0;
+    // The lookup of this call may have instantiated the inode with a size from before a change.
+    if (std::exchange(inode->has_long_timeout, false) || !inode->is_size_confirmed) {
+      invalidate_attributes(inode_id);
+    }
+  }
+  return mode;
+}
+
+// If no refresh can reach the inode, the kernel may ignore the reply and check an outdated mode.
+// Without an OPEN to repeat that check, the call restarts, and its next GETATTR confirms the mode.
+Result<void> Coherence::check_implicit_open(const Request& request, InodeId inode_id) {
+  if (options_.has_open_requests || !has_uncertain_access(inode_id) ||
+      inodes_.find_inode(inode_id)->is_directory || kernel_.is_own_thread(request.thread_id)) {
+    return {};
+  }
+  PROBE("fuse.implicit_open_restarted");
+  return make_error(std::errc{ESTALE}, "the permissions of inode_id={} are unconfirmed", inode_id);
+}
+
+// The kernel has written back the pages of a mapping before it releases the handle.
+void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || inode->open_count == 0) {
+    return;  // A FORGET has overtaken this RELEASE.
+  }
+  inode->mappable_count -= mode.is_mappable && inode->mappable_count != 0 ? 1 : 0;
+  if (mode.is_mappable && inode->mappable_count == 0) {
+    inode->has_refused_pages = false;
+    recent_fills_.erase(inode_id);
+    end_reservation(inode_id);
+  }
+  if (--inode->open_count != 0) {
+    return;
+  }
+  inode->has_extending_write = false;
+  end_direct_write(inode_id);
+  if (std::exchange(inode->has_recalled_name, false)) {
+    inodes_.release_file(inode_id);
+    evict_unused_entries();
+  }
+}
+
+}  // namespace epochfs::fuse

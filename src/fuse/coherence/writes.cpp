@@ -1,0 +1,206 @@
+// Direct writes, writes through the page cache, write-backs and allocations.
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+
+Result<void> Coherence::write_data(Request& request, client::Operation& operation,
+                                   std::string_view data, client::WriteOptions options) {
+  const InodeId inode_id = request.file_id;
+  const ByteRange& range = request.range;
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr) {
+    return make_error(std::errc{ESTALE}, "the kernel has forgotten inode_id={}", inode_id);
+  }
+  if (request.kind == RequestKind::kWriteBack) {
+    return write_back_pages(request, operation, data);
+  }
+  // The kernel passes O_APPEND even with RWF_NOAPPEND. But an append starts at the kernel's size.
+  options.is_append = options.is_append && range.begin >= inode->min_size_bytes;
+  if (operation.get_pending_mutation() == nullptr) {
+    request.is_pending = false;
+    RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, range.end));
+    RETURN_IF_ERROR(request.kind == RequestKind::kCachedWrite
+                        ? prepare_cached_write(request, operation)
+                        : prepare_direct_write(request, *inode, options.is_append));
+  }
+  compare_attributes(operation, inode_id);
+  Result<uint64_t> result = operation.write_data(inode_id, range.begin, data, options);
+  request.is_pending =
+      request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
+  if (request.kind == RequestKind::kDirectWrite &&
+      (result || operation.get_pending_mutation() != nullptr)) {
+    track_direct_write(request);
+  }
+  ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
+  request.is_written = true;
+  ++inode->change_count;
+  inode->has_extending_write |= range.end > inode->reported.size_bytes;
+  inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
+  if (inode->open_count == 1) {  // No call on another handle can lower the size later.
+    inode->min_size_bytes = std::max(inode->min_size_bytes, range.end);
+  }
+  if (request.kind == RequestKind::kCachedWrite) {
+    finish_cached_write(request, *inode, offset);
+    track_split_write(request);
+  }
+  if (options.mode_bits_to_clear != 0) {
+    invalidate_attributes(inode_id);
+  }
+  return {};
+}
+
+// A cached page would hide this write, and a dirty one would undo it. The kernel drops all pages
+// before the next read anyway, but not before a load from a mapping.
+Result<void> Coherence::prepare_direct_write(Request& request, const KernelInode& inode,
+                                             bool is_append) {
+  if (must_follow_drain(request)) {
+    return postpone_request(request, drain_waiters_);
+  }
+  if (Activity* activity = find_activity(request.file_id); activity && activity->is_refreshing) {
+    return postpone_request(request, activity->waiters);  // Its reply would overtake the refresh.
+  }
+  return exclude_pages(request, request.file_id,
+                       inode.mappable_count == 0 || is_append ? kAllPages : request.range);
+}
+
+// A WRITE may wait for a drain or a refresh only if no page job can be waiting for its last page.
+Result<void> Coherence::prepare_cached_write(Request& request, client::Operation& operation) {
+  const InodeId inode_id = request.file_id;
+  const std::optional<ByteRange> page = find_locked_page(request);
+  request.has_absent_page = page && (request.has_absent_page || !may_have_pages(inode_id, *page));
+  if (!page || request.has_absent_page || !reserved_ids_.contains(inode_id)) {
+    if (is_draining(inode_id, Drain::Phase::kPages) && !split_writes_.contains(inode_id)) {
+      return postpone_request(request, drain_waiters_);
+    }
+    if (Activity* activity = find_activity(inode_id); activity && activity->is_refreshing) {
+      return postpone_request(request, activity->waiters);
+    }
+  }
+  RETURN_IF_ERROR(reserve_pages(operation, inode_id, {}));
+  if (!may_have_refilled_page(request)) {
+    return {};
+  }
+  if (!page) {
+    return exclude_pages(request, inode_id, request.range);
+  }
+  // After the reply, the new size would expose the padding of a refilled last page.
+  const uint64_t size_bytes = inodes_.find_inode(inode_id)->reported.size_bytes;
+  const uint64_t page_bytes = options_.page_bytes;
+  if (request.range.end <= size_bytes || size_bytes % page_bytes == 0 ||
+      request.range.begin / page_bytes > size_bytes / page_bytes) {
+    return {};
+  }
+  if (!std::exchange(request.excludes_fills, true)) {
+    PROBE("fuse.extension_drops_refilled_page");
+    drop_pages(inode_id, {size_bytes, size_bytes + 1}, [this, held = request.shared_from_this()] {
+      if (std::erase(polled_requests_, held) != 0) {
+        resume_request_(held, {});
+      }
+    });
+  }
+  return follow_page_job(request);
+}
+
+// Only a mappable handle writes through the page cache.
+void Coherence::record_fill(const Request& fill, const KernelInode& inode) {
+  if (inode.mappable_count == 0) {
+    return;
+  }
+  RecentFills& fills =
+      recent_fills_.try_emplace(fill.file_id, RecentFills{fill.range, fill.thread_id})
+          .first->second;
+  fills.range = {std::min(fills.range.begin, fill.range.begin),
+                 std::max(fills.range.end, fill.range.end)};
+  fills.thread_id = fills.thread_id == fill.thread_id ? fill.thread_id : 0;
+}
+
+// The kernel unlocks the valid pages of a WRITE before it sends the request. If it then drops one,
+// a fill restores the previous data. The fills of the writer itself precede its call.
+bool Coherence::may_have_refilled_page(const Request& write) {
+  const auto fills = recent_fills_.find(write.file_id);
+  const ByteRange& range = write.range;
+  if (fills == recent_fills_.end() || range.end <= fills->second.range.begin ||
+      fills->second.range.end <= range.begin || !may_have_pages(write.file_id, range)) {
+    return false;
+  }
+  return write.thread_id == 0 || write.thread_id != fills->second.thread_id;
+}
+
+// The kernel has copied the data into its pages before it sent the request.
+void Coherence::finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset) {
+  const InodeId inode_id = request.file_id;
+  const Activity* activity = find_activity(inode_id);
+  const bool may_be_refilled = may_have_refilled_page(request);
+  recent_fills_.erase(inode_id);
+  std::ignore = begin_lease_timeout();
+  if (request.refuses_stores) {
+    discard_pages(inode_id, request.range);
+  }
+  if (offset != request.range.begin) {
+    PROBE("fuse.append_at_stale_offset");
+    drop_pages(inode_id, kAllPages, nullptr);
+  } else if (request.is_held || may_be_refilled || (activity != nullptr && activity->job_id != 0) ||
+             is_draining(inode_id, Drain::Phase::kPages)) {
+    // A job may have dropped one of those pages, and a READ filled it with the previous data.
+    drop_pages(inode_id, request.range, nullptr);
+  } else {
+    inode.has_pages = true;
+    return;
+  }
+  activities_.at(inode_id).has_wrong_pages = true;
+  invalidate_attributes(inode_id);
+}
+
+tl::unexpected<Error> Coherence::make_unreserved_error(InodeId inode_id) {
+  return make_error(std::errc::io_error, "the pages of inode_id={} are not reserved", inode_id);
+}
+
+// Without a reservation, only the pages that a held WRITE has filled can be dirty and current.
+Result<void> Coherence::write_back_pages(Request& request, client::Operation& operation,
+                                         std::string_view data) {
+  const InodeId inode_id = request.file_id;
+  const Activity* activity = find_activity(inode_id);
+  const auto has_filled_pages = [&](const RequestPointer& write) {
+    return write->kind == RequestKind::kCachedWrite && write->range.begin <= request.range.begin &&
+           request.range.end <= write->range.end;
+  };
+  Result<uint64_t> result = make_unreserved_error(inode_id);
+  if (!request.refuses_stores && !discarding_ids_.contains(inode_id) &&
+      (reserved_ids_.contains(inode_id) ||
+       (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages)))) {
+    result = operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true});
+  }
+  if (result) {
+    ++inodes_.find_inode(inode_id)->change_count;
+    return {};
+  }
+  if (result.error().code != client::kWouldBlock) {
+    const bool has_session_ended = activity != nullptr && activity->has_lost_reservation;
+    report_lost_pages(inode_id, has_session_ended ? std::nullopt : std::optional(result.error()));
+  }
+  return tl::unexpected(std::move(result.error()));
+}
+
+Result<void> Coherence::allocate_range(client::Operation& operation, InodeId inode_id,
+                                       uint64_t offset, uint64_t size_bytes,
+                                       const client::AllocationOptions& options) {
+  compare_attributes(operation, inode_id);
+  RETURN_IF_ERROR(operation.allocate_range(inode_id, offset, size_bytes, options));
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    ++inode->change_count;
+    if (!options.keeps_size) {
+      inode->reported.size_bytes = std::max(inode->reported.size_bytes, offset + size_bytes);
+    }
+  }
+  if (options.mode_bits_to_clear != 0) {
+    invalidate_attributes(inode_id);
+  }
+  return {};
+}
+
+}  // namespace epochfs::fuse
