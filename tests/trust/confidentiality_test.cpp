@@ -38,6 +38,18 @@ TEST_P(HiddenSubtree, IsUnreachableByLookupAndByInodeId) {
   EXPECT_THAT(write_by_id(user, file_id, "new"), FailsWith(kEacces));
 }
 
+TEST_P(HiddenSubtree, FailsAStatusReadThatNeedsNoLease) {
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0700}));
+  for (const InodeId inode_id : {middle_id, file_id}) {
+    const auto read_size = [=](client::Operation& operation) {
+      operation.set_status_lease_optional(true);
+      return operation.get_attributes(inode_id).map(
+          [](const client::InodeView& view) { return view.status->size_bytes(); });
+    };
+    EXPECT_THAT(user.run_attempt(read_size), FailsWith(kEacces));
+  }
+}
+
 TEST_P(HiddenSubtree, IsOmittedFromPrefetchesAndDesiredRanges) {
   ASSERT_OK(owner.set_attributes("/top", {.mode = 0744}));
   ASSERT_OK(owner.flush_mutations());

@@ -39,23 +39,31 @@ bool is_still_held(Session& session, LeaseNeed need) {
          std::min(need.mode, proto::LEASE_MODE_EXCLUSIVE);
 }
 
+// Returns the part of `need` that later attempts still request. They must not recall a status whose
+// snapshot the operation already has.
+LeaseNeed get_lasting_need(const LeaseNeed& need) {
+  return need.is_status_read
+             ? LeaseNeed{make_key_range(need.range.begin.inode_id, kAccessPosition), need.mode}
+             : need;
+}
+
 // An attempt that lost an early lease stops before it names the later ones. Unless it still
 // requests and defends them, two operations can take turns at losing one lease each for ever.
+//
+// It adds nothing if `earlier_needs` is empty, because only the denial of exactly an attempt's own
+// needs fails the operation.
 void merge_earlier_needs(Session& session, OperationState& state) {
   const auto contains_need = [](const auto& needs, const LeaseNeed& need) {
     return std::ranges::any_of(needs, [&](const LeaseNeed& other) {
-      return other.range == need.range && other.mode >= need.mode;
+      return (other.range == need.range || get_lasting_need(other).range == need.range) &&
+             other.mode >= need.mode;
     });
   };
   auto& needs = state.lease_needs.needs;
   for (const LeaseNeed& need : needs) {
     std::erase_if(state.earlier_needs,
                   [&](const LeaseNeed& earlier) { return is_continuation(need, earlier); });
-    // A later request must not recall a status whose snapshot the operation already has.
-    const LeaseNeed lasting_need =
-        need.is_status_read
-            ? LeaseNeed{make_key_range(need.range.begin.inode_id, kAccessPosition), need.mode}
-            : need;
+    const LeaseNeed lasting_need = get_lasting_need(need);
     if (state.earlier_needs.size() < kMaxEarlierNeedCount &&
         !contains_need(state.earlier_needs, lasting_need)) {
       state.earlier_needs.push_back(lasting_need);
