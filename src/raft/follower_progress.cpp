@@ -81,7 +81,7 @@ void FollowerProgress::receive_rejection(const proto::RaftAppendRejection& rejec
   sent_index_ = log.get_last_index();
 }
 
-void FollowerProgress::send_requests(uint64_t round) {
+void FollowerProgress::send_request(uint64_t round) {
   const RaftLog& log = context_.get_log();
   const uint64_t base_index = log.get_base_position().index;
   if (sent_index_ < base_index) {
@@ -91,7 +91,7 @@ void FollowerProgress::send_requests(uint64_t round) {
       start_probing(base_index);
     }
   }
-  while (may_send_entry()) {
+  if (may_send_entry()) {
     proto::RaftAppendRequest& request = add_request(round);
     const uint64_t previous_index = sent_index_;
     while (may_send_entry() && log.get_range_bytes(previous_index, sent_index_) <

@@ -19,8 +19,11 @@ class FollowerProgress {
   // Forgets what an earlier process of the follower acknowledged: its disk may have changed.
   void record_process_id(uint64_t process_id);
   void receive_reply(const proto::RaftAppendReply& reply);
-  // Queues the requests that are due. A responsive follower receives every new `round` at once.
-  void send_requests(uint64_t round);
+  // Queues the next request that is due, with about ReplicaOptions::fragment_bytes of entries at
+  // most. A responsive follower receives every new `round` at once.
+  void send_request(uint64_t round);
+  // Whether an unsent entry fits into the window.
+  [[nodiscard]] bool may_send_entry() const;
 
   // While the follower waits for a snapshot: the lowest index that the snapshot may have.
   [[nodiscard]] std::optional<uint64_t> get_minimum_snapshot_index() const;
@@ -54,7 +57,6 @@ class FollowerProgress {
 
   void start_probing(uint64_t previous_index);
   void receive_rejection(const proto::RaftAppendRejection& rejection);
-  [[nodiscard]] bool may_send_entry() const;
   [[nodiscard]] bool has_data_in_flight() const;
   proto::RaftAppendRequest& add_request(uint64_t round);
 

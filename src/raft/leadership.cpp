@@ -44,13 +44,18 @@ void Leadership::send_requests() {
     ++round_;
   }
   for (auto& [peer_id, follower] : followers_) {
-    follower.send_requests(round_);
+    follower.send_request(round_);
   }
   if (const std::optional<ServerId> successor_id = transfer_.get_active_successor_id()) {
     if (const FollowerProgress* successor = find_follower(*successor_id)) {
       transfer_.send_request(*successor);
     }
   }
+}
+
+bool Leadership::may_send_entries() const {
+  return std::ranges::any_of(followers_,
+                             [](const auto& element) { return element.second.may_send_entry(); });
 }
 
 // A member that forgets an acknowledgement normally recovers it from the leader's reply. It does

@@ -21,8 +21,10 @@ class Leadership {
   explicit Leadership(RaftContext& context);
 
   void advance_tick();
-  // Advances the commit index and queues the messages that are due.
+  // Advances the commit index and queues the messages that are due. It reads one fragment for each
+  // follower, so call it again in another task while may_send_entries is true.
   void send_requests();
+  [[nodiscard]] bool may_send_entries() const;
 
   // Returns the index of the batch's last fragment.
   uint64_t append_batch(std::string serialized_batch);

@@ -167,6 +167,9 @@ class RaftReplica final : public Replica {
     }
     context_.set_store_backlogged(store_.is_backlogged());
     core_.send_messages();
+    if (leadership != nullptr && !context_.is_halted() && leadership->may_send_entries()) {
+      schedule_processing();
+    }
     snapshot_sender_.update_transfers(leadership);
     compactor_.compact_log(leadership);
     perform_effects();

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/probe.h"
 #include "raft/replica_group.h"
@@ -146,6 +147,33 @@ TEST(RaftReplication, SilentFollowerReceivesAtMostOneWindow) {
   ASSERT_TRUE(group.commit_batches(2000, 200));
   EXPECT_GT(sent_bytes, 0);
   EXPECT_LE(sent_bytes, options.window_bytes + options.fragment_bytes);
+}
+
+TEST(RaftReplication, LaggingFollowerReceivesOneFragmentPerTaskWithoutAcknowledgements) {
+  const ReplicaOptions options{.fragment_bytes = 4 * kKiB};
+  constexpr uint64_t kBatchCount = 500;
+  constexpr uint64_t kValueBytes = 200;
+  ReplicaGroup group({.replica = options});
+  ASSERT_TRUE(group.wait_for_convergence());
+  group.crash_member(2);
+  ASSERT_TRUE(group.commit_batches(kBatchCount, kValueBytes));
+  std::map<uint64_t, uint64_t> sent_bytes_by_task;
+  uint64_t total_bytes = 0;
+  group.set_message_filter([&](ServerId destination, proto::RaftMessage& message) {
+    for (const proto::RaftEntry& entry : message.append_request().entries()) {
+      const uint64_t size_bytes = destination == 2 ? entry.data().size() : 0;
+      sent_bytes_by_task[group.get_world().get_scheduler().get_event_count()] += size_bytes;
+      total_bytes += size_bytes;
+    }
+    return total_bytes == 0;
+  });
+  group.start_member(2);
+  ASSERT_TRUE(group.get_world().run_until([&] { return total_bytes != 0; }));
+  group.get_world().run_for(1ms);
+  EXPECT_GE(total_bytes, kBatchCount * kValueBytes);
+  for (const auto& [event_number, sent_bytes] : sent_bytes_by_task) {
+    EXPECT_LE(sent_bytes, options.fragment_bytes);
+  }
 }
 
 TEST(RaftReplication, LogStaysBoundedWhileFollowerIsDown) {
