@@ -1,6 +1,7 @@
 #include <array>
 
 #include "client/client_fixture.h"
+#include "client/link/shard_link.h"
 
 namespace epochfs::client {
 namespace {
@@ -52,6 +53,29 @@ TEST(Failover, ABatchIsSentOnceAlthoughItsConnectionStalls) {
 
   cluster.get_network().set_hooks({});
   EXPECT_EQ(sent_count, 1);
+}
+
+// The link probe is such a request. A bulk connection has no history check of its own.
+TEST(Failover, AReplyWithTheClusterMapDoesNotReleaseBulkRequests) {
+  SimulatedCluster cluster;
+  int sent_count = 0;
+  cluster.get_network().set_hooks({.on_send = [&](const Transmission& sent) {
+    sent_count += sent.message.has_commit_request() ? 1 : 0;
+  }});
+  ShardLinkOptions options = make_link_options(cluster.get_cluster_map(), kRootShardId);
+  options.bulk_connection_count = 1;
+  ShardLink link(cluster.add_raw_client(), options);
+  proto::Message request;
+  request.mutable_commit_request();
+  link.send_request(request, Channel::kBulk, [](const proto::Message&) {});
+  request.mutable_cluster_map_request();
+  bool has_reply = false;
+  link.send_request(request, Channel::kControl, [&](const proto::Message&) { has_reply = true; });
+
+  EXPECT_TRUE(cluster.get_world().run_until([&] { return has_reply; }));
+
+  cluster.get_network().set_hooks({});
+  EXPECT_EQ(sent_count, 0);
 }
 
 TEST(Failover, AnOrphanIsFreedAlthoughTheRecallOfItsLastReferenceIsLost) {

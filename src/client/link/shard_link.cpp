@@ -224,7 +224,10 @@ void ShardLink::receive_message(proto::Message message) {
   if (message.has_history_position()) {
     record_history_position(message.history_position());
   }
-  confirm_leader();
+  // Any server sends its map, without a history check. Only a bootstrap link needs no leader.
+  if (!message.has_cluster_map() || !options_.map_version) {
+    confirm_leader();
+  }
   if (message.has_shard_notification()) {
     if (handlers_.on_notification) {
       handlers_.on_notification(message.shard_notification());
