@@ -2,6 +2,7 @@
 #include <vector>
 
 #include "client/client_fixture.h"
+#include "model/data_version.h"
 
 namespace epochfs::client {
 namespace {
@@ -48,6 +49,16 @@ class HotFile : public testing::Test {
   const InodeId file_id_ = owner_.create_file(kPath, content_).value();
   std::vector<TestClient*> clients_;
 };
+
+TEST_F(HotFile, AMergedChangeKeepsTheDataVersion) {
+  ASSERT_OK(owner_.write_file(kPath, 0, "y"));
+  const DataVersion expected_version = get_data_version(read_status(owner_));
+  for (TestClient* client : clients_) {
+    start_change(*client, kTouch);
+  }
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_data_version(read_status(cluster_.add_client())), expected_version);
+}
 
 TEST_F(HotFile, ConcurrentChangesTakeOneRoundTripAndKeepTheCachedData) {
   const ClientStatus earlier_status = clients_[0]->get_status();

@@ -1,6 +1,7 @@
 #include "server/participant/hot_object_change.h"
 
 #include "base/check.h"
+#include "model/data_version.h"
 #include "model/hot_object.h"
 
 namespace epochfs::server {
@@ -37,7 +38,8 @@ proto::ObjectChange rebase_hot_object_change(const ShardTables& tables,
   *rebased.mutable_expected_version() = record.status().version();
   *rebased.mutable_entries() = change.entries();
   rebased.set_allocated_status(record.release_status());
-  *rebased.mutable_status()->mutable_version() = change.status().version();
+  const proto::Version& version = change.status().version();
+  advance_version(*rebased.mutable_status(), version.session_id(), version.sequence());
   if (record.access().type() == proto::FILE_TYPE_DIRECTORY) {
     merge_directory_delta(get_directory_delta(tables.objects, change), *rebased.mutable_status());
   } else {
