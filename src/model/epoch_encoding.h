@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -7,6 +8,9 @@
 #include "model/limits.h"
 
 namespace epochfs {
+
+// Release 0.1.0 cannot recover a compressed epoch.
+inline constexpr uint32_t kCompressedEpochFormatVersion = 2;
 
 // The backlog and the edges keep an epoch as a serialized ChangeSet, or as a zstd frame of one.
 // Returns the serialized ChangeSet, which is a view of `encoded` or of `buffer`.

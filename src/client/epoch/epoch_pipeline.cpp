@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "model/epoch_encoding.h"
 
 namespace epochfs::client {
 namespace {
@@ -36,12 +37,12 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
                     edges_.send_epochs(compressor_.get_ready_sequence());
                     context_.retry_operations();
                   }),
-      has_upgraded_servers_(has_format_version(cluster_map, 2)),
+      format_version_(get_format_version(cluster_map)),
       seal_timer_(context.runtime),
       save_timer_(context.runtime) {}
 
 void EpochPipeline::follow_cluster_map(const proto::ClusterMap& cluster_map) {
-  has_upgraded_servers_ = has_format_version(cluster_map, 2);
+  format_version_ = get_format_version(cluster_map);
   edges_.follow_cluster_map(cluster_map);
 }
 
@@ -106,7 +107,7 @@ void EpochPipeline::end_mutation() {
 void EpochPipeline::seal_epoch() {
   if (!open_epoch_.is_empty()) {
     append_open_epoch();
-    if (has_edges() && has_upgraded_servers_) {
+    if (has_edges() && format_version_ >= kCompressedEpochFormatVersion) {
       compressor_.compress_newest_epoch();
     }
     edges_.send_epochs(compressor_.get_ready_sequence());
@@ -115,7 +116,7 @@ void EpochPipeline::seal_epoch() {
 
 void EpochPipeline::append_open_epoch() {
   SealedEpoch sealed =
-      open_epoch_.seal_epoch(blocks_, backlog_.get_sent_sequence(), has_upgraded_servers_);
+      open_epoch_.seal_epoch(blocks_, backlog_.get_sent_sequence(), format_version_);
   sealed.seal_time = context_.runtime.get_time();
   sealed.is_pending = std::exchange(is_open_epoch_pending_, false);
   backlog_.append_epoch(std::move(sealed));

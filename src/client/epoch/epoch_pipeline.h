@@ -75,7 +75,7 @@ class EpochPipeline {
   Reintegrator reintegrator_;
   EdgeQuorum edges_;
   EpochCompressor compressor_;
-  bool has_upgraded_servers_;
+  uint32_t format_version_;                  // Of the latest cluster map.
   std::deque<Sequence> unbacked_sequences_;  // The first of each such epoch in the backlog.
   Sequence last_user_sequence_ = 0;
   Sequence last_returned_sequence_ = 0;

@@ -47,11 +47,21 @@ void encode_contents(const PendingChange& change, const BlockCache& blocks,
   }
 }
 
+// Returns `status`, or `buffer` with a copy of the fields that exist in `format_version`.
+proto::Status& convert_status(proto::Status& status, uint32_t format_version,
+                              proto::Status& buffer) {
+  if (format_version >= kDataVersionFormatVersion || !status.has_data_version()) {
+    return status;
+  }
+  buffer = status;
+  buffer.clear_data_version();
+  return buffer;
+}
+
 // `message` must be empty, and keeps the change without the attributes, which it only borrows.
 // Returns the number of records.
-uint64_t write_change(const PendingChange& change, const BlockCache& blocks,
-                      bool includes_data_version, proto::ObjectChange& message,
-                      ChangeSetWriter& writer) {
+uint64_t write_change(const PendingChange& change, proto::Status& status, const BlockCache& blocks,
+                      proto::ObjectChange& message, ChangeSetWriter& writer) {
   encode_contents(change, blocks, message);
   proto::Version expected_version;
   expected_version.set_session_id(change.expected_session_id);
@@ -60,13 +70,8 @@ uint64_t write_change(const PendingChange& change, const BlockCache& blocks,
                                                                          : &expected_version);
   message.unsafe_arena_set_allocated_access(change.is_access_changed ? &change.inode->access
                                                                      : nullptr);
-  proto::Status& status = change.inode->status;
   message.unsafe_arena_set_allocated_status(&status);
-  proto::Version* omitted_version = includes_data_version ? nullptr : status.release_data_version();
   writer.append_object(message);
-  if (omitted_version != nullptr) {
-    status.set_allocated_data_version(omitted_version);
-  }
   const uint64_t record_count = count_records(message);
   message.unsafe_arena_release_expected_version();
   message.unsafe_arena_release_access();
@@ -182,7 +187,7 @@ void OpenEpoch::record_destruction(Inode& inode) {
 }
 
 SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence,
-                                  bool has_upgraded_servers) {
+                                  uint32_t format_version) {
   write_index_.remove_sent_writes(sent_sequence);
   std::vector<std::pair<InodeId, const PendingChange*>> visible_changes;
   visible_changes.reserve(changes_.size());
@@ -197,8 +202,10 @@ SealedEpoch OpenEpoch::seal_epoch(BlockCache& blocks, Sequence sent_sequence,
   ChangeSetWriter writer(epoch_.first_sequence, epoch_.last_sequence,
                          kChangeSetBytes + size_bytes_);
   proto::ObjectChange message;
+  proto::Status status_buffer;
   for (const auto& [inode_id, change] : visible_changes) {
-    epoch_.record_count += write_change(*change, blocks, has_upgraded_servers, message, writer);
+    proto::Status& status = convert_status(change->inode->status, format_version, status_buffer);
+    epoch_.record_count += write_change(*change, status, blocks, message, writer);
     write_index_.add_change(message, change->inode->creation_sequence, epoch_);
     message.Clear();
     if (change->inode->is_destroyed) {

@@ -41,11 +41,9 @@ class OpenEpoch {
   [[nodiscard]] InodeId take_cancelled_id() { return std::exchange(cancelled_id_, 0); }
 
   // Requires !is_empty(). Drops the blocks of the destroyed objects. The result cancels nothing up
-  // to `sent_sequence`.
-  // A shard of release 0.1.0 rejects a data version, so it is sent only with
-  // `has_upgraded_servers`.
+  // to `sent_sequence`, and has only the fields that a shard of `format_version` accepts.
   [[nodiscard]] SealedEpoch seal_epoch(BlockCache& blocks, Sequence sent_sequence,
-                                       bool has_upgraded_servers);
+                                       uint32_t format_version);
 
   [[nodiscard]] bool is_empty() const { return epoch_.first_sequence == 0; }
   [[nodiscard]] bool is_edge_backed() const { return epoch_.is_edge_backed; }
