@@ -7,6 +7,7 @@ import signal
 import subprocess
 import tomllib
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
@@ -136,6 +137,30 @@ def test_root_on_a_workstation_gets_only_the_rights_of_its_credential(workstatio
     run_epochfs("flush", restricted)
     assert sorted(os.listdir(trusted / "tmp")) == ["key", "own"]
     assert (trusted / "tmp" / "key").read_text() == "secret"
+
+
+@needs_root
+def test_calls_below_a_closed_ancestor_fail(workstation):
+    """The descriptor skips the ancestor, as do a working directory and the option `subdir`."""
+    cluster, _ = workstation
+    parent = cluster.mounts[0] / "parent"
+    (parent / "child").mkdir(parents=True)
+    (parent / "child/file").write_text("public")
+    with ExitStack() as stack:
+        descriptor = os.open(cluster.directory / "workstation/parent/child", os.O_RDONLY)
+        stack.callback(os.close, descriptor)
+        path = Path(f"/proc/self/fd/{descriptor}")
+        file = stack.enter_context(open(path / "file"))
+        parent.chmod(0o700)
+        for name in ("file", "new"):
+            (parent / "child" / name).write_text("secret")
+
+        for call in (path.stat, (path / "new").read_text, file.read, lambda: os.listdir(path)):
+            with expect_errno(errno.EACCES):
+                call()
+
+        parent.chmod(0o755)
+        assert (path / "new").read_text() == "secret"
 
 
 @needs_root

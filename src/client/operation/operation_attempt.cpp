@@ -60,6 +60,8 @@ void merge_earlier_needs(Session& session, OperationState& state) {
     });
   };
   auto& needs = state.lease_needs.needs;
+  // A second denial fails the operation only if its request named exactly the needs of an attempt.
+  const bool follows_denial = state.lease_needs.was_denied && state.earlier_needs.empty();
   for (const LeaseNeed& need : needs) {
     std::erase_if(state.earlier_needs,
                   [&](const LeaseNeed& earlier) { return is_continuation(need, earlier); });
@@ -69,7 +71,7 @@ void merge_earlier_needs(Session& session, OperationState& state) {
       state.earlier_needs.push_back(lasting_need);
     }
   }
-  if (std::ranges::all_of(needs, &LeaseNeed::is_held)) {
+  if (follows_denial || std::ranges::all_of(needs, &LeaseNeed::is_held)) {
     return;
   }
   for (LeaseNeed need : state.earlier_needs) {
