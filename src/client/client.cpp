@@ -1,5 +1,7 @@
 #include "client/client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "base/check.h"
@@ -150,7 +152,11 @@ Result<std::unique_ptr<Client>> make_client(Runtime& runtime, ClientOptions opti
     // The commit of a large file queues all its blocks that are in memory.
     options.disk_cache.write_queue_bytes =
         std::max(options.memory_limit_bytes / 8, kMaxTransferBytes);
-    ASSIGN_OR_RETURN(disk_cache, disk_cache::DiskCache::open_cache(runtime, options.disk_cache));
+    if (auto opened = disk_cache::DiskCache::open_cache(runtime, options.disk_cache)) {
+      disk_cache = std::move(*opened);
+    } else {
+      spdlog::warn("continuing without a disk cache: {}", opened.error().message);
+    }
   }
   return std::make_unique<SessionClient>(runtime, std::move(options), std::move(callbacks),
                                          std::move(disk_cache));

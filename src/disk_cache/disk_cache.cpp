@@ -16,6 +16,8 @@ namespace {
 // A segment is closed at this size, or at this fraction of either limit of the cache.
 constexpr uint64_t kMaxSegmentBytes = 16 * kMiB;
 constexpr uint64_t kMinSegmentCount = 16;
+// Limit on what renames add to the index file of a segment, which a restart loads into memory.
+constexpr uint64_t kMaxRenameBytes = 4 * kMiB;
 // Queued records are written once they have this size, or after this delay.
 constexpr uint64_t kWriteBytes = 512 * kKiB;
 constexpr Duration kWriteDelay = std::chrono::milliseconds(100);
@@ -179,7 +181,11 @@ void DiskCache::rename_records(const RecordName& source, const RecordName& desti
   index_.erase(first, end);
   const NameHash hash = hash_name(destination);
   for (const auto& [key, location] : records) {
-    if (const uint64_t segment_id = get_segment_id(location); segments_.contains(segment_id)) {
+    const uint64_t segment_id = get_segment_id(location);
+    if (const auto segment = segments_.find(segment_id);
+        segment != segments_.end() &&
+        segment->second.index_bytes <
+            (segment->second.record_count * sizeof(IndexEntry)) + kMaxRenameBytes) {
       const uint64_t index = key.second;
       write_entry(
           segment_id,

@@ -62,7 +62,8 @@ class DiskCache {
   void read_records(std::vector<RecordKey> keys, ReadCallback on_read);
   // Erases the records from `begin_index` up to, but excluding, `end_index`.
   void erase_records(const RecordName& name, uint64_t begin_index, uint64_t end_index);
-  // Moves all records of `source` to `destination`, without copying their values.
+  // Moves the records of `source` to `destination`, without copying their values. Erases those in
+  // a segment that has reached its limit of renames.
   void rename_records(const RecordName& source, const RecordName& destination, Retention retention);
 
   // Runs `on_done` as a later task, once the write queue is empty.

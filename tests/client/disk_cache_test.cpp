@@ -1,3 +1,6 @@
+#include <filesystem>
+#include <set>
+
 #include "client/client_fixture.h"
 #include "model/limits.h"
 #include "support/file_damage.h"
@@ -119,6 +122,43 @@ TEST_F(CachedData, DropsThePartialBlocksOfAWriteOnlyFile) {
     ASSERT_OK(other.set_attributes(path, {.mode = 0666}));
     EXPECT_TRUE(writer.read_file(path) == content.replace(7, 7, "changed"));
   }
+}
+
+TEST_F(CachedData, ACommitRepeatsNoFetchOfUnchangedBlocks) {
+  content = make_content(kMiB);
+  const InodeId inode_id = other.create_file("/d/a", content).value();
+  TestClient& client = cluster.add_client();
+  ASSERT_OK(client.write_file("/d/a", kMiB, "x"));
+  const auto result = client.start_attempt(
+      [=](Operation& operation) { return operation.read_data(inode_id, 0, kMiB); });
+  for (uint64_t offset = kMiB; offset < kMiB + 100 && !result->has_value(); ++offset) {
+    ASSERT_OK(client.write_file("/d/a", offset, "x"));
+    ASSERT_OK(client.flush_mutations());
+  }
+  EXPECT_TRUE(*result == content);
+  EXPECT_EQ(client.get_status().block_request_count, 1);
+}
+
+TEST_F(CachedData, AClientStartsWithoutACacheThatCannotBeOpened) {
+  ASSERT_OK(other.create_file("/d/a", content));
+  std::filesystem::create_directory(directory.get_path() / "IDENTITY");
+  EXPECT_TRUE(add_caching_client().read_file("/d/a") == content);
+}
+
+// Both clusters assign the same inode id and sequences.
+TEST_F(CachedData, ServesNothingToANewClusterWithTheSameCredentials) {
+  const ClientOptions options{.home_shard_id = 0, .disk_cache = {.path = directory.get_path()}};
+  std::set<InodeId> inode_ids;
+  for (const uint64_t seed : {1, 2}) {
+    SimulatedCluster new_cluster({.seed = seed});
+    content = make_content(content.size(), seed);
+    TestClient& writer = add_writer(new_cluster, "/d", {.client = {.home_shard_id = 0}});
+    inode_ids.insert(writer.create_file("/d/a", content).value());
+    TestClient& reader = new_cluster.add_client({.client = options});
+    EXPECT_TRUE(reader.read_file("/d/a") == content);
+    ASSERT_OK(reader.shut_down());
+  }
+  EXPECT_EQ(inode_ids.size(), 1);
 }
 
 TEST_F(CachedData, RandomWritesToANewSparseFileFetchNothing) {

@@ -146,5 +146,16 @@ TEST_F(DiskCacheRecords, ShrinksBelowTheMinimumFreeSpace) {
   EXPECT_EQ(measure_file_bytes(), 0);
 }
 
+TEST_F(DiskCacheRecords, RenamesDoNotGrowAnIndexFileWithoutBound) {
+  for (uint64_t index = 0; index < 1000; ++index) {
+    ASSERT_TRUE(put_value(index));
+  }
+  for (uint64_t version = 1; version < 1000; ++version) {
+    cache->rename_records({version}, {version + 1}, Retention::kPersistent);
+  }
+  flush_writes();
+  EXPECT_LT(measure_file_bytes(), 6 * kMiB);
+}
+
 }  // namespace
 }  // namespace epochfs::disk_cache

@@ -75,31 +75,22 @@ DataVersion BlockCache::get_tag(const Inode& inode) const {
   return find_changed_file(inode) != nullptr ? kChangedTag : get_data_version(inode.status);
 }
 
-bool BlockCache::is_tag_current(const Inode& inode, const DataVersion& tag) const {
-  const ChangedFile* file = find_changed_file(inode);
-  return file != nullptr ? tag == kChangedTag || tag == file->base_version
-                         : tag == get_data_version(inode.status);
-}
-
 Sequence BlockCache::get_refetch_sequence(InodeId inode_id) const {
   const auto file = changed_files_.find(inode_id);
   return file == changed_files_.end() ? 0 : file->second.refetch_sequence;
 }
 
-uint64_t BlockCache::begin_fetch(InodeId inode_id, const BlockRun& run) {
+uint64_t BlockCache::begin_fetch(InodeId inode_id, const BlockRun& run, const DataVersion& tag) {
+  ++last_fetch_id_;
   for (uint64_t block_index = run.begin; block_index < run.end; ++block_index) {
-    ++pending_fetches_[Key{inode_id, block_index}].count;
+    fetch_tags_[{Key{inode_id, block_index}, last_fetch_id_}] = tag;
   }
-  return change_generation_;
+  return last_fetch_id_;
 }
 
-bool BlockCache::end_fetch(InodeId inode_id, uint64_t block_index, uint64_t fetch_generation) {
-  const auto fetches = pending_fetches_.find(Key{inode_id, block_index});
-  const bool is_current = fetches->second.change_generation <= fetch_generation;
-  if (--fetches->second.count == 0) {
-    pending_fetches_.erase(fetches);
-  }
-  return is_current;
+std::optional<DataVersion> BlockCache::end_fetch(const Key& block_key, uint64_t fetch_id) {
+  const auto fetch = fetch_tags_.extract({block_key, fetch_id});
+  return fetch ? std::optional(fetch.mapped()) : std::nullopt;
 }
 
 void BlockCache::insert_block(const Inode& inode, uint64_t block_index, std::string data,
@@ -122,12 +113,11 @@ void BlockCache::begin_change(const Inode& inode, const DataVersion& version) {
   const InodeId inode_id = inode.inode_id;
   if (find_changed_file(inode) == nullptr) {
     // Each mutation changes the data version of an empty file, whose truncation may be uncommitted.
-    const ChangedFile added{.base_version = get_data_version(inode.status),
-                            .refetch_sequence = get_refetch_sequence(inode_id)};
+    const ChangedFile added{.refetch_sequence = get_refetch_sequence(inode_id)};
     forget_change(inode_id);
     changed_files_.emplace(inode_id, added);
     if (inode.status.size_bytes() != 0) {
-      replace_tag(inode_id, added.base_version, kChangedTag);
+      replace_tag(inode_id, get_data_version(inode.status), kChangedTag);
     }
   }
   ChangedFile& file = changed_files_.at(inode_id);
@@ -231,7 +221,13 @@ void BlockCache::forget_change(InodeId inode_id) {
        element != index_.end() && element->first.inode_id == inode_id;) {
     element = element->second->tag == kChangedTag ? erase_block(element) : std::next(element);
   }
-  invalidate_copies(inode_id, kAllBlocks);
+  if (disk_cache_ != nullptr) {
+    disk_cache_->erase_records(get_record_name(inode_id, kChangedTag), 0, UINT64_MAX);
+  }
+  for (auto fetch = fetch_tags_.lower_bound({Key{inode_id, 0}, 0});
+       fetch != fetch_tags_.end() && fetch->first.first.inode_id == inode_id;) {
+    fetch = fetch->second == kChangedTag ? fetch_tags_.erase(fetch) : std::next(fetch);
+  }
   if (file.mapped().has_known_holes) {
     known_holes_.assign_value(make_block_range(inode_id, kAllBlocks), false);
   }
@@ -242,6 +238,12 @@ void BlockCache::replace_tag(InodeId inode_id, const DataVersion& old_tag,
   if (disk_cache_ != nullptr) {
     disk_cache_->rename_records(get_record_name(inode_id, old_tag),
                                 get_record_name(inode_id, new_tag), get_retention(new_tag));
+  }
+  for (auto fetch = fetch_tags_.lower_bound({Key{inode_id, 0}, 0});
+       fetch != fetch_tags_.end() && fetch->first.first.inode_id == inode_id; ++fetch) {
+    if (fetch->second == old_tag) {
+      fetch->second = new_tag;
+    }
   }
   for (auto element = index_.lower_bound(Key{inode_id, 0});
        element != index_.end() && element->first.inode_id == inode_id; ++element) {
@@ -276,10 +278,8 @@ void BlockCache::invalidate_copies(InodeId inode_id, const BlockRun& run) {
 }
 
 void BlockCache::invalidate_fetches(InodeId inode_id, const BlockRun& run) {
-  for (auto fetches = pending_fetches_.lower_bound(Key{inode_id, run.begin});
-       fetches != pending_fetches_.end() && fetches->first < Key{inode_id, run.end}; ++fetches) {
-    fetches->second.change_generation = ++change_generation_;
-  }
+  fetch_tags_.erase(fetch_tags_.lower_bound({Key{inode_id, run.begin}, 0}),
+                    fetch_tags_.lower_bound({Key{inode_id, run.end}, 0}));
 }
 
 uint64_t BlockCache::get_max_block_count(uint64_t limit_bytes) {
@@ -296,10 +296,12 @@ void BlockCache::evict_blocks(uint64_t limit_bytes, Sequence sealed_sequence) {
     if (block.write_sequence > sealed_sequence) {
       continue;
     }
-    if (block.tag == kChangedTag && block.write_sequence != 0) {
-      PROBE("client.evict_modified_block");
+    if (block.write_sequence != 0) {
       // A fetch that includes cached blocks does not wait for their commit.
       invalidate_fetches(block.key.inode_id, {block.key.position, block.key.position + 1});
+    }
+    if (block.tag == kChangedTag && block.write_sequence != 0) {
+      PROBE("client.evict_modified_block");
       Sequence& sequence = changed_files_.at(block.key.inode_id).refetch_sequence;
       sequence = std::max(sequence, block.write_sequence);
     }

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <list>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -45,18 +46,16 @@ class BlockCache {
   [[nodiscard]] uint64_t get_stored_length(const Inode& inode, uint64_t block_index) const;
 
   [[nodiscard]] DataVersion get_tag(const Inode& inode) const;
-  // Whether the blocks that had `tag` are current, except those that end_fetch rejects.
-  [[nodiscard]] bool is_tag_current(const Inode& inode, const DataVersion& tag) const;
   [[nodiscard]] static disk_cache::RecordName get_record_name(InodeId inode_id,
                                                               const DataVersion& tag) {
     return {inode_id, tag.session_id, tag.sequence};
   }
   // A block that is not cached must be fetched after this mutation is committed.
   [[nodiscard]] Sequence get_refetch_sequence(InodeId inode_id) const;
-  // Bracket each fetch of a block. end_fetch takes the result of begin_fetch, and returns false if
-  // the fetched data may lack a change of this session.
-  uint64_t begin_fetch(InodeId inode_id, const BlockRun& run);
-  bool end_fetch(InodeId inode_id, uint64_t block_index, uint64_t fetch_generation);
+  // Bracket each fetch of a block. end_fetch takes the result of begin_fetch. It returns the tag of
+  // the fetched data, which is absent if that may lack a change of this session.
+  uint64_t begin_fetch(InodeId inode_id, const BlockRun& run, const DataVersion& tag);
+  std::optional<DataVersion> end_fetch(const Key& block_key, uint64_t fetch_id);
   // Adds current data, unless the block is in memory or a hole.
   void insert_block(const Inode& inode, uint64_t block_index, std::string data,
                     BlockSource source = BlockSource::kGrant);
@@ -94,16 +93,11 @@ class BlockCache {
   };
   // A file whose blocks have the constant tag.
   struct ChangedFile {
-    DataVersion base_version;
     DataVersion version;
     Sequence refetch_sequence = 0;
     // The credential could not read the file, so its blocks may hold only the session's writes.
     bool is_write_only = false;
     bool has_known_holes = false;
-  };
-  struct PendingFetches {
-    uint64_t count = 0;
-    uint64_t change_generation = 0;  // Fetches that began before it are outdated.
   };
   using BlockList = std::list<Block>;
   using BlockIndex = absl::btree_map<Key, BlockList::iterator>;
@@ -134,8 +128,9 @@ class BlockCache {
   uint64_t block_bytes_ = 0;
   absl::flat_hash_map<InodeId, ChangedFile> changed_files_;
   absl::btree_set<std::pair<Sequence, InodeId>> change_order_;  // Of `changed_files_`.
-  absl::btree_map<Key, PendingFetches> pending_fetches_;
-  uint64_t change_generation_ = 0;
+  // By block and fetch id. The tags are replaced together with those of the cached blocks.
+  absl::btree_map<std::pair<Key, uint64_t>, DataVersion> fetch_tags_;
+  uint64_t last_fetch_id_ = 0;
 
   // Hints, which are dropped when they outgrow their share of the memory.
   RangeMap<bool> known_holes_;              // Of large changed files. A status lists only some.

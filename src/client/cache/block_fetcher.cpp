@@ -194,8 +194,8 @@ void BlockFetcher::read_from_disk(Request request) {
 BlockFetcher::ReplyHandler BlockFetcher::register_request(Request request) {
   const auto outcome = std::make_shared<RequestOutcome>();
   for (Span& span : request.spans) {
-    span.fetch_generation =
-        blocks_.begin_fetch(span.inode_id, {span.first_block_index, span.end_block_index});
+    span.fetch_id = blocks_.begin_fetch(span.inode_id,
+                                        {span.first_block_index, span.end_block_index}, span.tag);
     requests_.assign_value(
         make_block_range(span.inode_id, span.first_block_index, span.end_block_index), outcome);
   }
@@ -221,12 +221,12 @@ BlockFetcher::ReplyHandler BlockFetcher::register_request(Request request) {
 void BlockFetcher::insert_blocks(const Request& request, BlockData& data) {
   for (const Span& span : request.spans) {
     const Inode* inode = cache_.find_inode(span.inode_id);
-    const bool is_span_current =
-        inode != nullptr && inode->has_status && blocks_.is_tag_current(*inode, span.tag);
     for (uint64_t index = span.first_block_index; index < span.end_block_index; ++index) {
       const auto block = data.find(Key{span.inode_id, index});
-      if (blocks_.end_fetch(span.inode_id, index, span.fetch_generation) && is_span_current &&
-          block != data.end()) {
+      const std::optional<DataVersion> tag =
+          blocks_.end_fetch({span.inode_id, index}, span.fetch_id);
+      if (block != data.end() && inode != nullptr && inode->has_status &&
+          tag == blocks_.get_tag(*inode)) {
         blocks_.insert_block(*inode, index, std::move(block->second), request.source);
       }
     }

@@ -48,7 +48,7 @@ class BlockFetcher {
     uint64_t first_block_index = 0;
     uint64_t end_block_index = 0;
     DataVersion tag;
-    uint64_t fetch_generation = 0;
+    uint64_t fetch_id = 0;
   };
   struct Request {
     std::vector<Span> spans;
