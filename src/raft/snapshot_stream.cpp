@@ -30,8 +30,8 @@ proto::WriteBatch scan_snapshot(const storage::KeyValueReader& snapshot, std::st
 
 }  // namespace
 
-SnapshotStream::SnapshotStream(RaftContext& context, ReplicatedStore& store, Task on_scanned)
-    : context_(context), store_(store), on_scanned_(std::move(on_scanned)) {
+SnapshotStream::SnapshotStream(RaftContext& context, ReplicatedStore& store, Task on_progress)
+    : context_(context), store_(store), on_progress_(std::move(on_progress)) {
   position_ = take_snapshot();
 }
 
@@ -91,24 +91,33 @@ void SnapshotStream::collect_logged_writes(uint64_t limit_bytes) {
         pending_write = std::move(write);
       }
     }
+    collected_bytes_ += log.get_range_bytes(position_.index, index);
     position_ = log.get_position(index);
   }
 }
 
-proto::WriteBatch SnapshotStream::replay_writes(uint64_t limit_bytes) {
-  proto::WriteBatch batch;
-  uint64_t size_bytes = 0;
-  const auto move_pending_writes = [&] {
-    while (size_bytes < limit_bytes && !pending_writes_.empty()) {
-      proto::KeyValueWrite& write = *batch.add_writes();
-      write = std::move(pending_writes_.extract(pending_writes_.begin()).mapped());
-      size_bytes += get_write_bytes(write);
-    }
+std::optional<proto::WriteBatch> SnapshotStream::replay_writes(uint64_t limit_bytes) {
+  const auto needs_writes = [&] {
+    return collected_bytes_ < limit_bytes && position_.index < snapshot_index_ &&
+           !context_.is_halted();
   };
-  move_pending_writes();
-  if (size_bytes < limit_bytes) {
-    collect_logged_writes(limit_bytes - size_bytes);
-    move_pending_writes();
+  if (needs_writes()) {
+    collect_logged_writes(
+        std::min(limit_bytes - collected_bytes_, context_.get_options().fragment_bytes));
+  }
+  if (needs_writes()) {
+    on_progress_();
+    return std::nullopt;
+  }
+  proto::WriteBatch batch;
+  for (uint64_t size_bytes = 0; size_bytes < limit_bytes && !pending_writes_.empty();) {
+    proto::KeyValueWrite& write = *batch.add_writes();
+    write = std::move(pending_writes_.extract(pending_writes_.begin()).mapped());
+    size_bytes += get_write_bytes(write);
+  }
+  collected_bytes_ = 0;
+  for (const auto& [key, write] : pending_writes_) {
+    collected_bytes_ += get_write_bytes(write);
   }
   // An empty batch would end the copy. Erasing a key that the copy lacks changes nothing.
   if (batch.writes().empty()) {
@@ -126,9 +135,9 @@ void SnapshotStream::start_scan(uint64_t limit_bytes) {
           scan->batch = scan_snapshot(*snapshot, key, limit_bytes);
         }
       },
-      [scan = scan_, on_scanned = on_scanned_] {
+      [scan = scan_, on_progress = on_progress_] {
         scan->is_finished = true;
-        on_scanned();
+        on_progress();
       });
 }
 

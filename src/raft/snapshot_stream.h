@@ -22,11 +22,13 @@ namespace epochfs::raft {
 // because the store steps over any number of deleted keys.
 class SnapshotStream {
  public:
-  // `on_scanned` runs when read_chunk may have a result, possibly after this object is destroyed.
-  SnapshotStream(RaftContext& context, ReplicatedStore& store, Task on_scanned);
+  // `on_progress` must schedule a task that calls read_chunk again. It may run within read_chunk,
+  // and after this object is destroyed.
+  SnapshotStream(RaftContext& context, ReplicatedStore& store, Task on_progress);
 
   // Returns about `limit_bytes` of writes, an empty batch once the copy is complete, or
-  // std::nullopt while the scan is running. The log must hold every entry after get_position().
+  // std::nullopt until they are read. One call reads about ReplicaOptions::fragment_bytes of the
+  // log, which must hold every entry after get_position().
   [[nodiscard]] std::optional<proto::WriteBatch> read_chunk(uint64_t limit_bytes);
   // Once the copy is complete, the position of its contents. It never decreases.
   [[nodiscard]] LogPosition get_position() const { return position_; }
@@ -41,19 +43,21 @@ class SnapshotStream {
   // Returns the position of the new snapshot.
   LogPosition take_snapshot();
   void collect_logged_writes(uint64_t limit_bytes);
-  [[nodiscard]] proto::WriteBatch replay_writes(uint64_t limit_bytes);
+  [[nodiscard]] std::optional<proto::WriteBatch> replay_writes(uint64_t limit_bytes);
   void start_scan(uint64_t limit_bytes);
 
   RaftContext& context_;
   ReplicatedStore& store_;
   std::shared_ptr<const storage::KeyValueReader> snapshot_;
-  Task on_scanned_;
+  Task on_progress_;
   std::shared_ptr<Scan> scan_;  // Of `snapshot_`, from `next_key_` on.
   uint64_t snapshot_index_ = 0;
   // With `pending_writes_` applied, the copy holds the keys below `next_key_` as of `position_`.
   LogPosition position_;
   std::string next_key_{kFirstReplicatedKey};
   std::map<std::string, proto::KeyValueWrite> pending_writes_;
+  // The size of the writes that the previous chunk left pending, and of the log read since then.
+  uint64_t collected_bytes_ = 0;
 };
 
 }  // namespace epochfs::raft

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/probe.h"
 #include "raft/replica_group.h"
 
 namespace epochfs::raft {
@@ -219,6 +220,41 @@ TEST(RaftMembership, CopyFinishesAlthoughLogTurnsOverSeveralTimes) {
   ASSERT_TRUE(group.wait_for_convergence());
   EXPECT_EQ(transfer_ids.size(), 1);
   EXPECT_LT(peak_log_bytes, options.max_log_bytes + (2 * options.flush_interval_bytes));
+}
+
+TEST(RaftMembership, RenewedSnapshotReadsOneFragmentOfTheLogPerTask) {
+  ReplicaOptions options = make_small_replica_options();
+  options.window_bytes = 32 * kKiB;
+  ReplicaGroup group({.spare_count = 1, .replica = options});
+  ASSERT_TRUE(group.commit_batches(100, 4000));
+  bool has_started = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    has_started = has_started || message.has_snapshot_chunk();
+    return !message.has_snapshot_chunk();
+  });
+  group.move_replicas({0, 1, 3});
+  ASSERT_TRUE(group.get_world().run_until([&] { return has_started; }));
+  ASSERT_TRUE(group.commit_batches(110));
+  group.get_world().run_for(1s);
+
+  const uint64_t renewal_count = get_probe_counter("raft.snapshot_renewed");
+  uint64_t read_count = get_probe_counter("raft.entry_cache_miss");
+  uint64_t max_task_read_count = 0;
+  bool is_finished = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    is_finished = is_finished || message.snapshot_reply().is_finished();
+    return true;
+  });
+  ASSERT_TRUE(group.get_world().run_until([&] {
+    const uint64_t task_read_count = get_probe_counter("raft.entry_cache_miss") - read_count;
+    read_count += task_read_count;
+    max_task_read_count = std::max(max_task_read_count, task_read_count);
+    return is_finished;
+  }));
+  EXPECT_GT(get_probe_counter("raft.snapshot_renewed"), renewal_count);
+  EXPECT_EQ(max_task_read_count, 2);  // Two of these entries exceed fragment_bytes.
+  ASSERT_TRUE(group.wait_for_placement());
+  EXPECT_TRUE(group.wait_for_convergence());
 }
 
 }  // namespace
