@@ -1,5 +1,6 @@
 // The stress scenarios of leases: many ranges on a shard, and many operations that wait for them.
 #include <algorithm>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -53,16 +54,25 @@ struct FailoverCost {
 
 // Returns the cost of all tasks within kMaxFailoverDuration of the leader's crash. A measurement
 // that ended with the first commit would include a varying number of reconnections.
-Result<FailoverCost> measure_failover(StressRun& run, SimulatedCluster& cluster,
-                                      TestClient& writer) {
+// `paused_clients` resume after the election, so their number of attempts does not depend on its
+// duration.
+Result<FailoverCost> measure_failover(StressRun& run, SimulatedCluster& cluster, TestClient& writer,
+                                      std::span<TestClient* const> paused_clients) {
   SimulatedWorld& world = cluster.get_world();
   cluster.run_for(seconds(1));
   const Duration crash_time = world.get_elapsed_time();
   const InvariantMonitor& monitor = run.get_monitor();
   const FailoverCost initial_cost{monitor.get_total_task_duration(),
                                   monitor.get_reading_task_duration()};
+  for (TestClient* client : paused_clients) {
+    client->get_process().pause_process();
+  }
   run.crash_leader(kRootShardId, 2 * kMaxFailoverDuration);
   RETURN_IF_ERROR(writer.create_file(fmt::format("/work/{}", crash_time.count())));
+  for (TestClient* client : paused_clients) {
+    cluster.wait_for_leader(kRootShardId);
+    client->get_process().resume_process();
+  }
   RETURN_IF_ERROR(writer.flush_mutations());
   if (const Duration duration = world.get_elapsed_time() - crash_time;
       duration > kMaxFailoverDuration) {
@@ -77,10 +87,12 @@ Result<FailoverCost> measure_failover(StressRun& run, SimulatedCluster& cluster,
 
 // An election that needs a second round costs more, whatever the number of ranges.
 Result<FailoverCost> measure_cheapest_failover(StressRun& run, SimulatedCluster& cluster,
-                                               TestClient& writer) {
+                                               TestClient& writer,
+                                               std::span<TestClient* const> paused_clients) {
   FailoverCost min_cost;
   for (int index = 0; index < kFailoverCount; ++index) {
-    ASSIGN_OR_RETURN(const FailoverCost cost, measure_failover(run, cluster, writer));
+    ASSIGN_OR_RETURN(const FailoverCost cost,
+                     measure_failover(run, cluster, writer, paused_clients));
     min_cost = {std::min(min_cost.total, cost.total), std::min(min_cost.reading, cost.reading)};
   }
   return min_cost;
@@ -112,7 +124,8 @@ Result<void> run_many_leases(StressRun& run) {
     reader = &cluster.add_client({.client = {.prefetches_trees = false}});
     RETURN_IF_ERROR(reader->get_attributes("/tree"));
   }
-  ASSIGN_OR_RETURN(const FailoverCost base_costs, measure_cheapest_failover(run, cluster, *writer));
+  ASSIGN_OR_RETURN(const FailoverCost base_costs,
+                   measure_cheapest_failover(run, cluster, *writer, readers));
 
   uint64_t range_count = 0;
   for (TestClient* reader : readers) {
@@ -122,7 +135,8 @@ Result<void> run_many_leases(StressRun& run) {
     }
     range_count += reader->get_status().shared_lease_count;
   }
-  ASSIGN_OR_RETURN(const FailoverCost costs, measure_cheapest_failover(run, cluster, *writer));
+  ASSIGN_OR_RETURN(const FailoverCost costs,
+                   measure_cheapest_failover(run, cluster, *writer, readers));
   for (const auto& [base_cost, cost] :
        {std::pair(base_costs.total, costs.total), std::pair(base_costs.reading, costs.reading)}) {
     if (range_count < file_count ||
@@ -133,6 +147,8 @@ Result<void> run_many_leases(StressRun& run) {
           base_cost / microseconds(1), cost / microseconds(1));
     }
   }
+  // kMaxFailoverDuration also holds if the readers reconnect during the election.
+  RETURN_IF_ERROR(measure_cheapest_failover(run, cluster, *writer, {}));
 
   // The new leader recalls the leases of the running readers, and ends the session of a dead one.
   const SessionId dead_session_id = readers.front()->get_status().session_id;
