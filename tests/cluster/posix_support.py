@@ -1,5 +1,6 @@
 """Assertions and callers that the tests of the kernel interface share."""
 
+import json
 import os
 import re
 import struct
@@ -7,7 +8,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, wait_until
+from harness import EPOCHFS, TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
 
 KERNEL_RELEASE = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 USER_ID = 4321
@@ -46,6 +47,10 @@ def add_mount(cluster, directory, options):
         finally:
             daemon.terminate()
     assert daemon.returncode == 0
+
+
+def get_mount_status(path):
+    return json.loads(run_epochfs("status", path, "--json").stdout)
 
 
 def make_user_command(*arguments):

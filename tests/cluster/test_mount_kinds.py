@@ -5,7 +5,6 @@ The tests with the fixture `reader_directories` check the coherence of both.
 
 import errno
 import fcntl
-import json
 import mmap
 import os
 import re
@@ -16,13 +15,16 @@ from pathlib import Path
 
 import pytest
 from harness import list_mount_points, run_epochfs, wait_until
-from posix_support import add_mount, expect_errno, make_mount_command, needs_root, run_as_user
+from posix_support import (
+    add_mount,
+    expect_errno,
+    get_mount_status,
+    make_mount_command,
+    needs_root,
+    run_as_user,
+)
 
 pytestmark = needs_root
-
-
-def get_status(path):
-    return json.loads(run_epochfs("status", path, "--json").stdout)
 
 
 @pytest.fixture
@@ -93,7 +95,7 @@ def test_subdir_must_be_a_directory(shared_cluster, directories, tmp_path, name,
 def test_only_the_first_open_and_close_send_a_request(read_only_mount):
     for _ in range(100):
         assert (read_only_mount / "file").read_text() == "data"
-    counts = get_status(read_only_mount)["kernel"]["request_counts"]
+    counts = get_mount_status(read_only_mount)["kernel"]["request_counts"]
     assert [counts.get(name, 0) for name in ("open", "flush", "release")] == [1, 1, 0]
 
 
@@ -124,11 +126,22 @@ def test_open_restarts_if_no_refresh_reaches_the_file(shared_cluster, directorie
                 (directories[0] / "file").chmod(mode)
                 result = run_as_user(f"/proc/{os.getpid()}/fd/{descriptor}", "cat file")
                 assert result.stdout + result.stderr == expected
+            (directories[0] / "file").chmod(0o640)
+            assert os.fstat(inode_reference).st_mode == 0o100640
         finally:
             subprocess.run(["umount", mount], check=True)
             os.close(descriptor)
             os.close(inode_reference)
-        assert get_status(mount)["probes"]["fuse.implicit_open_restarted"] > 0
+        assert get_mount_status(mount)["probes"]["fuse.implicit_open_restarted"] > 0
+
+
+def test_kernel_forgets_recalled_files_without_open_requests(directories, read_only_mount):
+    """The mount would otherwise poll their sizes for ever."""
+    assert (read_only_mount / "file").read_text() == "data"
+    inode_count = get_mount_status(read_only_mount)["kernel"]["inode_count"]
+    (directories[0] / "file").write_text("other data")
+    wait_until(lambda: get_mount_status(read_only_mount)["kernel"]["inode_count"] < inode_count)
+    assert (read_only_mount / "file").read_text() == "other data"
 
 
 @pytest.mark.parametrize("lock_file", [fcntl.flock, fcntl.lockf])
@@ -170,7 +183,7 @@ def test_pages_of_a_stopped_daemon_expire_without_open_requests(start_cluster, t
             pattern = rf"{re.escape(file.name)}\n.*?^Rss: +(\d+)"
             return re.search(pattern, Path("/proc/self/smaps").read_text(), re.S | re.M)[1] != "0"
 
-        daemon_id = get_status(mount)["daemon_pid"]
+        daemon_id = get_mount_status(mount)["daemon_pid"]
         assert mapping[:] == b"data" and is_page_mapped()
         os.kill(daemon_id, signal.SIGSTOP)
         try:

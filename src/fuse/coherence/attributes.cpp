@@ -42,6 +42,12 @@ uint32_t hash_acl(const proto::Access& access) {
   return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));
 }
 
+bool has_other_acl_or_owner(const KernelInode& inode, const proto::Access& access) {
+  return inode.is_reported &&
+         (inode.acl_hash != hash_acl(access) || inode.reported.user_id != access.user_id() ||
+          inode.reported.group_id != access.group_id());
+}
+
 }  // namespace
 
 bool Coherence::is_file_open(InodeId inode_id) {
@@ -164,10 +170,36 @@ void Coherence::record_implicit_change(const Request& request, InodeId inode_id)
   }
 }
 
-void Coherence::record_acl_reply(InodeId inode_id) {
-  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
-    inode->has_attributes = true;
+bool Coherence::may_check_permission(const SystemCall& call, const KernelInode& inode) const {
+  return call.kind == SystemCallKind::kUnknown || call.kind == SystemCallKind::kRunning ||
+         (call.is_lock_free && (inode.is_directory || !call.is_stat)) ||
+         kernel_.is_checking_permission(call.thread_id);
+}
+
+// A permission check reads the mode, then requests the ACL, and then reads the group. Parts of two
+// states can allow what neither state does, so the call restarts if they have changed in between.
+Result<void> Coherence::prepare_acl_reply(Request& request, const client::Operation& operation,
+                                          InodeId inode_id, const proto::Access& access) {
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr) {
+    return {};
   }
+  const bool is_change_unconfirmed = !inode->are_permissions_confirmed &&
+                                     inode->acl_sequence != 0 &&
+                                     inode->acl_sequence == inode->access_sequence;
+  if (has_other_acl_or_owner(*inode, access) || inode->acl_sequence >= request.arrival_sequence ||
+      is_change_unconfirmed) {
+    ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+    // An unknown call may be an fgetxattr, which refreshes no attributes and would fail for ever.
+    if (call.kind == SystemCallKind::kUnknown ? operation.has_waited()
+                                              : may_check_permission(call, *inode)) {
+      PROBE("fuse.permission_check_restarted");
+      return make_error(std::errc{ESTALE}, "the permissions of inode_id={} have changed", inode_id);
+    }
+  }
+  inode->has_attributes = true;
+  record_reply(request, 0, inode_id);
+  return {};
 }
 
 // setattr_prepare checks the cached owner even after an invalidation. Only a chown of a file sends
@@ -211,6 +243,9 @@ void Coherence::record_attributes(KernelInode& inode, const client::InodeView& v
   }
   if (!view.is_status_leased && !inode.is_directory) {
     revalidated_files_.try_emplace(view.inode_id);  // No recall waits for the thread of this reply.
+  }
+  if (has_other_acl_or_owner(inode, *view.access)) {
+    inode.acl_sequence = last_sequence_;
   }
   const bool has_same_permissions = attributes.has_same_permissions(inode.reported);
   if (std::exchange(inode.acl_hash, acl_hash) != acl_hash || !has_same_permissions) {

@@ -116,8 +116,10 @@ class Coherence final : public client::UpperCache {
   AttributeReply make_setattr_reply(const Request& request, const client::InodeView& view);
   // Must precede the reply to a mutation that changes attributes which that reply does not carry.
   void record_implicit_change(const Request& request, InodeId inode_id);
-  // Reports the reply to a GETXATTR for an ACL, which the kernel caches without a timeout.
-  void record_acl_reply(InodeId inode_id);
+  // Must succeed before the reply to a GETXATTR for an ACL, which the kernel caches without a
+  // timeout.
+  Result<void> prepare_acl_reply(Request& request, const client::Operation& operation,
+                                 InodeId inode_id, const proto::Access& access);
   // Succeeds once the kernel's copy of the owner is current, if the request belongs to a chown.
   Result<void> confirm_owner(Request& request, client::Operation& operation, InodeId inode_id);
   // Whether the kernel's copy of the permissions of the inode may be outdated.
@@ -302,6 +304,7 @@ class Coherence final : public client::UpperCache {
 
   // attributes.cpp
   [[nodiscard]] bool is_size_in_use(InodeId inode_id);
+  [[nodiscard]] bool may_check_permission(const SystemCall& call, const KernelInode& inode) const;
   Result<bool> is_status_lease_optional(Request& request, client::Operation& operation,
                                         InodeId inode_id);
   void record_attributes(KernelInode& inode, const client::InodeView& view);

@@ -56,6 +56,12 @@ void Coherence::poll_committed_sizes() {
       due_ids.push_back(inode_id);
     }
   }
+  // Without OPEN requests, only a FORGET shows that a file is closed.
+  if (!options_.has_open_requests && !due_ids.empty()) {
+    std::vector<UnusedInode> inodes(due_ids.size());
+    std::ranges::transform(due_ids, inodes.begin(), [](InodeId id) { return UnusedInode{id}; });
+    kernel_.release_inodes(std::move(inodes));
+  }
   client_->read_committed_statuses(due_ids, lifetime_.guard_callback(std::bind_front(
                                                 &Coherence::raise_size, this, last_sequence_)));
 }

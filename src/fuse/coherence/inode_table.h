@@ -30,6 +30,7 @@ struct KernelInode {
   int64_t reported_time_ns = 0;  // The modification time.
   uint64_t min_size_bytes = 0;   // The kernel's size is not below this.
   uint64_t access_sequence = 0;  // Of the last request before its permissions or ACL changed.
+  uint64_t acl_sequence = 0;     // The same for its ACL, owner or group.
   // The size in the reply to a truncation by an unknown thread, until a refresh has found it.
   std::optional<uint64_t> unapplied_size_bytes;
   uint32_t acl_hash = 0;

@@ -116,6 +116,11 @@ Result<void> Coherence::check_implicit_open(const Request& request, InodeId inod
       inodes_.find_inode(inode_id)->is_directory || kernel_.is_own_thread(request.thread_id)) {
     return {};
   }
+  // The kernel does not restart an fstat.
+  if (!may_check_permission(kernel_.read_system_call(request.thread_id),
+                            *inodes_.find_inode(inode_id))) {
+    return {};
+  }
   PROBE("fuse.implicit_open_restarted");
   return make_error(std::errc{ESTALE}, "the permissions of inode_id={} are unconfirmed", inode_id);
 }

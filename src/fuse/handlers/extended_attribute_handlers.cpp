@@ -49,7 +49,7 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
                          get_checked_access(request, operation, inode_id, name, R_OK));
         Coherence& coherence = get_adapter(request.handle).get_coherence();
         if (is_acl_name(name)) {
-          coherence.record_acl_reply(inode_id);
+          RETURN_IF_ERROR(coherence.prepare_acl_reply(request, operation, inode_id, *access));
         } else if (name == kCapabilityName) {
           RETURN_IF_ERROR(coherence.confirm_owner(request, operation, inode_id));
         }
