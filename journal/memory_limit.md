@@ -32,6 +32,23 @@ combination.
 A governor that polls the resident size and purges the allocator was not built: it needs a timer, and
 it reacts after the peak.
 
+## After packing and the disk cache
+
+The writer peaked at 66 MiB with 100,000 directories, and at 69 with small and then large files. The
+first suspect, `ActivityTracker`, held only 1 MiB. Heap profiles showed the causes. Each row adds one change,
+and has one run at a limit of 64 MiB.
+
+| Cause | Change | Directories | Files |
+|---|---|---|---|
+| Each thread of the background pool kept a zstd context: 9.5 MiB in all. | Only inputs below 32 KiB use a thread's context. | 57 | 62 |
+| With uncommitted changes, each pass of the eviction clock "evicted" every pinned directory again. That freed nothing, split the lease, and listed 12 MiB of ranges. Free pages awaiting their purge took 6 MiB. | Only entries are evicted from such directories. Below 128 MiB, pages are purged at once. | 47 | 56 |
+
+Two more amounts ignored the limit, although these workloads do not fill them: the prefetch's histories,
+up to 11 MiB, and the disk cache's write queue, 8 MiB on a stalled disk. Both now scale with it.
+
+`VmHWM` is approximate on 32 CPUs, and fell by up to 4 MiB within a run. The figures above are the highest
+of samples every 3 s.
+
 ## Prefetch into a small cache
 
 `find` over 100,000 files in 1,000 directories, cold, at 64 MiB, took 47 s. Each prefetch started at

@@ -86,10 +86,6 @@ prefetch recalls. Directories always take the next id, so their ids still follow
 
 ## What remains
 
-A writer of 100,000 directories can exceed `memory_limit=64MiB`. It peaked at 57.8, 61.0, 62.3 and 68.9
-MiB, against 51.3 with unpacked objects and 43.8 before the prefetch state left `Inode`. The suspected
-cause is `ActivityTracker`, which keeps every directory of the last 30 s outside the budget.
-
 The added CPU time has not been profiled with packed files that have data.
 
 Pages are not stored on disk, so a new session fetches all records again. The steps:

@@ -3,19 +3,36 @@
 #include <zstd.h>
 
 #include <memory>
+#include <span>
 
 #include "base/check.h"
+#include "base/units.h"
 
 namespace epochfs {
+namespace {
 
-std::optional<std::string> compress_data(std::string_view data, int level) {
+// A context grows with its input, to over 1 MiB, and any thread of a pool may compress. So a thread
+// keeps one only for smaller inputs, for which its initialization would be a large part of the
+// work.
+constexpr size_t kMinTemporaryContextInputBytes = 32 * kKiB;
+
+size_t compress_frame(std::string_view data, int level, std::span<char> output) {
+  if (data.size() >= kMinTemporaryContextInputBytes) {
+    return ZSTD_compress(output.data(), output.size(), data.data(), data.size(), level);
+  }
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   CHECK(context != nullptr);
+  return ZSTD_compressCCtx(context.get(), output.data(), output.size(), data.data(), data.size(),
+                           level);
+}
+
+}  // namespace
+
+std::optional<std::string> compress_data(std::string_view data, int level) {
   const size_t capacity_bytes = ZSTD_compressBound(data.size());
   const auto buffer = std::make_unique_for_overwrite<char[]>(capacity_bytes);
-  const size_t size_bytes = ZSTD_compressCCtx(context.get(), buffer.get(), capacity_bytes,
-                                              data.data(), data.size(), level);
+  const size_t size_bytes = compress_frame(data, level, {buffer.get(), capacity_bytes});
   if (ZSTD_isError(size_bytes) != 0 || size_bytes >= data.size()) {
     return std::nullopt;
   }

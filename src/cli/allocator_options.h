@@ -1,9 +1,12 @@
 #pragma once
 
+#include <cstdint>
+
 namespace epochfs::cli {
 
-// Starts the thread of jemalloc that returns free pages to the system. Without it an idle process
-// keeps its peak resident size. The thread does not survive a fork.
-void start_allocator_purging();
+// Makes jemalloc return free pages to the system: at once under a low `memory_limit_bytes`, and
+// otherwise from a thread, which does not survive a fork. By default an idle process keeps its peak
+// resident size.
+void start_allocator_purging(uint64_t memory_limit_bytes);
 
 }  // namespace epochfs::cli

@@ -37,7 +37,7 @@ Result<void> run_mount(MountArguments arguments) {
     options.network.link_conditions_path = absolute(options.network.link_conditions_path);
   }
   const auto run_daemon = [&](system::ReadinessCallback on_ready) {
-    start_allocator_purging();
+    start_allocator_purging(options.mount.memory_limit_bytes);
     options.on_mounted = std::move(on_ready);
     return mount::run_mount_daemon(options);
   };

@@ -150,8 +150,7 @@ Result<std::unique_ptr<Client>> make_client(Runtime& runtime, ClientOptions opti
     options.disk_cache.max_record_count =
         options.memory_limit_bytes / 10 / disk_cache::kIndexBytesPerRecord;
     // The commit of a large file queues all its blocks that are in memory.
-    options.disk_cache.write_queue_bytes =
-        std::max(options.memory_limit_bytes / 8, kMaxTransferBytes);
+    options.disk_cache.write_queue_bytes = std::max(options.memory_limit_bytes / 8, kMiB);
     if (auto opened = disk_cache::DiskCache::open_cache(runtime, options.disk_cache)) {
       disk_cache = std::move(*opened);
     } else {

@@ -286,11 +286,16 @@ void ObjectCache::evict_page(uint64_t page_index, uint64_t limit_bytes, bool mus
        mask != 0 && get_memory_bytes() > limit_bytes; mask &= mask - 1) {
     const Inode& inode =
         *inodes_.peek_value(first_id + static_cast<unsigned>(std::countr_zero(mask)), buffer);
-    if (!is_evictable(inode)) {
+    const bool keeps_pin = must_keep_pins && inode.is_directory() &&
+                           get_mode({inode.inode_id, kAccessPosition}) >= proto::LEASE_MODE_PINNED;
+    // A directory that keeps its pin frees only its entries, and splits its lease.
+    if ((keeps_pin && inode.entries.get_memory_bytes() <= 2 * kLeaseBoundaryBytes) ||
+        !is_evictable(inode)) {
       continue;
     }
     wasted_object_count_ += inode.is_prefetched ? 1 : 0;
-    const KeyRange range = get_eviction_range(inode, must_keep_pins);
+    const KeyRange range =
+        keeps_pin ? make_object_range(inode.inode_id, kStatusPosition) : get_eviction_range(inode);
     limit_leases(range, proto::LEASE_MODE_NONE);
     if (!ranges.empty() && ranges.back().begin <= range.end && range.begin <= ranges.back().end) {
       ranges.back() = {std::min(ranges.back().begin, range.begin),
@@ -332,11 +337,7 @@ void ObjectCache::trim_entries(Inode& directory, uint64_t limit_bytes,
   }
 }
 
-KeyRange ObjectCache::get_eviction_range(const Inode& inode, bool must_keep_pins) const {
-  if (must_keep_pins && inode.is_directory() &&
-      get_mode({inode.inode_id, kAccessPosition}) >= proto::LEASE_MODE_PINNED) {
-    return make_object_range(inode.inode_id, kStatusPosition);
-  }
+KeyRange ObjectCache::get_eviction_range(const Inode& inode) const {
   // Include the nearby ids of deleted objects, whose leases would otherwise accumulate. The bound
   // keeps the range on one shard, and clear of the fresh ids that the session has yet to use.
   constexpr InodeId kMaxGapIdCount = 4096;

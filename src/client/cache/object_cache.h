@@ -108,7 +108,7 @@ class ObjectCache {
   // Keeps only the entries around the latest listing, within three eighths of `limit_bytes`. It may
   // erase `directory`.
   void trim_entries(Inode& directory, uint64_t limit_bytes, std::vector<KeyRange>& dropped_ranges);
-  [[nodiscard]] KeyRange get_eviction_range(const Inode& inode, bool must_keep_pins) const;
+  [[nodiscard]] KeyRange get_eviction_range(const Inode& inode) const;
 
   BlockCache& blocks_;
   PrefetchCounters& counters_;

@@ -21,7 +21,7 @@ std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId 
   std::optional<MissScope> scope;
   for (int depth = 0; directory_id != 0 && depth < kMaxAncestorCount; ++depth) {
     const Inode* directory = cache_.find_inode(directory_id);
-    History& history = get_history(histories_, directory_id);
+    History& history = histories_.get_or_add_value(directory_id);
     if (history.miss_count > 0 && now - history.last_miss_time > kHistoryTimeout) {
       history = {};
     }
@@ -30,9 +30,8 @@ std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId 
     if (!history.is_traversed && child_id != 0 &&
         std::ranges::find(history.child_ids, child_id) == history.child_ids.end()) {
       history.child_ids.push_back(child_id);
-      const auto listing = listing_times_.find(directory_id);
-      const bool is_listed =
-          listing != listing_times_.end() && listing->second > now - kListingTimeout;
+      const TimePoint* listing_time = listing_times_.find_value(directory_id);
+      const bool is_listed = listing_time != nullptr && *listing_time > now - kListingTimeout;
       history.is_traversed = history.child_ids.size() >=
                              (depth == 0 || is_listed ? kChildCount : kUnlistedAncestorChildCount);
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
@@ -24,9 +23,13 @@ struct MissScope {
 // only one child; a tree walk or a build soon does.
 class MissTracker {
  public:
-  // Without `includes_ancestors` a scope is always the directory of the miss.
-  MissTracker(const ObjectCache& cache, const ListingTimes& listing_times, bool includes_ancestors)
-      : cache_(cache), listing_times_(listing_times), includes_ancestors_(includes_ancestors) {}
+  // Without `options.prefetches_trees` a scope is always the directory of the miss.
+  MissTracker(const ObjectCache& cache, const ListingTimes& listing_times,
+              const ClientOptions& options)
+      : cache_(cache),
+        listing_times_(listing_times),
+        includes_ancestors_(options.prefetches_trees),
+        histories_(options) {}
 
   // `child_id` is 0 for a miss on the directory's own entries. Returns nothing if neither the
   // directory nor an ancestor is traversed.
@@ -43,7 +46,7 @@ class MissTracker {
   const ObjectCache& cache_;
   const ListingTimes& listing_times_;
   bool includes_ancestors_;
-  absl::flat_hash_map<InodeId, History> histories_;
+  HistoryMap<InodeId, History> histories_;
 };
 
 }  // namespace epochfs::client

@@ -1,7 +1,5 @@
 #include "client/prefetch/prefetch_planner.h"
 
-#include "client/prefetch/history.h"
-
 namespace epochfs::client {
 namespace {
 
@@ -44,7 +42,7 @@ void PrefetchPlanner::record_recall(InodeId inode_id) {
 
 PrefetchPlanner::ObjectHistory& PrefetchPlanner::record_event(InodeId inode_id) {
   const TimePoint now = context_.runtime.get_time();
-  ObjectHistory& history = get_history(histories_, inode_id);
+  ObjectHistory& history = histories_.get_or_add_value(inode_id);
   if (now - history.last_event_time > kHistoryTimeout) {
     history.miss_count = 0;
   }

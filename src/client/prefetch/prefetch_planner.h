@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <optional>
 
 #include "client/lease/lease_needs.h"
+#include "client/prefetch/history.h"
 #include "client/prefetch/tree_prefetcher.h"
 #include "client/session_context.h"
 #include "proto/shard.pb.h"
@@ -41,7 +40,7 @@ class PrefetchPlanner {
   SessionContext& context_;
   const ObjectCache& cache_;
   TreePrefetcher& prefetcher_;
-  absl::flat_hash_map<InodeId, ObjectHistory> histories_;
+  HistoryMap<InodeId, ObjectHistory> histories_{context_.options};
 };
 
 }  // namespace epochfs::client

@@ -41,8 +41,7 @@ class PrefetchStream {
 
   explicit PrefetchStream(const Dependencies& dependencies)
       : session_(dependencies),
-        misses_(dependencies.cache, dependencies.listing_times,
-                dependencies.context.options.prefetches_trees) {}
+        misses_(dependencies.cache, dependencies.listing_times, dependencies.context.options) {}
 
   // `window_limit` counts objects.
   void record_miss(const LeaseMiss& miss, uint64_t window_limit);

@@ -49,7 +49,7 @@ void ReadAhead::record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) 
   fetch_within_file(inode, size_bytes, kMinFileWindowBytes);
   if (was_read(inode.inode_id) && !fetcher_.has_block(inode, 0)) {
     PROBE("client.read_pass_repeated");
-    read_ids_.clear();
+    read_ids_.clear_values();
   }
   const std::optional<MissScope> scope =
       misses_.record_miss(inode.get_parent_id(), inode.inode_id, context_.runtime.get_time());
@@ -78,7 +78,7 @@ void ReadAhead::record_read(Inode& inode, uint64_t offset, uint64_t size_bytes) 
   if (inode.status.size_bytes() <= kMinFileWindowBytes) {
     return;
   }
-  SequentialRun& run = get_history(runs_, inode.inode_id);
+  SequentialRun& run = runs_.get_or_add_value(inode.inode_id);
   const uint64_t previous_offset = run.end_offset;
   if (offset > previous_offset + kReorderBytes || offset + kReorderBytes < previous_offset) {
     run.end_offset = offset + size_bytes;
@@ -100,7 +100,7 @@ void ReadAhead::record_first_read(Inode& inode) {
   bool is_in_scope = false;
   for (Inode* current = &inode; current != nullptr && !is_in_scope;
        current = cache_.find_inode(current->get_parent_id())) {
-    get_history(read_ids_, current->inode_id / kIdsPerBitSet)
+    read_ids_.get_or_add_value(current->inode_id / kIdsPerBitSet)
         .set(current->inode_id % kIdsPerBitSet);
     is_in_scope = current->inode_id == scan_.scope_id;
   }
@@ -138,7 +138,7 @@ bool ReadAhead::fetch_files_with_same_stem(const Inode& inode, InodeId scope_id)
     return false;
   }
   const std::string_view stem = get_stem(missed->name);
-  StemHistory& history = get_history(stems_, std::string(stem));
+  StemHistory& history = stems_.get_or_add_value(std::string(stem));
   history.directory_count +=
       std::exchange(history.last_directory_id, directory_id) != directory_id ? 1 : 0;
   if (history.directory_count < kStemDirectoryCount) {
@@ -202,8 +202,8 @@ bool ReadAhead::is_scanning() const {
 }
 
 bool ReadAhead::was_read(InodeId inode_id) const {
-  const auto bits = read_ids_.find(inode_id / kIdsPerBitSet);
-  return bits != read_ids_.end() && bits->second.test(inode_id % kIdsPerBitSet);
+  const auto* bits = read_ids_.find_value(inode_id / kIdsPerBitSet);
+  return bits != nullptr && bits->test(inode_id % kIdsPerBitSet);
 }
 
 const Inode* ReadAhead::find_unread_file(const EntryTarget& target) const {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <bitset>
 #include <cstdint>
 #include <string>
@@ -25,7 +23,7 @@ class ReadAhead {
         pipeline_(pipeline),
         cache_(cache),
         fetcher_(fetcher),
-        misses_(cache, listing_times, context.options.prefetches_trees) {}
+        misses_(cache, listing_times, context.options) {}
 
   // Reports a read that had to wait.
   void record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes);
@@ -77,13 +75,13 @@ class ReadAhead {
   BlockFetcher& fetcher_;
   CacheCapacity capacity_ = get_cache_capacity(context_);
   MissTracker misses_;
-  absl::flat_hash_map<std::string, StemHistory> stems_;
+  HistoryMap<std::string, StemHistory> stems_{context_.options};
   ScanState scan_;
   uint64_t counted_used_bytes_ = context_.counters.prefetch.used_data_bytes;
-  absl::flat_hash_map<InodeId, SequentialRun> runs_;
+  HistoryMap<InodeId, SequentialRun> runs_{context_.options};
   // A sparse bit set of the files that were read in the current pass, and of their ancestors. A
   // pass ends when one of these files has to be fetched again.
-  absl::flat_hash_map<uint64_t, std::bitset<kIdsPerBitSet>> read_ids_;
+  HistoryMap<uint64_t, std::bitset<kIdsPerBitSet>> read_ids_{context_.options};
 };
 
 }  // namespace epochfs::client

@@ -40,7 +40,7 @@ void TreePrefetcher::record_lookup(InodeId directory_id, const EntryName& name, 
 }
 
 void TreePrefetcher::record_listing(Inode& directory, uint64_t first_position) {
-  get_history(listing_times_, directory.inode_id) = context_.runtime.get_time();
+  listing_times_.get_or_add_value(directory.inode_id) = context_.runtime.get_time();
   directory.listing_position = first_position;
   cursor_.move_to_position(directory.inode_id, first_position);
   reads_.record_use_count(context_.counters.prefetch.used_object_count);

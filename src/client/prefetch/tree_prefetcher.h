@@ -39,7 +39,7 @@ class TreePrefetcher {
   ObjectCache& cache_;
   PrefetchStream::Sender sender_;
   WalkCursor cursor_;
-  ListingTimes listing_times_;
+  ListingTimes listing_times_{context_.options};
   PrefetchStream reads_;
   PrefetchStream writes_;
   uint64_t changed_object_count_ = 0;
