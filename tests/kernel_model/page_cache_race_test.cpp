@@ -506,32 +506,6 @@ TEST_P(PageCacheRace, ARevalidationThatMeetsALockedPageCachesNoRemovedName) {
   }
 }
 
-TEST_P(PageCacheRace, OnlyOneOfTwoEqualRenamesSucceeds) {
-  Machine& machine = mount_.get_machine();
-  for (int round = 0; round < 48; ++round) {
-    const std::string source_path = fmt::format("d/source{}", round);
-    const std::string target_path = fmt::format("d/target{}", round);
-    ASSERT_OK(remote_.create_file('/' + source_path, "a"));
-    if (round % 2 != 0) {
-      ASSERT_OK(remote_.create_file('/' + target_path, "b"));
-      start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_path(machine, target_path)); });
-    }
-    start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_path(machine, source_path)); });
-    join_threads();
-    bool has_local_succeeded = false;
-    start_thread(0ms, [&](Thread& thread) {
-      thread.scheduling_delay = kSchedulingDelay;
-      thread.system_call = fmt::format("{} 0 0 0 0 0", SYS_renameat2);
-      has_local_succeeded = rename_entry(machine, source_path, target_path, 0).has_value();
-    });
-    cluster_.run_for(kSchedulingDelay * (round / 2) / 2);
-    const bool has_remote_succeeded =
-        remote_.rename_path('/' + source_path, '/' + target_path).has_value();
-    join_threads();
-    EXPECT_NE(has_local_succeeded, has_remote_succeeded) << "round=" << round;
-  }
-}
-
 class UnprivilegedDaemon : public PageCacheRace {
  protected:
   UnprivilegedDaemon() : PageCacheRace(/*is_daemon_root=*/false) {}

@@ -92,6 +92,9 @@ void Coherence::finish_request(Request& request) {
   if (const Task close_path = std::exchange(request.close_path, nullptr)) {
     close_path();
   }
+  if (request.restarts_call) {
+    fence_placeholders(request.thread_id);
+  }
   if (request.kind == RequestKind::kMutation) {
     if (!request.restarts_call) {
       restarted_calls_.erase(request.thread_id);
@@ -158,6 +161,7 @@ void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
     end_direct_write(inode_id);
     recent_fills_.erase(inode_id);
     revalidated_files_.erase(inode_id);
+    substituted_ids_.erase(inode_id);
     client_->drop_references(inode_id, 1);
   } else if (KernelInode* inode = inodes_.find_inode(inode_id); inode && inode_id != kRootInodeId) {
     // A reply that is not applied yet can instantiate the inode again, with attributes from before

@@ -197,8 +197,9 @@ class Coherence final : public client::UpperCache {
     bool has_wrong_pages = false;         // Reads must wait until no range is left to drop.
 
     uint32_t fence_count = 0;
-    uint32_t move_count = 0;    // The fences that only await the move of a dentry.
-    Duration fence_end_time{};  // On `poll_clock_`, when the stale dentries have timed out.
+    uint32_t move_count = 0;           // The fences that only await the move of a dentry.
+    uint32_t untimed_fence_count = 0;  // Those whose names may not have started their timeouts.
+    Duration fence_end_time{};         // On `poll_clock_`, when the stale dentries have timed out.
     // Threads whose next GETATTR comes from a restarted call that trusts no dentry.
     std::vector<pid_t> revalidating_thread_ids;
     // Each has one of the `move_count` fences, at which only its own thread waits.
@@ -215,6 +216,15 @@ class Coherence final : public client::UpperCache {
     uint32_t pending_count = 0;              // Steps that no request can block for long.
     absl::btree_set<InodeId> directory_ids;  // With an incomplete expiry of names.
     TimePoint progress_time;
+  };
+
+  // A name without a lease, whose dentry the holder of the directory's lock may have found earlier.
+  struct RecalledName {
+    InodeId parent_id = 0;
+    std::string name;
+    // The registers of each call that it has given a placeholder, by thread and directory.
+    std::map<std::pair<pid_t, InodeId>, std::string> placeholder_lookups;
+    std::vector<InodeId> fenced_ids;
   };
 
   // The first step of a recall, during which the client still uses its leases.
@@ -332,9 +342,9 @@ class Coherence final : public client::UpperCache {
   // names.cpp
   void record_entry_change(const Request& request, InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
-  Result<void> restart_stale_rename(Request& request, InodeId parent_id, std::string_view name,
-                                    InodeId child_id);
+  bool claim_restart(pid_t thread_id, const std::string& registers);
   void raise_fence(InodeId directory_id);
+  void start_fence_timeout(Activity& activity) const;
   void lower_fence(InodeId directory_id);
   void fence_directory(InodeId directory_id, std::vector<std::string> names = {});
   void move_directory(InodeId parent_id, InodeId directory_id);
@@ -343,6 +353,16 @@ class Coherence final : public client::UpperCache {
   void repeat_lookups(InodeId parent_id, const SystemCall& call);
   void look_up_next_orphan();
   void evict_unused_entries();
+
+  // placeholders.cpp
+  [[nodiscard]] Task track_recalled_names(InodeId directory_id,
+                                          const std::vector<std::string>& names);
+  void run_after_directory_lock(InodeId directory_id, std::vector<Task> tasks);
+  Result<bool> needs_placeholder(Request& request, client::Operation& operation, InodeId parent_id,
+                                 std::string_view name, const client::InodeView& child);
+  EntryReply make_placeholder(InodeId parent_id, std::string_view name, client::InodeView child);
+  void fence_placeholders(pid_t thread_id);
+  void record_link_change(InodeId inode_id);
 
   // opens.cpp
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
@@ -427,10 +447,11 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<pid_t, Reply> replies_;
   // The files for follow_revalidations, each with the sequence since which opens wait, or 0.
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
-  // The kernel restarts a call only once, so a second ESTALE would reach the application.
-  absl::flat_hash_map<pid_t, std::string> restarted_calls_;
-  // The thread and result of each lookup that the kernel is about to repeat for a new dentry.
-  absl::flat_hash_set<std::pair<pid_t, InodeId>> repeated_lookups_;
+  absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
+  std::multimap<InodeId, RecalledName> recalled_names_;      // By the inode that they named.
+  absl::flat_hash_set<InodeId> substituted_ids_;  // The inodes that have had a placeholder.
+  // The tasks for the next job of run_after_directory_lock, in each directory that has a job.
+  std::map<InodeId, std::vector<Task>> lock_queues_;
   absl::flat_hash_map<InodeId, RecentFills> recent_fills_;
   // Until these times, the names of a directory that was fenced are not cached.
   absl::btree_map<InodeId, TimePoint> contention_end_times_;

@@ -78,11 +78,12 @@ void InodeTable::record_name(InodeId parent_id, std::string_view name, InodeId c
       aliases_[child_id] = {parent_id, std::string(name)};
     }
   }
+  CachedName record{.child_id = child_id, .is_valid = is_valid, .has_uncached_reply = !is_valid};
   if (const std::optional<CachedName> cached = names_.find_name(parent_id, entry_name)) {
-    // Concurrent replies take effect in any order.
-    names_.exchange_name(parent_id, entry_name, CachedName{child_id, is_valid || cached->is_valid});
+    record.is_valid |= cached->is_valid;  // Concurrent replies take effect in any order.
+    names_.exchange_name(parent_id, entry_name, record);
   } else if (child_id != 0 || is_valid) {
-    names_.exchange_name(parent_id, entry_name, CachedName{child_id, is_valid});
+    names_.exchange_name(parent_id, entry_name, record);
     if (++insertions_since_sweep_ == kInsertionsPerSweep) {
       insertions_since_sweep_ = 0;
       sweep_names();
@@ -91,8 +92,10 @@ void InodeTable::record_name(InodeId parent_id, std::string_view name, InodeId c
   }
 }
 
-void InodeTable::remove_name(InodeId parent_id, std::string_view name) {
-  names_.exchange_name(parent_id, client::make_entry_name(name), std::nullopt);
+InodeId InodeTable::remove_name(InodeId parent_id, std::string_view name) {
+  return names_.exchange_name(parent_id, client::make_entry_name(name), std::nullopt)
+      .value_or(CachedName{})
+      .child_id;
 }
 
 std::pair<InodeId, InodeId> InodeTable::move_name(InodeId source_parent_id,
@@ -131,18 +134,6 @@ InodeId InodeTable::get_dentry_child(InodeId parent_id, std::string_view name) {
   const std::optional<CachedName> cached =
       names_.find_name(parent_id, client::make_entry_name(name));
   return cached && find_inode(cached->child_id) != nullptr ? cached->child_id : 0;
-}
-
-bool InodeTable::has_other_expired_name(InodeId inode_id, InodeId parent_id,
-                                        std::string_view name) {
-  bool is_found = false;
-  if (find_inode(inode_id) != nullptr) {
-    update_names_of_inode(
-        inode_id, [&](InodeId other_parent_id, std::string_view other_name, const auto& cached) {
-          is_found |= !cached->is_valid && (other_parent_id != parent_id || other_name != name);
-        });
-  }
-  return is_found;
 }
 
 void InodeTable::mark_parent_unknown(InodeId directory_id) {
@@ -192,12 +183,17 @@ void InodeTable::expire_names_of_inode(InodeId inode_id, bool includes_expired,
   });
 }
 
-void InodeTable::release_names(const KeyRange& range) {
-  names_.update_names(range, [this](InodeId parent_id, std::string_view name, const auto& cached) {
+NamesByDirectory InodeTable::release_names(const KeyRange& range) {
+  NamesByDirectory uncached_names;
+  names_.update_names(range, [&](InodeId parent_id, std::string_view name, auto& cached) {
     if (!cached->is_valid) {
       release_if_idle(parent_id, name, *cached);
     }
+    if (std::exchange(cached->has_uncached_reply, false)) {
+      uncached_names[parent_id].emplace_back(name);
+    }
   });
+  return uncached_names;
 }
 
 void InodeTable::release_file(InodeId inode_id) {

@@ -91,7 +91,8 @@ class InodeTable {
 
   // `child_id` is 0 for an absent name. `is_valid` tells whether the reply has a timeout.
   void record_name(InodeId parent_id, std::string_view name, InodeId child_id, bool is_valid);
-  void remove_name(InodeId parent_id, std::string_view name);
+  // Returns the inode that the name had, or 0.
+  InodeId remove_name(InodeId parent_id, std::string_view name);
   // The kernel moves a dentry together with its timeout.
   // Returns the inodes that the two names had, or 0 for one that is absent or unknown.
   std::pair<InodeId, InodeId> move_name(InodeId source_parent_id, std::string_view source_name,
@@ -103,8 +104,6 @@ class InodeTable {
   [[nodiscard]] bool has_other_parent(InodeId inode_id, InodeId parent_id) const;
   // Returns the inode of the name's dentry, even of an expired one, or 0.
   [[nodiscard]] InodeId get_dentry_child(InodeId parent_id, std::string_view name);
-  [[nodiscard]] bool has_other_expired_name(InodeId inode_id, InodeId parent_id,
-                                            std::string_view name);
   // Reports that the kernel may not have moved the directory's dentry to its last recorded name.
   void mark_parent_unknown(InodeId directory_id);
   // Returns the path of the inode's newest dentry, without a leading slash.
@@ -116,8 +115,9 @@ class InodeTable {
   void expire_names_of_inode(InodeId inode_id, bool includes_expired, NamesByDirectory& names);
 
   // Marks the idle files with an expired name in `range` as unused, because they may be removed.
-  void release_names(const KeyRange& range);
-  // The same for the names of one file.
+  // Returns the names in `range` that have been recorded without a timeout since the last call.
+  NamesByDirectory release_names(const KeyRange& range);
+  // Marks the file as unused if it is idle and has an expired name.
   void release_file(InodeId inode_id);
   [[nodiscard]] std::vector<UnusedInode> take_unused_inodes();
   // Returns absent names that should be expired, after which `confirm_eviction` forgets them.

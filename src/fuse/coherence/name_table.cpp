@@ -11,6 +11,7 @@ namespace {
 constexpr uint8_t kRecordedFlag = 1;
 constexpr uint8_t kValidFlag = 2;
 constexpr uint8_t kEvictionFlag = 4;
+constexpr uint8_t kUncachedReplyFlag = 8;
 
 client::EntryTarget encode_name(const std::optional<CachedName>& cached) {
   if (!cached) {
@@ -18,7 +19,8 @@ client::EntryTarget encode_name(const std::optional<CachedName>& cached) {
   }
   return {.child_id = cached->child_id,
           .flags = static_cast<uint8_t>(kRecordedFlag | (cached->is_valid ? kValidFlag : 0) |
-                                        (cached->is_being_evicted ? kEvictionFlag : 0))};
+                                        (cached->is_being_evicted ? kEvictionFlag : 0) |
+                                        (cached->has_uncached_reply ? kUncachedReplyFlag : 0))};
 }
 
 std::optional<CachedName> decode_name(const client::EntryTarget& target) {
@@ -26,7 +28,7 @@ std::optional<CachedName> decode_name(const client::EntryTarget& target) {
     return std::nullopt;
   }
   return CachedName{target.child_id, (target.flags & kValidFlag) != 0,
-                    (target.flags & kEvictionFlag) != 0};
+                    (target.flags & kEvictionFlag) != 0, (target.flags & kUncachedReplyFlag) != 0};
 }
 
 }  // namespace

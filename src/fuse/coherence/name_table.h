@@ -16,6 +16,7 @@ struct CachedName {
   InodeId child_id = 0;  // 0 for an absent name.
   bool is_valid = false;
   bool is_being_evicted = false;
+  bool has_uncached_reply = false;  // One without a timeout, since the last recall.
 
   friend bool operator==(const CachedName&, const CachedName&) = default;
 };

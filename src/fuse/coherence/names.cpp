@@ -47,8 +47,12 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (child && would_truncate_fill(*child)) {
     return postpone_request(request, activities_.at(child->inode_id).waiters);
   }
-  if (child && child->access->type() != proto::FILE_TYPE_DIRECTORY) {
-    RETURN_IF_ERROR(restart_stale_rename(request, parent_id, name, child->inode_id));
+  if (child) {
+    ASSIGN_OR_RETURN(const bool is_ambiguous,
+                     needs_placeholder(request, operation, parent_id, name, *child));
+    if (is_ambiguous) {
+      return make_placeholder(parent_id, name, *child);
+    }
   }
   const bool has_moved = child && inodes_.has_other_parent(child->inode_id, parent_id);
   if (!has_moved && !(child && moving_directory_ids_.contains(child->inode_id))) {
@@ -59,7 +63,7 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
     ASSIGN_OR_RETURN(call, read_system_call(request));
   }
   if (may_hold_lock(call)) {
-    restarted_calls_[request.thread_id] = call.registers;  // The kernel may use up its one restart.
+    claim_restart(request.thread_id, call.registers);  // The kernel may use it up.
   }
   EntryReply reply = make_entry(request, parent_id, name, *child);
   ++moving_lookup_count_;
@@ -74,30 +78,11 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   return reply;
 }
 
-// If another client moves the source of a rename to its target between the two lookups, both find
-// one inode, and the kernel reports success without a request. After ESTALE it repeats the call
-// once. A revalidation ignores that error, but is followed by a new lookup if the inode differs.
-Result<void> Coherence::restart_stale_rename(Request& request, InodeId parent_id,
-                                             std::string_view name, InodeId child_id) {
-  if (!inodes_.has_other_expired_name(child_id, parent_id, name) ||
-      kernel_.is_own_thread(request.thread_id)) {
-    return {};
-  }
-  const InodeId cached_id = inodes_.get_dentry_child(parent_id, name);
-  if (repeated_lookups_.erase({request.thread_id, child_id}) == 0 && cached_id != 0) {
-    if (cached_id != child_id) {
-      repeated_lookups_.insert({request.thread_id, child_id});
-    }
-    return {};
-  }
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  if (!call.is_rename ||
-      std::exchange(restarted_calls_[request.thread_id], call.registers) == call.registers) {
-    return {};
-  }
-  PROBE("fuse.stale_rename_restarted");
-  request.restarts_call = true;
-  return make_error(std::errc{ESTALE}, "inode_id={} may have lost its other name", child_id);
+// The kernel restarts a call only once, so a second ESTALE would reach the application. Records
+// that restart, and returns whether it was still unused.
+bool Coherence::claim_restart(pid_t thread_id, const std::string& registers) {
+  const auto [entry, is_new] = restarted_calls_.try_emplace(thread_id);
+  return std::exchange(entry->second, registers) != registers || is_new;
 }
 
 EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std::string_view name,
@@ -178,7 +163,7 @@ void Coherence::record_entry_change(const Request& request, InodeId directory_id
 
 void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
   record_entry_change(request, parent_id);
-  inodes_.remove_name(parent_id, name);
+  record_link_change(inodes_.remove_name(parent_id, name));
 }
 
 void Coherence::record_rename(const Request& request, InodeId source_parent_id,
@@ -188,8 +173,10 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
       inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
   record_entry_change(request, source_parent_id);
   record_entry_change(request, target_parent_id);
-  record_implicit_change(request, source_id);
-  record_implicit_change(request, target_id);
+  for (const InodeId child_id : {source_id, target_id}) {
+    record_implicit_change(request, child_id);
+    record_link_change(child_id);
+  }
   // The kernel moves the dentry that it had before the request, and so would move a stale one out
   // of the reach of its pending expiry.
   const auto expire_moved_name = [this](InodeId old_parent_id, InodeId new_parent_id,
@@ -226,7 +213,7 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
     return postpone_request(request, activity.waiters);  // No timeout moves a dentry.
   }
   request.is_classified = true;
-  if (poll_clock_ >= activity.fence_end_time) {
+  if (poll_clock_ >= activity.fence_end_time && activity.untimed_fence_count == 0) {
     return {};
   }
   if (call.kind == SystemCallKind::kUnknown) {
@@ -234,11 +221,11 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   }
   const bool is_revalidating = std::erase(activity.revalidating_thread_ids, request.thread_id) != 0;
   if (may_hold_lock(call)) {
-    std::string& restarted_call = restarted_calls_[request.thread_id];
-    if (restarted_call != call.registers && activity.fence_count == activity.move_count) {
-      return {};  // No name is stale, and the call has its restart left.
-    }
-    if (std::exchange(restarted_call, call.registers) != call.registers) {
+    if (claim_restart(request.thread_id, call.registers)) {
+      if (activity.fence_count == activity.move_count) {
+        restarted_calls_.erase(request.thread_id);
+        return {};  // No name is stale, so the call keeps its restart.
+      }
       PROBE("fuse.system_call_restart");
       if (call.kind == SystemCallKind::kAttributeMutation) {
         activity.revalidating_thread_ids.push_back(request.thread_id);
@@ -260,6 +247,10 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
 void Coherence::raise_fence(InodeId directory_id) {
   Activity& activity = activities_[directory_id];
   ++activity.fence_count;
+  start_fence_timeout(activity);
+}
+
+void Coherence::start_fence_timeout(Activity& activity) const {
   activity.fence_end_time = poll_clock_ + max_entry_timeout_ + kFenceMargin;
 }
 
@@ -284,11 +275,20 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
   }
   invalidate_attributes(directory_id);
   raise_fence(directory_id);
+  ++activities_.at(directory_id).untimed_fence_count;
+  const Task on_expired = [this, directory_id,
+                           forget_names =
+                               track_recalled_names(directory_id, all_names[directory_id])] {
+    forget_names();
+    lower_fence(directory_id);
+  };
+  // The kernel starts the timeout of a name only when its thread runs.
   invalidate_inodes({}, find_threads({range}),
-                    [this, directory_id,
+                    [this, directory_id, on_expired,
                      names = std::move(all_names[directory_id])](const std::vector<InodeId>&) {
-                      kernel_.expire_names(directory_id, names,
-                                           [this, directory_id] { lower_fence(directory_id); });
+                      --activities_.at(directory_id).untimed_fence_count;
+                      start_fence_timeout(activities_.at(directory_id));
+                      kernel_.expire_names(directory_id, names, on_expired);
                     });
 }
 

@@ -85,12 +85,10 @@ Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
 // repeats the call once, and truncates with a SETATTR. Succeeds if that restart is used up.
 Result<void> Coherence::restart_truncating_create(Request& request, InodeId inode_id) {
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  const auto [entry, is_new] = restarted_calls_.try_emplace(request.thread_id);
-  if (std::exchange(entry->second, call.registers) == call.registers && !is_new) {
+  if (!claim_restart(request.thread_id, call.registers)) {
     return {};
   }
   PROBE("fuse.truncating_create_restarted");
-  request.restarts_call = true;
   return make_error(std::errc{ESTALE}, "O_TRUNC needs the lock of inode_id={}", inode_id);
 }
 

@@ -296,7 +296,12 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
   auto on_invalidated = [this, invalidation_id, ranges, names = std::move(names)](
                             const std::vector<InodeId>& missing_ids) mutable {
     start_name_expiry(invalidation_id, std::move(names), missing_ids);
-    std::ranges::for_each(ranges, [this](const KeyRange& range) { inodes_.release_names(range); });
+    for (const KeyRange& range : ranges) {
+      for (const auto& [directory_id, uncached_names] : inodes_.release_names(range)) {
+        run_after_directory_lock(directory_id,
+                                 {track_recalled_names(directory_id, uncached_names)});
+      }
+    }
     evict_unused_entries();
     complete_step(invalidation_id);
   };
@@ -344,9 +349,11 @@ void Coherence::start_name_expiry(uint64_t invalidation_id, NamesByDirectory nam
       join_invalidation(invalidation_id, directory_id);
       invalidate_attributes(directory_id);
     }
+    const Task forget_names = track_recalled_names(directory_id, entry.second);
     kernel_.expire_names(
         directory_id, std::move(entry.second),
-        [this, invalidation_id, directory_id, child_ids = missing_children[directory_id]] {
+        [=, this, child_ids = missing_children[directory_id]] {
+          forget_names();
           std::ranges::for_each(child_ids, [this](InodeId id) { invalidate_attributes(id); });
           if (const auto own = invalidations_.find(invalidation_id); own != invalidations_.end()) {
             own->second.directory_ids.erase(directory_id);

@@ -38,6 +38,8 @@ struct Request : std::enable_shared_from_this<Request> {
   // A SETATTR with a size. The kernel sends no write-back until it has applied the reply.
   bool is_truncation = false;
   bool refuses_stores = false;  // No store to its pages may take effect.
+  bool restarts_call =
+      false;  // It has failed with ESTALE, after which the kernel repeats its call.
 
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
@@ -53,7 +55,6 @@ struct Request : std::enable_shared_from_this<Request> {
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
   uint16_t extension_poll_count = 0;
-  bool restarts_call = false;       // It fails with ESTALE, so that the kernel repeats its call.
   bool follows_truncation = false;  // This page fill waits for the thread of a truncation.
   bool is_deferred = false;  // This page fill has its data, and lets a truncation precede it.
   bool is_ready = false;     // This page fill lacks only the confirmation of the size.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <chrono>
 
 #include "base/probe.h"
@@ -74,6 +75,7 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
     hold_request(request);
   } else if (result.error().code != client::kWouldBlock) {
     spdlog::debug("request failed: {}", result.error().message);
+    request->restarts_call = result.error().code == std::errc{ESTALE};
     fuse_reply_err(request->handle, static_cast<int>(result.error().code));
     finish_request(request);
   }

@@ -8,6 +8,7 @@
 #include <climits>
 
 #include "fuse/process/call_registers.h"
+#include "fuse/process/entry_calls.h"
 #include "fuse/process/path_walk.h"
 #include "system/thread_files.h"
 
@@ -21,30 +22,22 @@ struct PathArgument {
 
 std::vector<PathArgument> find_path_arguments(const CallRegisters& call) {
   const auto& values = call.arguments;
-  const auto get_relative_path = [&](size_t index) {
-    return PathArgument{values.at(index + 1), static_cast<int>(values.at(index))};
-  };
-  switch (call.number) {
-#ifdef SYS_link  // Newer architectures have only the calls that take a directory descriptor.
-    case SYS_link:
-    case SYS_rename:
-      return {{values[0]}, {values[1]}};
-    case SYS_symlink:
-      return {{values[1]}};
-#endif
-#ifdef SYS_renameat
-    case SYS_renameat:
-#endif
-    case SYS_linkat:
-    case SYS_renameat2:
-      return {get_relative_path(0), get_relative_path(2)};
-    case SYS_symlinkat:
-      return {get_relative_path(1)};
-    default:
-      const bool has_descriptor =
-          values[0] < kMinAddress || static_cast<int>(values[0]) == AT_FDCWD;
-      return {has_descriptor ? get_relative_path(0) : PathArgument{values[0]}};
+  const bool has_descriptor = values[0] < kMinAddress || static_cast<int>(values[0]) == AT_FDCWD;
+  const EntryCall* entry_call = find_entry_call(call.number);
+  if (entry_call == nullptr) {
+    return {has_descriptor ? PathArgument{values[1], static_cast<int>(values[0])}
+                           : PathArgument{values[0]}};
   }
+  const auto get_path = [&](size_t index) {
+    return PathArgument{values.at(index), entry_call->has_descriptors
+                                              ? static_cast<int>(values.at(index - 1))
+                                              : AT_FDCWD};
+  };
+  std::vector paths{get_path(entry_call->path_index)};
+  if (entry_call->second_path_index) {
+    paths.push_back(get_path(*entry_call->second_path_index));
+  }
+  return paths;
 }
 
 }  // namespace

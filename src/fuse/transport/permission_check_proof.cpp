@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "fuse/process/call_registers.h"
+#include "fuse/process/entry_calls.h"
 #include "system/thread_files.h"
 
 namespace epochfs::fuse {
@@ -17,14 +18,13 @@ namespace {
 // A thread sleeps microseconds after it has queued its request, unless it is preempted.
 constexpr auto kSleepTimeout = std::chrono::milliseconds(2);
 
-// Frequent calls that return no attributes. They spare the kernel stack, which is slower to read
-// and needs CAP_SYS_ADMIN.
+// Frequent calls that return no attributes, like each EntryCall. They spare the kernel stack, which
+// is slower to read and needs CAP_SYS_ADMIN.
 constexpr auto kAttributeFreeCallNumbers = std::to_array<int>({
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
-    SYS_open, SYS_access, SYS_readlink, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename,
+    SYS_open, SYS_access, SYS_readlink,
 #endif
-    SYS_openat, SYS_faccessat, SYS_faccessat2, SYS_readlinkat, SYS_mkdirat, SYS_unlinkat,
-    SYS_renameat2, SYS_linkat, SYS_symlinkat, SYS_chdir});
+    SYS_openat, SYS_faccessat, SYS_faccessat2, SYS_readlinkat, SYS_chdir});
 
 }  // namespace
 
@@ -40,7 +40,8 @@ bool is_checking_permission(pid_t thread_id) {
   if (!call) {
     return false;
   }
-  if (std::ranges::count(kAttributeFreeCallNumbers, call->number) != 0) {
+  if (find_entry_call(call->number) != nullptr ||
+      std::ranges::count(kAttributeFreeCallNumbers, call->number) != 0) {
     return true;
   }
   std::string stack;

@@ -16,6 +16,7 @@
 
 #include "base/probe.h"
 #include "fuse/process/call_registers.h"
+#include "fuse/process/entry_calls.h"
 #include "system/thread_files.h"
 #include "system/user_mode_sampler.h"
 
@@ -41,14 +42,6 @@ constexpr auto kChownNumbers = std::to_array<int>({
 #endif
     SYS_fchown, SYS_fchownat});
 
-constexpr auto kRenameNumbers = std::to_array<int>({
-#ifdef SYS_rename
-    SYS_rename,
-#endif
-#ifdef SYS_renameat
-    SYS_renameat,
-#endif
-    SYS_renameat2});
 constexpr auto kStatNumbers = std::to_array<int>({
 #ifdef SYS_stat
     SYS_lstat, SYS_stat,
@@ -89,25 +82,8 @@ SystemCallKind classify_system_call(int64_t number, const CallArguments& argumen
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory descriptor.
     case SYS_open:
       return classify_open(arguments[1]);
-    case SYS_creat:
-    case SYS_link:
-    case SYS_mkdir:
-    case SYS_mknod:
-    case SYS_rename:
-    case SYS_rmdir:
-    case SYS_symlink:
-    case SYS_unlink:
 #endif
-#ifdef SYS_renameat
-    case SYS_renameat:
-#endif
-    case SYS_linkat:
-    case SYS_mkdirat:
-    case SYS_mknodat:
     case SYS_openat2:
-    case SYS_renameat2:
-    case SYS_symlinkat:
-    case SYS_unlinkat:
       return SystemCallKind::kEntryMutation;
     case SYS_utimensat:
       return arguments[1] == 0 ? SystemCallKind::kOutsidePathWalk
@@ -125,7 +101,8 @@ SystemCallKind classify_system_call(int64_t number, const CallArguments& argumen
     case SYS_getdents64:
       return SystemCallKind::kOutsidePathWalk;
     default:
-      return SystemCallKind::kPathWalk;
+      return find_entry_call(number) != nullptr ? SystemCallKind::kEntryMutation
+                                                : SystemCallKind::kPathWalk;
   }
 }
 
@@ -247,7 +224,8 @@ SystemCall read_system_call(pid_t thread_id) {
   call.is_lock_free = classify_kernel_stack(stack) == SystemCallKind::kPathWalk ||
                       (std::ranges::count(kPermissionCheckNumbers, number) != 0 &&
                        classify_system_call(number, arguments) == SystemCallKind::kPathWalk);
-  call.is_rename = std::ranges::count(kRenameNumbers, number) != 0;
+  const EntryCall* entry_call = find_entry_call(number);
+  call.is_rename = entry_call != nullptr && entry_call->is_rename;
   call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
   call.is_stat = std::ranges::count(kStatNumbers, number) != 0;
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;

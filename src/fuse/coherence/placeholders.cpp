@@ -1,0 +1,120 @@
+// Lookups that find an object whose old name a system call may still be using.
+//
+// If another client moves the source of a rename to its target between the kernel's two lookups,
+// both find one inode, and vfs_rename reports success without a request. A LOOKUP does not say
+// whether it is that of the target. So it is answered with a placeholder: the right attributes
+// under an inode id that does not exist, without a timeout. Requests that carry only names then
+// work, RENAME among them. Any request for that id fails with ESTALE, which restarts its call.
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+
+// Returns the task to run once the daemon has held the lock of the directory.
+Task Coherence::track_recalled_names(InodeId directory_id, const std::vector<std::string>& names) {
+  std::vector<decltype(recalled_names_)::iterator> entries;
+  for (const std::string& name : names) {
+    if (const InodeId child_id = inodes_.get_dentry_child(directory_id, name); child_id != 0) {
+      entries.push_back(recalled_names_.emplace(child_id, RecalledName{directory_id, name}));
+    }
+  }
+  return [this, entries = std::move(entries)] {
+    for (const auto& entry : entries) {
+      for (const InodeId fenced_id : entry->second.fenced_ids) {
+        lower_move_fence(fenced_id);
+      }
+      recalled_names_.erase(entry);
+    }
+  };
+}
+
+// At most one job waits for each directory, because its lock can stay held for long.
+void Coherence::run_after_directory_lock(InodeId directory_id, std::vector<Task> tasks) {
+  if (const auto [queue, is_new] = lock_queues_.try_emplace(directory_id); !is_new) {
+    queue->second.insert(queue->second.end(), tasks.begin(), tasks.end());
+    return;
+  }
+  kernel_.expire_names(directory_id, {"."}, [this, directory_id, tasks = std::move(tasks)] {
+    std::ranges::for_each(tasks, &Task::operator());
+    if (auto queue = lock_queues_.extract(directory_id); !queue.mapped().empty()) {
+      run_after_directory_lock(directory_id, std::move(queue.mapped()));
+    }
+  });
+}
+
+// Whether the request may come from a rename whose source is a former name of `child`.
+Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& operation,
+                                          InodeId parent_id, std::string_view name,
+                                          const client::InodeView& child) {
+  bool is_needed = false;
+  const auto [begin, end] = recalled_names_.equal_range(child.inode_id);
+  for (auto entry = begin; entry != end; ++entry) {
+    RecalledName& other = entry->second;
+    // During a rename, __d_unalias refuses to move a directory to another parent.
+    const bool is_directory = child.access->type() == proto::FILE_TYPE_DIRECTORY;
+    if ((other.parent_id == parent_id ? other.name == name : is_directory) ||
+        kernel_.is_own_thread(request.thread_id)) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+    if (call.kind != SystemCallKind::kUnknown &&
+        (!call.is_rename || call.kind == SystemCallKind::kPathWalk)) {
+      return false;
+    }
+    if (!is_directory && child.get_link_count() > 1) {
+      Result<client::InodeView> link = operation.look_up_entry(other.parent_id, other.name);
+      if (!link && link.error().code == client::kWouldBlock) {
+        return tl::unexpected(std::move(link.error()));
+      }
+      if (link && link->inode_id == child.inode_id) {
+        continue;
+      }
+    }
+    other.placeholder_lookups[{request.thread_id, parent_id}] = call.registers;
+    is_needed = true;
+  }
+  return is_needed;
+}
+
+EntryReply Coherence::make_placeholder(InodeId parent_id, std::string_view name,
+                                       client::InodeView child) {
+  PROBE("fuse.placeholder");
+  inodes_.record_name(parent_id, name, child.inode_id, /*is_valid=*/false);
+  if (inodes_.find_inode(child.inode_id) != nullptr) {
+    substituted_ids_.insert(child.inode_id);
+  }
+  // A shard allocates its ids in ascending order, and so never reaches these.
+  child.inode_id = make_id(get_shard_id(child.inode_id) + 1, 0) - ++last_sequence_;
+  return {.child = child};
+}
+
+// The call of the thread restarts, and must not get a second placeholder. So its path walk waits
+// until the old name is no longer in use.
+void Coherence::fence_placeholders(pid_t thread_id) {
+  for (auto& entry : recalled_names_) {
+    RecalledName& recalled = entry.second;
+    std::erase_if(recalled.placeholder_lookups, [&](const auto& lookup) {
+      const auto [lookup_thread_id, parent_id] = lookup.first;
+      if (lookup_thread_id == thread_id) {
+        PROBE("fuse.placeholder_restarted_call");
+        restarted_calls_[thread_id] = lookup.second;
+        raise_move_fence(parent_id);
+        recalled.fenced_ids.push_back(parent_id);
+      }
+      return lookup_thread_id == thread_id;
+    });
+  }
+}
+
+// The kernel may have updated the link count and change time of a placeholder instead.
+void Coherence::record_link_change(InodeId inode_id) {
+  if (substituted_ids_.contains(inode_id)) {
+    invalidate_attributes(inode_id);
+  }
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,176 @@
+// Another client renames an object while a system call on this mount is preempted.
+
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+
+#include <chrono>
+#include <functional>
+#include <string>
+#include <tuple>
+
+#include "client/client_fixture.h"
+#include "kernel_model/linux/path_calls.h"
+#include "kernel_model/simulated_mount.h"
+
+namespace epochfs::kernel_model {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSchedulingDelay = 40ms;
+constexpr int kRoundCount = 24;  // Each starts the remote rename half a kSchedulingDelay later.
+
+// What the daemon can read in /proc about the caller.
+enum class Visibility : uint8_t { kStack, kSystemCall, kThreadId, kNothing };
+
+// The parameters are the kernel version, the visibility, and whether names are cached.
+class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, bool>> {
+ protected:
+  void SetUp() override { ASSERT_OK(remote_.create_directory("/d/other")); }
+
+  void TearDown() override {
+    ASSERT_TRUE(cluster_.get_world().run_until(
+        [&] {
+          mount_.drop_dentries();
+          return !machine_.scheduler.has_threads() && !machine_.connection.has_requests();
+        },
+        60s));
+  }
+
+  // All calls of the thread have the same registers.
+  void start_thread(int call_number, Duration scheduling_delay, const std::function<void()>& body) {
+    is_thread_running_ = true;
+    machine_.scheduler.start_thread("program", [=, this] {
+      Thread& thread = machine_.scheduler.get_current_thread();
+      const auto visibility = std::get<Visibility>(GetParam());
+      thread.scheduling_delay = scheduling_delay;
+      thread.has_visible_stack = visibility == Visibility::kStack;
+      thread.is_hidden = visibility == Visibility::kNothing;
+      thread.system_call =
+          visibility == Visibility::kThreadId ? "" : fmt::format("{} 0 0 0 0 0", call_number);
+      body();
+      is_thread_running_ = false;
+    });
+  }
+
+  void join_thread() {
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return !is_thread_running_; }, 60s));
+  }
+
+  // Returns 0 for an absent name.
+  nlink_t read_link_count(const std::string& path) {
+    nlink_t link_count = 0;
+    start_thread(SYS_statx, 0ms, [&] {
+      const Result<struct stat> status = stat_path(machine_, path);
+      EXPECT_TRUE(status || status.error().code == std::errc::no_such_file_or_directory) << path;
+      link_count = status ? status->st_nlink : 0;
+    });
+    join_thread();
+    return link_count;
+  }
+
+  // Runs `local_call` against a remote rename, and returns whether that rename has succeeded.
+  bool run_race(int round, const std::string& source_path, const std::string& target_path,
+                int call_number, const std::function<void()>& local_call) {
+    if (std::get<bool>(GetParam())) {
+      cluster_.run_for(11s);  // The fence of the previous round has disabled the caching of names.
+    }
+    EXPECT_NE(read_link_count(source_path), 0);
+    read_link_count(target_path);
+    start_thread(call_number, kSchedulingDelay, local_call);
+    cluster_.run_for(kSchedulingDelay * round / 2);
+    const bool has_succeeded =
+        remote_.rename_path('/' + source_path, '/' + target_path).has_value();
+    join_thread();
+    return has_succeeded;
+  }
+
+  void check_equal_renames(
+      const std::string& target_prefix,
+      const std::function<void(const std::string&, const std::string&)>& create_objects) {
+    for (int round = 0; round < kRoundCount; ++round) {
+      SCOPED_TRACE(fmt::format("round={}", round));
+      const std::string source_path = fmt::format("d/source{}", round);
+      const std::string target_path = fmt::format("{}{}", target_prefix, round);
+      create_objects('/' + source_path, '/' + target_path);
+      Result<void> result;
+      const bool has_remote_succeeded =
+          run_race(round, source_path, target_path, SYS_renameat2,
+                   [&] { result = rename_entry(machine_, source_path, target_path, 0); });
+      EXPECT_EQ(result ? std::errc{} : result.error().code,
+                has_remote_succeeded ? std::errc::no_such_file_or_directory : std::errc{});
+      EXPECT_EQ(read_link_count(source_path), 0);
+      EXPECT_NE(read_link_count(target_path), 0);
+    }
+  }
+
+  SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};  // Far below kSchedulingDelay.
+  TestClient& remote_ = add_writer(cluster_, "/d");
+  History history_;
+  SimulatedMount mount_{cluster_,
+                        0,
+                        {.kernel_version = std::get<int>(GetParam()), .reclaim_interval = 10s},
+                        history_};
+  Machine& machine_ = mount_.get_machine();
+  bool is_thread_running_ = false;
+};
+
+TEST_P(RenameRace, OneOfTwoEqualRenamesOfAFileSucceeds) {
+  for (const char* target_prefix : {"d/target", "d/other/target"}) {
+    check_equal_renames(target_prefix, [&](const std::string& source_path, const std::string&) {
+      ASSERT_OK(remote_.create_file(source_path));
+    });
+  }
+}
+
+TEST_P(RenameRace, OneOfTwoEqualRenamesOfADirectorySucceeds) {
+  for (const char* target_prefix : {"d/target", "d/other/target"}) {
+    check_equal_renames(target_prefix, [&](const std::string& source_path, const std::string&) {
+      ASSERT_OK(remote_.create_directory(source_path));
+    });
+  }
+}
+
+TEST_P(RenameRace, OneOfTwoEqualReplacementsSucceeds) {
+  check_equal_renames("d/target",
+                      [&](const std::string& source_path, const std::string& target_path) {
+                        ASSERT_OK(remote_.create_file(source_path, "a"));
+                        ASSERT_OK(remote_.create_file(target_path, "b"));
+                      });
+}
+
+TEST_P(RenameRace, OneOfTwoEqualRenamesOfAHardLinkSucceeds) {
+  check_equal_renames("d/target", [&](const std::string& source_path, const std::string&) {
+    ASSERT_OK(remote_.create_file(source_path));
+    ASSERT_OK(remote_.link_file(source_path, source_path + ".link"));
+  });
+}
+
+TEST_P(RenameRace, OtherCallsOnTheTargetNeverFailWithEstale) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (const int call_number : {SYS_mkdirat, SYS_statx}) {
+      const std::string target_path = fmt::format("d/target{}-{}", round, call_number);
+      ASSERT_OK(remote_.create_file('/' + target_path + ".old"));
+      run_race(round, target_path + ".old", target_path, call_number, [&] {
+        const Result<void> result =
+            call_number == SYS_mkdirat
+                ? make_directory(machine_, target_path).map([](InodeId) {})
+                : stat_path(machine_, target_path).map([](const struct stat&) {});
+        const std::errc expected_code = call_number == SYS_mkdirat
+                                            ? std::errc::file_exists
+                                            : std::errc::no_such_file_or_directory;
+        EXPECT_TRUE(result || result.error().code == expected_code) << target_path;
+      });
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Callers, RenameRace,
+    testing::Combine(testing::Values(kOldestVersion, kPruneVersion),
+                     testing::Values(Visibility::kStack, Visibility::kSystemCall,
+                                     Visibility::kThreadId, Visibility::kNothing),
+                     testing::Bool()));
+
+}  // namespace
+}  // namespace epochfs::kernel_model
