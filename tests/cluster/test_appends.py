@@ -1,8 +1,10 @@
 """Appends whose descriptor was not opened with O_APPEND, and writes that override that flag."""
 
+import errno
 import fcntl
 import mmap
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -72,3 +74,30 @@ def test_write_that_overrides_the_append_flag_may_start_at_any_offset(directorie
             os.pwritev(file.fileno(), [b"A"], offset, RWF_NOAPPEND)
         file.write(b"B")
     assert (directories[0] / "file").read_bytes() == b"..A.A.\0AB"
+
+
+# Calls pwritev2 on descriptor 1 with the byte "A" and RWF_APPEND.
+I386_APPENDER = """
+.globl _start
+_start: mov $379, %eax; mov $1, %ebx; mov $vector, %ecx; mov $1, %edx
+        xor %esi, %esi; xor %edi, %edi; mov $0x10, %ebp; int $0x80
+        mov $1, %eax; xor %ebx, %ebx; int $0x80
+vector: .long record, 1
+record: .ascii "A"
+"""
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="the program is for i386")
+def test_the_call_flag_of_a_32_bit_program_appends_at_an_outdated_size(directories, tmp_path):
+    command = ["cc", "-m32", "-nostdlib", "-static", "-xassembler", "-", "-o", tmp_path / "append"]
+    subprocess.run(command, input=I386_APPENDER, text=True, check=True)
+    (directories[0] / "file").write_bytes(b"..")
+    with open(os.open(directories[1] / "file", os.O_WRONLY), "wb") as file:
+        (directories[0] / "file").write_bytes(b"....")
+        try:
+            subprocess.run([tmp_path / "append"], stdout=file, check=True)
+        except OSError as error:
+            if error.errno != errno.ENOEXEC:
+                raise
+            pytest.skip("the kernel runs no 32-bit programs")
+    assert (directories[0] / "file").read_bytes() == b"....A"

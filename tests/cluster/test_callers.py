@@ -6,7 +6,9 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from threading import Barrier
 from uuid import uuid4
 
 import pytest
@@ -235,3 +237,34 @@ def test_a_caller_outside_the_pid_namespace_of_the_daemon_keeps_its_groups(
         command = ["/usr/bin/python3", "-c", script]
         subprocess.run(command, cwd=mount / directories[0].name, check=True, **credentials)
     assert len(list(directories[0].glob("*/child"))) == 5
+
+
+@needs_root
+@pytest.mark.parametrize("prefix", [[], ["unshare", "--pid", "--fork", "--kill-child"]])
+@pytest.mark.parametrize("create_object", [os.mkdir, os.mknod])
+def test_one_of_two_equal_renames_succeeds(
+    shared_cluster, directories, tmp_path, prefix, create_object
+):
+    barrier = Barrier(2, timeout=TIMEOUT_SECONDS)
+
+    def claim_job(directory, delay_seconds):
+        (directory / "job").stat()
+        barrier.wait()
+        time.sleep(delay_seconds)
+        try:
+            (directory / "job").rename(directory / "claimed")
+        except FileNotFoundError:
+            return False
+        return True
+
+    with (
+        mount_with_prefix(shared_cluster, tmp_path / "mount", prefix) as mount,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        for index in range(12):
+            paths = [root / str(index) for root in (directories[0], mount / directories[0].name)]
+            paths[0].mkdir()
+            create_object(paths[0] / "job")
+            expected_id = (paths[0] / "job").stat().st_ino
+            assert sum(executor.map(claim_job, paths, [0, index * 0.002])) == 1
+            assert [(path / "claimed").stat().st_ino for path in paths] == [expected_id] * 2

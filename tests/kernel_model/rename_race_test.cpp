@@ -5,10 +5,13 @@
 
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <string>
 #include <tuple>
 
 #include "client/client_fixture.h"
+#include "kernel_model/linux/attributes.h"
+#include "kernel_model/linux/dentry_cache.h"
 #include "kernel_model/linux/path_calls.h"
 #include "kernel_model/simulated_mount.h"
 
@@ -87,16 +90,17 @@ class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, boo
 
   void check_equal_renames(
       const std::string& target_prefix,
-      const std::function<void(const std::string&, const std::string&)>& create_objects) {
+      const std::function<void(const std::string&, const std::string&)>& create_objects,
+      int call_number = SYS_renameat2) {
     for (int round = 0; round < kRoundCount; ++round) {
       SCOPED_TRACE(fmt::format("round={}", round));
       const std::string source_path = fmt::format("d/source{}", round);
       const std::string target_path = fmt::format("{}{}", target_prefix, round);
       create_objects('/' + source_path, '/' + target_path);
       Result<void> result;
-      const bool has_remote_succeeded =
-          run_race(round, source_path, target_path, SYS_renameat2,
-                   [&] { result = rename_entry(machine_, source_path, target_path, 0); });
+      const bool has_remote_succeeded = run_race(round, source_path, target_path, call_number, [&] {
+        result = rename_entry(machine_, source_path, target_path, 0);
+      });
       EXPECT_EQ(result ? std::errc{} : result.error().code,
                 has_remote_succeeded ? std::errc::no_such_file_or_directory : std::errc{});
       EXPECT_EQ(read_link_count(source_path), 0);
@@ -146,6 +150,16 @@ TEST_P(RenameRace, OneOfTwoEqualRenamesOfAHardLinkSucceeds) {
   });
 }
 
+TEST_P(RenameRace, OneOfTwoEqualRenamesSucceedsForA32BitProgram) {
+  constexpr int kI386RenameNumber = 38;
+  check_equal_renames(
+      "d/target",
+      [&](const std::string& source_path, const std::string&) {
+        ASSERT_OK(remote_.create_file(source_path));
+      },
+      kI386RenameNumber);
+}
+
 TEST_P(RenameRace, OtherCallsOnTheTargetNeverFailWithEstale) {
   for (int round = 0; round < kRoundCount; ++round) {
     for (const int call_number : {SYS_mkdirat, SYS_statx}) {
@@ -162,6 +176,32 @@ TEST_P(RenameRace, OtherCallsOnTheTargetNeverFailWithEstale) {
         EXPECT_TRUE(result || result.error().code == expected_code) << target_path;
       });
     }
+  }
+}
+
+TEST_P(RenameRace, AnUnlinkOfTheTargetLowersTheLinkCount) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string source_path = fmt::format("d/source{}", round);
+    const std::string target_path = fmt::format("d/target{}", round);
+    const std::string link_path = fmt::format("d/other/link{}", round);
+    ASSERT_OK(remote_.create_file('/' + source_path));
+    ASSERT_OK(remote_.link_file('/' + source_path, '/' + link_path));
+    DentryPointer link;
+    start_thread(SYS_openat, 0ms, [&] { link = walk_path(machine_, link_path, false).value(); });
+    join_thread();
+    std::optional<bool> is_unlinked;
+    machine_.scheduler.start_thread("reader", [&] {
+      while (!is_unlinked) {
+        EXPECT_TRUE(update_attributes(*link->inode, kAllFields));
+        machine_.scheduler.sleep_for(kSchedulingDelay / 8);
+      }
+      EXPECT_EQ(update_attributes(*link->inode, kAllFields)->st_nlink, *is_unlinked ? 1 : 2);
+      link = nullptr;
+    });
+    run_race(round, source_path, target_path, SYS_unlinkat, [&] {
+      is_unlinked = remove_entry(machine_, target_path, /*is_directory=*/false).has_value();
+    });
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return link == nullptr; }, 60s));
   }
 }
 

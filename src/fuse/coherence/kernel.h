@@ -59,8 +59,8 @@ struct SystemCall {
   pid_t thread_id = 0;
   SystemCallKind kind = SystemCallKind::kUnknown;
   bool is_chown = false;
-  bool is_rename = false;
-  bool is_stat = false;  // It returns the attributes in the reply, and uses no copy of the size.
+  bool may_rename = false;  // It may be looking up the source or the target of a rename.
+  bool is_stat = false;     // It returns the attributes in the reply, and uses no copy of the size.
   bool is_lock_free = false;  // It holds the lock of no directory while it waits for a GETATTR.
   // It is read, sendfile or a similar call, and not known to be handling a page fault.
   bool is_read = false;

@@ -61,8 +61,7 @@ Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& o
       continue;
     }
     ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-    if (call.kind != SystemCallKind::kUnknown &&
-        (!call.is_rename || call.kind == SystemCallKind::kPathWalk)) {
+    if (call.kind != SystemCallKind::kUnknown && !call.may_rename) {
       return false;
     }
     if (!is_directory && child.get_link_count() > 1) {

@@ -21,9 +21,9 @@ struct EntryName {
 Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry,
                               const client::InodeView& child) {
   const fuse_entry_param parameters =
-      encode_entry(get_adapter(request.handle)
-                       .get_coherence()
-                       .make_entry(request, entry.parent_id, entry.name, child));
+      prepare_entry_reply(request, get_adapter(request.handle)
+                                       .get_coherence()
+                                       .make_entry(request, entry.parent_id, entry.name, child));
   fuse_reply_entry(request.handle, &parameters);
   return {};
 }

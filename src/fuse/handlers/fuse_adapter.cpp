@@ -19,6 +19,7 @@ FuseAdapter::FuseAdapter(net::ThreadedRuntime& runtime, const FuseChannel& chann
   if (!options.coherence.has_open_requests) {
     open_files_.try_emplace(0);  // The kernel uses this handle for every descriptor.
   }
+  register_with_watchdog(FUSE_ROOT_ID);
 }
 
 void FuseAdapter::attach_client(client::Client& client) {
@@ -123,16 +124,20 @@ void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
 
 // Without OPEN and RELEASE, a file may be mapped from its first READ until its FORGET.
 void FuseAdapter::record_read(InodeId inode_id) {
-  if (!options_.coherence.has_open_requests && options_.page_expiry != nullptr &&
-      !options_.page_expiry->has_handle(inode_id)) {
+  if (!options_.coherence.has_open_requests) {
+    register_with_watchdog(inode_id);
+  }
+}
+
+void FuseAdapter::register_with_watchdog(InodeId inode_id) const {
+  if (options_.page_expiry != nullptr && !options_.page_expiry->has_handle(inode_id)) {
     options_.page_expiry->add_handle(inode_id, /*may_dirty_pages=*/false);
   }
 }
 
 void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
   coherence_.forget_inode(inode_id, lookup_count);
-  if (!options_.coherence.has_open_requests && options_.page_expiry != nullptr &&
-      coherence_.get_inodes().find_inode(inode_id) == nullptr) {
+  if (options_.page_expiry != nullptr && coherence_.get_inodes().find_inode(inode_id) == nullptr) {
     options_.page_expiry->remove_handle(inode_id);
   }
 }

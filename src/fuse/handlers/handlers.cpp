@@ -66,11 +66,14 @@ void clear_set_id_bits(const Caller& caller, const proto::Access& access,
   }
 }
 
-fuse_entry_param encode_entry(const EntryReply& reply) {
+fuse_entry_param prepare_entry_reply(const FuseRequest& request, const EntryReply& reply) {
   fuse_entry_param entry{};
   if (reply.child) {
     entry.ino = reply.child->inode_id;
     entry.attr = client::make_stat(*reply.child);
+  }
+  if (S_ISDIR(entry.attr.st_mode)) {
+    get_adapter(request.handle).register_with_watchdog(entry.ino);
   }
   entry.attr_timeout = std::chrono::duration<double>(reply.attribute_timeout).count();
   entry.entry_timeout = std::chrono::duration<double>(reply.entry_timeout).count();

@@ -48,7 +48,9 @@ void clear_set_id_bits(const Caller& caller, const proto::Access& access,
 // Replies to `handle` once all mapped pages and earlier mutations are saved.
 void save_all_files(FuseAdapter& adapter, fuse_req_t handle);
 
-[[nodiscard]] fuse_entry_param encode_entry(const EntryReply& reply);
+// The result must be sent to the kernel.
+[[nodiscard]] fuse_entry_param prepare_entry_reply(const FuseRequest& request,
+                                                   const EntryReply& reply);
 
 // Replies to a request that returns no data, and returns success.
 Result<void> reply_with_success(const FuseRequest& request);

@@ -42,7 +42,7 @@ class ListingBuilder {
       Coherence& coherence = get_adapter(request_.handle).get_coherence();
       if (const auto reply =
               coherence.make_listed_entry(request_, operation_, directory_id_, entry)) {
-        parameters = encode_entry(*reply);
+        parameters = prepare_entry_reply(request_, *reply);
       }
     }
     used_bytes_ += write_entry(parameters, next_offset, entry_bytes);
@@ -127,7 +127,7 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
         ASSIGN_OR_RETURN(const EntryReply reply,
                          coherence.look_up_entry(request, operation, parent_id, name));
-        const fuse_entry_param entry = encode_entry(reply);
+        const fuse_entry_param entry = prepare_entry_reply(request, reply);
         fuse_reply_entry(request.handle, &entry);
         return {};
       });

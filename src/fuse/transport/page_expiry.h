@@ -12,9 +12,9 @@
 
 namespace epochfs::fuse {
 
-// A timeout for cached pages, which have none in the kernel. The daemon publishes its open files
-// and a deadline in shared memory. If it is stopped, a child process drops their pages at that
-// deadline.
+// A timeout for cached pages, which have none in the kernel. The daemon publishes its open files,
+// its directories and a deadline in shared memory. If it is stopped, a child process drops their
+// pages and attributes at that deadline.
 class PageExpiry {
  public:
   [[nodiscard]] static Result<std::unique_ptr<PageExpiry>> create();

@@ -224,8 +224,14 @@ SystemCall read_system_call(pid_t thread_id) {
   call.is_lock_free = classify_kernel_stack(stack) == SystemCallKind::kPathWalk ||
                       (std::ranges::count(kPermissionCheckNumbers, number) != 0 &&
                        classify_system_call(number, arguments) == SystemCallKind::kPathWalk);
+  // A 32-bit program has other numbers. A worker of io_uring shows any call of its creator, with
+  // zeros for the stack pointer and the program counter.
   const EntryCall* entry_call = find_entry_call(number);
-  call.is_rename = entry_call != nullptr && entry_call->is_rename;
+  call.may_rename =
+      classify_kernel_stack(stack) != SystemCallKind::kPathWalk &&
+      (call.registers.ends_with(" 0x0 0x0") ||
+       (entry_call != nullptr ? entry_call->is_rename
+                              : std::ranges::count(kPermissionCheckNumbers, number) == 0));
   call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
   call.is_stat = std::ranges::count(kStatNumbers, number) != 0;
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
