@@ -5,7 +5,6 @@
 
 #include <chrono>
 #include <functional>
-#include <optional>
 #include <string>
 #include <tuple>
 
@@ -108,6 +107,20 @@ class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, boo
     }
   }
 
+  // Moves d/other/source to d/target, while a thread holds the lock of d/other for 1 s.
+  void move_from_locked_directory() {
+    read_link_count("d/other/source");
+    ASSERT_OK(remote_.set_attributes("/d/other/source", {.mode = S_IRWXU}));
+    read_link_count("d/other/source");  // A revalidation by a hidden thread gets no timeout.
+    machine_.scheduler.start_thread("lock holder", [this] {
+      const DentryPointer directory = walk_path(machine_, "d/other", /*is_forced=*/false).value();
+      const Semaphore::Guard lock(machine_.scheduler, directory->inode->lock, true);
+      machine_.scheduler.sleep_for(1s);
+    });
+    cluster_.run_for(kSchedulingDelay);
+    ASSERT_OK(remote_.rename_path("/d/other/source", "/d/target"));
+  }
+
   SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};  // Far below kSchedulingDelay.
   TestClient& remote_ = add_writer(cluster_, "/d");
   History history_;
@@ -179,30 +192,29 @@ TEST_P(RenameRace, OtherCallsOnTheTargetNeverFailWithEstale) {
   }
 }
 
-TEST_P(RenameRace, AnUnlinkOfTheTargetLowersTheLinkCount) {
-  for (int round = 0; round < kRoundCount; ++round) {
-    const std::string source_path = fmt::format("d/source{}", round);
-    const std::string target_path = fmt::format("d/target{}", round);
-    const std::string link_path = fmt::format("d/other/link{}", round);
-    ASSERT_OK(remote_.create_file('/' + source_path));
-    ASSERT_OK(remote_.link_file('/' + source_path, '/' + link_path));
-    DentryPointer link;
-    start_thread(SYS_openat, 0ms, [&] { link = walk_path(machine_, link_path, false).value(); });
-    join_thread();
-    std::optional<bool> is_unlinked;
-    machine_.scheduler.start_thread("reader", [&] {
-      while (!is_unlinked) {
-        EXPECT_TRUE(update_attributes(*link->inode, kAllFields));
-        machine_.scheduler.sleep_for(kSchedulingDelay / 8);
-      }
-      EXPECT_EQ(update_attributes(*link->inode, kAllFields)->st_nlink, *is_unlinked ? 1 : 2);
-      link = nullptr;
-    });
-    run_race(round, source_path, target_path, SYS_unlinkat, [&] {
-      is_unlinked = remove_entry(machine_, target_path, /*is_directory=*/false).has_value();
-    });
-    ASSERT_TRUE(cluster_.get_world().run_until([&] { return link == nullptr; }, 60s));
-  }
+TEST_P(RenameRace, StatFindsTheTargetWhileTheOldDirectoryIsLocked) {
+  ASSERT_OK(remote_.create_file("/d/other/source"));
+  move_from_locked_directory();
+  EXPECT_EQ(read_link_count("d/target"), 1);
+}
+
+TEST_P(RenameRace, UnlinkLowersTheLinkCountWhileTheOldDirectoryIsLocked) {
+  ASSERT_OK(remote_.create_file("/d/other/source"));
+  ASSERT_OK(remote_.link_file("/d/other/source", "/d/link"));
+  DentryPointer link;
+  start_thread(SYS_openat, 0ms,
+               [&] { link = walk_path(machine_, "d/link", /*is_forced=*/false).value(); });
+  join_thread();
+  move_from_locked_directory();
+  start_thread(SYS_unlinkat, 0ms, [&] {
+    // The mutation acquires the exclusive lease, so that the unlink causes no invalidation.
+    EXPECT_TRUE(set_attributes(*link->inode, {}, FUSE_SET_ATTR_MODE));
+    EXPECT_EQ(update_attributes(*link->inode, kAllFields).value().st_nlink, 2);
+    EXPECT_TRUE(remove_entry(machine_, "d/target", /*is_directory=*/false));
+    EXPECT_EQ(update_attributes(*link->inode, kAllFields).value().st_nlink, 1);
+    link = nullptr;
+  });
+  join_thread();
 }
 
 INSTANTIATE_TEST_SUITE_P(
