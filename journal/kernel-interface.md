@@ -96,6 +96,30 @@ tries. The request does not carry the rest of the path. Only the last option was
 The table recorded the new parent with the reply. If the directory moved again before the daemon's
 lookup succeeded, that record was wrong, and a later lookup got no help. It is now marked unknown.
 
+### Two equal renames
+
+`vfs_rename` returns 0 if the source and the target have one inode. So the loser of a race for a job
+succeeded too, if the winner's rename fell between its two lookups.
+
+| Option | Outcome |
+|---|---|
+| Fail the lookup with `ESTALE`, once per call | Built in 36a32f2, and deleted. It needed the call number and an unused restart, and had to guess which LOOKUP was a revalidation. |
+| The same for every caller | `mkdirat` and `linkat` do not retry that lookup. Rejected from the source. |
+| Answer that the target is absent | The LOOKUP of the source looks the same, and would give a false `ENOENT`. Not built. |
+| Answer with a placeholder inode | Chosen. It is right for the source and the target, and costs other calls at most their restart. |
+
+`rename_race_test.cpp` has 16 kinds of mount and caller. Each part was removed alone:
+
+| Removed | Kinds that fail |
+|---|---|
+| The placeholder | 16 |
+| The wait for the directory's lock after the recall of a name that had no timeout | 6 |
+| The fence for a restarted call | 2, with `ESTALE` |
+| The invalidation of the real inode after an `unlink` of its placeholder | 4, with an old link count |
+
+The first tests passed without the last two parts, because the daemon always won the race for the lock. The fence
+is raised only after an `ESTALE`, because a hidden caller that holds the lock waits there for the names' timeout.
+
 ## Pages
 
 Pages used to be fenced like names, which stops `read` but not a load from a mapping. But a READ that

@@ -62,6 +62,7 @@ SimulatedMount::SimulatedMount(SimulatedCluster& cluster, uint32_t index,
       adapter_(std::make_unique<fuse::FuseAdapter>(
           *runtime_, *channel_, notifier_,
           fuse::FuseAdapterOptions{.state_path = std::filesystem::temp_directory_path(),
+                                   .page_expiry = options.page_expiry,
                                    .coherence = options.coherence})) {
   client_ = &cluster.add_client(
       {.site_index = options.site_index,

@@ -19,7 +19,7 @@ FuseAdapter::FuseAdapter(net::ThreadedRuntime& runtime, const FuseChannel& chann
   if (!options.coherence.has_open_requests) {
     open_files_.try_emplace(0);  // The kernel uses this handle for every descriptor.
   }
-  register_with_watchdog(FUSE_ROOT_ID);
+  register_with_watchdog(FUSE_ROOT_ID, PageExpiry::Pass::kDirectories);
 }
 
 void FuseAdapter::attach_client(client::Client& client) {
@@ -107,7 +107,9 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
   open_files_.emplace(info.fh, file);
   process_checks_->add_handle(handle, inode_id, info);
   if (options_.page_expiry != nullptr) {
-    options_.page_expiry->add_handle(inode_id, file.mode.is_mappable);
+    options_.page_expiry->add_handle(inode_id, file.mode.is_mappable
+                                                   ? PageExpiry::Pass::kMappableFiles
+                                                   : PageExpiry::Pass::kCleanFiles);
   }
 }
 
@@ -125,13 +127,13 @@ void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
 // Without OPEN and RELEASE, a file may be mapped from its first READ until its FORGET.
 void FuseAdapter::record_read(InodeId inode_id) {
   if (!options_.coherence.has_open_requests) {
-    register_with_watchdog(inode_id);
+    register_with_watchdog(inode_id, PageExpiry::Pass::kCleanFiles);
   }
 }
 
-void FuseAdapter::register_with_watchdog(InodeId inode_id) const {
+void FuseAdapter::register_with_watchdog(InodeId inode_id, PageExpiry::Pass pass) const {
   if (options_.page_expiry != nullptr && !options_.page_expiry->has_handle(inode_id)) {
-    options_.page_expiry->add_handle(inode_id, /*may_dirty_pages=*/false);
+    options_.page_expiry->add_handle(inode_id, pass);
   }
 }
 

@@ -71,7 +71,7 @@ class FuseAdapter {
   void record_read(InodeId inode_id);
   // Until its FORGET, the watchdog invalidates the inode if this daemon is paused past its lease.
   // For a directory that stops each path walk, even if a thread has started a timeout late.
-  void register_with_watchdog(InodeId inode_id) const;
+  void register_with_watchdog(InodeId inode_id, PageExpiry::Pass pass) const;
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
   // Always true on a mount without OPEN requests.
   [[nodiscard]] bool has_open_files() const { return !open_files_.empty(); }

@@ -73,7 +73,7 @@ fuse_entry_param prepare_entry_reply(const FuseRequest& request, const EntryRepl
     entry.attr = client::make_stat(*reply.child);
   }
   if (S_ISDIR(entry.attr.st_mode)) {
-    get_adapter(request.handle).register_with_watchdog(entry.ino);
+    get_adapter(request.handle).register_with_watchdog(entry.ino, PageExpiry::Pass::kDirectories);
   }
   entry.attr_timeout = std::chrono::duration<double>(reply.attribute_timeout).count();
   entry.entry_timeout = std::chrono::duration<double>(reply.entry_timeout).count();

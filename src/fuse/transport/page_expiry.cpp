@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 
 // Only the slots in use take memory.
 constexpr uint32_t kMaxSlotCount = 1U << 24U;
+constexpr uint32_t kPassCount = 3;
 constexpr Duration kBlockedFileTimeout = 5ms;
 constexpr Duration kDeadlinePollInterval = 100ms;
 
@@ -31,9 +32,9 @@ constexpr Duration kDeadlinePollInterval = 100ms;
 struct PageExpiry::SharedState {
   std::atomic<TimePoint> deadline;
   std::atomic<uint32_t> slot_count;
-  std::atomic<uint32_t> next_index;                           // Counts the slots of both passes.
+  std::atomic<uint32_t> next_index;                           // Counts the slots of all passes.
   std::array<std::atomic<InodeId>, kMaxSlotCount> inode_ids;  // 0 in a free slot.
-  std::array<std::atomic<bool>, kMaxSlotCount> may_be_dirty;
+  std::array<std::atomic<Pass>, kMaxSlotCount> passes;
 };
 
 Result<std::unique_ptr<PageExpiry>> PageExpiry::create() {
@@ -49,12 +50,10 @@ Result<std::unique_ptr<PageExpiry>> PageExpiry::create() {
 
 PageExpiry::~PageExpiry() { munmap(state_, sizeof(SharedState)); }
 
-void PageExpiry::add_handle(InodeId inode_id, bool may_dirty_pages) {
+void PageExpiry::add_handle(InodeId inode_id, Pass pass) {
   if (const auto slot = slots_.find(inode_id); slot != slots_.end()) {
     ++slot->second.handle_count;
-    if (may_dirty_pages) {
-      state_->may_be_dirty[slot->second.index] = true;
-    }
+    state_->passes[slot->second.index] = std::max(state_->passes[slot->second.index].load(), pass);
     return;
   }
   if (free_slot_indexes_.empty()) {
@@ -66,7 +65,7 @@ void PageExpiry::add_handle(InodeId inode_id, bool may_dirty_pages) {
   const uint32_t index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
   state_->inode_ids[index] = inode_id;
-  state_->may_be_dirty[index] = may_dirty_pages;
+  state_->passes[index] = pass;
   slots_[inode_id] = {.index = index, .handle_count = 1};
 }
 
@@ -95,7 +94,7 @@ Duration PageExpiry::drop_expired_pages(int device_descriptor) {
     state_->next_index = observed_index_ = 0;
   }
   const uint32_t next_index = state_->next_index;
-  const uint32_t end_index = 2 * state_->slot_count;
+  const uint32_t end_index = kPassCount * state_->slot_count;
   if (next_index >= end_index) {
     return kDeadlinePollInterval;
   }
@@ -112,14 +111,13 @@ Duration PageExpiry::drop_expired_pages(int device_descriptor) {
   return kBlockedFileTimeout;
 }
 
-// Files that may have dirty pages are left to a second pass, so that they delay no other file.
 void PageExpiry::invalidate_files(int device_descriptor) const {
   const uint32_t slot_count = state_->slot_count;
-  for (uint32_t index = state_->next_index++; index < 2 * slot_count;
+  for (uint32_t index = state_->next_index++; index < kPassCount * slot_count;
        index = state_->next_index++) {
-    const bool is_second_pass = index >= slot_count;
+    const auto pass = static_cast<Pass>(index / slot_count);
     const InodeId inode_id = state_->inode_ids[index % slot_count];
-    if (inode_id != 0 && state_->may_be_dirty[index % slot_count] == is_second_pass) {
+    if (inode_id != 0 && state_->passes[index % slot_count] == pass) {
       send_inode_invalidation(device_descriptor, inode_id, kAllPages);
     }
   }

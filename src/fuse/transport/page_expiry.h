@@ -17,13 +17,16 @@ namespace epochfs::fuse {
 // pages and attributes at that deadline.
 class PageExpiry {
  public:
+  // The order of the invalidation. Dirty pages can block it, and directories also have a timeout.
+  enum class Pass : uint8_t { kCleanFiles, kMappableFiles, kDirectories };
+
   [[nodiscard]] static Result<std::unique_ptr<PageExpiry>> create();
   PageExpiry(const PageExpiry&) = delete;
   PageExpiry& operator=(const PageExpiry&) = delete;
   ~PageExpiry();
 
   // For the daemon, from one thread at a time.
-  void add_handle(InodeId inode_id, bool may_dirty_pages);
+  void add_handle(InodeId inode_id, Pass pass);
   void remove_handle(InodeId inode_id);
   [[nodiscard]] bool has_handle(InodeId inode_id) const { return slots_.contains(inode_id); }
   void set_deadline(TimePoint deadline);  // On the clock of net::get_boot_time.
