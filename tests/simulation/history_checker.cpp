@@ -75,9 +75,11 @@ class HistoryChecker {
         return make_violation("P4: answered after another session overtook its lost mutations: {}",
                               view->second.error().message);
       }
-      return view->second->apply_call(call.call, call.outcome, permitted_errors);
+      return view->second->apply_call(call.call, call.outcome, get_position(event, call),
+                                      permitted_errors);
     }
-    RETURN_IF_ERROR(model_.apply_call(call.call, call.outcome, permitted_errors));
+    RETURN_IF_ERROR(
+        model_.apply_call(call.call, call.outcome, get_position(event, call), permitted_errors));
     return call.sequence == 0 ? Result<void>() : publish_mutation(event, call);
   }
 
@@ -138,7 +140,7 @@ class HistoryChecker {
 
   Result<void> publish_mutation(const HistoryEvent& event, const CallEvent& call) {
     for (auto& [session_id, view] : private_views_) {
-      if (view && !view->apply_call(call.call, call.outcome, {})) {
+      if (view && !view->apply_call(call.call, call.outcome, get_position(event, call), {})) {
         view = make_violation("{}", describe_event(event));
       }
     }
@@ -147,6 +149,10 @@ class HistoryChecker {
                             model_.get_minimum_used_bytes(), facts_.capacity_bytes);
     }
     return {};
+  }
+
+  [[nodiscard]] CallPosition get_position(const HistoryEvent& event, const CallEvent& call) const {
+    return {event_index_, {event.session_id, call.sequence}};
   }
 
   Loss* find_unacknowledged_loss(const HistoryEvent& event) {

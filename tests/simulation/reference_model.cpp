@@ -13,6 +13,7 @@ namespace epochfs {
 namespace {
 
 constexpr uint32_t kRootMode = 0755;
+constexpr StatusHistory::Version kRootVersion{0, 1};
 
 Result<void> check_value(std::string_view name, uint64_t expected, uint64_t actual) {
   if (expected != actual) {
@@ -21,26 +22,6 @@ Result<void> check_value(std::string_view name, uint64_t expected, uint64_t actu
   return {};
 }
 
-Result<void> check_time(std::string_view name, std::optional<int64_t>& expected, int64_t actual) {
-  expected = expected.value_or(actual);
-  return check_value(name, *expected, actual);
-}
-
-struct CountBounds {
-  void permit_missing(int change) { (change > 0 ? min_count : max_count) -= change; }
-
-  [[nodiscard]] Result<void> check_count(std::string_view name, uint64_t actual) const {
-    if (std::cmp_less(actual, min_count) || std::cmp_greater(actual, max_count)) {
-      return make_violation("expected {} from {} to {}, got {}", name, min_count, max_count,
-                            actual);
-    }
-    return {};
-  }
-
-  int64_t min_count = 0;
-  int64_t max_count = min_count;
-};
-
 }  // namespace
 
 ReferenceModel::ReferenceModel() {
@@ -48,10 +29,14 @@ ReferenceModel::ReferenceModel() {
   access.set_type(proto::FILE_TYPE_DIRECTORY);
   access.set_mode(kRootMode);
   access.add_parent_ids(kRootInodeId);
+  position_.version = kRootVersion;
+  mark_changed(objects_[kRootInodeId]).times.fill(StatusHistory::TimeRange{});
 }
 
 Result<void> ReferenceModel::apply_call(const FileSystemCall& call, const CallOutcome& outcome,
+                                        const CallPosition& position,
                                         const PermittedErrors& permitted_errors) {
+  position_ = position;
   const ErrorSet errors = get_required_errors(call);
   if ((errors.contains(outcome.error) && outcome.entries.empty()) ||
       is_error_permitted(call, outcome.error, permitted_errors)) {
@@ -99,62 +84,17 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
     return make_violation("expected access={{{}}}, got {{{}}}", object.access.ShortDebugString(),
                           access.ShortDebugString());
   }
-  const auto subdirectory_count = std::ranges::count_if(
-      object.entries, [&](const auto& entry) { return objects_.at(entry.second).is_directory(); });
-  if (!outcome.is_status_leased && !object.is_directory()) {
-    // A snapshot may precede only a change that had not returned when its operation started.
-    const auto is_after_snapshot = [&, size_bytes = status.size_bytes()](const FileChange& change) {
-      return change.return_index >= outcome.start_index && change.previous_size_bytes == size_bytes;
-    };
-    if (std::ranges::any_of(object.file_changes, is_after_snapshot)) {
-      return {};
-    }
-    PROBE("simulation.file_snapshot_checked_exactly");
+  const size_t end_index = position_.event_index;
+  if (outcome.is_status_leased) {
+    object.status_history.mark_visible(end_index);
+    return object.status_history.check_read(status, end_index + 1, end_index);
   }
-  RETURN_IF_ERROR(check_value("size_bytes", object.content.size(), status.size_bytes()));
   // The kernel shows the times and counts of another call to nobody if it may not cache them.
-  if (!outcome.is_status_leased && call.kind != CallKind::kGetAttributes) {
+  if (call.kind != CallKind::kGetAttributes && status.size_bytes() == object.content.size()) {
     return {};
   }
-  if (const std::optional<MergedTimes>& times = object.merged_times) {
-    PROBE("simulation.merged_times_checked");
-    const auto index = outcome.is_status_leased ? std::nullopt : std::optional(outcome.start_index);
-    RETURN_IF_ERROR(
-        times->access_time.check_read("access_time_ns", status.access_time_ns(), index));
-    RETURN_IF_ERROR(
-        times->change_time.check_read("change_time_ns", status.change_time_ns(), index));
-    RETURN_IF_ERROR(times->modification_time.check_read("modification_time_ns",
-                                                        status.modification_time_ns(), index));
-    if (!outcome.is_status_leased) {
-      return {};
-    }
-    object.merged_times.reset();
-  }
-  if (!outcome.is_status_leased && object.is_directory()) {
-    // A stat may miss only the changes that had not returned when it started.
-    CountBounds entries{std::ssize(object.entries)};
-    CountBounds subdirectories{subdirectory_count};
-    bool has_concurrent_change = false;
-    for (const DirectoryChange& change : object.directory_changes) {
-      if (change.return_index >= outcome.start_index) {
-        has_concurrent_change = true;
-        entries.permit_missing(change.entry_count);
-        subdirectories.permit_missing(change.subdirectory_count);
-      }
-    }
-    if (has_concurrent_change) {
-      RETURN_IF_ERROR(entries.check_count("entry_count", status.entry_count()));
-      return subdirectories.check_count("subdirectory_count", status.subdirectory_count());
-    }
-    PROBE("simulation.hot_status_checked_exactly");
-  }
-  RETURN_IF_ERROR(check_value("entry_count", object.entries.size(), status.entry_count()));
-  RETURN_IF_ERROR(
-      check_value("subdirectory_count", subdirectory_count, status.subdirectory_count()));
-  RETURN_IF_ERROR(check_time("access_time_ns", object.access_time_ns, status.access_time_ns()));
-  RETURN_IF_ERROR(check_time("change_time_ns", object.change_time_ns, status.change_time_ns()));
-  return check_time("modification_time_ns", object.modification_time_ns,
-                    status.modification_time_ns());
+  PROBE("simulation.snapshot_checked");
+  return object.status_history.check_read(status, outcome.start_index, end_index);
 }
 
 Result<void> ReferenceModel::check_listing(const FileSystemCall& call,

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -10,7 +9,7 @@
 
 #include "base/result.h"
 #include "simulation/file_system_call.h"
-#include "simulation/merged_time.h"
+#include "simulation/status_history.h"
 
 namespace epochfs {
 
@@ -29,6 +28,12 @@ struct PermittedErrors {
   const CallTargets* lost_targets = nullptr;
 };
 
+// Where a call lies in the history.
+struct CallPosition {
+  size_t event_index = 0;
+  StatusHistory::Version version;  // Of a mutation.
+};
+
 // A sequential POSIX file system that shares no logic with the product. It takes inode ids and
 // timestamps from the outcomes, and from then on requires them to stay the same.
 class ReferenceModel {
@@ -38,7 +43,7 @@ class ReferenceModel {
   // Applies `call` if it succeeded. Fails unless `outcome` is a correct result of it, and then
   // leaves the model in an unspecified state.
   Result<void> apply_call(const FileSystemCall& call, const CallOutcome& outcome,
-                          const PermittedErrors& permitted_errors);
+                          const CallPosition& position, const PermittedErrors& permitted_errors);
 
   // Adds the targets that `call` has in the current state.
   void add_targets(const FileSystemCall& call, CallTargets& targets) const;
@@ -49,50 +54,16 @@ class ReferenceModel {
  private:
   using ErrorSet = std::set<std::errc>;
 
-  struct MergedTimes {
-    MergedTime access_time;
-    MergedTime modification_time;
-    MergedTime change_time;
-  };
-
-  // What one mutation did to the status of a directory.
-  struct DirectoryChange {
-    size_t return_index = 0;
-    int entry_count = 0;
-    int subdirectory_count = 0;
-  };
-
-  // A mutation of a file that may have left its access record unchanged.
-  struct FileChange {
-    size_t return_index = 0;
-    uint64_t previous_size_bytes = 0;
-  };
-
   // Orphans are kept for ever.
   struct Object {
     proto::Access access;
-    // Each is unknown from a mutation that sets it until it is next observed.
-    std::optional<int64_t> access_time_ns;
-    std::optional<int64_t> modification_time_ns;
-    std::optional<int64_t> change_time_ns;
-    // From a change to the hot file until its status is leased or changed in another way.
-    std::optional<MergedTimes> merged_times;
+    StatusHistory status_history;
     std::map<std::string, InodeId> entries;
-    std::vector<DirectoryChange> directory_changes;
-    std::vector<FileChange> file_changes;
     std::string content;
     uint64_t written_bytes = 0;  // The part of `content` that is not a hole.
 
     [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
     [[nodiscard]] bool is_orphan() const { return access.parent_ids().empty(); }
-    void mark_changed() {
-      change_time_ns.reset();
-      merged_times.reset();
-    }
-    void mark_modified() {
-      modification_time_ns.reset();
-      mark_changed();
-    }
   };
 
   // reference_model_errors.cpp. A call with several defects may report any of them.
@@ -107,11 +78,14 @@ class ReferenceModel {
   Result<void> apply_mutation(const FileSystemCall& call, const CallOutcome& outcome);
   Result<void> create_object(const FileSystemCall& call, InodeId inode_id);
   void rename_entry(const FileSystemCall& call);
-  void set_attributes(const FileSystemCall& call);
-  void merge_times(const FileSystemCall& call, const CallOutcome& outcome);
+  void set_attributes(const FileSystemCall& call, const CallOutcome& outcome);
   void allocate_range(const FileSystemCall& call);
   Result<void> write_data(const FileSystemCall& call, uint64_t reported_offset);
-  void record_directory_change(Object& directory, int entry_count, const Object& child) const;
+  // Each returns the object's part of the mutation that is being applied.
+  StatusHistory::Change& mark_changed(Object& object) const;
+  StatusHistory::Change& mark_modified(Object& object) const;
+  void resize_file(Object& file, uint64_t size_bytes) const;
+  void count_entry(Object& parent, Object& child, int entry_count) const;
   void add_entry(InodeId parent_id, const std::string& name, InodeId child_id);
   void remove_entry(InodeId parent_id, const std::string& name);
 
@@ -125,7 +99,10 @@ class ReferenceModel {
   [[nodiscard]] InodeId find_child(InodeId parent_id, const std::string& name) const;
 
   std::map<InodeId, Object> objects_;
-  size_t return_index_ = 0;  // Of the mutation that is being applied.
+  // Of the call that is being applied.
+  CallPosition position_;
+  size_t return_index_ = 0;
+  bool is_status_leased_ = true;
 };
 
 }  // namespace epochfs

@@ -27,12 +27,6 @@ void change_extended_attribute(const client::ExtendedAttributeChange& change,
   }
 }
 
-void change_time(std::optional<int64_t> change, std::optional<int64_t>& time_ns) {
-  if (change) {
-    time_ns = *change == client::kCurrentTime ? std::nullopt : change;
-  }
-}
-
 uint64_t count_written_bytes(std::string_view content) {
   return content.size() - std::ranges::count(content, '\0');
 }
@@ -41,11 +35,8 @@ uint64_t count_written_bytes(std::string_view content) {
 
 Result<void> ReferenceModel::apply_mutation(const FileSystemCall& call,
                                             const CallOutcome& outcome) {
-  return_index_ = outcome.return_index ? *outcome.return_index : 0;
-  if (Object& object = objects_.at(call.inode_id);
-      !object.is_directory() && outcome.is_status_leased) {
-    object.file_changes.push_back({return_index_, object.content.size()});
-  }
+  return_index_ = outcome.return_index ? *outcome.return_index : position_.event_index;
+  is_status_leased_ = outcome.is_status_leased;
   switch (call.kind) {
     case CallKind::kCreate:
       return create_object(call, outcome.inode_id);
@@ -61,11 +52,7 @@ Result<void> ReferenceModel::apply_mutation(const FileSystemCall& call,
       rename_entry(call);
       break;
     case CallKind::kSetAttributes:
-      if (outcome.is_status_leased) {
-        set_attributes(call);
-      } else {
-        merge_times(call, outcome);
-      }
+      set_attributes(call, outcome);
       break;
     default:
       remove_entry(call.inode_id, call.name);
@@ -88,6 +75,7 @@ Result<void> ReferenceModel::create_object(const FileSystemCall& call, InodeId i
   access.set_group_id(inherits_group ? parent.group_id() : options.group_id);
   access.set_symlink_target(std::string(options.symlink_target));
   add_entry(call.inode_id, call.name, inode_id);
+  mark_changed(objects_[inode_id]).times.fill(StatusHistory::TimeRange{});
   return {};
 }
 
@@ -107,7 +95,7 @@ void ReferenceModel::rename_entry(const FileSystemCall& call) {
   }
 }
 
-void ReferenceModel::set_attributes(const FileSystemCall& call) {
+void ReferenceModel::set_attributes(const FileSystemCall& call, const CallOutcome& outcome) {
   const client::AttributeChanges& changes = call.changes;
   Object& object = objects_.at(call.inode_id);
   proto::Access& access = object.access;
@@ -121,50 +109,37 @@ void ReferenceModel::set_attributes(const FileSystemCall& call) {
     change_extended_attribute(*changes.extended_attribute, access);
   }
   if (changes.size_bytes) {
-    object.content.resize(*changes.size_bytes);
+    resize_file(object, *changes.size_bytes);
     object.written_bytes = count_written_bytes(object.content);
-    object.mark_modified();
   }
-  change_time(changes.access_time_ns, object.access_time_ns);
-  change_time(changes.modification_time_ns, object.modification_time_ns);
-  object.mark_changed();
-  record_directory_change(object, 0, object);
-}
-
-// The shard assigns a current time that is at least the client's.
-void ReferenceModel::merge_times(const FileSystemCall& call, const CallOutcome& outcome) {
-  Object& object = objects_.at(call.inode_id);
-  if (!object.merged_times) {
-    object.merged_times = {MergedTime(std::exchange(object.access_time_ns, std::nullopt)),
-                           MergedTime(std::exchange(object.modification_time_ns, std::nullopt)),
-                           MergedTime(std::exchange(object.change_time_ns, std::nullopt))};
-  }
-  const auto add_update = [&](std::optional<int64_t> time_ns, MergedTime& time) {
+  // If the shard assigns the current time, that is at least the one in the reply.
+  const StatusHistory::TimeRange current_time{
+      outcome.attributes ? outcome.attributes->status.change_time_ns() : INT64_MIN};
+  StatusHistory::Change& change = mark_changed(object);
+  const auto set_time = [&](StatusHistory::TimeField field, std::optional<int64_t> time_ns) {
     if (time_ns == client::kCurrentTime) {
-      time.add_update({outcome.attributes.value().status.change_time_ns(), INT64_MAX,
-                       outcome.start_index, return_index_});
+      change.times.at(field) = current_time;
     } else if (time_ns) {
-      time.add_update({*time_ns, *time_ns, outcome.start_index, return_index_});
+      change.times.at(field) = {*time_ns, *time_ns};
     }
   };
-  MergedTimes& times = *object.merged_times;
-  add_update(call.changes.access_time_ns, times.access_time);
-  add_update(call.changes.modification_time_ns, times.modification_time);
-  add_update(client::kCurrentTime, times.change_time);
+  set_time(StatusHistory::kAccessTime, changes.access_time_ns);
+  set_time(StatusHistory::kModificationTime, changes.modification_time_ns);
+  set_time(StatusHistory::kChangeTime, client::kCurrentTime);
 }
 
 void ReferenceModel::allocate_range(const FileSystemCall& call) {
   Object& object = objects_.at(call.inode_id);
   std::string& content = object.content;
   if (!call.allocation_options.keeps_size) {
-    content.resize(std::max<uint64_t>(content.size(), call.offset + call.size_bytes));
+    resize_file(object, std::max<uint64_t>(content.size(), call.offset + call.size_bytes));
   }
   if (call.allocation_options.is_zeroing && call.offset < content.size()) {
     const uint64_t size_bytes = std::min(call.size_bytes, content.size() - call.offset);
     content.replace(call.offset, size_bytes, size_bytes, '\0');
     object.written_bytes = count_written_bytes(content);
   }
-  object.mark_modified();
+  mark_modified(object);
 }
 
 Result<void> ReferenceModel::write_data(const FileSystemCall& call, uint64_t reported_offset) {
@@ -174,44 +149,58 @@ Result<void> ReferenceModel::write_data(const FileSystemCall& call, uint64_t rep
   if (offset != reported_offset) {
     return make_violation("expected a write at offset={}, got {}", offset, reported_offset);
   }
-  content.resize(std::max<uint64_t>(content.size(), offset + call.size_bytes));
+  resize_file(object, std::max<uint64_t>(content.size(), offset + call.size_bytes));
   object.written_bytes += call.size_bytes - count_written_bytes(std::string_view(content).substr(
                                                 offset, call.size_bytes));
   content.replace(offset, call.size_bytes, generate_data(call.data_seed, call.size_bytes));
   object.access.set_mode(object.access.mode() & ~call.write_options.mode_bits_to_clear);
-  object.mark_modified();
   return {};
 }
 
-void ReferenceModel::record_directory_change(Object& directory, int entry_count,
-                                             const Object& child) const {
-  if (directory.is_directory()) {
-    directory.directory_changes.push_back(
-        {return_index_, entry_count, child.is_directory() ? entry_count : 0});
-  }
+StatusHistory::Change& ReferenceModel::mark_changed(Object& object) const {
+  // The shard orders only pending mutations, of a directory or of a file that is not leased.
+  const bool is_last =
+      return_index_ == position_.event_index || (is_status_leased_ && !object.is_directory());
+  StatusHistory::Change& change = object.status_history.find_or_add_change(
+      {position_.version, position_.event_index, return_index_}, is_last);
+  change.times[StatusHistory::kChangeTime] = StatusHistory::TimeRange{};
+  return change;
+}
+
+StatusHistory::Change& ReferenceModel::mark_modified(Object& object) const {
+  StatusHistory::Change& change = mark_changed(object);
+  change.times[StatusHistory::kModificationTime] = StatusHistory::TimeRange{};
+  return change;
+}
+
+void ReferenceModel::resize_file(Object& file, uint64_t size_bytes) const {
+  mark_modified(file).count_deltas[StatusHistory::kSizeBytes] =
+      static_cast<int64_t>(size_bytes) - std::ssize(file.content);
+  file.content.resize(size_bytes);
+}
+
+void ReferenceModel::count_entry(Object& parent, Object& child, int entry_count) const {
+  auto& deltas = mark_modified(parent).count_deltas;
+  deltas[StatusHistory::kEntryCount] += entry_count;
+  deltas[StatusHistory::kSubdirectoryCount] += child.is_directory() ? entry_count : 0;
+  mark_changed(child);
 }
 
 void ReferenceModel::add_entry(InodeId parent_id, const std::string& name, InodeId child_id) {
   Object& parent = objects_.at(parent_id);
   parent.entries[name] = child_id;
-  parent.mark_modified();
   Object& child = objects_.at(child_id);
   child.access.add_parent_ids(parent_id);
   std::sort(child.access.mutable_parent_ids()->begin(), child.access.mutable_parent_ids()->end());
-  child.mark_changed();
-  record_directory_change(parent, 1, child);
-  record_directory_change(child, 0, child);
+  count_entry(parent, child, 1);
 }
 
 void ReferenceModel::remove_entry(InodeId parent_id, const std::string& name) {
   Object& parent = objects_.at(parent_id);
   Object& child = objects_.at(parent.entries.extract(name).mapped());
-  parent.mark_modified();
   auto& parent_ids = *child.access.mutable_parent_ids();
   parent_ids.erase(std::find(parent_ids.begin(), parent_ids.end(), parent_id));
-  child.mark_changed();
-  record_directory_change(parent, -1, child);
-  record_directory_change(child, 0, child);
+  count_entry(parent, child, -1);
 }
 
 }  // namespace epochfs
