@@ -3,7 +3,14 @@
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from promises import check_access, check_directory, check_generation, check_locks, check_mappings
+from promises import (
+    check_access,
+    check_directory,
+    check_generation,
+    check_locks,
+    check_mappings,
+    check_times,
+)
 from promises.check_orphans import list_orphan_failures
 from promises.check_prefixes import StreamOutcome, check_observations, find_final_prefixes
 from promises.check_capacity import check_usable_capacity
@@ -46,6 +53,8 @@ REQUIRED_EVIDENCE = [
     check_directory.LINK_COUNT_CHECK,
     check_directory.NEW_TIMES_CHECK,
     check_directory.STABLE_TIMES_CHECK,
+    check_times.WHOLE_TIMES_CHECK,
+    check_times.LATEST_TIMES_CHECK,
     check_access.FORBIDDEN_CHECK,
     check_access.PERMITTED_CHECK,
     check_access.UNCHANGED_CHECK,
@@ -102,6 +111,7 @@ def check_shared_objects(
     check_mappings.check_mapped_secrets(records, report)
     check_locks.check_locks(records, clock_error_ns, report)
     check_directory.check_directory(records, clock_error_ns, report)
+    check_times.check_file_times(records, clock_error_ns, report)
     check_access.check_restricted_calls(records, report)
     orphan_failures = list_orphan_failures(records, clock_error_ns)
     for phase in select_records(records, SharingPhase):

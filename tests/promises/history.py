@@ -223,6 +223,17 @@ class DirectoryStatus(Record):
 
 
 @dataclass(frozen=True)
+class FileTimes(Record):
+    """A `utimensat` or a `stat`. A change that has not returned may take effect at any time."""
+
+    atime_ns: int = 0
+    mtime_ns: int = 0
+    is_change: bool = False
+    has_returned: bool = True
+    is_saved: bool = False
+
+
+@dataclass(frozen=True)
 class SpaceUsage(Record):
     """The used part of the capacity after an ENOSPC."""
 

@@ -22,6 +22,7 @@ from promises import activity_mappings, layout
 from promises.activity import Activity, ActivityFunction
 from promises.activity_directory import change_directory, read_status
 from promises.activity_locks import access_counter_ranges, increment_counter, read_counter
+from promises.activity_times import change_file_times, read_times
 from promises.history import (
     LOCK_PHASE,
     SECRET_MAPPING_ACTIVITY,
@@ -47,6 +48,7 @@ ACTIVITIES: dict[str, dict[str, ActivityFunction]] = {
         "erase_secrets": activity_mappings.erase_secrets,
         SECRET_MAPPING_ACTIVITY: activity_mappings.store_beside_secrets,
         "change_directory": change_directory,
+        "change_file_times": change_file_times,
     },
 }
 EXCEPTION_EXIT_CODE = 255
@@ -63,6 +65,8 @@ def create_shared_objects(workload: Workload) -> None:
     (directory / layout.CONTENDED_DIRECTORY).mkdir(0o755, parents=True)
     for name in (layout.REGISTER_FILE, *COUNTER_NAMES, *(f"{n}.lock" for n in COUNTER_NAMES)):
         (directory / name).write_bytes(bytes(PAGE_BYTES))
+    (directory / layout.TIMES_FILE).touch()
+    os.utime(directory / layout.TIMES_FILE, ns=(0, 0))
 
 
 def run_activities(kind: str, activity: Activity) -> list[str]:
@@ -147,3 +151,4 @@ def audit_shared_objects(workload: Workload, root: int, history: HistoryFile) ->
     history.append_record(RegisterRead(*activity.make_header(start_ns), values))
     with activity.open_shared(layout.CONTENDED_DIRECTORY, os.O_RDONLY) as directory:
         history.append_record(read_status(activity, directory))
+    history.append_record(read_times(activity))

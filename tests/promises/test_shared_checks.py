@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from promises import check_access, check_directory, check_locks, check_mappings
+from promises import check_access, check_directory, check_locks, check_mappings, check_times
 from promises.checker import check_history
 from promises.history import (
     LOCK_PHASE,
@@ -15,6 +15,7 @@ from promises.history import (
     DirectoryChange,
     DirectoryStatus,
     Fault,
+    FileTimes,
     LockedIncrement,
     MappedSecret,
     Mutation,
@@ -179,6 +180,25 @@ def test_directory_times_must_not_change_after_the_last_change():
     records, status = [MKDIR, NEW_STATUS], replace(NEW_STATUS, start_ns=30, end_ns=31)
     invalid_records = [*records, replace(status, mtime_ns=10)]
     assert_check_decides(check_directory.STABLE_TIMES_CHECK, [*records, status], invalid_records)
+
+
+FIRST_UTIME = FileTimes(1, 2, atime_ns=5, mtime_ns=5, is_change=True, is_saved=True)
+SECOND_UTIME = FileTimes(3, 4, atime_ns=6, mtime_ns=6, is_change=True, is_saved=True)
+OLD_TIMES = FileTimes(10, 11, atime_ns=5, mtime_ns=5)
+NEW_TIMES = FileTimes(7, 8, atime_ns=6, mtime_ns=6, is_saved=True)
+
+
+def test_file_times_must_come_from_one_change():
+    records, mixed_times = [FIRST_UTIME, SECOND_UTIME], replace(NEW_TIMES, atime_ns=5)
+    check = check_times.WHOLE_TIMES_CHECK
+    assert_check_decides(check, [*records, NEW_TIMES], [*records, mixed_times])
+
+
+def test_file_times_must_include_a_change_that_has_returned_or_was_read():
+    check = check_times.LATEST_TIMES_CHECK
+    records = [FIRST_UTIME, replace(SECOND_UTIME, end_ns=20), OLD_TIMES]
+    assert_check_decides(check, records, [FIRST_UTIME, SECOND_UTIME, OLD_TIMES])
+    assert_check_decides(check, records, [*records, NEW_TIMES])
 
 
 def test_restricted_mount_must_follow_its_credential():
