@@ -75,8 +75,19 @@ machine, before that prefetch, attributed 28 round trips thus:
 A quarter of the simulation's seeds now also use one shared file. Of 6,000 seeds, 559 merged changes to a
 hot file, without a violation. The reference model permits a read to miss only an update that had not
 returned when it started. Seeds of the kernel model from 4,000,000,000 on add `utimensat`: 3,100 of
-5,000 merged changes, and all passed. That model checks sizes and data, but not those times. The promise
-checker does not use hot files yet.
+5,000 merged changes, and all passed. That model checks sizes and data, but not those times.
+
+That reference model was weaker than its predecessor. It skipped the times of a snapshot beside any
+concurrent change of the same size, checked each merged time by itself, and never compared two reads.
+`StatusHistory` replaced it: the version in a status names its last change, and the reads must be
+linearizable. Planted faults failed this many of 700 seeds:
+
+| Fault | Before | After |
+|---|---|---|
+| A barrier answers a request that arrived after its recall | 1 | 1 |
+| A snapshot answers a call that started after its request | 2 | 3 |
+| A merge writes the cached value of a kept time | 24 | 25 |
+| The change time in a snapshot varies by up to 6 ns | 18 | 47 |
 
 ## What remains
 

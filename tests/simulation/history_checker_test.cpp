@@ -128,12 +128,16 @@ TEST_F(CheckHistory, DataMustNotOvertakeAnEarlierChmod) {
   attributes.access.set_mode(0644);
   attributes.access.add_parent_ids(kRootInodeId);
   attributes.status.set_size_bytes(6);
+  attributes.status.mutable_version()->set_session_id(kWriter);
+  attributes.status.mutable_version()->set_sequence(1);
   add_lookup(kReader, "a", {.inode_id = kFileId, .attributes = attributes});
 
   for (const Sequence committed_sequence : {1, 2, 3}) {
     EXPECT_THAT(find_violation(committed_sequence), HasSubstr("expected"));
   }
-  std::get<CallEvent>(history_.back().body).outcome.attributes->access.set_mode(0600);
+  ObjectAttributes& answer = *std::get<CallEvent>(history_.back().body).outcome.attributes;
+  answer.access.set_mode(0600);
+  answer.status.mutable_version()->set_sequence(3);
   EXPECT_EQ(find_violation(3), "");
 }
 

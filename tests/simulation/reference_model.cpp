@@ -84,17 +84,21 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
     return make_violation("expected access={{{}}}, got {{{}}}", object.access.ShortDebugString(),
                           access.ShortDebugString());
   }
+  StatusHistory& history = object.status_history;
   const size_t end_index = position_.event_index;
+  size_t start_index = outcome.start_index;
   if (outcome.is_status_leased) {
-    object.status_history.mark_visible(end_index);
-    return object.status_history.check_read(status, end_index + 1, end_index);
-  }
-  // The kernel shows the times and counts of another call to nobody if it may not cache them.
-  if (call.kind != CallKind::kGetAttributes && status.size_bytes() == object.content.size()) {
+    history.mark_visible(end_index);
+    start_index = end_index + 1;
+  } else if (call.kind != CallKind::kGetAttributes &&
+             status.size_bytes() == object.content.size()) {
+    // The kernel shows the times and counts of another call to nobody if it may not cache them.
     return {};
+  } else {
+    PROBE("simulation.snapshot_checked");
   }
-  PROBE("simulation.snapshot_checked");
-  return object.status_history.check_read(status, outcome.start_index, end_index);
+  return object.is_orphan() ? history.check_orphan_read(status, start_index, end_index)
+                            : history.check_read(status, start_index, end_index);
 }
 
 Result<void> ReferenceModel::check_listing(const FileSystemCall& call,

@@ -15,6 +15,10 @@ constexpr std::array<std::string_view, StatusHistory::kCountFieldCount> kCountNa
 constexpr std::array<std::string_view, StatusHistory::kTimeFieldCount> kTimeNames = {
     "access_time_ns", "modification_time_ns", "change_time_ns"};
 
+StatusHistory::Version get_version(const proto::Status& status) {
+  return {status.version().session_id(), status.version().sequence()};
+}
+
 bool is_before(const Change& first, const Change& second) {
   return &first != &second && first.visible_index <= second.start_index;
 }
@@ -39,7 +43,7 @@ void StatusHistory::mark_visible(size_t index) {
 
 Result<void> StatusHistory::check_read(const proto::Status& status, size_t start_index,
                                        size_t end_index) {
-  const Version version{status.version().session_id(), status.version().sequence()};
+  const Version version = get_version(status);
   const auto last = std::ranges::find(changes_, version, &Change::version);
   if (last == changes_.end()) {
     return make_violation("no change has session_id={} and sequence={}", version.first,
@@ -63,6 +67,20 @@ Result<void> StatusHistory::check_read(const proto::Status& status, size_t start
   }
   last->visible_index = std::min(last->visible_index, end_index);
   return {};
+}
+
+Result<void> StatusHistory::check_orphan_read(proto::Status status, size_t start_index,
+                                              size_t end_index) {
+  if (std::ranges::count(changes_, get_version(status), &Change::version) == 0) {
+    for (const Change& change : changes_) {
+      status.mutable_version()->set_session_id(change.version.first);
+      status.mutable_version()->set_sequence(change.version.second);
+      if (StatusHistory(*this).check_read(status, start_index, end_index)) {
+        return {};
+      }
+    }
+  }
+  return check_read(status, start_index, end_index);
 }
 
 Result<void> StatusHistory::check_count(const Change& last, CountField field,

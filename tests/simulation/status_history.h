@@ -43,6 +43,8 @@ class StatusHistory {
   // Fails unless `status` consists of whole changes, among them all that were visible before
   // `start_index`. Later reads must agree with it.
   Result<void> check_read(const proto::Status& status, size_t start_index, size_t end_index);
+  // The same for an orphan, whose last release advances its version without a change.
+  Result<void> check_orphan_read(proto::Status status, size_t start_index, size_t end_index);
 
  private:
   [[nodiscard]] Result<void> check_count(const Change& last, CountField field,
