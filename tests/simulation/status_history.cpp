@@ -19,8 +19,10 @@ StatusHistory::Version get_version(const proto::Status& status) {
   return {status.version().session_id(), status.version().sequence()};
 }
 
+// Session 0 creates the root before the first event.
 bool is_before(const Change& first, const Change& second) {
-  return &first != &second && first.visible_index <= second.start_index;
+  return &first != &second && second.version.first != 0 &&
+         first.visible_index <= second.start_index;
 }
 
 }  // namespace

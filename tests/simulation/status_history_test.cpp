@@ -14,12 +14,12 @@ struct StatusFields {
 
 class StatusHistoryTest : public testing::Test {
  protected:
-  StatusHistoryTest() { history_.find_or_add_change({}).times.fill({{0, 0}}); }
+  StatusHistoryTest() { history_.find_or_add_change({{1, 0}}).times.fill({{0, 0}}); }
 
   // `fields.entry_count` is added, and a time of 0 is kept.
   void add_change(const StatusFields& fields, size_t start_index, size_t visible_index) {
     StatusHistory::Change& change =
-        history_.find_or_add_change({{0, fields.sequence}, start_index, visible_index});
+        history_.find_or_add_change({{1, fields.sequence}, start_index, visible_index});
     change.count_deltas[StatusHistory::kEntryCount] = static_cast<int64_t>(fields.entry_count);
     if (const int64_t time_ns = fields.access_time_ns; time_ns != 0) {
       change.times[StatusHistory::kAccessTime] = {time_ns, time_ns};
@@ -32,6 +32,7 @@ class StatusHistoryTest : public testing::Test {
   // Only a legal read is recorded.
   bool record_read(const StatusFields& fields, size_t start_index, size_t end_index) {
     proto::Status status;
+    status.mutable_version()->set_session_id(1);
     status.mutable_version()->set_sequence(fields.sequence);
     status.set_entry_count(fields.entry_count);
     status.set_access_time_ns(fields.access_time_ns);
