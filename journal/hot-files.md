@@ -67,6 +67,8 @@ machine, before that prefetch, attributed 28 round trips thus:
   writer's outdated times. 79 of 1,000 simulation seeds failed.
 - **Two writers did not make a file hot.** A request counted only if another session held the status. But
   a writer's next request follows its release at once, and arrives before the other's grant.
+- **A `stat` saw half of a rename** between hot directories on two shards, while one part was still in the
+  outbox. No exclusive lease hides a hot status. The validation now stores a record, for which later reads wait.
 - **Adding the child's subtree to each lookup in a hot directory** was meant to shorten the first `stat`.
   A hit took 23.2, 22.3 and 34.0 round trips with it, and 23.6, 22.9 and 23.5 without. It was removed.
 

@@ -223,6 +223,36 @@ TEST_F(HotDirectory, AChangeReturnsOnlyOnceTheShardOfTheDirectoryHasAppliedIt) {
   EXPECT_GT(writer.get_status().committed_sequence, committed_sequence);
 }
 
+TEST_F(HotDirectory, AStatSeesNoPartOfARenameBetweenTwoShards) {
+  const ShardId other_shard_id = 1 - get_shard_id(directory_id_);
+  TestClient& mover = add_writer(cluster_, "/other", {.client = {.home_shard_id = other_shard_id}});
+  TestClient& reader = cluster_.add_client({.client = {.home_shard_id = 1 - other_shard_id}});
+  for (TestClient* writer : add_writers(4)) {
+    ASSERT_OK(writer->create_file(fmt::format("/other/{}", ++name_count_)));
+  }
+  ASSERT_OK(mover.create_directory("/hot/moved"));
+  ASSERT_EQ(read_status(reader).subdirectory_count(), 5);
+  cluster_.get_network().set_message_filter(
+      [](const auto&, const auto&, const proto::Message& message) {
+        return !message.peer_request().has_apply();
+      });
+  mover.set_timeout(500ms);
+  ASSERT_THAT(mover.rename_path("/hot/moved", "/other/moved"), FailsWith(std::errc::timed_out));
+  ASSERT_EQ(reader.get_attributes("/other")->status.subdirectory_count(), 1);
+
+  const auto source_count = reader.start_attempt([this](Operation& operation) {
+    return operation.get_attributes(directory_id_).map([](const InodeView& view) {
+      return view.status->subdirectory_count();
+    });
+  });
+  cluster_.run_for(3 * kRoundTrip);
+  cluster_.crash_all_servers();
+  cluster_.get_network().set_message_filter({});
+  cluster_.restart_all_servers();
+  ASSERT_TRUE(cluster_.get_world().run_until([&] { return source_count->has_value(); }, 20s));
+  EXPECT_EQ(*source_count, 4);
+}
+
 TEST_F(HotDirectory, ItsTimesChangeOnlyWithItsEntries) {
   const std::vector<TestClient*> writers = add_writers(4);
   const std::string expected_status = read_status(owner_).ShortDebugString();

@@ -81,6 +81,18 @@ TEST_F(HotFileLeases, ASharedLeaseChangesOnlyTheTimes) {
   EXPECT_EQ(file.status().modification_time_update(), proto::TIME_UPDATE_NONE);
 }
 
+TEST_F(HotFileLeases, AReadWaitsForAValidatedChangeUntilItsWriterReleasesTheStatus) {
+  request_time_changes();
+  ASSERT_FALSE(shard.validate_part(kWriter, make_time_change(kWriter)).has_rejection());
+  shard.start_next_term();
+  const PendingReply reply = shard.send_acquire(kReader, make_read_request());
+  shard.run_for(std::chrono::seconds(2));
+  ASSERT_FALSE(reply->has_value());
+  shard.release_recalled_leases();
+  shard.run_for(std::chrono::seconds(1));
+  EXPECT_TRUE(reply->has_value());
+}
+
 TEST_F(HotFileLeases, AChangeNeedsTheLeaseAndWritePermission) {
   request_time_changes();
   shard.credentials[kReader].add_user_ids(100);

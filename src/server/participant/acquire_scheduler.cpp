@@ -13,7 +13,9 @@ namespace epochfs::server {
 namespace {
 
 constexpr Duration kPrefetchRecallTimeout = std::chrono::seconds(1);
-constexpr Duration kErasurePollInterval = std::chrono::milliseconds(200);
+constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+// The coordinator may have abandoned a change that stays prepared for this long.
+constexpr Duration kPreparedChangeTimeout = std::chrono::seconds(1);
 // The grants of one pass share kMaxGrantRecordCount, so that many waiters with a large prefetch do
 // not stall the shard. Each may still have this many records.
 constexpr uint64_t kMinGrantRecordLimit = 512;
@@ -62,6 +64,7 @@ void AcquireScheduler::handle_request(const proto::RelayedRequest& request,
   waiter.request = request.request().acquire();
   waiter.credential = request.credential();
   waiter.status_reads = StatusReads(recalls_.get_last_generation());
+  waiter.last_prepared_number = hot_objects_.get_prepared_changes().get_last_number();
   const CredentialRights rights(waiter.credential);
   hot_objects_.record_request(origin.waiter_session_id, rights, waiter.request);
   hot_objects_.narrow_request(waiter.request);
@@ -131,7 +134,14 @@ void AcquireScheduler::handle_release(SessionId session_id, std::span<const KeyR
   }
 }
 
+void AcquireScheduler::finish_part(SessionId session_id) {
+  for (const InodeId inode_id : hot_objects_.get_prepared_changes().remove_changes(session_id)) {
+    wake_claimants(make_object_range(inode_id), proto::LEASE_MODE_EXCLUSIVE);
+  }
+}
+
 void AcquireScheduler::handle_session_end(SessionId session_id) {
+  finish_part(session_id);
   remove_waiters(session_id);
   handle_release(session_id, {&kAllKeys, 1});
 }
@@ -311,6 +321,27 @@ bool AcquireScheduler::await_release(const WaiterId& waiter_id, SessionId holder
   return is_expected;
 }
 
+void AcquireScheduler::poll_waiter(Waiter& waiter) {
+  waiter.poll_timer.emplace(context_.get_runtime())
+      .start_once(kPollInterval, [this, waiter_id = waiter.id] { wake_waiter(waiter_id); });
+}
+
+bool AcquireScheduler::await_prepared_changes(Waiter& waiter) {
+  const LimitsByHolder statuses =
+      hot_objects_.find_prepared_statuses(waiter.request, waiter.last_prepared_number);
+  if (statuses.empty()) {
+    return false;
+  }
+  PROBE("participant.read_awaits_prepared_change");
+  if (context_.get_runtime().get_time() - waiter.start_time >= kPreparedChangeTimeout) {
+    for (const auto& [writer_id, limits] : statuses) {
+      recalls_.share_or_start_recall(writer_id, limits, waiter.id.origin);
+    }
+  }
+  poll_waiter(waiter);
+  return true;
+}
+
 void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   // Visiting 1,000 holders again after each of their releases would take quadratic time.
   if (waiter.last_recall &&
@@ -321,9 +352,7 @@ void AcquireScheduler::recall_required_ranges(Waiter& waiter) {
   LimitsByHolder conflicts =
       find_required_conflicts(tables_.leases, waiter.get_session_id(), waiter.request);
   if (conflicts.empty() && tables_.leases.has_ended_leases()) {
-    waiter.erasure_timer.emplace(context_.get_runtime())
-        .start_once(kErasurePollInterval,
-                    [this, waiter_id = waiter.id] { wake_waiter(waiter_id); });
+    poll_waiter(waiter);
   }
   add_desired_downgrades(waiter.request, conflicts);
   const std::vector<InodeId> status_read_ids(waiter.request.status_read_ids().begin(),
@@ -388,7 +417,7 @@ bool AcquireScheduler::advance_path_check(Waiter& waiter) {
 }
 
 bool AcquireScheduler::serve_waiter(Waiter& waiter, GrantBudget& budget) {
-  if (waiter.paths != nullptr && !advance_path_check(waiter)) {
+  if (await_prepared_changes(waiter) || (waiter.paths != nullptr && !advance_path_check(waiter))) {
     return false;
   }
   if (waiter.build_reply) {

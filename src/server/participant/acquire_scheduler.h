@@ -47,6 +47,12 @@ class AcquireScheduler {
   void handle_request(const proto::RelayedRequest& request, PeerResponder responder);
   // Sends the result of `build_reply` once `query` is decided.
   void check_paths(PathQuery query, ReplyBuilder build_reply, PeerResponder responder);
+  // Call it before a part is validated.
+  void prepare_part(SessionId session_id, const proto::ChangeSet& part) {
+    hot_objects_.prepare_part(session_id, part);
+  }
+  // Call it after the last slice of a part is applied.
+  void finish_part(SessionId session_id);
   // Call it before a part is applied.
   void record_part(SessionId session_id, const proto::ChangeSet& part) {
     changes_.record_part(session_id, part);
@@ -92,7 +98,9 @@ class AcquireScheduler {
     TimePoint start_time;
     StatusReads status_reads;
     std::optional<PrefetchWait> prefetch_wait;
-    std::optional<Timer> erasure_timer;  // Polls while leases of ended sessions fragment a range.
+    uint64_t last_prepared_number = 0;  // When the request arrived.
+    // Polls while leases of ended sessions fragment a range, or a change stays prepared.
+    std::optional<Timer> poll_timer;
     // The last of many holders that were recalled, and the last generation at that time.
     std::optional<std::pair<SessionId, uint64_t>> last_recall;
     std::unique_ptr<PathCheck> paths;  // Null for a credential that may act as root.
@@ -131,6 +139,9 @@ class AcquireScheduler {
   // Whether the holder is expected to release a recall up to `generation`. If so, its next release
   // wakes the waiter.
   bool await_release(const WaiterId& waiter_id, SessionId holder_id, uint64_t generation);
+  void poll_waiter(Waiter& waiter);
+  // Returns whether the waiter must await a prepared change to a hot object.
+  bool await_prepared_changes(Waiter& waiter);
   void recall_required_ranges(Waiter& waiter);
   // Returns whether `draft` may conflict with leases, in which case the waiter awaits their recall.
   bool recall_prefetched_ranges(Waiter& waiter, const GrantDraft& draft);

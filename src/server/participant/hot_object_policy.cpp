@@ -13,7 +13,8 @@
 namespace epochfs::server {
 namespace {
 
-// Release 0.1.0 would merge a change to a hot file like one to a directory.
+// Release 0.1.0 would merge a change to a hot file like one to a directory, and would not erase a
+// prepared change.
 constexpr uint32_t kHotFileFormatVersion = 2;
 
 constexpr KeyRange get_status_range(InodeId inode_id) {
@@ -60,6 +61,7 @@ HotObjectPolicy::HotObjectPolicy(ShardContext& context, ShardTables& tables,
       tables_(tables),
       recalls_(recalls),
       contention_(contention),
+      prepared_changes_(context.get_records()),
       term_start_time_(context.get_runtime().get_time()) {}
 
 void HotObjectPolicy::record_request(SessionId session_id, CredentialRights rights,
@@ -82,6 +84,33 @@ void HotObjectPolicy::record_change(SessionId session_id, const proto::ObjectCha
     contention_.record_writer(change.inode_id(), session_id, /*holder_count=*/0,
                               context_.get_runtime().get_time());
   }
+}
+
+void HotObjectPolicy::prepare_part(SessionId session_id, const proto::ChangeSet& part) {
+  if (!has_format_version(context_.get_cluster_map(), kHotFileFormatVersion)) {
+    return;
+  }
+  for (const proto::ObjectChange& change : part.objects()) {
+    if (is_hot_object_change(tables_, change) &&
+        is_readable(tables_.leases.get_mode(session_id, {change.inode_id(), kStatusPosition}))) {
+      prepared_changes_.add_change(session_id, change.inode_id());
+    }
+  }
+}
+
+LimitsByHolder HotObjectPolicy::find_prepared_statuses(const proto::AcquireRequest& request,
+                                                       uint64_t max_number) const {
+  LimitsByHolder statuses;
+  for (const proto::Lease& lease : request.required()) {
+    const KeyRange range = get_status_range(lease.begin_inode_id());
+    for (const SessionId writer_id :
+         prepared_changes_.list_sessions(lease.begin_inode_id(), max_number)) {
+      if (is_readable(tables_.leases.get_mode(writer_id, range.begin))) {
+        statuses[writer_id].add_limit(range, proto::LEASE_MODE_NONE);
+      }
+    }
+  }
+  return statuses;
 }
 
 void HotObjectPolicy::narrow_request(proto::AcquireRequest& request) {

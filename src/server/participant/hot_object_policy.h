@@ -1,7 +1,11 @@
 #pragma once
 
+#include <cstdint>
+
 #include "model/credential_rights.h"
 #include "server/participant/contention_tracker.h"
+#include "server/participant/lease_conflicts.h"
+#include "server/participant/prepared_changes.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
 #include "server/shard_context.h"
@@ -23,6 +27,13 @@ class HotObjectPolicy {
                       const proto::AcquireRequest& request);
   // Call it before `change` is applied. A holder of a hot status needs no request for its changes.
   void record_change(SessionId session_id, const proto::ObjectChange& change);
+  // Call it before `part` is validated.
+  void prepare_part(SessionId session_id, const proto::ChangeSet& part);
+  [[nodiscard]] PreparedChanges& get_prepared_changes() { return prepared_changes_; }
+  // Returns the hot statuses of `request` with a prepared change up to `max_number`, by writer. A
+  // recall of them proves that a change was abandoned.
+  [[nodiscard]] LimitsByHolder find_prepared_statuses(const proto::AcquireRequest& request,
+                                                      uint64_t max_number) const;
   // Weakens or removes the required ranges that a hot object makes unnecessary.
   void narrow_request(proto::AcquireRequest& request);
   // Call it before a narrowed request is granted. It changes the state of each object that the
@@ -57,6 +68,7 @@ class HotObjectPolicy {
   ShardTables& tables_;
   RecallDispatcher& recalls_;
   ContentionTracker& contention_;
+  PreparedChanges prepared_changes_;
   TimePoint term_start_time_;
 };
 

@@ -25,6 +25,12 @@ class LeaseService {
                    PeerResponder responder) {
     scheduler_.check_paths(std::move(query), std::move(build_reply), std::move(responder));
   }
+  // Call it before a part is validated.
+  void prepare_part(SessionId session_id, const proto::ChangeSet& part) {
+    scheduler_.prepare_part(session_id, part);
+  }
+  // Call it after the last slice of a part is applied.
+  void finish_part(SessionId session_id) { scheduler_.finish_part(session_id); }
   // Call it before a part is applied.
   void record_part(SessionId session_id, const proto::ChangeSet& part) {
     scheduler_.record_part(session_id, part);

@@ -92,6 +92,9 @@ class ShardParticipant final : public Participant {
       progress.is_recovering = true;
       write_session_progress(records_, session_id, progress);
     }
+    if (change_set.first_sequence() > progress.applied_sequence) {
+      leases_.prepare_part(session_id, change_set);
+    }
     return std::make_unique<PartValidator>(
         tables_, change_set,
         PartValidator::Writer{.session_id = session_id,
@@ -123,6 +126,7 @@ class ShardParticipant final : public Participant {
     if (cursor) {
       erase_part_cursor(records_, session_id);
     }
+    leases_.finish_part(session_id);
     return true;
   }
 
