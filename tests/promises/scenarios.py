@@ -121,7 +121,14 @@ def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -
     elif method == "link_chmod":
         stream.move_entry(parent, GUARDED_FILE, public, GUARDED_FILE, keeps_source=True)
     stream.write_data(node, 0, format_guarded_content("erased", method, node, size_bytes))
-    yield from [None] * 3
+    for _ in range(3):
+        yield
+        # The mode of one of these states admits the user together with the ACL of the other.
+        if method == "acl" and node.mode & stat.S_IROTH:
+            stream.change_mode(parent, GUARDED_FILE, 0o600)
+            stream.remove_acl(node)
+        elif method == "acl":
+            stream.set_acl(node, 0)
     if size_bytes == PAGE_BYTES:
         stream.truncate_file(node, 0)
     stream.write_data(node, 0, format_guarded_content("after", method, node, size_bytes))

@@ -34,6 +34,7 @@ from promises.tree_model import Node, compute_effects, encode_nodes
 
 WRITE_SAVE_METHODS = ("close", "fsync", "fdatasync", "directory_fsync", "O_SYNC", "syncfs", "sync")
 SAVE_METHODS = WRITE_SAVE_METHODS + STORE_SAVE_METHODS
+ACL_NAME = "system.posix_acl_access"
 ACL_VERSION = 2
 
 
@@ -174,9 +175,14 @@ class Stream:
         )
         self._mutate(
             "setxattr",
-            lambda: os.setxattr(node.descriptor, "system.posix_acl_access", value),
+            lambda: os.setxattr(node.descriptor, ACL_NAME, value),
             lambda: setattr(node, "mode", stat.S_IFREG | 0o644),
             [node],
+        )
+
+    def remove_acl(self, node: Node) -> None:
+        self._mutate(
+            "removexattr", lambda: os.removexattr(node.descriptor, ACL_NAME), lambda: None, [node]
         )
 
     def remove_entry(self, parent: Node, name: str) -> None:
