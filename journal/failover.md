@@ -49,7 +49,18 @@ which is a crash as far as the protocols are concerned. Its other shards pay one
 `LeaderSearch` now does that for both. They differed in one rule: a client drew a random member, and a
 shard took the members in turn. Taking turns reaches every member in a bounded number of attempts, so
 both do that, starting after the leader that failed. The simulated failover tests pass with their
-limits unchanged; `bench/lease_failover.py` was not repeated.
+limits unchanged.
+
+That order was a regression, which only `bench/lease_failover.py` showed. Followers campaign in the order of
+the members, so unless the first member had failed, all 600 sessions made a handshake with the same wrong
+server, and then one with a witness. A search now tries the first member first. With all processes on 4 vCPUs:
+
+| Longest lease request, s | After the failed leader | First member first |
+|---|---|---|
+| 20 million ranges | 3.01, 8.98, 8.92 | 3.09, 3.55, 3.09 |
+| 6,000 ranges, on a faster machine with 8 network threads | 2.64, 6.40, 7.29 | 1.92, 1.64, 2.12 |
+
+The rest is TLS: libcrypto takes 58% of all CPU time, about 8 ms per handshake for both ends.
 
 Their connections stay separate. A shard needs ordered delivery behind a hello, and a client sends its
 requests at once, on four connections.

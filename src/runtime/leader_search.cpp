@@ -51,10 +51,14 @@ uint32_t LeaderSearch::choose_next_candidate(const ShardServers& servers) {
     return draw_server(servers.fallback_ids);
   }
   const std::vector<uint32_t>& member_ids = servers.member_ids;
-  // A new search starts after the leader that has failed.
+  // A new search tries the member that campaigns first, because each wrong guess costs every client
+  // a handshake. It continues after the leader that has failed.
   if (const auto candidate = std::ranges::find(member_ids, candidate_id_);
       failure_count_ == 0 && candidate != member_ids.end()) {
     member_index_ = candidate - member_ids.begin();
+    if (member_index_ != 0) {
+      return member_ids.front();
+    }
   }
   const bool has_next_failed = member_ids[(member_index_ + 1) % member_ids.size()] == candidate_id_;
   member_index_ = (member_index_ + (has_next_failed ? 2 : 1)) % member_ids.size();
