@@ -65,6 +65,16 @@ def test_a_truncating_open_is_saved_by_its_close(holding_cluster, access_mode):
     assert path.read_text() == ""
 
 
+@pytest.mark.parametrize("access_mode", [os.O_RDONLY, os.O_WRONLY, os.O_RDWR])
+def test_the_close_after_a_truncating_open_saves_later_mutations(holding_cluster, access_mode):
+    path = holding_cluster.mounts[0] / uuid4().hex
+    path.write_text("data")
+    descriptor = os.open(path, access_mode | os.O_TRUNC)
+    path.with_suffix(".directory").mkdir()
+    os.close(descriptor)
+    assert is_saved(holding_cluster)
+
+
 def test_a_truncating_open_for_writing_waits_for_no_save_while_a_reader_is_open(holding_cluster):
     path = holding_cluster.mounts[0] / uuid4().hex
     path.write_text("data")

@@ -298,7 +298,7 @@ TEST_P(PageCacheRace, AWriteBackBehindAPreemptedTruncationDoesNotUndoATruncating
 }
 
 TEST_P(PageCacheRace, ACreateThatFindsAnOpenFileTruncatesItWithASetattr) {
-  const uint64_t restart_count = get_probe_counter("fuse.truncating_create_restarted");
+  const uint64_t restart_count = get_probe_counter("fuse.truncating_open_restarted");
   start_thread(0ms, [&](Thread& thread) {
     EXPECT_FALSE(open_file(mount_.get_machine(), "d/new", O_RDONLY));
     thread.scheduling_delay = kSchedulingDelay;
@@ -309,7 +309,7 @@ TEST_P(PageCacheRace, ACreateThatFindsAnOpenFileTruncatesItWithASetattr) {
       [&] { return file_.dentry->parent->inode->lock.has_writer(); }, 5s));
   ASSERT_OK(remote_.rename_path("/d/file", "/d/new"));
   join_threads();
-  EXPECT_EQ(get_probe_counter("fuse.truncating_create_restarted"), restart_count + 1);
+  EXPECT_EQ(get_probe_counter("fuse.truncating_open_restarted"), restart_count + 1);
 }
 
 TEST_P(PageCacheRace, ARefreshZeroesNoAppendedData) {

@@ -11,6 +11,7 @@
 namespace epochfs::fuse {
 namespace {
 
+constexpr std::string_view kUnreadRegisters = "unread";  // Matches no call in claim_restart.
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 // A longer interval between two polls may contain a suspend, which stops the kernel's timeouts.
 constexpr Duration kMaxCountedPollInterval = 10 * kPollInterval;
@@ -94,6 +95,7 @@ void Coherence::finish_request(Request& request) {
   }
   if (request.restarts_call) {
     fence_placeholders(request.thread_id);
+    restarted_calls_.try_emplace(request.thread_id, kUnreadRegisters);
   }
   if (request.kind == RequestKind::kMutation) {
     if (!request.restarts_call) {

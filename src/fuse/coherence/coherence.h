@@ -45,8 +45,9 @@ struct EntryReply {
 
 // How the kernel must treat one open file. It always keeps the cached pages.
 struct OpenMode {
-  bool is_direct = false;    // Its reads and writes bypass the page cache.
-  bool is_mappable = false;  // It allows a shared writable mapping.
+  bool is_direct = false;       // Its reads and writes bypass the page cache.
+  bool is_mappable = false;     // It allows a shared writable mapping.
+  bool is_restartable = false;  // The call that opened it is known to have its restart left.
 };
 
 // The state machine that makes the kernel's dentry, attribute and page caches follow the client's
@@ -151,6 +152,8 @@ class Coherence final : public client::UpperCache {
   // For a writable handle, it must succeed before a truncation and open_file, in the same attempt.
   Result<void> prepare_open(Request& request, const client::Operation& operation, InodeId inode_id,
                             int flags);
+  // Fails with ESTALE, which makes the kernel repeat the call. Succeeds if that restart is used up.
+  Result<void> restart_truncating_open(Request& request, InodeId inode_id);
   OpenMode open_file(pid_t thread_id, InodeId inode_id, int flags);
   void close_file(InodeId inode_id, const OpenMode& mode);
   // Must succeed between get_attributes and the reply to a GETATTR without a file handle.
@@ -366,7 +369,6 @@ class Coherence final : public client::UpperCache {
 
   // opens.cpp
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
-  Result<void> restart_truncating_create(Request& request, InodeId inode_id);
   Result<void> follow_revalidations(Request& open, InodeId inode_id);
 
   // truncations.cpp

@@ -34,8 +34,10 @@ Result<void> Coherence::prepare_open(Request& request, const client::Operation& 
   }
   RETURN_IF_ERROR(follow_revalidations(request, inode_id));
   const bool truncates = (flags & O_TRUNC) != 0;
+  // Only a CREATE carries O_TRUNC, and it does not lock the existing file. The restarted call
+  // truncates with a SETATTR.
   if (truncates) {
-    RETURN_IF_ERROR(restart_truncating_create(request, inode_id));
+    RETURN_IF_ERROR(restart_truncating_open(request, inode_id));
   }
   const bool is_first_mappable = inode->mappable_count == 0 && choose_open_mode(flags).is_mappable;
   // A refresh that has already started has not acquired the lease that the fills will need.
@@ -81,20 +83,19 @@ Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
   return tl::unexpected(Error{kPostponed});
 }
 
-// Only a CREATE carries O_TRUNC, and it does not lock the existing file. After ESTALE the kernel
-// repeats the call once, and truncates with a SETATTR. Succeeds if that restart is used up.
-Result<void> Coherence::restart_truncating_create(Request& request, InodeId inode_id) {
+Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_id) {
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
   if (!claim_restart(request.thread_id, call.registers)) {
     return {};
   }
-  PROBE("fuse.truncating_create_restarted");
-  return make_error(std::errc{ESTALE}, "O_TRUNC needs the lock of inode_id={}", inode_id);
+  PROBE("fuse.truncating_open_restarted");
+  return make_error(std::errc{ESTALE}, "the open that truncates inode_id={} must restart",
+                    inode_id);
 }
 
 OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
-  restarted_calls_.erase(thread_id);
-  const OpenMode mode = choose_open_mode(flags);
+  OpenMode mode = choose_open_mode(flags);
+  mode.is_restartable = restarted_calls_.erase(thread_id) == 0 && thread_id != 0;
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->open_count;
     ++inode->recent_open_count;

@@ -96,6 +96,8 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   FuseAdapter& adapter = get_adapter(request.handle);
   if (file_handle) {
     RETURN_IF_ERROR(check_file_handle(request, *file_handle));
+  } else if (changes.size_bytes) {
+    RETURN_IF_ERROR(require_flush_for_truncation(request, inode_id));
   }
   const Caller& caller = request.caller;
   // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.
@@ -130,13 +132,11 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   RETURN_IF_ERROR(coherence.prepare_setattr(request, operation, inode_id, changes.size_bytes));
   ASSIGN_OR_RETURN(const client::InodeView inode,
                    coherence.set_attributes(request, operation, inode_id, changes));
-  if (!changes.size_bytes || !file_handle) {
+  if (!changes.size_bytes) {
     RETURN_IF_ERROR(save_descriptor_change(
         request, inode,
         [&coherence, inode_id](FuseRequest& saved, client::Operation& next) -> Result<void> {
-          if (!saved.is_truncation) {  // The kernel would ignore a refresh.
-            RETURN_IF_ERROR(coherence.prepare_setattr(saved, next, inode_id, std::nullopt));
-          }
+          RETURN_IF_ERROR(coherence.prepare_setattr(saved, next, inode_id, std::nullopt));
           return next.get_access_attributes(inode_id).map([&](const client::InodeView& view) {
             reply_with_attributes(saved, coherence.make_setattr_reply(saved, view));
           });

@@ -37,12 +37,27 @@ void continue_request(FuseAdapter& adapter, const FuseRequestPointer& request,
 
 }  // namespace
 
+Result<void> require_flush_for_truncation(FuseRequest& request, InodeId inode_id) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (request.is_replayed || !adapter.get_options().is_close_durable ||
+      !adapter.get_process_checks().has_opened_without_flush(request.thread_id, inode_id)) {
+    return {};
+  }
+  const CallTarget target = read_call_target(request.caller.get_thread_id());
+  if (target == CallTarget::kPending) {
+    return adapter.wait_for_caller_sleep(request);
+  }
+  return target == CallTarget::kPath
+             ? Result<void>()
+             : adapter.get_coherence().restart_truncating_open(request, inode_id);
+}
+
 // The request names neither the descriptor nor the system call.
 Result<void> save_descriptor_change(FuseRequest& request, const client::InodeView& inode,
                                     const FuseRequest::Body& reply) {
   FuseAdapter& adapter = get_adapter(request.handle);
   if (!adapter.get_options().is_close_durable ||
-      !adapter.get_process_checks().may_close_without_flush(request, inode) ||
+      !adapter.get_process_checks().may_close_without_flush(inode) ||
       read_call_target(request.caller.get_thread_id()) == CallTarget::kPath) {
     return {};
   }

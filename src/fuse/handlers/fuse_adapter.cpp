@@ -100,8 +100,10 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
   info.fh = ++last_file_handle_;
   info.keep_cache = 1;
   info.direct_io = file.mode.is_direct ? 1 : 0;
-  // FLUSH saves changes, and removes the fcntl locks of the closing process.
+  // FLUSH saves changes, and removes the fcntl locks of the closing process. An OPEN does not
+  // show O_TRUNC, so the SETATTR that follows restarts the call if its handle has no FLUSH.
   const bool needs_flush = access_mode != O_RDONLY || (info.flags & O_CREAT) != 0 ||
+                           !file.mode.is_restartable ||
                            client_->is_lock_target({inode_id, proto::LOCK_FAMILY_FCNTL});
   info.noflush = needs_flush ? 0 : 1;
   open_files_.emplace(info.fh, file);

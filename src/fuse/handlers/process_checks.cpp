@@ -95,17 +95,18 @@ bool ProcessChecks::is_mappable_after_lost_lock(const FuseRequest& request,
 }
 
 // The kernel sends FLUSH only for regular files. A symlink has no descriptor that can change it.
-// A truncation through a read-only handle is the O_TRUNC of the caller's last open.
-bool ProcessChecks::may_close_without_flush(const FuseRequest& request,
-                                            const client::InodeView& inode) const {
+bool ProcessChecks::may_close_without_flush(const client::InodeView& inode) const {
   if (const proto::FileType type = inode.access->type(); type != proto::FILE_TYPE_REGULAR) {
     return type != proto::FILE_TYPE_SYMLINK;
   }
-  const bool has_handle = handles_.has_handle_without_flush(inode.inode_id);
-  if (!has_handle || !request.is_truncation) {
-    return has_handle;
+  return handles_.has_handle_without_flush(inode.inode_id);
+}
+
+bool ProcessChecks::has_opened_without_flush(pid_t thread_id, InodeId inode_id) const {
+  if (!handles_.has_handle_without_flush(inode_id)) {
+    return false;
   }
-  const FileHandle* handle = handles_.find_last_handle(inode.inode_id, request.thread_id);
+  const FileHandle* handle = handles_.find_last_handle(inode_id, thread_id);
   return handle != nullptr && !handle->has_flush;
 }
 

@@ -47,8 +47,9 @@ class ProcessChecks {
                                                  uint64_t file_handle) const;
 
   // Whether the object may have a descriptor whose close sends no request.
-  [[nodiscard]] bool may_close_without_flush(const FuseRequest& request,
-                                             const client::InodeView& inode) const;
+  [[nodiscard]] bool may_close_without_flush(const client::InodeView& inode) const;
+  // The same for the last descriptor of the file that the thread has opened.
+  [[nodiscard]] bool has_opened_without_flush(pid_t thread_id, InodeId inode_id) const;
 
   [[nodiscard]] LockWaiters& get_lock_waiters() { return lock_waiters_; }
 
