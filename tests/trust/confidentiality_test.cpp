@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/limits.h"
+#include "runtime/timer.h"
 #include "trust/trust_fixture.h"
 
 namespace epochfs {
@@ -48,6 +49,24 @@ TEST_P(HiddenSubtree, FailsAStatusReadThatNeedsNoLease) {
     };
     EXPECT_THAT(user.run_attempt(read_size), FailsWith(kEacces));
   }
+}
+
+TEST_P(HiddenSubtree, FailsAnOperationThatLosesAnEarlierLeaseBeforeEachDenial) {
+  const InodeId contended_id = commit_file(GetParam()[2], "/contended", 0666);
+  ASSERT_OK(owner.set_attributes("/top", {.mode = 0700}));
+  Timer change_timer(owner.get_process());
+  change_timer.start_periodic(5ms, [&] {
+    owner.start_attempt([=](client::Operation& operation) {
+      return operation.set_attributes(contended_id, {.mode = 0644}).map([](const auto&) {});
+    });
+  });
+  const auto read_files = [&](client::Operation& operation) -> Result<std::string> {
+    RETURN_IF_ERROR(operation.get_access(contended_id));
+    return operation.read_data(file_id, 0, 3);
+  };
+  const Duration start_time = cluster.get_world().get_elapsed_time();
+  EXPECT_THAT(user.run_attempt(read_files), FailsWith(kEacces));
+  EXPECT_LT(cluster.get_world().get_elapsed_time() - start_time, 2s);
 }
 
 TEST_P(HiddenSubtree, IsOmittedFromPrefetchesAndDesiredRanges) {

@@ -1,6 +1,7 @@
 #include "client/operation/operation_attempt.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/probe.h"
@@ -82,6 +83,14 @@ void merge_earlier_needs(Session& session, OperationState& state) {
   }
 }
 
+bool is_denied(const SharedOutcome& request) {
+  return request->error && request->error->code == std::errc::permission_denied;
+}
+
+bool is_denial_of(const LeaseNeeds& needs, const RepeatedRequest& request) {
+  return is_denied(request.outcome) && are_same_needs(request.needs, needs.needs);
+}
+
 }  // namespace
 
 OperationAttempt::OperationAttempt(const ClientGate& gate, ConditionQueues& conditions,
@@ -104,27 +113,36 @@ OperationAttempt::OperationAttempt(const ClientGate& gate, ConditionQueues& cond
 }
 
 void OperationAttempt::take_lease_denial() {
-  const auto is_denied = [](const SharedOutcome& request) {
-    return request->error && request->error->code == std::errc::permission_denied;
-  };
-  const auto denied = std::ranges::find_if(state_.requests, is_denied);
-  if (denied == state_.requests.end()) {
-    return;
+  std::erase_if(state_.repeated_requests, [](const RepeatedRequest& request) {
+    return request.outcome->is_finished() && !is_denied(request.outcome);
+  });
+  if (std::erase_if(state_.requests, is_denied) != 0) {
+    PROBE("client.lease_denied");
+    state_.lease_needs.was_denied = true;
+    state_.earlier_needs.clear();
   }
-  PROBE("client.lease_denied");
-  if (std::exchange(state_.lease_needs.was_denied, true)) {
-    denial_ =
-        std::make_unique<LeaseDenial>(LeaseDenial{*(*denied)->error, state_.lease_needs.needs});
-  }
-  state_.earlier_needs.clear();
-  std::erase_if(state_.requests, is_denied);
 }
 
 void OperationAttempt::request_leases(uint64_t priority) {
-  if (session_ != nullptr) {
-    merge_earlier_needs(*session_, state_);
-    for (SharedOutcome& request : session_->acquirer.acquire_leases(state_.lease_needs, priority)) {
-      state_.requests.push_back(std::move(request));
+  if (session_ == nullptr) {
+    return;
+  }
+  const LeaseNeeds& needs = state_.lease_needs;
+  auto& repeated_requests = state_.repeated_requests;
+  if (std::erase_if(repeated_requests, std::bind_front(is_denial_of, std::cref(needs))) != 0) {
+    state_.earlier_needs.clear();  // One of them may have caused the denial.
+  }
+  const size_t need_count = needs.needs.size();
+  merge_earlier_needs(*session_, state_);
+  for (SharedOutcome& request : session_->acquirer.acquire_leases(needs, priority)) {
+    state_.requests.push_back(std::move(request));
+  }
+  for (const SharedOutcome& request : state_.requests) {
+    if (needs.was_denied &&
+        std::ranges::count(repeated_requests, request, &RepeatedRequest::outcome) == 0) {
+      repeated_requests.push_back({request,
+                                   {needs.needs.begin(), needs.needs.begin() + need_count},
+                                   needs.needs.size() == need_count});
     }
   }
 }
@@ -160,8 +178,10 @@ tl::unexpected<Error> OperationAttempt::wait_for_retry() {
   if (request_error_) {
     return tl::unexpected(*request_error_);
   }
-  if (denial_ && are_same_needs(denial_->needs, state_.lease_needs.needs)) {
-    return tl::unexpected(denial_->error);
+  for (const RepeatedRequest& request : state_.repeated_requests) {
+    if (request.is_exact && is_denial_of(state_.lease_needs, request)) {
+      return tl::unexpected(*request.outcome->error);
+    }
   }
   is_waiting_ = true;
   return tl::unexpected(Error{kWouldBlock, {}});

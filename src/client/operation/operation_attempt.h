@@ -84,12 +84,6 @@ class OperationAttempt final : public Operation {
   Result<void> flush_mutations() override;
 
  private:
-  // A shard's refusal of exactly `needs`. It fails a call only if that still has those needs.
-  struct LeaseDenial {
-    Error error;
-    LeaseNeedList needs;
-  };
-
   // Removes the denied lease requests of the previous attempt from the state.
   void take_lease_denial();
   // Marks the attempt as waiting, unless a request that it waited for has failed.
@@ -140,7 +134,6 @@ class OperationAttempt final : public Operation {
   Session* session_;
   OperationState& state_;
   std::optional<Error> request_error_;
-  std::unique_ptr<LeaseDenial> denial_;
   absl::InlinedVector<WaitQueue*, 2> wait_queues_;
   bool has_waited_;
   bool is_waiting_ = false;

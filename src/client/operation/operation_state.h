@@ -12,11 +12,20 @@
 
 namespace epochfs::client {
 
+// A request that an attempt with `needs` made after a denial. Its own denial outlasts the next
+// attempt, which may have lost a lease meanwhile and stop before it names all of them.
+struct RepeatedRequest {
+  SharedOutcome outcome;
+  LeaseNeedList needs;
+  bool is_exact = false;  // It requires no need of an earlier attempt.
+};
+
 // What an operation remembers between its attempts within one session.
 struct OperationState {
   LeaseNeeds lease_needs;                // Of the latest attempt.
   std::vector<LeaseNeed> earlier_needs;  // Of all attempts, without repeated or continued ones.
   std::vector<SharedOutcome> requests;  // For leases or ids. A failure fails the next call to wait.
+  std::vector<RepeatedRequest> repeated_requests;  // Unanswered or denied.
   std::vector<SharedOutcome> block_requests;
   InodeId block_inode_id = 0;  // The file of `block_requests`.
   int block_round_count = 0;
