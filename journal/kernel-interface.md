@@ -147,7 +147,9 @@ A sleeping thread is no proof in two cases, and waiting longer would deadlock:
 
 A caller in another PID namespace cannot be observed, so its revalidations and mutations get no
 timeouts. Its path walks then send a LOOKUP per expired name. Revalidating on the daemon's own thread
-would restore the speed, and is untried.
+would restore the speed, and is untried. Such a caller could also cache a listing after its invalidation. The
+kernel's check of the modification time hid that in all but one seed. The listing is now dropped again after the
+directory's lock, and before each READDIR until then.
 
 The same mount's changes were assumed to need no notification, because the kernel makes them. Both
 exceptions took tens of thousands of seeds to appear, and then under 100 tries on a real kernel:

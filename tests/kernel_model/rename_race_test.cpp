@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <string>
@@ -189,6 +190,29 @@ TEST_P(RenameRace, OtherCallsOnTheTargetNeverFailWithEstale) {
         EXPECT_TRUE(result || result.error().code == expected_code) << target_path;
       });
     }
+  }
+}
+
+// With an unchanged modification time, only the daemon's invalidation drops the cached listing.
+TEST_P(RenameRace, APreemptedListingDoesNotStayCached) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    const std::string path = fmt::format("d/{}", round);
+    ASSERT_OK(remote_.create_directory('/' + path));
+    for (const char* name : {"/a", "/b", "/c", "/d"}) {
+      ASSERT_OK(remote_.create_file('/' + path + name));
+    }
+    ASSERT_OK(remote_.set_attributes('/' + path, {.modification_time_ns = 1}));
+    start_thread(SYS_openat, kSchedulingDelay, [&] { ASSERT_OK(list_directory(machine_, path)); });
+    cluster_.run_for(kSchedulingDelay * round / 2);
+    ASSERT_OK(remote_.create_file('/' + path + "/new"));
+    ASSERT_OK(remote_.set_attributes('/' + path, {.modification_time_ns = 1}));
+    join_thread();
+    start_thread(SYS_openat, 0ms, [&] {
+      EXPECT_EQ(
+          std::ranges::count(list_directory(machine_, path).value(), "new", &ListedEntry::name), 1)
+          << path;
+    });
+    join_thread();
   }
 }
 

@@ -142,6 +142,8 @@ class Coherence final : public client::UpperCache {
   // Returns the attributes for one entry of a READDIRPLUS, if it should have any.
   std::optional<EntryReply> make_listed_entry(const Request& request, client::Operation& operation,
                                               InodeId directory_id, const client::EntryView& entry);
+  // Must succeed before the entries of a listing are read, in the same attempt.
+  Result<void> prepare_listing(Request& request, InodeId directory_id);
   void record_listing(const Request& request, InodeId directory_id);
   void release_orphan(InodeId inode_id) override;
   void record_removal(const Request& request, InodeId parent_id, std::string_view name);
@@ -343,6 +345,7 @@ class Coherence final : public client::UpperCache {
                                                            InodeId inode_id);
 
   // names.cpp
+  void drop_hidden_listing(InodeId directory_id);
   void record_entry_change(const Request& request, InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
   bool claim_restart(pid_t thread_id, const std::string& registers);
@@ -451,7 +454,9 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
   std::multimap<InodeId, RecalledName> recalled_names_;      // By the inode that they named.
-  absl::flat_hash_set<InodeId> substituted_ids_;  // The inodes that have had a placeholder.
+  absl::flat_hash_set<InodeId> substituted_ids_;     // The inodes that have had a placeholder.
+  absl::flat_hash_set<InodeId> hidden_listing_ids_;  // Listed by an unknown thread.
+  absl::btree_multiset<InodeId> stale_listing_ids_;  // One for each running drop_hidden_listing.
   // The tasks for the next job of run_after_directory_lock, in each directory that has a job.
   std::map<InodeId, std::vector<Task>> lock_queues_;
   absl::flat_hash_map<InodeId, RecentFills> recent_fills_;

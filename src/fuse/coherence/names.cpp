@@ -148,7 +148,40 @@ void Coherence::record_listing(const Request& request, InodeId directory_id) {
   if (KernelInode* directory = inodes_.find_inode(directory_id)) {
     directory->has_listing = true;
   }
+  if (request.thread_id == 0) {
+    hidden_listing_ids_.insert(directory_id);
+  }
   record_reply(request, directory_id, 0);
+}
+
+// No invalidation can wait for an unknown thread, which may cache its entries afterwards. It holds
+// the lock of the directory until then, so the listing is dropped again after that lock.
+void Coherence::drop_hidden_listing(InodeId directory_id) {
+  if (hidden_listing_ids_.erase(directory_id) == 0) {
+    return;
+  }
+  stale_listing_ids_.insert(directory_id);
+  const Task drop_listing = [this, directory_id] {
+    invalidate_inodes({{.inode_id = directory_id, .drops_listing = true}}, {},
+                      [this, directory_id](const std::vector<InodeId>&) {
+                        stale_listing_ids_.erase(stale_listing_ids_.find(directory_id));
+                      });
+  };
+  run_after_directory_lock(directory_id, {drop_listing});
+}
+
+// The kernel uses a cached listing only after a reply has marked its end.
+Result<void> Coherence::prepare_listing(Request& request, InodeId directory_id) {
+  if (!stale_listing_ids_.contains(directory_id) ||
+      std::exchange(request.has_dropped_listing, true)) {
+    return {};
+  }
+  hold_request(request);
+  invalidate_inodes({{.inode_id = directory_id, .drops_listing = true}}, {},
+                    [this, held = request.shared_from_this()](const std::vector<InodeId>&) {
+                      resume_request_(held, {});
+                    });
+  return tl::unexpected(Error{kPostponed});
 }
 
 // The kernel checks a cached listing only at offset 0, and only if it is complete. An earlier

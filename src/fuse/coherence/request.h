@@ -52,6 +52,7 @@ struct Request : std::enable_shared_from_this<Request> {
   bool holds_inode_lock = false;     // It is a SETATTR without a size.
   bool is_classified = false;
   bool has_passed_fence = false;
+  bool has_dropped_listing = false;
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
   uint16_t extension_poll_count = 0;

@@ -100,6 +100,7 @@ void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_byte
         if (position == 0 && adapter.get_coherence().has_uncertain_access(directory_id)) {
           RETURN_IF_ERROR(recheck_access(request, operation, directory_id, R_OK));
         }
+        RETURN_IF_ERROR(adapter.get_coherence().prepare_listing(request, directory_id));
         ListingBuilder builder(request, operation, directory_id, size_bytes, HasAttributes);
         RETURN_IF_ERROR(add_dot_entries(builder, operation, directory_id, position));
         RETURN_IF_ERROR(operation.list_entries(
