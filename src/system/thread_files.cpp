@@ -52,14 +52,13 @@ std::vector<pid_t> list_ids(const std::string& path) {
 
 }  // namespace
 
-std::vector<pid_t> list_foreign_threads() {
+std::vector<pid_t> list_other_threads() {
   std::vector<pid_t> thread_ids;
   for (const pid_t process_id : list_ids(get_proc_directory())) {
-    if (process_id != getpid()) {
-      std::ranges::copy(list_ids(fmt::format("{}/{}/task", get_proc_directory(), process_id)),
-                        std::back_inserter(thread_ids));
-    }
+    std::ranges::copy(list_ids(fmt::format("{}/{}/task", get_proc_directory(), process_id)),
+                      std::back_inserter(thread_ids));
   }
+  std::erase(thread_ids, gettid());
   return thread_ids;
 }
 

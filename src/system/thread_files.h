@@ -14,8 +14,8 @@ namespace epochfs::system {
 // /proc shows another PID namespace and this process may not create a mount of its own namespace.
 [[nodiscard]] std::string get_thread_path(pid_t thread_id, std::string_view name);
 
-// Returns the threads of all other processes that /proc shows.
-[[nodiscard]] std::vector<pid_t> list_foreign_threads();
+// Returns all threads that /proc shows, except the calling one.
+[[nodiscard]] std::vector<pid_t> list_other_threads();
 
 [[nodiscard]] std::ifstream open_thread_file(pid_t thread_id, std::string_view name);
 

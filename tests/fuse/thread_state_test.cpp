@@ -63,7 +63,7 @@ TEST(ThreadState, WaitForAllThreadsLetsARunnableProcessRun) {
   wait_for_sleep_or_return({kAllThreads}, /*is_cancelled=*/false);
   EXPECT_GE(read_thread_cpu_time(process_id),
             start_cpu_time.value_or(Duration()) + std::chrono::milliseconds(10));
-  EXPECT_EQ(std::ranges::count(system::list_foreign_threads(), process_id), 1);
+  EXPECT_EQ(std::ranges::count(system::list_other_threads(), process_id), 1);
   kill(process_id, SIGKILL);
   waitpid(process_id, nullptr, 0);
 }

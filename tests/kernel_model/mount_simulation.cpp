@@ -64,7 +64,9 @@ class MountSimulation {
         workload_(draw_workload_options(random_)),
         fault_level_(draw_one_of(random_, {FaultLevel::kNone, FaultLevel::kNone, FaultLevel::kShort,
                                            FaultLevel::kLong, FaultLevel::kLong})) {
-    if (seed >= kFirstHotFileSeed) {
+    if (seed >= kFirstResizeSeed) {
+      concentrate_on_resizes(workload_, random_);
+    } else if (seed >= kFirstHotFileSeed) {
       add_time_changes(workload_);
     }
     spdlog::debug("fault_level={} capacity_bytes={} {}", static_cast<int>(fault_level_),
@@ -72,7 +74,7 @@ class MountSimulation {
     for (uint32_t index = 0, count = random_.draw_between(2, 3); index < count; ++index) {
       add_mount(draw_mount_options(random_));
     }
-    if (seed >= kFirstReadOnlySeed) {
+    if (seed >= kFirstReadOnlySeed && seed < kFirstResizeSeed) {
       MountOptions options = draw_mount_options(random_);
       options.coherence.has_open_requests = false;
       add_mount(options);

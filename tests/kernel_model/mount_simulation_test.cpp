@@ -56,7 +56,7 @@ TEST_P(MountSimulation, GivesOnlyRightAnswers) {
                                  "fuse.request_interrupted",
                                  "fuse.reservation_lost",
                                  "fuse.system_call_restart",
-                                 "fuse.truncation_follows_fills",
+                                 "fuse.truncation_raises_size",
                                  "kernel.attributes_ignored",
                                  "kernel.cached_listing_used",
                                  "kernel.daemon_waited_for_directory",
@@ -77,6 +77,17 @@ TEST_P(MountSimulation, GivesOnlyRightAnswersForAHotFile) {
     EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;
   }
   EXPECT_NE(get_probe_counter("client.hot_file_change"), 0);
+}
+
+TEST_P(MountSimulation, GivesOnlyRightAnswersDuringResizes) {
+  check_seed_group(kFirstResizeSeed + GetParam());
+#ifndef EPOCHFS_HAS_SANITIZERS
+  for (const std::string name :
+       {"fuse.drain_restarted", "fuse.extension_waits_for_refresh",
+        "fuse.reply_overtakes_direct_write", "kernel.size_raised_by_store"}) {
+    EXPECT_NE(get_probe_counter(name), 0) << "no seed has reached probe " << name;
+  }
+#endif
 }
 
 TEST_P(MountSimulation, ReplaysExactlyFromItsSeed) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 #include <sys/syscall.h>
 
 #include <chrono>
@@ -73,6 +74,19 @@ class PageCacheRace : public testing::TestWithParam<int> {
     return access_mapping(file_, offset / kPageBytes, /*is_store=*/false)
         .value()
         ->data[offset % kPageBytes];
+  }
+
+  void store_byte(uint64_t offset, char value) {
+    access_mapping(file_, offset / kPageBytes, /*is_store=*/true)
+        .value()
+        ->data[offset % kPageBytes] = value;
+  }
+
+  // The file then contains "abb", and the kernel's size is 1.
+  void extend_on_other_mount() {
+    start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
+    join_threads();
+    ASSERT_OK(remote_.write_file("/d/file", 1, "bb"));
   }
 
   void fill_first_page() {
@@ -189,10 +203,203 @@ TEST_P(PageCacheRace, AnExtensionZeroesNoDataWhileItsPageJobWaitsForAStarvedThre
     ASSERT_OK(open_file(mount_.get_machine(), "d/new", O_RDONLY));
   });
   cluster_.run_for(5ms);
-  opener->scheduling_delay = 10 * kSchedulingDelay;  // Outlasts kMaxJobPollCount polls.
+  opener->scheduling_delay = 10 * kSchedulingDelay;
   mount_.set_paused(false);
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/new").value(), "cb");
+}
+
+TEST_P(PageCacheRace, APreemptedExtensionZeroesNoDataOfAnotherMount) {
+  extend_on_other_mount();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(truncate_file(file_, 3));
+  });
+  start_thread(1ms, [&](Thread&) { store_byte(0, 'c'); });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "cbb");
+}
+
+TEST_P(PageCacheRace, AWriteBackDuringAnExtendingWriteIsNotCroppedAtAnOutdatedSize) {
+  extend_on_other_mount();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(file_, kPageBytes, "d"));
+  });
+  start_thread(1ms, [&](Thread&) {
+    store_byte(1, 'c');
+    write_back_pages(file_.get_inode(), kAllPageIndexes);
+  });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value().substr(0, 3), "acb");
+}
+
+TEST_P(PageCacheRace, AWriteBackIsNotCroppedAtTheSizeOfARefreshThatHasNotReturned) {
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  // The refresh sleeps on this page, as on that of a preempted reader, and outlasts its session.
+  bool is_written_back = false;
+  start_thread(0ms, [&](Thread&) {
+    const PagePointer page = grab_page(file_.get_inode(), 1);
+    get_scheduler().wait_until("write-back", [&] { return is_written_back; });
+    page->is_locked = false;
+  });
+  start_thread(1ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+  cluster_.run_for(kSchedulingDelay);
+  mount_.set_paused(true);
+  cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  ASSERT_OK(remote_.write_file("/d/file", 1, "bb"));
+  mount_.set_paused(false);
+  start_thread(1s, [&](Thread&) {
+    store_byte(1, 'c');
+    write_back_pages(file_.get_inode(), kAllPageIndexes);
+    is_written_back = true;
+  });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "acb");
+}
+
+TEST_P(PageCacheRace, ARefreshThatSleepsOnAWriteDoesNotHideItsData) {
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  start_thread(0ms, [&](Thread&) {
+    EXPECT_EQ(load_byte(0), 'a');
+    // The refresh has stored the size. It will zero the first page, and then sleep on the second.
+    ASSERT_OK(write_file(file_, kPageBytes - 1, "bb"));
+    EXPECT_EQ(load_byte(kPageBytes - 1), 'b');
+  });
+  // Without this delay, the invalidation after the reply could precede the load.
+  ASSERT_TRUE(cluster_.get_world().run_until(
+      [&] {
+        for (const std::string& name :
+             {std::string("force_sync"),
+              fmt::format("invalidate_pages({:x})", file_.get_inode().id)}) {
+          if (Thread* thread = find_thread(name)) {
+            thread->scheduling_delay = kSchedulingDelay;
+          }
+        }
+        return thread_count_ == 0;
+      },
+      5s));
+}
+
+TEST_P(PageCacheRace, AStatDuringADirectWriteTruncatesNoLaterData) {
+  File direct_file;
+  start_thread(0ms, [&](Thread&) {
+    direct_file = open_file(mount_.get_machine(), "d/file", O_WRONLY | O_TRUNC).value();
+  });
+  join_threads();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(direct_file, 0, "a"));
+    direct_file = {};
+  });
+  // It receives the new size before the writer stores that, and is then preempted.
+  Thread* reader = nullptr;
+  start_thread(kSchedulingDelay, [&](Thread& thread) {
+    reader = &thread;
+    thread.scheduling_delay = kSchedulingDelay / 3;
+    ASSERT_OK(stat_file(file_));
+  });
+  cluster_.run_for(kSchedulingDelay);
+  file_.get_inode().invalid_mask = kAllFields;
+  cluster_.run_for(kSchedulingDelay / 2);
+  reader->scheduling_delay = 10 * kSchedulingDelay;
+  ASSERT_OK(remote_.write_file("/d/file", 1, "b"));
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+  start_thread(kSchedulingDelay, [&](Thread&) { store_byte(0, 'c'); });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "cb");
+}
+
+TEST_P(PageCacheRace, ALateChmodFromAnotherPidNamespaceDoesNotRestoreAnOldSize) {
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    thread.is_hidden = true;
+    const Semaphore::Guard lock(get_scheduler(), file_.get_inode().lock, /*is_exclusive=*/true);
+    struct stat values{};
+    values.st_mode = S_IRWXU;
+    ASSERT_OK(set_attributes(file_.get_inode(), values, FUSE_SET_ATTR_MODE, nullptr));
+  });
+  cluster_.run_for(kSchedulingDelay * 5 / 4);
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+  start_thread(kSchedulingDelay / 2, [&](Thread& thread) {
+    EXPECT_EQ(read_file(file_, 0, 4), "a");
+    thread.scheduling_delay = kSchedulingDelay;
+    EXPECT_EQ(read_file(file_, 0, 4), "a");
+  });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, ALateLookupFromAnotherPidNamespaceCachesNoOldSize) {
+  ASSERT_OK(remote_.create_file("/d/new", "a"));
+  Machine& machine = mount_.get_machine();
+  // While a request is held, the recall raises a fence and does not wait for the directory.
+  start_thread(0ms, [&](Thread&) {
+    ASSERT_OK(lock_file(file_, LOCK_EX));
+    ASSERT_OK(lock_file(open_file(machine, "d/file", O_RDONLY).value(), LOCK_EX));
+  });
+  cluster_.run_for(kSchedulingDelay);
+  bool is_extended = false;
+  start_thread(0ms, [&](Thread& thread) {
+    ASSERT_OK(stat_path(machine, "d"));
+    thread.scheduling_delay = kSchedulingDelay;
+    thread.is_hidden = true;
+    const DentryPointer dentry = walk_path(machine, "d/new", /*is_forced=*/false).value();
+    ASSERT_TRUE(is_extended);
+    EXPECT_EQ(update_attributes(*dentry->inode, kSizeField).value().st_size, 2);
+  });
+  const uint64_t inode_count = mount_.get_known_inode_count();
+  ASSERT_TRUE(cluster_.get_world().run_until(
+      [&] { return mount_.get_known_inode_count() > inode_count; }, 5s));
+  ASSERT_OK(remote_.write_file("/d/new", 1, "b"));
+  is_extended = true;
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(lock_file(file_, LOCK_UN)); });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, ARecallWaitsForTheSecondPartOfASplitAppend) {
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, kPageBytes - 1)); });
+  join_threads();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = 15 * kSchedulingDelay;  // Two of these exceed kProbeInterval.
+    file_.handle->info.flags |= O_APPEND;
+    ASSERT_OK(write_file(file_, 0, "bb"));
+  });
+  cluster_.run_for(16 * kSchedulingDelay);
+  EXPECT_EQ(remote_.read_file("/d/file").value().substr(kPageBytes - 1), "bb");
+  join_threads();
+}
+
+TEST_P(PageCacheRace, TheSecondPartOfAWriteAndAFillOfItsPageCompleteDuringARecall) {
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(file_, kPageBytes - 1, std::string(kPageBytes + 1, 'b')));
+  });
+  // The first fill makes the second WRITE drop its page, and the next fill arrives meanwhile.
+  Inode& inode = file_.get_inode();
+  bool is_refilled = false;
+  start_thread(0ms, [&](Thread&) {
+    get_scheduler().wait_until("copy", [&] { return inode.pages.contains(1); });
+    invalidate_pages(inode, {1, 1});
+    EXPECT_EQ(load_byte(kPageBytes), 'a');
+    is_refilled = true;
+    get_scheduler().wait_until("WRITE", [&] { return inode.has_sent_write; });
+    invalidate_pages(inode, {1, 1});
+    EXPECT_EQ(load_byte(kPageBytes), 'b');
+  });
+  ASSERT_TRUE(cluster_.get_world().run_until([&] { return is_refilled; }, 5s));
+  start_thread(0ms, [&](Thread&) {
+    const std::string name = fmt::format("invalidate_pages({:x})", inode.id);
+    get_scheduler().wait_until("page job", [&] {
+      Thread* job = inode.has_sent_write ? find_thread(name) : nullptr;
+      if (job != nullptr) {
+        job->scheduling_delay = kSchedulingDelay;
+      }
+      return thread_count_ == 1;
+    });
+  });
+  EXPECT_EQ(remote_.read_file("/d/file").value().back(), 'b');
+  join_threads();
 }
 
 TEST_P(PageCacheRace, ARemoteTruncationWaitsUntilADirectWriteHasRaisedTheKernelSize) {
@@ -222,7 +429,7 @@ TEST_P(PageCacheRace, ARemoteTruncationWaitsUntilADirectWriteHasRaisedTheKernelS
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 0}));
   EXPECT_TRUE(has_write_returned);
   EXPECT_LT(cluster_.get_world().get_elapsed_time() - start_time,
-            1s);  // Below kLockTimeout.
+            1s);  // Below kProbeInterval.
   join_threads();
 }
 
@@ -248,15 +455,13 @@ TEST_P(PageCacheRace, AReadReturnsNoZerosAfterADirectWriteHasOutlastedItsSession
 }
 
 TEST_P(PageCacheRace, AShortFillRefreshesTheSizeWhileAnEarlierRefreshHasNoReply) {
-  ASSERT_OK(remote_.write_file("/d/file", 2 * kPageBytes, "a"));
-  ASSERT_OK(remote_.rename_path("/d/file", "/d/new"));
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = kPageBytes}));
   start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
   ASSERT_TRUE(
       cluster_.get_world().run_until([&] { return find_thread("force_sync") != nullptr; }, 5s));
   find_thread("force_sync")->scheduling_delay = 20 * kSchedulingDelay;
-  // This LOOKUP stores the size, which ends the refresh before its GETATTR is sent.
-  start_thread(0ms,
-               [&](Thread&) { ASSERT_OK(open_file(mount_.get_machine(), "d/new", O_RDONLY)); });
+  // As an earlier short READ does, this ends the refresh before its GETATTR is sent.
+  start_thread(0ms, [&](Thread&) { file_.get_inode().attributes.st_size = kPageBytes; });
   join_threads();
   start_thread(0ms, [&](Thread& thread) {
     ASSERT_OK(stat_file(file_));
@@ -264,7 +469,7 @@ TEST_P(PageCacheRace, AShortFillRefreshesTheSizeWhileAnEarlierRefreshHasNoReply)
     EXPECT_THAT(read_file(file_, 0, 4).value(), testing::AnyOf("", "aaaa"));
   });
   cluster_.run_for(1ms);
-  ASSERT_OK(remote_.set_attributes("/d/new", {.size_bytes = 0}));
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 0}));
   mount_.set_paused(true);
   cluster_.run_for(3 * kSchedulingDelay);
   advance_version(file_.get_inode());  // As INVAL_INODE does. The short READ then lowers no size.
@@ -379,6 +584,26 @@ TEST_P(PageCacheRace, AnExtendingWriteDoesNotExposeThePaddingOfItsRefilledPage) 
   // This lock delays the invalidation until a writer with an immediate reply has returned.
   start_thread(kSchedulingDelay / 2, [&](Thread&) {
     const PagePointer page = grab_page(file_.get_inode(), 0);
+    get_scheduler().sleep_for(2 * kSchedulingDelay);
+    page->is_locked = false;
+  });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, AnExtendingWriteDoesNotExposeAPageThatWasFilledBeyondTheEnd) {
+  const auto fill_page = [&] { return read_page(file_.handle, 0).value(); };
+  start_thread(0ms, [&](Thread& thread) {
+    ASSERT_OK(truncate_file(file_, 0));
+    fill_page();  // As a reader does that has checked the previous size.
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(file_, 0, "b"));
+    EXPECT_EQ(fill_page()->data[0], 'b');
+  });
+  start_thread(kSchedulingDelay * 3 / 4, [&](Thread&) {
+    invalidate_pages(file_.get_inode(), kAllPageIndexes);
+    // This lock delays the invalidation until a writer with an immediate reply has returned.
+    const PagePointer page = fill_page();
+    page->is_locked = true;
     get_scheduler().sleep_for(2 * kSchedulingDelay);
     page->is_locked = false;
   });
@@ -541,8 +766,6 @@ TEST_P(UnprivilegedDaemon, AChmodWithoutADescriptorZeroesNoDataOfAHeldFill) {
     thread.open_inode_ids.insert(file_.get_inode().id);
     access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c';
   });
-  ASSERT_TRUE(world.run_until([&] { return find_thread("force_sync") != nullptr; }, 5s));
-  find_thread("force_sync")->scheduling_delay = kSchedulingDelay;
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/file"), "cb");
 }

@@ -79,9 +79,6 @@ std::vector<DiscardCause> find_discard_causes(const Inode& inode, const Page& pa
       (page.follows_extension && covers_offset(inode.running_truncations))) {
     causes.push_back(DiscardCause::kLateTruncation);
   }
-  if (inode.is_size_unstable && offset >= inode.get_size_bytes()) {
-    causes.push_back(DiscardCause::kCroppedWriteBack);
-  }
   if (is_withdrawn(page)) {
     causes.push_back(DiscardCause::kRefill);
   }

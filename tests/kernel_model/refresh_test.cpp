@@ -1,6 +1,9 @@
-// Fixed orders of events around a refresh of the kernel's attributes.
+// Fixed orders of events around a page job or a refresh of the kernel's attributes.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+
+#include <chrono>
 
 #include "client/client_fixture.h"
 #include "fuse/coherence/coherence.h"
@@ -23,10 +26,14 @@ class RecordingKernel final : public Kernel {
                           AttributeCallback on_done, Task) override {
     refreshes.push_back({expected, std::move(on_done)});
   }
+  void raise_size(InodeId, uint64_t, Task) override {}
   void invalidate_inode(const InodeNotification&) override {}
   void invalidate_inodes(std::vector<InodeNotification>, std::vector<pid_t>,
                          InodeListCallback) override {}
-  void invalidate_pages(InodeId, std::vector<ByteRange>, bool, std::vector<pid_t>, Task) override {}
+  void invalidate_pages(InodeId, std::vector<ByteRange>, bool, std::vector<pid_t>,
+                        Task on_done) override {
+    page_jobs.push_back(std::move(on_done));
+  }
   void expire_names(InodeId, std::vector<std::string>, Task) override {}
   void release_inodes(std::vector<UnusedInode>) override {}
   void look_up_path(std::string, PathCallback) override {}
@@ -39,56 +46,85 @@ class RecordingKernel final : public Kernel {
   [[nodiscard]] SystemCall read_system_call(pid_t) const override { return {}; }
 
   std::vector<Refresh> refreshes;
+  std::vector<Task> page_jobs;
 };
 
-// The kernel would pad the short reply with zeros up to its outdated size.
-TEST(Refresh, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshHasNotReturned) {
-  SimulatedCluster cluster;
-  TestClient& writer = add_writer(cluster, "/d");
-  const InodeId directory_id = writer.get_attributes("/d").value().inode_id;
-  const InodeId file_id = writer.create_file("/d/file").value();
-  RecordingKernel kernel;
-  Coherence coherence(writer.get_process(), kernel, {});
-  coherence.attach_client(writer.get_client(), [](const RequestPointer&, std::errc) {});
-  const auto start_request = [&](pid_t thread_id) {
+class EventOrder : public testing::Test {
+ protected:
+  void SetUp() override {
+    coherence_.attach_client(writer_.get_client(), [](const RequestPointer&, std::errc) {});
+    const InodeId directory_id = writer_.get_attributes("/d").value().inode_id;
+    ASSERT_TRUE(writer_.run_attempt([&](client::Operation& operation) {
+      return coherence_.look_up_entry(*start_request(kCallerThreadId), operation, directory_id,
+                                      "file");
+    }));
+  }
+
+  RequestPointer start_request(pid_t thread_id, const RequestArguments& arguments = {}) {
     auto request = std::make_shared<Request>();
+    static_cast<RequestArguments&>(*request) = arguments;
     request->thread_id = thread_id;
-    coherence.start_request(*request);
+    coherence_.start_request(*request);
     return request;
-  };
+  }
+
+  SimulatedCluster cluster_;
+  TestClient& writer_ = add_writer(cluster_, "/d");
+  InodeId file_id_ = writer_.create_file("/d/file").value();
+  RecordingKernel kernel_;
+  Coherence coherence_{writer_.get_process(), kernel_, {}};
+};
+
+// A recall would wait for that job, and the truncation for the recall.
+TEST_F(EventOrder, APageJobStopsWaitingForATruncationWhenTheReservationEnds) {
+  const OpenMode mode = coherence_.open_file(kCallerThreadId, file_id_, O_RDWR);
+  const RequestPointer fill =
+      start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
+  ASSERT_OK(writer_.run_attempt(
+      [&](client::Operation& operation) { return coherence_.read_data(*fill, operation, mode); }));
+  coherence_.hold_request(
+      *start_request(kCallerThreadId,
+                     {.kind = RequestKind::kMutation, .file_id = file_id_, .is_truncation = true}));
+  bool is_job_finished = false;
+  coherence_.run_after_write_back(make_object_range(file_id_), [&] { is_job_finished = true; });
+  ASSERT_EQ(kernel_.page_jobs.size(), 1);
+  kernel_.page_jobs.back()();
+  cluster_.run_for(std::chrono::milliseconds(1));
+  ASSERT_FALSE(is_job_finished);
+  coherence_.close_file(file_id_, mode);
+  cluster_.run_for(std::chrono::milliseconds(1));
+  EXPECT_TRUE(is_job_finished);
+}
+
+// The kernel would pad the short reply with zeros up to its outdated size.
+TEST_F(EventOrder, AFillAfterATruncationWaitsForTheNewSizeWhileAnEarlierRefreshHasNotReturned) {
   const auto send_getattr = [&](pid_t thread_id) {
-    return writer.run_attempt([&](client::Operation& operation) {
-      return coherence.get_attributes(*start_request(thread_id), operation, file_id,
-                                      /*has_file_handle=*/true);
+    return writer_.run_attempt([&](client::Operation& operation) {
+      return coherence_.get_attributes(*start_request(thread_id), operation, file_id_,
+                                       /*has_file_handle=*/true);
     });
   };
   const auto answer_refresh = [&] {
     ASSERT_TRUE(send_getattr(kDaemonThreadId));
-    kernel.refreshes.back().on_done(kernel.refreshes.back().expected);
+    kernel_.refreshes.back().on_done(kernel_.refreshes.back().expected);
   };
-  ASSERT_TRUE(writer.run_attempt([&](client::Operation& operation) {
-    return coherence.look_up_entry(*start_request(kCallerThreadId), operation, directory_id,
-                                   "file");
-  }));
   // The kernel does not learn of these changes, as if another mount had made them.
-  ASSERT_OK(writer.write_file("/d/file", 0, "data"));
+  ASSERT_OK(writer_.write_file("/d/file", 0, "data"));
   ASSERT_FALSE(send_getattr(kCallerThreadId));
-  ASSERT_EQ(kernel.refreshes.size(), 1);
+  ASSERT_EQ(kernel_.refreshes.size(), 1);
   answer_refresh();
-  ASSERT_OK(writer.set_attributes("/d/file", {.size_bytes = 0}));
+  ASSERT_OK(writer_.set_attributes("/d/file", {.size_bytes = 0}));
 
-  const RequestPointer fill = start_request(kCallerThreadId);
-  fill->kind = RequestKind::kPageFill;
-  fill->file_id = file_id;
-  fill->range = {0, 4 * kKiB};
+  const RequestPointer fill =
+      start_request(kCallerThreadId, {RequestKind::kPageFill, file_id_, {0, 4 * kKiB}});
   const auto read_page = [&](client::Operation& operation) {
-    return coherence.read_data(*fill, operation, {});
+    return coherence_.read_data(*fill, operation, {});
   };
-  ASSERT_THAT(writer.run_attempt(read_page), FailsWith(kPostponed));
-  ASSERT_EQ(kernel.refreshes.size(), 2);
-  EXPECT_EQ(kernel.refreshes.back().expected.size_bytes, 0);
+  ASSERT_THAT(writer_.run_attempt(read_page), FailsWith(kPostponed));
+  ASSERT_EQ(kernel_.refreshes.size(), 2);
+  EXPECT_EQ(kernel_.refreshes.back().expected.size_bytes, 0);
   answer_refresh();
-  EXPECT_EQ(writer.run_attempt(read_page), "");
+  EXPECT_EQ(writer_.run_attempt(read_page), "");
 }
 
 }  // namespace

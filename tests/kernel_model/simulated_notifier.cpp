@@ -99,6 +99,22 @@ void SimulatedNotifier::release_inodes(std::vector<fuse::UnusedInode> inodes) {
   });
 }
 
+void SimulatedNotifier::raise_size(InodeId inode_id, uint64_t size_bytes, Task on_done) {
+  const auto sender_id = std::make_shared<pid_t>(0);
+  start_job(fmt::format("raise_size({:x})", inode_id), [=, this]() -> Task {
+    *sender_id = machine_.scheduler.get_current_thread().id;
+    notify_size(machine_, inode_id, size_bytes);
+    return nullptr;
+  });
+  start_job("end_of_raise_size", [=, this] {
+    machine_.scheduler.wait_until("sleep or return of raise_size", [&] {
+      const Thread* sender = find_thread(*sender_id);
+      return *sender_id != 0 && (sender == nullptr || !sender->is_runnable);
+    });
+    return on_done;
+  });
+}
+
 void SimulatedNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
                                            const fuse::KernelAttributes& expected,
                                            AttributeCallback on_done, Task on_returned) {

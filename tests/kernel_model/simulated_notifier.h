@@ -30,6 +30,7 @@ class SimulatedNotifier final : public fuse::Kernel {
                         std::vector<pid_t> thread_ids, Task on_done) override;
   void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
   void release_inodes(std::vector<fuse::UnusedInode> inodes) override;
+  void raise_size(InodeId inode_id, uint64_t size_bytes, Task on_done) override;
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
                           AttributeCallback on_done, Task on_returned) override;
   void look_up_path(std::string path, PathCallback on_done) override;

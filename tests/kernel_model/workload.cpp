@@ -284,6 +284,21 @@ void add_time_changes(WorkloadOptions& options) {
   indexes.insert(indexes.end(), indexes.size(), static_cast<size_t>(action - kActions.begin()));
 }
 
+void concentrate_on_resizes(WorkloadOptions& options, SeededRandom& random) {
+  options.file_count = 1;
+  options.uses_replaceable_files = false;
+  options.cell_count = draw_one_of<uint64_t>(random, {3, 3, 6});
+  options.action_indexes.clear();
+  for (const std::string_view name : {"truncate", "write", "rewrite", "read", "load", "store",
+                                      "stat_file", "query_size", "chmod", "touch"}) {
+    const auto* const action = std::ranges::find(kActions, name, &Action::name);
+    options.action_indexes.insert(options.action_indexes.end(),
+                                  random.draw_between(name == "truncate" ? 1 : 0,
+                                                      action->group == ActionGroup::kData ? 3 : 1),
+                                  static_cast<size_t>(action - kActions.begin()));
+  }
+}
+
 std::string describe_workload(const WorkloadOptions& options) {
   std::string text = "actions:";
   for (size_t index = 0; index < kActions.size(); ++index) {

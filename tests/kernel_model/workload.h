@@ -23,6 +23,8 @@ struct WorkloadOptions {
 [[nodiscard]] WorkloadOptions draw_workload_options(SeededRandom& random);
 // Makes half of the actions set the times of one file, which then becomes hot.
 void add_time_changes(WorkloadOptions& options);
+// Replaces the actions by those that change or use the size of one small file.
+void concentrate_on_resizes(WorkloadOptions& options, SeededRandom& random);
 // Keeps the actions that the kernel can answer from its caches, if there are any. Such a program
 // continues while the daemon does not answer.
 [[nodiscard]] WorkloadOptions make_reader_options(WorkloadOptions options);

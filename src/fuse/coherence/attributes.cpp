@@ -1,10 +1,4 @@
-// Attribute replies and their timeouts, and the refresh of the kernel's copy.
-//
-// The kernel ignores the attributes in a reply if anything updated or invalidated the inode after
-// the request began, and the system call continues with the old copy. A read then misses appended
-// data or returns zeros for removed data, and a permission check uses the old mode. No notification
-// sets attributes. So after another client has changed them, the daemon itself calls stat on the
-// inode and reads the kernel's copy back, before it answers a request that depends on that copy.
+// Attribute replies and their timeouts.
 
 #include <algorithm>
 #include <functional>
@@ -16,17 +10,6 @@
 
 namespace epochfs::fuse {
 namespace {
-
-// A write or truncation makes the kernel ignore all sizes while it waits for the page of a READ. So
-// a READ stops waiting after this many refreshes that the kernel ignored for no other reason.
-constexpr uint8_t kMaxIgnoredRefreshCount = 3;
-constexpr uint8_t kRefreshImpossible = UINT8_MAX;
-// The thread of a refresh can also wait for the extension itself: for its locked page, or for a
-// write-back that it delays. So an extension waits only for this many polls that find that thread
-// asleep, or for kMaxExtensionPollCount / kUnblockedPollWeight if no fill can be blocking that
-// thread.
-constexpr uint16_t kMaxExtensionPollCount = 500;
-constexpr uint16_t kUnblockedPollWeight = 10;
 
 KernelAttributes make_kernel_attributes(const proto::Access& access, uint64_t size_bytes) {
   return {access.type() == proto::FILE_TYPE_REGULAR ? size_bytes : 0, access.mode(),
@@ -62,6 +45,25 @@ bool Coherence::is_size_in_use(InodeId inode_id) {
          (may_be_open(*inode) || inode->has_pages || find_activity(inode_id) != nullptr);
 }
 
+// The kernel raises its size only at the end of a direct write, and accepts replies meanwhile.
+bool Coherence::has_unapplied_extension(InodeId inode_id) {
+  const auto is_direct_write = [](const Request& request) {
+    return request.kind == RequestKind::kDirectWrite;
+  };
+  return inodes_.find_inode(inode_id)->has_extending_write &&
+         (has_locked_resize(inode_id, RequestKind::kDirectWrite) ||
+          has_held_request(inode_id, is_direct_write));
+}
+
+// Whether the thread that receives `view` could truncate pages that are in use.
+bool Coherence::would_resize(const client::InodeView& view) {
+  const KernelInode* inode = inodes_.find_inode(view.inode_id);
+  return is_size_in_use(view.inode_id) &&
+         (!inode->is_size_confirmed ||
+          inode->reported.size_bytes != make_kernel_attributes(view).size_bytes ||
+          has_unapplied_extension(view.inode_id));
+}
+
 // Whether a snapshot can answer the GETATTR. That of an open precedes uses of the kernel's size.
 Result<bool> Coherence::is_status_lease_optional(Request& request, client::Operation& operation,
                                                  InodeId inode_id) {
@@ -90,14 +92,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   ASSIGN_OR_RETURN(const bool is_lease_optional,
                    is_status_lease_optional(request, operation, inode_id));
   operation.set_status_lease_optional(is_lease_optional);
-  client::InodeView view{.inode_id = inode_id,
-                         .status = is_own ? find_committed_status(operation, inode_id) : nullptr,
-                         .is_status_leased = false};
-  if (view.status != nullptr) {
-    ASSIGN_OR_RETURN(view.access, operation.get_access(inode_id));
-  } else {
-    ASSIGN_OR_RETURN(view, operation.get_access_attributes(inode_id));
-  }
+  ASSIGN_OR_RETURN(client::InodeView view, operation.get_access_attributes(inode_id));
   // A current snapshot costs a round trip, which a path walk does not need.
   // A GETATTR with a file handle is no stat, and uses only the size.
   if (!view.is_status_leased && !is_own && !has_file_handle &&
@@ -106,24 +101,13 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     ASSIGN_OR_RETURN(view, operation.get_attributes(inode_id));
   }
   if (KernelInode* inode = inodes_.find_inode(inode_id); inode != nullptr && is_own) {
-    // After a wait, the fills may have lost their lease. They start another refresh.
-    Activity* activity = find_activity(inode_id);
-    if (activity != nullptr &&
-        would_truncate_fill(view, /*skips_ready=*/activity->is_refreshing && !request.is_held)) {
-      return make_error(std::errc::device_or_resource_busy, "inode_id={} has a held fill",
-                        inode_id);
-    }
-    if (activity != nullptr) {
-      activity->is_refresh_answered = activity->is_refreshing;
-      activity->refresh_thread_id = request.thread_id;
-    }
-    record_attributes(*inode, view);
+    RETURN_IF_ERROR(prepare_refresh_reply(request, operation, view));
   } else if (inode != nullptr && is_lease_optional && !view.is_status_leased &&
              inode->is_reported && !has_access_changed(request, inode_id, *view.access)) {
     record_attributes(*inode, view);  // The next open confirms the size.
   } else {
     RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
-    RETURN_IF_ERROR(confirm_attributes(request, operation, view));
+    RETURN_IF_ERROR(confirm_attributes(request, view));
   }
   if (request.is_held && !is_own) {
     record_reply(request, 0, inode_id);
@@ -135,7 +119,12 @@ Result<client::InodeView> Coherence::set_attributes(Request& request, client::Op
                                                     InodeId inode_id,
                                                     const client::AttributeChanges& changes) {
   compare_attributes(operation, inode_id);
-  ASSIGN_OR_RETURN(const client::InodeView view, operation.set_attributes(inode_id, changes));
+  Result<client::InodeView> result = operation.set_attributes(inode_id, changes);
+  if (request.is_truncation && changes.size_bytes &&
+      (result || operation.get_pending_mutation() != nullptr)) {
+    track_locked_resize(request, *changes.size_bytes);
+  }
+  ASSIGN_OR_RETURN(const client::InodeView view, std::move(result));
   request.is_written = true;
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->change_count;
@@ -153,6 +142,15 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
     if (request.is_truncation && request.thread_id == 0) {  // No fill can wait for that thread.
       inode->unapplied_size_bytes = view.get_size_bytes();
       inode->is_size_confirmed = false;
+      inode->has_shrunk = true;
+    }
+    if (request.file_id != 0) {
+      track_locked_resize(request, view.get_size_bytes());
+      if (!view.is_status_leased) {
+        watch_locked_resize(view.inode_id);  // No recall does.
+      }
+    } else if (!inode->is_size_confirmed && !inode->is_directory) {
+      revalidated_files_.try_emplace(view.inode_id);  // Its thread will truncate the pages.
     }
   }
   record_reply(request, 0, view.inode_id);
@@ -215,7 +213,7 @@ Result<void> Coherence::confirm_owner(Request& request, client::Operation& opera
     return {};
   }
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
-  return confirm_attributes(request, operation, view);
+  return confirm_attributes(request, view);
 }
 
 bool Coherence::has_uncertain_access(InodeId inode_id) {
@@ -252,15 +250,23 @@ void Coherence::record_attributes(KernelInode& inode, const client::InodeView& v
     inode.access_sequence = last_sequence_;
   }
   inode.are_permissions_confirmed &= has_same_permissions;
-  inode.has_shrunk = attributes.size_bytes < inode.reported.size_bytes ||
-                     (inode.has_shrunk && !inode.is_size_confirmed);
-  inode.is_size_confirmed &= attributes.size_bytes == inode.reported.size_bytes;
-  if (inode.unapplied_size_bytes != attributes.size_bytes) {
+  record_size(inode, attributes.size_bytes);
+  inode.reported = attributes;
+  if (has_unapplied_extension(view.inode_id)) {
+    PROBE("fuse.reply_overtakes_direct_write");
+    inode.is_size_confirmed = inode.has_extending_write = false;
+  }
+}
+
+void Coherence::record_size(KernelInode& inode, uint64_t size_bytes) {
+  inode.has_shrunk =
+      size_bytes < inode.reported.size_bytes || (inode.has_shrunk && !inode.is_size_confirmed);
+  inode.is_size_confirmed &= size_bytes == inode.reported.size_bytes;
+  if (inode.unapplied_size_bytes != size_bytes) {
     inode.unapplied_size_bytes.reset();
   }
-  inode.reported = attributes;
-  inode.reported_time_ns = view.status->modification_time_ns();
-  inode.min_size_bytes = std::min(inode.min_size_bytes, attributes.size_bytes);
+  inode.reported.size_bytes = size_bytes;
+  inode.min_size_bytes = std::min(inode.min_size_bytes, size_bytes);
 }
 
 // Precedes a mutation. The kernel follows its effect, but not an earlier change by another client.
@@ -274,220 +280,6 @@ void Coherence::compare_attributes(client::Operation& operation, InodeId inode_i
   }
 }
 
-// When the kernel stores another size, it truncates the page cache to that size, and waits for the
-// page of a held fill. If the file grew before that fill is answered, the truncation would zero or
-// discard current data. So while such a fill is held, only its own refresh changes the size, at a
-// time when the fill can be answered right afterwards. The locked page of a WRITE counts as a fill.
-bool Coherence::would_truncate_fill(const client::InodeView& view, bool skips_ready) {
-  const Activity* activity = find_activity(view.inode_id);
-  const KernelInode* inode = activity == nullptr ? nullptr : inodes_.find_inode(view.inode_id);
-  const uint64_t size_bytes = make_kernel_attributes(view).size_bytes;
-  if (inode == nullptr || (inode->is_size_confirmed && inode->reported.size_bytes == size_bytes)) {
-    return false;
-  }
-  // A pending truncation to a larger size cannot reach the data of the file.
-  if (activity->truncation_bytes && (!skips_ready || size_bytes >= *activity->truncation_bytes)) {
-    return true;
-  }
-  // After a drain, a fill that was ready must wait for the exclusive lease again.
-  const bool needs_reservation =
-      inode->mappable_count != 0 && !reserved_ids_.contains(view.inode_id);
-  return std::ranges::any_of(activity->held_requests, [&](const RequestPointer& request) {
-    const bool is_ready = request->is_ready && (!needs_reservation || request->is_unreserved);
-    const bool has_locked_page =
-        request->kind == RequestKind::kCachedWrite
-            ? find_locked_page(*request).has_value()
-            : request->kind == RequestKind::kPageFill && !(skips_ready && is_ready);
-    return has_locked_page && request->range.end > size_bytes;
-  });
-}
-
-// The truncation by a refresh can sleep on a page whose READ arrives only later. So the kernel's
-// size stays until the thread of that refresh has returned.
-Result<void> Coherence::prepare_extension(Request& request, const client::Operation& operation,
-                                          InodeId inode_id, uint64_t size_bytes) {
-  const Activity* activity = find_activity(inode_id);
-  if (activity == nullptr || operation.get_pending_mutation() != nullptr ||
-      request.extension_poll_count >= kMaxExtensionPollCount ||
-      !(activity->is_refresh_answered ||
-        size_bytes > activity->truncation_bytes.value_or(size_bytes))) {
-    return {};
-  }
-  PROBE("fuse.extension_waits_for_refresh");
-  const bool has_fill = std::ranges::any_of(
-      activity->held_requests,
-      [](const RequestPointer& held) { return held->kind == RequestKind::kPageFill; });
-  if (kernel_.read_system_call(activity->refresh_thread_id).kind != SystemCallKind::kRunning) {
-    request.extension_poll_count += has_fill ? 1 : kUnblockedPollWeight;
-  }
-  return poll_request(request);
-}
-
-// Without root, a refresh needs a descriptor. Opening the path can wait for the lock of a
-// directory, so only a caller that holds no lock may wait for that.
-Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_id) {
-  if (request.ignored_refresh_count != kRefreshImpossible || request.close_path ||
-      !has_uncertain_access(inode_id)) {
-    return {};
-  }
-  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  std::optional<std::string> path = inodes_.find_path(inode_id);
-  if (!call.is_lock_free || !path) {
-    return {};
-  }
-  PROBE("fuse.inode_opened_by_path");
-  request.ignored_refresh_count = 0;
-  request.close_path = [] {};
-  ++own_call_count_;
-  kernel_.look_up_path(std::move(*path),
-                       [this, held = request.shared_from_this()](InodeId, Task close_path) {
-                         --own_call_count_;
-                         if (held->close_path) {
-                           held->close_path = std::move(close_path);
-                           resume_request_(held, {});
-                         } else {
-                           close_path();  // The request was cancelled.
-                         }
-                       });
-  hold_request(request);
-  return tl::unexpected(Error{kPostponed});
-}
-
-// Succeeds once the kernel's copy of the attributes equals `view`.
-Result<void> Coherence::confirm_attributes(Request& request, client::Operation& operation,
-                                           const client::InodeView& view) {
-  const InodeId inode_id = view.inode_id;
-  KernelInode* inode = inodes_.find_inode(inode_id);
-  if (inode == nullptr) {
-    return {};
-  }
-  // The root starts with mode 0, and no invalidation can wait for an unknown thread to replace it.
-  inode->are_permissions_confirmed &= inode->is_reported || request.thread_id != 0;
-  record_attributes(*inode, view);
-  const bool is_fill = request.kind == RequestKind::kPageFill;
-  if (is_fill ? inode->is_size_confirmed || request.ignored_refresh_count >= kMaxIgnoredRefreshCount
-              : inode->is_size_confirmed && inode->are_permissions_confirmed) {
-    return {};
-  }
-  if (request.ignored_refresh_count == kRefreshImpossible) {
-    // A thread's second request began after the last INVAL_INODE if its first reply followed that.
-    if (request.thread_id != 0 && !invalidations_.contains(inode->invalidation_id) &&
-        std::exchange(inode->last_thread_id, request.thread_id) == request.thread_id) {
-      inode->are_permissions_confirmed = true;
-    }
-    return {};
-  }
-  const Activity* activity = find_activity(inode_id);
-  // If the file has shrunk since the last refresh, the kernel would pad a short fill with zeros.
-  const uint64_t size_bytes = inode->reported.size_bytes;
-  if (activity != nullptr && activity->truncation_bytes &&
-      (!is_fill || size_bytes >= std::min(request.range.end, *activity->truncation_bytes))) {
-    // The thread of the last refresh may be waiting for this fill, and drops its pages afterwards.
-    return is_fill ? Result<void>() : postpone_request(request, activities_.at(inode_id).waiters);
-  }
-  if (activity == nullptr || !activity->is_refreshing) {
-    // The direct write for which a drain waits may sleep on a fill that needs this refresh.
-    if (is_draining(inode_id, direct_writes_.contains(inode_id) ? Drain::Phase::kThreads
-                                                                : Drain::Phase::kRefreshes)) {
-      return postpone_request(request, drain_waiters_);
-    }
-    if (would_truncate_fill(view, /*skips_ready=*/is_fill)) {
-      return postpone_request(request, activities_.at(inode_id).waiters);
-    }
-    const bool was_ready = std::exchange(request.is_ready, false);
-    RETURN_IF_ERROR(prefetch_last_page(operation, inode_id));
-    request.is_ready = was_ready;
-    start_refresh(inode_id, request.thread_id, inode->reported);
-  }
-  return postpone_request(request, activities_.at(inode_id).refresh_waiters);
-}
-
-// The truncation by a refresh zeroes the end of the last page, and can sleep on a fill of it that
-// has not arrived yet. If that fill had to wait for a lease or for data, another client could
-// append to the page first.
-Result<void> Coherence::prefetch_last_page(client::Operation& operation, InodeId inode_id) {
-  const KernelInode& inode = *inodes_.find_inode(inode_id);
-  const uint64_t size_bytes = inode.reported.size_bytes;
-  const uint64_t tail_bytes = size_bytes % options_.page_bytes;
-  if (inode.is_size_confirmed || !may_be_open(inode) || tail_bytes == 0) {
-    return {};
-  }
-  const Result<void> result =
-      (inode.mappable_count != 0 ? reserve_pages(operation, inode_id, {}) : Result<void>())
-          .and_then(
-              [&] { return operation.read_data(inode_id, size_bytes - tail_bytes, tail_bytes); })
-          .map([](const std::string&) {});
-  // The fill reports any other error itself.
-  return !result && result.error().code == client::kWouldBlock ? result : Result<void>();
-}
-
-void Coherence::start_refresh(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected) {
-  PROBE("fuse.attribute_refresh");
-  activities_[inode_id].is_refreshing = true;
-  ++own_call_count_;
-  kernel_.refresh_attributes(
-      inode_id, thread_id, expected,
-      std::bind_front(&Coherence::finish_refresh, this, inode_id, thread_id,
-                      inodes_.find_inode(inode_id)->notification_count, expected),
-      [this, inode_id] {
-        --own_call_count_;
-        if (Activity& activity = activities_.at(inode_id); --activity.truncation_count == 0) {
-          activity.truncation_bytes.reset();
-        }
-        update_activity(inode_id);
-      });
-}
-
-void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
-                               const KernelAttributes& expected,
-                               const std::optional<KernelAttributes>& attributes) {
-  Activity& activity = activities_.at(inode_id);
-  const bool was_answered = std::exchange(activity.is_refresh_answered, false);
-  activity.is_refreshing = false;
-  activity.committed_status.reset();
-  if (++activity.truncation_count > 1) {
-    PROBE("fuse.overlapping_refresh");
-  }
-  activity.truncation_bytes =
-      std::min(activity.truncation_bytes.value_or(UINT64_MAX),
-               was_answered && attributes ? attributes->size_bytes : UINT64_MAX);
-  KernelInode* inode = inodes_.find_inode(inode_id);
-  if (inode != nullptr && !attributes) {
-    PROBE("fuse.attribute_refresh_impossible");
-    // The inode may still be reachable through the descriptors of another caller.
-    for (const RequestPointer& request : activity.refresh_waiters) {
-      if (request->thread_id == thread_id) {
-        request->ignored_refresh_count = kRefreshImpossible;
-      }
-    }
-    // The kernel may search the directory by an old mode, so each name must be checked by a LOOKUP.
-    if (inode->is_directory && !inode->are_permissions_confirmed) {
-      fence_directory(inode_id);
-    }
-  } else if (inode != nullptr) {
-    inode->has_shrunk = attributes->size_bytes > inode->reported.size_bytes;
-    inode->is_size_confirmed = attributes->size_bytes == inode->reported.size_bytes;
-    inode->are_permissions_confirmed = attributes->has_same_permissions(inode->reported);
-    if (inode->is_size_confirmed) {
-      inode->unapplied_size_bytes.reset();
-    }
-    if (*attributes != expected && expected == inode->reported &&
-        notification_count == inode->notification_count) {
-      PROBE("fuse.attribute_refresh_ignored");
-      for (const RequestPointer& request : std::exchange(activity.refresh_waiters, {})) {
-        if (was_answered && !inode->unapplied_size_bytes &&
-            !has_held_request(inode_id, &Request::is_truncation) &&
-            request->ignored_refresh_count < kMaxIgnoredRefreshCount) {
-          ++request->ignored_refresh_count;
-        }
-        std::ignore = poll_request(*request);
-      }
-    }
-  }
-  resume_requests(activity.refresh_waiters);
-  update_activity(inode_id);
-}
-
 // Every path walk checks the attributes of its directories, and every use of a descriptor those of
 // its file. Only these must time out with the lease.
 Duration Coherence::choose_attribute_timeout(const Request& request, const client::InodeView& view,
@@ -495,6 +287,9 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
   KernelInode* inode = inodes_.find_inode(view.inode_id);
   const Activity* activity = find_activity(view.inode_id);
   const bool is_mutation = request.kind == RequestKind::kMutation;
+  if (inode != nullptr && (is_mutation || !request.follows_refresh)) {
+    inode->reported_time_ns = view.status->modification_time_ns();
+  }
   // No invalidation can wait for an unknown thread to apply a reply.
   if (lease_timeout == Duration::zero() || !view.is_status_leased || inode == nullptr ||
       !inode->are_permissions_confirmed || invalidations_.contains(inode->invalidation_id) ||

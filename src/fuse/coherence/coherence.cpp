@@ -59,7 +59,7 @@ void Coherence::start_request(Request& request) {
       inodes_.pack_idle_inodes();
     });
   }
-  end_previous_direct_writes(request);
+  end_previous_resizes(request);
 }
 
 void Coherence::hold_request(Request& request) {
@@ -149,18 +149,13 @@ void Coherence::record_failed_truncation(const Request& request) {
     inode->is_size_confirmed = false;
     inode->has_shrunk = true;
   }
-  if (const Activity* activity = find_activity(request.file_id)) {
-    for (const RequestPointer& held : activity->held_requests) {
-      held->is_deferred = false;
-    }
-  }
   record_reply(request, 0, request.file_id);
 }
 
 void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
   if (inodes_.drop_lookups(inode_id, lookup_count)) {
     end_reservation(inode_id);
-    end_direct_write(inode_id);
+    end_locked_resize(inode_id);
     recent_fills_.erase(inode_id);
     revalidated_files_.erase(inode_id);
     substituted_ids_.erase(inode_id);
@@ -195,6 +190,26 @@ tl::unexpected<Error> Coherence::postpone_request(Request& request,
 tl::unexpected<Error> Coherence::poll_request(Request& request) {
   schedule_poll();
   return postpone_request(request, polled_requests_);
+}
+
+// Holds `request` until the result runs.
+Task Coherence::make_resume_task(Request& request) {
+  hold_request(request);
+  return [this, held = request.shared_from_this()] { resume_request_(held, {}); };
+}
+
+// Postpones `request` until the threads have applied their replies, and then runs `on_done` first.
+Result<void> Coherence::follow_threads(Request& request, std::vector<pid_t> thread_ids,
+                                       const Task& on_done) {
+  if (thread_ids.empty()) {
+    return {};
+  }
+  invalidate_inodes({}, std::move(thread_ids),
+                    [on_done, resume = make_resume_task(request)](const std::vector<InodeId>&) {
+                      on_done();
+                      resume();
+                    });
+  return tl::unexpected(Error{kPostponed});
 }
 
 void Coherence::resume_requests(std::vector<RequestPointer>& waiters) {
@@ -232,8 +247,8 @@ Coherence::Activity* Coherence::find_activity(InodeId inode_id) {
 void Coherence::update_activity(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
   resume_requests(activity.waiters);
-  if (activity.held_requests.empty() && !activity.is_refreshing && !activity.truncation_bytes &&
-      activity.job_id == 0 && activity.fence_count == 0) {
+  if (activity.held_requests.empty() && activity.refresh_call_count == 0 &&
+      !activity.is_raising_size && activity.job_id == 0 && activity.fence_count == 0) {
     activities_.erase(inode_id);
   }
   if (!drains_.empty()) {

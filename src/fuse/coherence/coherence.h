@@ -64,6 +64,8 @@ struct OpenMode {
 //    owner is current, because the kernel may ignore the reply.
 // 4. A page that a shared writable mapping could reach is cached only while the client has reserved
 //    it, which means an exclusive lease and the space to write it back.
+// 5. The size of a file stays unchanged while a system call may still act on an earlier one. Only a
+//    call whose return the daemon can observe gets a reply that changes the size of a file in use.
 //
 // Timers only repeat a check or choose between two correct actions. All methods follow the
 // threading rule of the Runtime. A method that takes an Operation is part of an attempt. It can
@@ -104,9 +106,8 @@ class Coherence final : public client::UpperCache {
   // Attributes; see attributes.cpp.
   Result<AttributeReply> get_attributes(Request& request, client::Operation& operation,
                                         InodeId inode_id, bool has_file_handle);
-  // Must succeed before a mutation that may extend the file to `size_bytes`, in the same attempt.
-  Result<void> prepare_extension(Request& request, const client::Operation& operation,
-                                 InodeId inode_id, uint64_t size_bytes);
+  // Must succeed before a reply with the attributes of an existing inode, in the same attempt.
+  Result<void> confirm_size(Request& request, client::Operation& operation, InodeId inode_id);
   // Must succeed before set_attributes in the same attempt, and again before a later reply.
   Result<void> prepare_setattr(Request& request, client::Operation& operation, InodeId inode_id,
                                std::optional<uint64_t> size_bytes);
@@ -166,7 +167,7 @@ class Coherence final : public client::UpperCache {
   // `options.is_append` is the O_APPEND flag of the handle.
   Result<void> write_data(Request& request, client::Operation& operation, std::string_view data,
                           client::WriteOptions options);
-  Result<void> allocate_range(client::Operation& operation, InodeId inode_id, uint64_t offset,
+  Result<void> allocate_range(Request& request, client::Operation& operation, uint64_t offset,
                               uint64_t size_bytes, const client::AllocationOptions& options);
   // Runs `task` once the stores to mappings of the files in `range` have been passed to the client:
   // at once if there can be none.
@@ -176,21 +177,16 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] KeyRange get_range_below_name(InodeId parent_id, std::string_view name);
 
  private:
-  static constexpr uint16_t kMaxJobPollCount = 50;
-
   // The work in progress on one inode.
   struct Activity {
     std::vector<RequestPointer> held_requests;  // Those whose `file_id` it is.
     std::vector<RequestPointer> waiters;        // Resumed whenever this activity changes.
     std::vector<RequestPointer> refresh_waiters;
     bool is_refreshing = false;
-    // The thread of the last refresh may still truncate the page cache to this size. UINT64_MAX if
-    // it has received no attributes.
-    std::optional<uint64_t> truncation_bytes;
-    uint32_t truncation_count = 0;  // Of such threads. `truncation_bytes` is their minimum.
-    pid_t refresh_thread_id = 0;
-    bool is_refresh_answered = false;               // The refresh then waits for no lease.
-    std::optional<proto::Status> committed_status;  // For a refresh that no request has started.
+    bool is_refresh_answered = false;  // The refresh then waits for no lease.
+    uint32_t refresh_call_count = 0;   // The refreshes whose system call may not have returned.
+    bool is_raising_size = false;
+    bool has_raised_size = false;  // The last refresh began with raise_size.
 
     std::vector<ByteRange> stale_ranges;  // To be dropped by the next job.
     std::vector<ByteRange> job_ranges;    // Being dropped by the current job.
@@ -234,33 +230,32 @@ class Coherence final : public client::UpperCache {
 
   // The first step of a recall, during which the client still uses its leases.
   struct Drain {
-    enum class Phase : uint8_t { kRefreshes, kThreads, kPages, kLocks, kWriteBacks };
+    enum class Phase : uint8_t { kResizes, kThreads, kPages, kLocks, kWriteBacks };
 
     std::vector<KeyRange> ranges;
     Task on_done;
     TimePoint start_time;
     uint64_t start_sequence = 0;
-    Phase phase = Phase::kRefreshes;
+    Phase phase = Phase::kResizes;
     std::shared_ptr<absl::btree_set<InodeId>> locked_ids;  // Files whose lock it waits for.
-    TimePoint probe_time;                                  // Of the next probe_lock_holder.
-    absl::btree_set<uint64_t> truncation_sequences;        // The requests that have restarted it.
+    TimePoint probe_time;                                  // Of the next probe_stall.
+    bool is_probe_due = false;
+    uint32_t restart_count = 0;
 
     [[nodiscard]] bool contains_inode(InodeId inode_id) const;
   };
 
-  // The last WRITE of a file, if it may be the first part of its system call.
-  struct SplitWrite {
-    uint64_t sequence = 0;
-    bool is_lock_awaited = false;
-  };
-
-  // The last direct WRITE of a file, from its mutation until its system call has returned.
-  struct DirectWrite {
-    uint64_t sequence = 0;
-    uint64_t end_offset = 0;
+  // A system call that may still change the kernel's size or truncate its pages; see resizes.cpp.
+  struct Resize {
+    RequestKind kind = RequestKind::kOther;
+    uint64_t sequence = 0;    // Of its last request.
+    uint64_t size_bytes = 0;  // The end of a write, or the smallest size that a refresh received.
     pid_t thread_id = 0;
     bool is_lock_awaited = false;
+    bool has_lost_session = false;  // Its request may then wait for a lease again.
+    uint64_t stall_sequence = 0;    // The drains that started before this no longer wait for it.
   };
+  using Resizes = absl::btree_map<InodeId, Resize>;
 
   // The page fills of a mappable file since its last cached WRITE.
   struct RecentFills {
@@ -285,6 +280,9 @@ class Coherence final : public client::UpperCache {
   void track_request(Request& request);
   tl::unexpected<Error> postpone_request(Request& request, std::vector<RequestPointer>& waiters);
   tl::unexpected<Error> poll_request(Request& request);
+  [[nodiscard]] Task make_resume_task(Request& request);
+  Result<void> follow_threads(
+      Request& request, std::vector<pid_t> thread_ids, const Task& on_done = [] {});
   void resume_requests(std::vector<RequestPointer>& waiters);
   void schedule_poll();
   void post_task(Task task);
@@ -312,37 +310,41 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool advance_drain(Drain& drain);
   [[nodiscard]] bool drop_reserved_pages(const Drain& drain);
   [[nodiscard]] bool pass_inode_locks(Drain& drain);
-  void probe_lock_holder(InodeId file_id, std::shared_ptr<absl::btree_set<InodeId>> locked_ids);
-  [[nodiscard]] bool restart_drains(InodeId inode_id, uint64_t truncation_sequence);
-  [[nodiscard]] bool has_refresh(const Drain& drain, bool is_answered_only = false) const;
+  [[nodiscard]] bool admit_page_requests(Drain& drain, InodeId inode_id);
+  [[nodiscard]] bool has_activity(const Drain& drain, bool Activity::* flag) const;
   [[nodiscard]] bool is_draining(InodeId inode_id, Drain::Phase min_phase) const;
 
   // attributes.cpp
   [[nodiscard]] bool is_size_in_use(InodeId inode_id);
   [[nodiscard]] bool may_check_permission(const SystemCall& call, const KernelInode& inode) const;
+  [[nodiscard]] bool has_unapplied_extension(InodeId inode_id);
+  [[nodiscard]] bool would_resize(const client::InodeView& view);
   Result<bool> is_status_lease_optional(Request& request, client::Operation& operation,
                                         InodeId inode_id);
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
-  [[nodiscard]] bool would_truncate_fill(const client::InodeView& view, bool skips_ready = false);
-  Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
-  Result<void> confirm_attributes(Request& request, client::Operation& operation,
-                                  const client::InodeView& view);
-  Result<void> prefetch_last_page(client::Operation& operation, InodeId inode_id);
-  void start_refresh(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected);
-  void finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
-                      const KernelAttributes& expected,
-                      const std::optional<KernelAttributes>& attributes);
+  static void record_size(KernelInode& inode, uint64_t size_bytes);
   [[nodiscard]] Duration choose_attribute_timeout(const Request& request,
                                                   const client::InodeView& view,
                                                   Duration lease_timeout);
 
+  // refreshes.cpp
+  Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
+  Result<void> confirm_attributes(Request& request, const client::InodeView& view);
+  [[nodiscard]] bool is_shrink_blocked(InodeId inode_id);
+  void raise_size(InodeId inode_id, uint64_t size_bytes, const Task& on_done);
+  [[nodiscard]] bool is_raising_size(InodeId inode_id);
+  void start_refresh(InodeId inode_id, pid_t thread_id);
+  Result<void> prepare_refresh_reply(const Request& request, client::Operation& operation,
+                                     const client::InodeView& view);
+  void finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
+                      const KernelAttributes& expected,
+                      const std::optional<KernelAttributes>& attributes);
+
   // committed_sizes.cpp
   void follow_committed_size(InodeId inode_id);
   void poll_committed_sizes();
-  void raise_size(uint64_t poll_sequence, InodeId inode_id, const proto::Status& status);
-  [[nodiscard]] const proto::Status* find_committed_status(client::Operation& operation,
-                                                           InodeId inode_id);
+  void apply_committed_size(uint64_t poll_sequence, InodeId inode_id, const proto::Status& status);
 
   // names.cpp
   void drop_hidden_listing(InodeId directory_id);
@@ -375,13 +377,14 @@ class Coherence final : public client::UpperCache {
   Result<void> follow_revalidations(Request& open, InodeId inode_id);
 
   // truncations.cpp
-  Result<void> follow_page_job(Request& request);
-  Result<void> follow_fills(Request& request, client::Operation& operation, uint64_t size_bytes);
+  Result<void> prepare_truncation(Request& request, client::Operation& operation,
+                                  KernelInode& inode, uint64_t size_bytes);
+  Result<void> prepare_last_fill(client::Operation& operation, InodeId inode_id,
+                                 uint64_t size_bytes);
 
   // reads.cpp
-  Result<void> follow_truncation_replies(Request& fill);
-  Result<void> follow_direct_write(Request& fill, uint64_t size_bytes);
-  [[nodiscard]] bool blocks_truncation(const Request& fill, client::Operation& operation);
+  Result<void> admit_fill(Request& fill, const KernelInode& inode);
+  Result<void> follow_truncations(Request& fill);
   Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
   [[nodiscard]] bool is_plain_read(Request& request, const OpenMode& mode);
 
@@ -395,17 +398,24 @@ class Coherence final : public client::UpperCache {
   Result<void> write_back_pages(Request& request, client::Operation& operation,
                                 std::string_view data);
 
-  // direct_writes.cpp
-  void track_direct_write(const Request& request);
-  void end_previous_direct_writes(const Request& request);
-  void end_direct_write(InodeId inode_id);
-  void watch_direct_write(InodeId inode_id);
-  [[nodiscard]] bool pass_direct_writes(const Drain& drain, bool has_timed_out);
-  [[nodiscard]] bool must_follow_drain(const Request& write) const;
-
-  // split_writes.cpp
+  // resizes.cpp
+  void track_locked_resize(const Request& request, uint64_t size_bytes);
+  [[nodiscard]] bool has_outdated_resize(InodeId inode_id);
   void track_split_write(const Request& request);
-  [[nodiscard]] bool pass_split_writes(const Drain& drain, bool has_timed_out);
+  [[nodiscard]] bool has_locked_resize(InodeId inode_id, RequestKind kind) const;
+  [[nodiscard]] bool has_resize(InodeId inode_id) const;
+  void end_previous_resizes(const Request& request);
+  void end_locked_resize(InodeId inode_id);
+  void watch_locked_resize(InodeId inode_id);
+  [[nodiscard]] bool may_progress(InodeId inode_id, const Resize& resize);
+  Result<void> follow_resize(Request& request, InodeId inode_id, const Resize& resize);
+  Result<void> prepare_extension(Request& request, client::Operation& operation, InodeId inode_id,
+                                 uint64_t size_bytes);
+  [[nodiscard]] bool pass_resizes(Drain& drain);
+  void probe_resize(Resizes& resizes, InodeId inode_id);
+  void probe_stall(InodeId inode_id, const std::function<bool()>& is_progressing,
+                   const Task& on_stalled);
+  void run_after_all_threads(InodeId inode_id, Task task);
 
   // pages.cpp
   [[nodiscard]] bool has_held_request(InodeId file_id,
@@ -439,10 +449,10 @@ class Coherence final : public client::UpperCache {
   absl::btree_set<InodeId> reserved_ids_;           // The files with reserved pages.
   std::map<uint64_t, Invalidation> invalidations_;  // The incomplete ones.
   std::list<Drain> drains_;
-  absl::btree_multiset<InodeId> discarding_ids_;       // One for each running discard_pages.
-  absl::btree_map<InodeId, SplitWrite> split_writes_;  // Only of reserved files.
-  absl::btree_map<InodeId, DirectWrite> direct_writes_;
-  absl::flat_hash_map<pid_t, InodeId> direct_write_file_ids_;  // Its keys, by thread.
+  absl::btree_multiset<InodeId> discarding_ids_;  // One for each running discard_pages.
+  Resizes locked_resizes_;                        // The calls that hold the lock of the inode.
+  absl::flat_hash_map<pid_t, InodeId> resized_file_ids_;  // Its keys, by thread.
+  Resizes refresh_resizes_;
   // The files that were open when their status was recalled, with `size_poll_count_` at that time.
   absl::btree_map<InodeId, uint64_t> unleased_files_;
   uint64_t size_poll_count_ = 0;

@@ -29,9 +29,6 @@ uint64_t get_poll_period(uint64_t age_in_polls) {
 }  // namespace
 
 void Coherence::follow_committed_size(InodeId inode_id) {
-  if (Activity* activity = find_activity(inode_id)) {
-    activity->committed_status.reset();  // It may predate the lease that has just ended.
-  }
   unleased_files_[inode_id] = size_poll_count_;
   if (!size_timer_.is_pending()) {
     size_timer_.start_periodic(kSizePollInterval, [this] { poll_committed_sizes(); });
@@ -62,14 +59,15 @@ void Coherence::poll_committed_sizes() {
     std::ranges::transform(due_ids, inodes.begin(), [](InodeId id) { return UnusedInode{id}; });
     kernel_.release_inodes(std::move(inodes));
   }
-  client_->read_committed_statuses(due_ids, lifetime_.guard_callback(std::bind_front(
-                                                &Coherence::raise_size, this, last_sequence_)));
+  client_->read_committed_statuses(
+      due_ids, lifetime_.guard_callback(
+                   std::bind_front(&Coherence::apply_committed_size, this, last_sequence_)));
 }
 
-// `status` may be outdated, so the kernel gets it without a timeout, and only while it has no page.
-// Storing a size truncates the page cache without a lock, which must not race with a mapped store.
-void Coherence::raise_size(uint64_t poll_sequence, InodeId inode_id, const proto::Status& status) {
-  const KernelInode* inode = inodes_.find_inode(inode_id);
+// `status` may be outdated, so the size stays unconfirmed. A page could expose its padding.
+void Coherence::apply_committed_size(uint64_t poll_sequence, InodeId inode_id,
+                                     const proto::Status& status) {
+  KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr || status.size_bytes() <= inode->reported.size_bytes ||
       inode->has_attributes || inode->has_pages || inode->mappable_count != 0 ||
       inode->invalidation_id > poll_sequence || invalidations_.contains(inode->invalidation_id) ||
@@ -77,21 +75,8 @@ void Coherence::raise_size(uint64_t poll_sequence, InodeId inode_id, const proto
     return;
   }
   PROBE("fuse.size_raised");
-  activities_[inode_id].committed_status = status;
-  KernelAttributes expected = inode->reported;
-  expected.size_bytes = status.size_bytes();
-  start_refresh(inode_id, /*thread_id=*/0, expected);
-}
-
-// Returns the status for the GETATTR of raise_size, unless the client has or needs the lease
-// anyway.
-const proto::Status* Coherence::find_committed_status(client::Operation& operation,
-                                                      InodeId inode_id) {
-  const Activity* activity = find_activity(inode_id);
-  return activity != nullptr && activity->committed_status && activity->held_requests.empty() &&
-                 !operation.peek_attributes(inode_id)
-             ? &*activity->committed_status
-             : nullptr;
+  record_size(*inode, status.size_bytes());
+  raise_size(inode_id, status.size_bytes(), [] {});
 }
 
 }  // namespace epochfs::fuse

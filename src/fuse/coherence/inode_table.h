@@ -51,6 +51,7 @@ struct KernelInode {
   bool has_attributes = false;       // A reply since the last invalidation let it cache them.
   bool has_long_timeout = false;     // Its attributes may outlast the lease.
   bool has_extending_write = false;  // The kernel stores its size only at the end of that call.
+  bool has_refreshed_size = false;   // The next WRITE may have its offset from an earlier size.
   bool has_listing = false;
   bool has_pages = false;          // It may have pages that no invalidation in progress covers.
   bool has_refused_pages = false;  // The client could not reserve some of its pages.

@@ -111,6 +111,10 @@ class Kernel {
   // Makes the kernel forget those of `inodes` that nothing uses. Mount points count as used.
   virtual void release_inodes(std::vector<UnusedInode> inodes) = 0;
 
+  // Raises the kernel's size of a regular file to at least `size_bytes`, which must be positive. It
+  // changes no page, and takes effect even during a write or a truncation. Never waits for a page.
+  virtual void raise_size(InodeId inode_id, uint64_t size_bytes, Task on_done) = 0;
+
   // Reads the kernel's copy of the attributes of an inode that `thread_id` is using. If that
   // differs from `expected`, it makes the kernel send a GETATTR, and reads the copy again after the
   // reply. Never waits for a page. `on_done` receives nothing if the inode cannot be reached.

@@ -44,8 +44,8 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (child && child->inode_id == root_id_) {
     return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);
   }
-  if (child && would_truncate_fill(*child)) {
-    return postpone_request(request, activities_.at(child->inode_id).waiters);
+  if (child) {
+    RETURN_IF_ERROR(confirm_size(request, operation, child->inode_id));
   }
   if (child) {
     ASSIGN_OR_RETURN(const bool is_ambiguous,
@@ -99,11 +99,11 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     if (inode.lookup_count == 1) {
       client_->add_reference(child->inode_id);
     }
-    const int64_t previous_time_ns = inode.reported_time_ns;
     record_attributes(inode, *child);
     // A revalidation sets its timeout without the lock of the directory, so an expiry must wait for
     // the thread. It cannot if the thread is unknown, or may first sleep on a page of the file.
-    const bool has_changed = !inode.is_size_confirmed || inode.reported_time_ns != previous_time_ns;
+    const bool has_changed =
+        !inode.is_size_confirmed || inode.reported_time_ns != child->status->modification_time_ns();
     const bool may_drop_pages =
         has_changed && (may_be_open(inode) || may_have_pages(child->inode_id));
     if (request.kind == RequestKind::kOther && inode.lookup_count != 1 &&
@@ -114,7 +114,10 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
       // Further such lookups must not keep an open waiting.
       is_cached = revalidated_files_[child->inode_id] == 0;
     }
-    reply.attribute_timeout = choose_attribute_timeout(request, *child, lease_timeout);
+    // An invalidation misses an inode that an unknown thread has yet to instantiate.
+    const bool may_be_missed = request.thread_id == 0 && inode.lookup_count == 1;
+    reply.attribute_timeout =
+        choose_attribute_timeout(request, *child, may_be_missed ? Duration::zero() : lease_timeout);
   }
   if (request.kind != RequestKind::kListing) {
     record_reply(request, parent_id, child ? child->inode_id : 0);
@@ -138,7 +141,7 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
                                                        const client::EntryView& entry) {
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || entry.child_id == root_id_ ||
-      inodes_.has_other_parent(entry.child_id, directory_id) || would_truncate_fill(*child)) {
+      inodes_.has_other_parent(entry.child_id, directory_id) || would_resize(*child)) {
     return std::nullopt;
   }
   return make_entry(request, directory_id, entry.name, child);

@@ -42,8 +42,8 @@ Result<void> Coherence::prepare_open(Request& request, const client::Operation& 
   const bool is_first_mappable = inode->mappable_count == 0 && choose_open_mode(flags).is_mappable;
   // A refresh that has already started has not acquired the lease that the fills will need.
   if (Activity* activity = find_activity(inode_id);
-      is_first_mappable && activity != nullptr && !request.excludes_fills &&
-      (activity->is_refreshing || activity->truncation_bytes)) {
+      (is_first_mappable || truncates) && activity != nullptr && !request.excludes_fills &&
+      (activity->refresh_call_count != 0 || activity->is_raising_size)) {
     return postpone_request(request, activity->waiters);
   }
   return truncates || is_first_mappable ? exclude_pages(request, inode_id, kAllPages)
@@ -70,17 +70,12 @@ Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
   if (file->second == 0) {
     file->second = ++last_sequence_;
   }
-  hold_request(open);
-  invalidate_inodes({}, std::move(thread_ids),
-                    [this, inode_id, sequence = file->second,
-                     held = open.shared_from_this()](const std::vector<InodeId>&) {
-                      if (const auto entry = revalidated_files_.find(inode_id);
-                          entry != revalidated_files_.end() && entry->second == sequence) {
-                        revalidated_files_.erase(entry);
-                      }
-                      resume_request_(held, {});
-                    });
-  return tl::unexpected(Error{kPostponed});
+  return follow_threads(open, std::move(thread_ids), [this, inode_id, sequence = file->second] {
+    if (const auto entry = revalidated_files_.find(inode_id);
+        entry != revalidated_files_.end() && entry->second == sequence) {
+      revalidated_files_.erase(entry);
+    }
+  });
 }
 
 Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_id) {
@@ -140,7 +135,7 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
     return;
   }
   inode->has_extending_write = false;
-  end_direct_write(inode_id);
+  end_locked_resize(inode_id);
   if (std::exchange(inode->has_recalled_name, false)) {
     inodes_.release_file(inode_id);
     evict_unused_entries();

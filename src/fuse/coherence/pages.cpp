@@ -115,9 +115,7 @@ Result<void> Coherence::exclude_pages(Request& request, InodeId inode_id, const 
   if (std::exchange(request.excludes_fills, true) || !may_have_pages(inode_id, range)) {
     return {};
   }
-  hold_request(request);
-  drop_pages(inode_id, range,
-             [this, held = request.shared_from_this()] { resume_request_(held, {}); });
+  drop_pages(inode_id, range, make_resume_task(request));
   return tl::unexpected(Error{kPostponed});
 }
 
@@ -236,9 +234,12 @@ Result<void> Coherence::reserve_pages(client::Operation& operation, InodeId inod
 
 // The file must have no page that a writable mapping could reach.
 void Coherence::end_reservation(InodeId inode_id) {
-  split_writes_.erase(inode_id);
   if (reserved_ids_.erase(inode_id) != 0) {
     client_->release_pages(inode_id);
+    if (find_activity(inode_id) != nullptr) {  // Its job no longer waits for a truncation.
+      finish_page_job(inode_id);
+      update_activity(inode_id);
+    }
   }
 }
 
@@ -246,7 +247,6 @@ void Coherence::end_reservation(InodeId inode_id) {
 void Coherence::lose_reservation(InodeId inode_id) {
   PROBE("fuse.reservation_lost");
   reserved_ids_.erase(inode_id);
-  split_writes_.erase(inode_id);
   if (may_have_pages(inode_id)) {  // A page job then exists or follows.
     activities_[inode_id].has_lost_reservation = true;
   }

@@ -10,65 +10,47 @@
 
 namespace epochfs::fuse {
 
+Result<void> Coherence::admit_fill(Request& fill, const KernelInode& inode) {
+  const InodeId inode_id = fill.file_id;
+  if (Activity* activity = find_activity(inode_id)) {
+    // A drain or an extension waits for the resize, which may sleep on this fill.
+    const bool has_precedence =
+        refresh_resizes_.contains(inode_id) ||
+        (has_resize(inode_id) && is_draining(inode_id, Drain::Phase::kResizes));
+    for (const RequestPointer& other : activity->held_requests) {
+      const bool is_write = other->kind == RequestKind::kCachedWrite;
+      other->excludes_fills &= is_write || !has_precedence;  // It then drops the pages again.
+      // A page of a held WRITE may have been dropped. With its old data, a store would undo it.
+      if ((other->excludes_fills && !has_precedence) ||
+          (is_write && other->range.begin < fill.range.end &&
+           fill.range.begin < other->range.end)) {
+        return postpone_request(fill, activity->waiters);
+      }
+    }
+  }
+  if (inode.mappable_count != 0 && is_draining(inode_id, Drain::Phase::kPages)) {
+    return postpone_request(fill, drain_waiters_);
+  }
+  return {};
+}
+
 // Until a thread has applied the reply to its truncation, the kernel keeps the previous size and
 // pads a short fill with zeros up to it.
-Result<void> Coherence::follow_truncation_replies(Request& fill) {
-  if (has_held_request(fill.file_id, [](const Request& other) {
-        return other.is_truncation && other.is_written;
-      })) {
-    return postpone_request(fill, activities_.at(fill.file_id).waiters);
+Result<void> Coherence::follow_truncations(Request& fill) {
+  const InodeId inode_id = fill.file_id;
+  if (has_held_request(
+          inode_id, [](const Request& other) { return other.is_truncation && other.is_written; })) {
+    return postpone_request(fill, activities_.at(inode_id).waiters);
   }
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, reply] : replies_) {
-    if (reply.is_truncation && reply.child_id == fill.file_id) {
+    if (reply.is_truncation && reply.child_id == inode_id) {
+      PROBE("fuse.fill_follows_truncation");
       thread_ids.push_back(thread_id);
     }
   }
-  if (thread_ids.empty()) {
-    return {};
-  }
-  PROBE("fuse.fill_follows_truncation");
   std::ranges::sort(thread_ids);
-  hold_request(fill);
-  fill.follows_truncation = true;
-  invalidate_inodes({}, std::move(thread_ids),
-                    [this, held = fill.shared_from_this()](const std::vector<InodeId>&) {
-                      held->follows_truncation = false;
-                      resume_request_(held, {});
-                    });
-  return tl::unexpected(Error{kPostponed});
-}
-
-// A direct write that has outlasted its lease will raise the kernel's size above `size_bytes`. It
-// may first sleep on this short fill, so only the polls that find it runnable are unlimited.
-Result<void> Coherence::follow_direct_write(Request& fill, uint64_t size_bytes) {
-  const auto write = direct_writes_.find(fill.file_id);
-  if (write == direct_writes_.end() || write->second.end_offset <= size_bytes ||
-      fill.extension_poll_count >= kMaxJobPollCount) {
-    return {};
-  }
-  PROBE("fuse.fill_follows_direct_write");
-  if (kernel_.read_system_call(write->second.thread_id).kind != SystemCallKind::kRunning) {
-    ++fill.extension_poll_count;
-  }
-  watch_direct_write(fill.file_id);
-  return poll_request(fill);
-}
-
-// A SETATTR waits for the fill in follow_fills. A refresh waits in the
-// kernel, to remove its pages beyond the end of the file.
-bool Coherence::blocks_truncation(const Request& fill, client::Operation& operation) {
-  const InodeId inode_id = fill.file_id;
-  if (has_held_request(inode_id, &Request::fill_sequence) ||
-      (fill.is_deferred && !inodes_.find_inode(inode_id)->unapplied_size_bytes)) {
-    return true;
-  }
-  const Activity* activity = find_activity(inode_id);
-  if (activity == nullptr || activity->truncation_bytes.value_or(UINT64_MAX) > fill.range.begin) {
-    return false;
-  }
-  const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
-  return view && view->get_size_bytes() <= fill.range.begin;
+  return follow_threads(fill, std::move(thread_ids));
 }
 
 Result<std::string> Coherence::read_data(Request& request, client::Operation& operation,
@@ -79,50 +61,22 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   if (request.kind != RequestKind::kPageFill || inode == nullptr) {
     return operation.read_data(inode_id, range.begin, range.end - range.begin);
   }
-  request.is_ready = false;
-  // A page of a held WRITE may have been dropped. With its old data, a store would undo that WRITE.
-  const auto excludes_fill = [&](const RequestPointer& other) {
-    return other->excludes_fills ||
-           (other->kind == RequestKind::kCachedWrite && other->range.begin < range.end &&
-            range.begin < other->range.end);
-  };
-  // A fill for which a truncation waits must not wait for a page job, a WRITE or a refresh.
-  const bool precedes_truncation = blocks_truncation(request, operation);
-  if (Activity* activity = find_activity(inode_id); activity != nullptr && precedes_truncation) {
-    for (const RequestPointer& other : activity->held_requests) {
-      other->excludes_fills &= other->is_truncation;  // An open drops the pages again.
-    }
-  } else if (activity != nullptr && std::ranges::any_of(activity->held_requests, excludes_fill)) {
-    return postpone_request(request, activity->waiters);
-  } else if (!precedes_truncation && inode->mappable_count != 0 &&
-             is_draining(inode_id, Drain::Phase::kPages)) {
-    return postpone_request(request, drain_waiters_);
+  request.is_loading = false;
+  RETURN_IF_ERROR(admit_fill(request, *inode));
+  Result<std::string> data =
+      (inode->mappable_count != 0 ? prepare_fill(request, operation, mode) : Result<void>())
+          .and_then(
+              [&] { return operation.read_data(inode_id, range.begin, range.end - range.begin); });
+  if (!data) {
+    request.is_loading = operation.peek_attributes(inode_id) &&
+                         (inode->mappable_count == 0 || reserved_ids_.contains(inode_id));
+    return data;
   }
-  if (inode->mappable_count != 0) {
-    RETURN_IF_ERROR(prepare_fill(request, operation, mode));
-  }
-  ASSIGN_OR_RETURN(std::string data,
-                   operation.read_data(inode_id, range.begin, range.end - range.begin));
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
   if (range.end > view.get_size_bytes()) {
-    // If another client has shrunk the file, only the held truncation can lower the kernel's size.
-    const uint64_t size_bytes = view.get_size_bytes();
-    const bool needs_truncation = (inode->reported.size_bytes > size_bytes ||
-                                   (!inode->is_size_confirmed && inode->has_shrunk)) &&
-                                  has_held_request(inode_id, &Request::fill_sequence);
-    request.is_deferred |= needs_truncation;
-    if (needs_truncation) {
-      return postpone_request(request, activities_.at(inode_id).waiters);
-    }
-    RETURN_IF_ERROR(follow_truncation_replies(request));
-    RETURN_IF_ERROR(follow_direct_write(request, size_bytes));
+    RETURN_IF_ERROR(follow_truncations(request));
   }
-  request.is_ready = true;
-  const int64_t reported_time_ns = inode->reported_time_ns;  // A READ carries no attributes.
-  const Result<void> confirmation =
-      precedes_truncation ? Result<void>() : confirm_attributes(request, operation, view);
-  inode->reported_time_ns = reported_time_ns;
-  RETURN_IF_ERROR(confirmation);
+  RETURN_IF_ERROR(confirm_attributes(request, view));
   record_fill(request, *inode);
   inode->has_pages = true;
   std::ignore = begin_lease_timeout();

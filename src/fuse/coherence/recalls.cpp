@@ -15,9 +15,9 @@ namespace {
 constexpr Duration kStallTimeout = std::chrono::milliseconds(2);
 // A drain waits this long for a refresh, so that its requests are answered under the current lease.
 constexpr Duration kRefreshTimeout = std::chrono::milliseconds(100);
-// After this long, a drain checks whether the holder of a file's lock is waiting for a request.
-constexpr Duration kLockTimeout = std::chrono::seconds(1);
-constexpr size_t kMaxDrainRestartCount = 4;
+// At this interval, a drain checks whether the call for which it waits is stalled.
+constexpr Duration kProbeInterval = std::chrono::seconds(1);
+constexpr uint32_t kMaxDrainRestartCount = 4;
 
 }  // namespace
 
@@ -29,8 +29,10 @@ bool Coherence::Drain::contains_inode(InodeId inode_id) const {
 
 bool Coherence::write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) {
   Drain drain{ranges, std::move(on_done), runtime_.get_time(), last_sequence_};
-  if (pass_direct_writes(drain, /*has_timed_out=*/false) && !has_refresh(drain) &&
-      find_reserved_files(ranges).empty() && find_threads(ranges, /*is_held_only=*/true).empty()) {
+  drain.probe_time = drain.start_time + kProbeInterval;
+  if (pass_resizes(drain) && !has_activity(drain, &Activity::is_refreshing) &&
+      !has_activity(drain, &Activity::is_raising_size) && find_reserved_files(ranges).empty() &&
+      find_threads(ranges, /*is_held_only=*/true).empty()) {
     return false;
   }
   drains_.push_back(std::move(drain));
@@ -59,26 +61,27 @@ void Coherence::review_drains() {
 // Returns whether the drain is complete. Its first two phases let the callers that have waited for
 // the lease use it once, so that two clients cannot take it from each other for ever.
 bool Coherence::advance_drain(Drain& drain) {
-  if (drain.phase == Drain::Phase::kRefreshes) {
-    const Duration elapsed = runtime_.get_time() - drain.start_time;
-    if (!pass_direct_writes(drain, elapsed >= kLockTimeout) ||
-        has_refresh(drain, elapsed >= kRefreshTimeout)) {
+  const TimePoint time = runtime_.get_time();
+  drain.is_probe_due = held_request_count_ != 0 && time >= drain.probe_time;
+  if (drain.is_probe_due) {
+    drain.probe_time = time + kProbeInterval;
+  }
+  const bool is_size_stable =
+      pass_resizes(drain) && !has_activity(drain, &Activity::is_raising_size);
+  if (drain.phase == Drain::Phase::kResizes) {
+    if (!is_size_stable || has_activity(drain, time < drain.start_time + kRefreshTimeout
+                                                   ? &Activity::is_refreshing
+                                                   : &Activity::is_refresh_answered)) {
       return false;
     }
     drain.phase = Drain::Phase::kThreads;
     // The task follows those that resume the requests of the refreshes.
     post_task([this, &drain] {
-      invalidate_inodes(
-          {}, find_threads(drain.ranges, /*is_held_only=*/true),
-          [this, &drain](const std::vector<InodeId>&) {
-            if (pass_direct_writes(drain, runtime_.get_time() >= drain.start_time + kLockTimeout)) {
-              drain.phase = Drain::Phase::kPages;
-            } else {
-              drain.phase = Drain::Phase::kRefreshes;
-              resume_requests(drain_waiters_);
-            }
-            review_drains();
-          });
+      invalidate_inodes({}, find_threads(drain.ranges, /*is_held_only=*/true),
+                        [this, &drain](const std::vector<InodeId>&) {
+                          drain.phase = Drain::Phase::kPages;
+                          review_drains();
+                        });
     });
   }
   if (drain.phase < Drain::Phase::kPages || !drop_reserved_pages(drain)) {
@@ -86,7 +89,7 @@ bool Coherence::advance_drain(Drain& drain) {
   }
   return (drain.phase == Drain::Phase::kWriteBacks ||
           (pass_inode_locks(drain) && drop_reserved_pages(drain))) &&
-         pass_split_writes(drain, runtime_.get_time() >= drain.start_time + kLockTimeout);
+         is_size_stable;
 }
 
 // Before Linux 6.16, a page counts as clean while its write-back is queued behind a close, an fsync
@@ -95,8 +98,8 @@ bool Coherence::advance_drain(Drain& drain) {
 // write-back.
 bool Coherence::pass_inode_locks(Drain& drain) {
   if (std::exchange(drain.phase, Drain::Phase::kLocks) == Drain::Phase::kPages) {
-    drain.start_time = runtime_.get_time();
-    drain.probe_time = drain.start_time + kLockTimeout;
+    drain.probe_time = runtime_.get_time() + kProbeInterval;
+    drain.is_probe_due = false;
     drain.locked_ids = std::make_shared<absl::btree_set<InodeId>>();
     for (const InodeId file_id : find_reserved_files(drain.ranges)) {
       if (const KernelInode* inode = inodes_.find_inode(file_id);
@@ -117,13 +120,20 @@ bool Coherence::pass_inode_locks(Drain& drain) {
                     request.kind == RequestKind::kDirectWrite || request.holds_inode_lock;
            });
   });
-  if (!drain.locked_ids->empty()) {
-    if (held_request_count_ != 0 && runtime_.get_time() >= drain.probe_time) {
-      drain.probe_time = runtime_.get_time() + kLockTimeout;
-      for (const InodeId file_id : *drain.locked_ids) {
-        probe_lock_holder(file_id, drain.locked_ids);
+  // The holder of the lock may be waiting for another lease. But a thread that delays write-back
+  // sleeps only for a write-back or its own truncation.
+  if (drain.is_probe_due) {
+    for (const InodeId file_id : *drain.locked_ids) {
+      // A write may sleep on a fill before its first request, to clear the gap that it skips.
+      if (admit_page_requests(drain, file_id) && drain.phase == Drain::Phase::kResizes) {
+        return false;
       }
+      probe_stall(
+          file_id, [=, this] { return has_held_request(file_id, &Request::delays_write_back); },
+          [file_id, locked_ids = drain.locked_ids] { locked_ids->erase(file_id); });
     }
+  }
+  if (!drain.locked_ids->empty()) {
     return false;
   }
   drain.phase = Drain::Phase::kWriteBacks;
@@ -135,41 +145,30 @@ bool Coherence::pass_inode_locks(Drain& drain) {
   return true;
 }
 
-// The holder of the lock may be waiting for another lease, so the drain cannot wait for it. But a
-// thread that delays write-back sleeps only for a write-back or its own truncation. If every
-// runnable thread has run and the file has had neither, there is no such thread.
-void Coherence::probe_lock_holder(InodeId file_id,
-                                  std::shared_ptr<absl::btree_set<InodeId>> locked_ids) {
-  const auto get_idle_change_count = [this, file_id]() -> std::optional<uint64_t> {
-    const KernelInode* inode = inodes_.find_inode(file_id);
-    if (inode == nullptr || has_held_request(file_id, &Request::delays_write_back)) {
-      return std::nullopt;
-    }
-    return inode->change_count;
-  };
-  if (const std::optional<uint64_t> change_count = get_idle_change_count()) {
-    PROBE("fuse.lock_holder_probed");
-    kernel_.invalidate_pages(file_id, {}, /*may_be_dirty=*/true, {kAllThreads},
-                             [=, locked_ids = std::move(locked_ids)] {
-                               if (get_idle_change_count() == change_count) {
-                                 locked_ids->erase(file_id);
-                               }
-                             });
+// Lets the postponed requests of the file run, because a resize may sleep on their pages. The drain
+// then starts again. Returns false if it has done so too often, which would starve the recall.
+bool Coherence::admit_page_requests(Drain& drain, InodeId inode_id) {
+  const bool is_split = has_locked_resize(inode_id, RequestKind::kCachedWrite);
+  if (drain.phase == Drain::Phase::kThreads ||
+      !has_held_request(inode_id, [&](const Request& request) {
+        return request.kind == RequestKind::kCachedWrite
+                   ? !is_split
+                   : request.kind == RequestKind::kPageFill && !request.is_loading;
+      })) {
+    return true;
   }
-}
-
-// Makes the drains of the file wait for a truncation and drop its pages again. Returns false if one
-// of them has done so too often, because a series of truncations must not starve a recall.
-bool Coherence::restart_drains(InodeId inode_id, uint64_t truncation_sequence) {
-  for (Drain& drain : drains_) {
-    if (drain.phase >= Drain::Phase::kPages && drain.contains_inode(inode_id)) {
-      drain.truncation_sequences.insert(truncation_sequence);
-      if (drain.truncation_sequences.size() > kMaxDrainRestartCount) {
-        return false;
-      }
-      drain.phase = Drain::Phase::kPages;
+  if (drain.phase != Drain::Phase::kResizes) {
+    if (drain.restart_count == kMaxDrainRestartCount) {
+      PROBE("fuse.drain_restart_refused");
+      return false;
     }
+    PROBE("fuse.drain_restarted");
+    ++drain.restart_count;
+    drain.phase = Drain::Phase::kResizes;
+    drain.start_sequence = last_sequence_;
   }
+  resume_requests(drain_waiters_);
+  resume_requests(activities_.at(inode_id).waiters);
   return true;
 }
 
@@ -182,30 +181,15 @@ bool Coherence::drop_reserved_pages(const Drain& drain) {
       drop_pages(file_id, kAllPages, nullptr);
     }
     // The pages of a pending WRITE are valid, so a mapping can change them.
-    const Activity* activity = find_activity(file_id);
-    is_complete = is_complete && !may_have_pages(file_id) &&
-                  (activity == nullptr ||
-                   std::ranges::none_of(activity->held_requests, [](const RequestPointer& request) {
-                     return request->is_pending || request->follows_truncation;
-                   }));
+    is_complete =
+        is_complete && !may_have_pages(file_id) && !has_held_request(file_id, &Request::is_pending);
   }
   return is_complete;
 }
 
-bool Coherence::has_refresh(const Drain& drain, bool is_answered_only) const {
+bool Coherence::has_activity(const Drain& drain, bool Activity::* flag) const {
   return std::ranges::any_of(activities_, [&](const auto& entry) {
-    const Activity& activity = entry.second;
-    // Its truncation of the page cache must precede an extension by another client. But it may
-    // sleep on a request that waits for this recall.
-    const bool is_truncating =
-        activity.truncation_bytes.value_or(UINT64_MAX) != UINT64_MAX &&
-        (activity.held_requests.empty() ||
-         (!is_answered_only && reserved_ids_.contains(entry.first)) ||
-         kernel_.read_system_call(activity.refresh_thread_id).kind == SystemCallKind::kRunning);
-    return (is_truncating ||
-            std::ranges::any_of(activity.held_requests, &Request::follows_truncation) ||
-            (is_answered_only ? activity.is_refresh_answered : activity.is_refreshing)) &&
-           drain.contains_inode(entry.first);
+    return entry.second.*flag && drain.contains_inode(entry.first);
   });
 }
 
@@ -219,6 +203,9 @@ void Coherence::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
   if (ranges == std::vector{kAllKeys}) {  // The session has ended.
     for (const InodeId file_id : find_reserved_files(ranges)) {
       lose_reservation(file_id);
+    }
+    for (auto& entry : locked_resizes_) {
+      entry.second.has_lost_session = true;
     }
   }
   start_invalidation(ranges, std::move(on_done));
@@ -274,14 +261,9 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       if (has_status && inode.has_extending_write) {
         inode.is_size_confirmed = inode.has_extending_write = false;
       }
-      if (const Activity* activity = has_status ? find_activity(inode_id) : nullptr) {
-        for (const RequestPointer& request : activity->held_requests) {
-          request->is_deferred = false;  // Another client may now change the size again.
-        }
-      }
       if (has_status && may_be_open(inode)) {
         follow_committed_size(inode_id);
-        watch_direct_write(inode_id);  // No drain precedes the end of a session.
+        watch_locked_resize(inode_id);  // No drain precedes the end of a session.
       }
       if (has_status && may_have_pages(inode_id)) {
         ++invalidations_.at(invalidation_id).pending_count;

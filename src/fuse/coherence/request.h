@@ -25,25 +25,29 @@ enum class RequestKind : uint8_t {
   kWriteBack,    // A WRITE of pages that a shared mapping has changed.
 };
 
-// What Coherence knows about one kernel request. It must be owned by a shared_ptr.
-struct Request : std::enable_shared_from_this<Request> {
-  [[nodiscard]] bool delays_write_back() const {
-    return kind == RequestKind::kWriteBack || is_truncation;
-  }
-
-  pid_t thread_id = 0;  // 0 for a kernel thread and for a caller in another PID namespace.
+// The fields of a request that must be set before Coherence::start_request.
+struct RequestArguments {
   RequestKind kind = RequestKind::kOther;
   InodeId file_id = 0;  // Of a READ, a WRITE or a truncation.
   ByteRange range;      // Of a READ or WRITE.
   // A SETATTR with a size. The kernel sends no write-back until it has applied the reply.
   bool is_truncation = false;
+};
+
+// What Coherence knows about one kernel request. It must be owned by a shared_ptr.
+struct Request : RequestArguments, std::enable_shared_from_this<Request> {
+  [[nodiscard]] bool delays_write_back() const {
+    return kind == RequestKind::kWriteBack || is_truncation;
+  }
+
+  pid_t thread_id = 0;          // 0 for a kernel thread and for a caller in another PID namespace.
   bool refuses_stores = false;  // No store to its pages may take effect.
   bool restarts_call =
       false;  // It has failed with ESTALE, after which the kernel repeats its call.
 
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
-  uint64_t fill_sequence = 0;  // This truncation waits for the page fills that arrived before it.
+  uint64_t refreshed_size_bytes = 0;  // The size of the last refresh or raise_size for it.
   // Stores below this offset may be queued behind this truncation, and have lost their session.
   uint64_t lost_stores_end_offset = 0;
   std::function<void()> close_path;  // Set if the daemon has opened the inode for this request.
@@ -55,16 +59,17 @@ struct Request : std::enable_shared_from_this<Request> {
   bool has_dropped_listing = false;
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
-  uint16_t extension_poll_count = 0;
-  bool follows_truncation = false;  // This page fill waits for the thread of a truncation.
-  bool is_deferred = false;  // This page fill has its data, and lets a truncation precede it.
-  bool is_ready = false;     // This page fill lacks only the confirmation of the size.
+  bool follows_refresh = false;  // The kernel may then ignore the attributes in its reply.
+  uint16_t idle_poll_count = 0;  // See follow_resize.
+  bool blocks_resize = false;    // It no longer waits for a resize, which is stalled.
+  bool is_loading = false;       // This page fill has its lease, and waits for data or space.
   bool is_plain_read = false;
   bool is_pending = false;  // This WRITE is applied, and waits for its commit.
   bool is_written = false;
   bool is_unreserved = false;      // Its pages are not reserved.
   bool excludes_fills = false;     // No page of `file_id` is filled until it is answered.
   bool has_absent_page = false;    // The last page of this cached WRITE holds no valid data.
+  bool has_dropped_pages = false;  // This cached WRITE has done so after it blocked a refresh.
   bool has_skipped_pages = false;  // An invalidation has skipped the pages of this cached WRITE.
 };
 

@@ -34,11 +34,14 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
       request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
   if (request.kind == RequestKind::kDirectWrite &&
       (result || operation.get_pending_mutation() != nullptr)) {
-    track_direct_write(request);
+    track_locked_resize(request, range.end);
   }
   ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
   request.is_written = true;
   ++inode->change_count;
+  const Activity* activity = find_activity(inode_id);
+  inode->has_refreshed_size =
+      offset != range.begin || (activity != nullptr && activity->is_refreshing);
   inode->has_extending_write |= range.end > inode->reported.size_bytes;
   inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
   if (inode->open_count == 1) {  // No call on another handle can lower the size later.
@@ -58,7 +61,12 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
 // before the next read anyway, but not before a load from a mapping.
 Result<void> Coherence::prepare_direct_write(Request& request, const KernelInode& inode,
                                              bool is_append) {
-  if (must_follow_drain(request)) {
+  // A drain waits only for a write that arrived before it, so a series of writes cannot starve it.
+  if (std::ranges::any_of(drains_, [&](const Drain& drain) {
+        return drain.contains_inode(request.file_id) &&
+               (drain.phase >= Drain::Phase::kPages ||
+                drain.start_sequence < request.arrival_sequence);
+      })) {
     return postpone_request(request, drain_waiters_);
   }
   if (Activity* activity = find_activity(request.file_id); activity && activity->is_refreshing) {
@@ -74,7 +82,7 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
   const std::optional<ByteRange> page = find_locked_page(request);
   request.has_absent_page = page && (request.has_absent_page || !may_have_pages(inode_id, *page));
   if (!page || request.has_absent_page || !reserved_ids_.contains(inode_id)) {
-    if (is_draining(inode_id, Drain::Phase::kPages) && !split_writes_.contains(inode_id)) {
+    if (is_draining(inode_id, Drain::Phase::kPages) && !has_locked_resize(inode_id, request.kind)) {
       return postpone_request(request, drain_waiters_);
     }
     if (Activity* activity = find_activity(inode_id); activity && activity->is_refreshing) {
@@ -82,28 +90,45 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
     }
   }
   RETURN_IF_ERROR(reserve_pages(operation, inode_id, {}));
+  // The refresh sleeps on the last page, and may have zeroed the data in the others.
+  if (request.blocks_resize && refresh_resizes_.contains(inode_id) &&
+      !std::exchange(request.has_dropped_pages, true)) {
+    PROBE("fuse.write_drops_truncated_pages");
+    request.has_absent_page = page.has_value();
+    drop_pages(inode_id, request.range, make_resume_task(request));
+    start_page_job(inode_id);  // An earlier job may sleep on that page too.
+    return tl::unexpected(Error{kPostponed});
+  }
   if (!may_have_refilled_page(request)) {
     return {};
   }
   if (!page) {
     return exclude_pages(request, inode_id, request.range);
   }
-  // After the reply, the new size would expose the padding of a refilled last page.
+  // After the reply, the new size would expose the padding of a refilled page.
   const uint64_t size_bytes = inodes_.find_inode(inode_id)->reported.size_bytes;
-  const uint64_t page_bytes = options_.page_bytes;
-  if (request.range.end <= size_bytes || size_bytes % page_bytes == 0 ||
-      request.range.begin / page_bytes > size_bytes / page_bytes) {
+  const ByteRange padding{size_bytes,
+                          std::min(request.range.end, recent_fills_.at(inode_id).range.end)};
+  if (padding.end <= padding.begin) {
     return {};
   }
   if (!std::exchange(request.excludes_fills, true)) {
     PROBE("fuse.extension_drops_refilled_page");
-    drop_pages(inode_id, {size_bytes, size_bytes + 1}, [this, held = request.shared_from_this()] {
+    drop_pages(inode_id, padding, [this, held = request.shared_from_this()] {
       if (std::erase(polled_requests_, held) != 0) {
         resume_request_(held, {});
       }
     });
   }
-  return follow_page_job(request);
+  const Activity& activity = activities_.at(inode_id);
+  if (activity.job_id == 0 || activity.is_job_complete) {
+    return {};
+  }
+  // The job follows the threads of earlier replies, and is stalled if this WRITE has locked the
+  // page.
+  RETURN_IF_ERROR(
+      follow_threads(request, find_threads({make_object_range(inode_id)}, /*is_held_only=*/true)));
+  return follow_resize(request, inode_id, {});
 }
 
 // Only a mappable handle writes through the page cache.
@@ -186,11 +211,17 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
   return tl::unexpected(std::move(result.error()));
 }
 
-Result<void> Coherence::allocate_range(client::Operation& operation, InodeId inode_id,
+Result<void> Coherence::allocate_range(Request& request, client::Operation& operation,
                                        uint64_t offset, uint64_t size_bytes,
                                        const client::AllocationOptions& options) {
+  const InodeId inode_id = request.file_id;
+  RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, offset + size_bytes));
   compare_attributes(operation, inode_id);
-  RETURN_IF_ERROR(operation.allocate_range(inode_id, offset, size_bytes, options));
+  const Result<void> result = operation.allocate_range(inode_id, offset, size_bytes, options);
+  if (result || operation.get_pending_mutation() != nullptr) {
+    track_locked_resize(request, options.keeps_size ? 0 : offset + size_bytes);
+  }
+  RETURN_IF_ERROR(result);
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->change_count;
     if (!options.keeps_size) {

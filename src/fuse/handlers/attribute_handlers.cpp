@@ -154,11 +154,11 @@ void handle_setattr(fuse_req_t handle, fuse_ino_t inode_id, struct stat* attribu
       handle,
       [=, file_handle = get_file_handle(info)](FuseRequest& current, client::Operation& operation) {
         return set_attributes(current, operation, inode_id, changes, field_mask, file_handle);
-      });
+      },
+      {.file_id = changes.size_bytes ? inode_id : 0,
+       .is_truncation = changes.size_bytes.has_value()});
   // A truncation suspends the write-back of the file, so it must not wait for one.
   if (changes.size_bytes) {
-    request->file_id = inode_id;
-    request->is_truncation = true;
     adapter.get_runner().run_request(request);
     return;
   }

@@ -21,11 +21,8 @@ bool is_direct(const fuse_file_info& info) { return info.lock_owner != 0; }
 
 FuseRequestPointer make_data_request(fuse_req_t handle, RequestKind kind, InodeId inode_id,
                                      off_t offset, size_t size_bytes, FuseRequest::Body body) {
-  FuseRequestPointer request = get_adapter(handle).make_request(handle, std::move(body));
-  request->kind = kind;
-  request->file_id = inode_id;
-  request->range = {static_cast<uint64_t>(offset), static_cast<uint64_t>(offset) + size_bytes};
-  return request;
+  const ByteRange range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset) + size_bytes};
+  return get_adapter(handle).make_request(handle, std::move(body), {kind, inode_id, range});
 }
 
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_t offset,
@@ -102,7 +99,8 @@ struct DataWriter {
     }
     const bool may_be_kernel_size =
         offset == inode->reported.size_bytes ||
-        (!has_append_flag && !inode->is_size_confirmed && offset >= inode->min_size_bytes);
+        (!has_append_flag && (!inode->is_size_confirmed || inode->has_refreshed_size) &&
+         offset >= inode->min_size_bytes);
     if (has_append_flag == may_be_kernel_size && !request.is_held) {
       return has_append_flag;
     }
@@ -138,27 +136,26 @@ void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, size
 void handle_fallocate(fuse_req_t handle, fuse_ino_t inode_id, int mode, off_t offset,
                       off_t size_bytes, fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
-  adapter.run_request(
-      handle,
-      [=, &adapter, file_handle = info->fh](FuseRequest& request,
-                                            client::Operation& operation) -> Result<void> {
-        RETURN_IF_ERROR(check_file_handle(request, file_handle));
-        RETURN_IF_ERROR(adapter.get_process_checks().check_write(request, operation, inode_id));
-        // The kernel has no flag for this in FALLOCATE.
-        ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-        const uint32_t set_id_bits = request.caller.get_set_id_bits_to_clear(*access);
-        const bool keeps_bits = set_id_bits == 0 || request.caller.has_capability(CAP_FSETID);
-        RETURN_IF_ERROR(adapter.get_coherence().prepare_extension(
-            request, operation, inode_id, static_cast<uint64_t>(offset) + size_bytes));
-        RETURN_IF_ERROR(adapter.get_coherence().allocate_range(
-            operation, inode_id, offset, size_bytes,
-            {.is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0,
-             .is_reserving = (mode & FALLOC_FL_PUNCH_HOLE) == 0,
-             .keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
-             .mode_bits_to_clear = keeps_bits ? 0 : set_id_bits}));
-        adapter.get_coherence().record_implicit_change(request, inode_id);
-        return reply_with_success(request);
-      });
+  const auto allocate_range = [=, &adapter, file_handle = info->fh](
+                                  FuseRequest& request,
+                                  client::Operation& operation) -> Result<void> {
+    RETURN_IF_ERROR(check_file_handle(request, file_handle));
+    RETURN_IF_ERROR(adapter.get_process_checks().check_write(request, operation, inode_id));
+    // The kernel has no flag for this in FALLOCATE.
+    ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+    const uint32_t set_id_bits = request.caller.get_set_id_bits_to_clear(*access);
+    const bool keeps_bits = set_id_bits == 0 || request.caller.has_capability(CAP_FSETID);
+    RETURN_IF_ERROR(adapter.get_coherence().allocate_range(
+        request, operation, offset, size_bytes,
+        {.is_zeroing = (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0,
+         .is_reserving = (mode & FALLOC_FL_PUNCH_HOLE) == 0,
+         .keeps_size = (mode & FALLOC_FL_KEEP_SIZE) != 0,
+         .mode_bits_to_clear = keeps_bits ? 0 : set_id_bits}));
+    adapter.get_coherence().record_implicit_change(request, inode_id);
+    return reply_with_success(request);
+  };
+  adapter.get_runner().run_request(
+      adapter.make_request(handle, allocate_range, {.file_id = inode_id}));
 }
 
 // Serves SEEK_DATA and SEEK_HOLE. A store to a mapped page fills a hole only at its write-back.

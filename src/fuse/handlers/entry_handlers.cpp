@@ -85,6 +85,8 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
       [inode_id, entry = EntryName{parent_id, name}](FuseRequest& request,
                                                      client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
+        RETURN_IF_ERROR(
+            get_adapter(request.handle).get_coherence().confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,
                          operation.link_object(inode_id, entry.parent_id, entry.name));
         return reply_with_entry(request, entry, child);

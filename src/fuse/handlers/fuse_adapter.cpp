@@ -51,22 +51,26 @@ fuse_lowlevel_ops FuseAdapter::make_operations(const CoherenceOptions& options) 
   return operations;
 }
 
-FuseRequestPointer FuseAdapter::make_request(fuse_req_t handle, FuseRequest::Body body) {
+FuseRequestPointer FuseAdapter::make_request(fuse_req_t handle, FuseRequest::Body body,
+                                             const RequestArguments& arguments) {
   const fuse_ctx& context = *fuse_req_ctx(handle);
   auto request = std::make_shared<FuseRequest>(
       handle, Caller(context.uid, context.gid, context.pid), std::move(body));
+  static_cast<RequestArguments&>(*request) = arguments;
   coherence_.start_request(*request);
   return request;
 }
 
-FuseRequestPointer FuseAdapter::make_mutation_request(fuse_req_t handle, FuseRequest::Body body) {
-  FuseRequestPointer request = make_request(
-      handle, [this, body = std::move(body)](FuseRequest& current, client::Operation& operation) {
+FuseRequestPointer FuseAdapter::make_mutation_request(fuse_req_t handle, FuseRequest::Body body,
+                                                      RequestArguments arguments) {
+  arguments.kind = RequestKind::kMutation;
+  return make_request(
+      handle,
+      [this, body = std::move(body)](FuseRequest& current, client::Operation& operation) {
         return process_checks_->check_mutation(current).and_then(
             [&] { return body(current, operation); });
-      });
-  request->kind = RequestKind::kMutation;
-  return request;
+      },
+      arguments);
 }
 
 void FuseAdapter::run_mutation(fuse_req_t handle, FuseRequest::Body body) {

@@ -55,8 +55,10 @@ class FuseAdapter {
   [[nodiscard]] ProcessChecks& get_process_checks() { return *process_checks_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
-  [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body);
-  [[nodiscard]] FuseRequestPointer make_mutation_request(fuse_req_t handle, FuseRequest::Body body);
+  [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body,
+                                                const RequestArguments& arguments = {});
+  [[nodiscard]] FuseRequestPointer make_mutation_request(fuse_req_t handle, FuseRequest::Body body,
+                                                         RequestArguments arguments = {});
   void run_request(fuse_req_t handle, FuseRequest::Body body);
   void run_mutation(fuse_req_t handle, FuseRequest::Body body);
   // Runs `request` once the stores to mappings of the files in `range` have reached the client.

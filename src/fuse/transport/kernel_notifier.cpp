@@ -10,10 +10,12 @@
 #include <cerrno>
 #include <chrono>
 #include <csignal>
+#include <memory>
 #include <utility>
 
 #include "base/file_descriptor.h"
 #include "base/thread_name.h"
+#include "fuse/process/call_registers.h"
 #include "fuse/process/path_arguments.h"
 #include "fuse/transport/cached_attributes.h"
 #include "fuse/transport/notifications.h"
@@ -37,6 +39,16 @@ bool send_inode_notification(const FuseChannel& channel, const InodeNotification
   return send_inode_invalidation(fuse_session_fd(channel.get_session()),
                                  channel.get_node_id(inode.inode_id),
                                  inode.drops_listing ? std::optional(kAllPages) : std::nullopt);
+}
+
+// A daemon that is not dumpable can read only the state of its threads.
+bool is_sleeping_in_notification(pid_t thread_id) {
+  const std::optional<ThreadStatus> status = read_thread_status(thread_id);
+  if (!status || status->is_runnable) {
+    return false;
+  }
+  const std::string text = read_call_text(thread_id);
+  return text.empty() || parse_call_registers(text).value_or(CallRegisters{}).number == SYS_writev;
 }
 
 }  // namespace
@@ -127,6 +139,26 @@ void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
       }
     }
     return nullptr;
+  });
+}
+
+// The notification can sleep on the page of a held READ, but only after it has raised the size. So
+// whichever job first sees it return or sleep reports the completion.
+void KernelNotifier::raise_size(InodeId inode_id, uint64_t size_bytes, Task on_done) {
+  const auto sender_id = std::make_shared<std::atomic<pid_t>>(0);
+  const auto is_done = std::make_shared<std::atomic<bool>>(false);
+  submit_job([=, this] {
+    const int device = get_device();
+    const uint64_t node_id = channel_.get_node_id(inode_id);
+    *sender_id = gettid();
+    send_size_notification(device, node_id, size_bytes);
+    return is_done->exchange(true) ? nullptr : on_done;
+  });
+  submit_job([=, this] {
+    while (!*is_done && !is_stopping_ && !is_sleeping_in_notification(*sender_id)) {
+      std::this_thread::sleep_for(kSleepPollInterval);
+    }
+    return is_done->exchange(true) ? nullptr : on_done;
   });
 }
 

@@ -27,13 +27,13 @@ struct PruneRequest {
 
 template <typename Arguments>
 bool send_notification(int device_descriptor, int32_t code, Arguments arguments,
-                       std::span<const std::byte> payload = {}) {
+                       const void* payload = nullptr, size_t payload_bytes = 0) {
   fuse_out_header header{
-      .len = static_cast<uint32_t>(sizeof(fuse_out_header) + sizeof(arguments) + payload.size()),
+      .len = static_cast<uint32_t>(sizeof(fuse_out_header) + sizeof(arguments) + payload_bytes),
       .error = code};
   const std::array<iovec, 3> parts{{{&header, sizeof(header)},
                                     {&arguments, sizeof(arguments)},
-                                    {const_cast<std::byte*>(payload.data()), payload.size()}}};
+                                    {const_cast<void*>(payload), payload_bytes}}};
   return writev(device_descriptor, parts.data(), parts.size()) >= 0;
 }
 
@@ -50,18 +50,26 @@ bool send_inode_invalidation(int device_descriptor, InodeId inode_id,
   return send_notification(device_descriptor, FUSE_NOTIFY_INVAL_INODE, arguments);
 }
 
+// fuse_notify_store raises the size before it copies the data. A real byte could overwrite a store
+// to a mapping, so the payload is a null pointer and the copy fails with EFAULT.
+void send_size_notification(int device_descriptor, InodeId inode_id, uint64_t size_bytes) {
+  send_notification(device_descriptor, FUSE_NOTIFY_STORE,
+                    fuse_notify_store_out{.nodeid = inode_id, .offset = size_bytes - 1, .size = 1},
+                    nullptr, 1);
+}
+
 void send_entry_invalidation(int device_descriptor, InodeId parent_id, const std::string& name,
                              bool is_expire_only) {
   send_notification(device_descriptor, FUSE_NOTIFY_INVAL_ENTRY,
                     EntryInvalidation{parent_id, static_cast<uint32_t>(name.size()),
                                       is_expire_only ? kExpireOnlyFlag : 0},
-                    std::as_bytes(std::span(name.c_str(), name.size() + 1)));
+                    name.c_str(), name.size() + 1);
 }
 
 bool send_prune_notification(int device_descriptor, std::span<const InodeId> inode_ids) {
   return send_notification(device_descriptor, kPruneCode,
-                           PruneRequest{static_cast<uint32_t>(inode_ids.size())},
-                           std::as_bytes(inode_ids));
+                           PruneRequest{static_cast<uint32_t>(inode_ids.size())}, inode_ids.data(),
+                           inode_ids.size_bytes());
 }
 
 }  // namespace epochfs::fuse

@@ -17,6 +17,10 @@ namespace epochfs::fuse {
 bool send_inode_invalidation(int device_descriptor, InodeId inode_id,
                              const std::optional<ByteRange>& range);
 
+// Raises the size of a regular file to at least `size_bytes`, which must be positive. It then waits
+// for the lock of the last page, and leaves its data unchanged.
+void send_size_notification(int device_descriptor, InodeId inode_id, uint64_t size_bytes);
+
 // Drops a dentry, or only makes its next use send a LOOKUP.
 void send_entry_invalidation(int device_descriptor, InodeId parent_id, const std::string& name,
                              bool is_expire_only);

@@ -98,6 +98,14 @@ void apply_attributes(Inode& inode, const fuse_entry_param& reply, uint64_t requ
 
 void advance_version(Inode& inode) { inode.attribute_version = ++inode.machine.attribute_version; }
 
+void record_write(Inode& inode, uint64_t end_offset) {
+  advance_version(inode);
+  if (end_offset > inode.get_size_bytes()) {
+    inode.attributes.st_size = static_cast<off_t>(end_offset);
+  }
+  inode.invalid_mask |= kSizeField | kTimeFields;
+}
+
 void record_directory_change(Inode& directory) {
   directory.invalid_mask = kAllFields;
   ++directory.change_count;
@@ -148,10 +156,6 @@ Result<void> set_attributes(Inode& inode, const struct stat& values, int field_m
       fmt::format("SETATTR {:x} size={} mode={:o}", inode.id, values.st_size, values.st_mode),
       [&inode, arguments = values, field_mask, info = get_info(handle)](
           const auto& operations, fuse_req_t request) mutable {
-        inode.setattr_request_id = request->id;
-        for (const auto& entry : inode.pages) {
-          entry.second->follows_setattr = false;
-        }
         operations.setattr(request, inode.id, &arguments, field_mask, info ? &*info : nullptr);
       });
   const off_t previous_size_bytes = inode.attributes.st_size;

@@ -22,6 +22,8 @@ void send_forget(Machine& machine, InodeId inode_id, uint64_t lookup_count);
 void apply_attributes(Inode& inode, const fuse_entry_param& reply, uint64_t request_version);
 // Makes the kernel ignore the attributes in the replies to all requests that have begun.
 void advance_version(Inode& inode);
+// fuse_write_update_attr, which ignores FUSE_I_SIZE_UNSTABLE.
+void record_write(Inode& inode, uint64_t end_offset);
 // fuse_dir_changed.
 void record_directory_change(Inode& directory);
 

@@ -331,11 +331,7 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
                    .map([&](uint64_t size_bytes) { written_bytes += size_bytes; });
     }
   }
-  advance_version(inode);
-  if (written_bytes != 0 && offset + written_bytes > inode.get_size_bytes()) {
-    inode.attributes.st_size = static_cast<off_t>(offset + written_bytes);
-  }
-  inode.invalid_mask |= kSizeField | kTimeFields;
+  record_write(inode, written_bytes == 0 ? 0 : offset + written_bytes);
   inode.is_size_unstable = false;
   return result;
 }

@@ -81,9 +81,6 @@ class FuseConnection {
   void wait_for_replies();
   void wait_for_queued_requests();
 
-  [[nodiscard]] bool is_unanswered(uint64_t request_id) const {
-    return requests_.contains(request_id) && !unwritten_ids_.contains(request_id);
-  }
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
   [[nodiscard]] std::string describe_requests() const;
 

@@ -68,9 +68,8 @@ struct StoreGroup {
 
 // The functions that can discard a store without a request. README.md lists their conditions.
 enum class DiscardCause : uint8_t {
-  kLateTruncation,    // fuse_change_attributes.
-  kCroppedWriteBack,  // fuse_send_writepage.
-  kRefill,            // fuse_read_folio, after fuse_send_write_pages has marked the page invalid.
+  kLateTruncation,  // fuse_change_attributes.
+  kRefill,          // fuse_read_folio, after fuse_send_write_pages has marked the page invalid.
 };
 
 // A store that was made under the condition of `cause`. It is checked unless `on_discard` runs.
@@ -94,7 +93,6 @@ struct Page {
   std::shared_ptr<StoreGroup> stores;  // Those that last made it dirty.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   bool has_withdrawn_write = false;  // A fatal signal kept its WRITE from the daemon.
-  bool follows_setattr = false;      // It was added after the reply to the latest SETATTR.
   bool follows_extension = false;  // It was added after the size had outgrown a running truncation.
   // The file offset from which it has zeros that the daemon cannot keep a read from copying.
   uint64_t padding_offset = UINT64_MAX;
@@ -161,8 +159,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is_write_back_blocked = false;                // FUSE_NOWRITE.
   std::vector<std::weak_ptr<Handle>> write_handles;  // Those with a shared writable mapping.
   int write_back_error = 0;
-  uint64_t setattr_request_id = 0;  // The latest that has reached the daemon.
-  bool has_sent_write = false;      // A cached WRITE has reached the daemon and has no reply yet.
+  bool has_sent_write = false;  // A cached WRITE has reached the daemon and has no reply yet.
   // Counts the WRITEs before whose arrival another thread had replaced one of their pages.
   uint64_t overtaken_write_count = 0;
   // The sizes that apply_attributes has stored, after which its thread was preempted.

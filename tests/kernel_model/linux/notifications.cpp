@@ -24,6 +24,21 @@ bool notify_inode(Machine& machine, InodeId inode_id, const std::optional<PageRa
   return true;
 }
 
+void notify_size(Machine& machine, InodeId inode_id, uint64_t size_bytes) {
+  const InodePointer inode = find_inode(machine, inode_id);
+  machine.scheduler.log_event("STORE {:x}{} size={}", inode_id, inode ? "" : " (missing)",
+                              size_bytes);
+  if (!inode) {
+    return;
+  }
+  if (size_bytes > inode->get_size_bytes()) {
+    PROBE("kernel.size_raised_by_store");
+    record_write(*inode, size_bytes);
+  }
+  machine.scheduler.allow_preemption();
+  grab_page(*inode, (size_bytes - 1) / kPageBytes)->is_locked = false;
+}
+
 void notify_entry(Machine& machine, InodeId parent_id, const std::string& name,
                   bool is_expire_only) {
   const InodePointer parent = find_inode(machine, parent_id);

@@ -17,5 +17,7 @@ void notify_entry(Machine& machine, InodeId parent_id, const std::string& name,
                   bool is_expire_only);
 // fuse_try_prune_one_inode.
 void notify_prune(Machine& machine, InodeId inode_id);
+// fuse_notify_store, for one byte before `size_bytes` whose copy fails. It can add an invalid page.
+void notify_size(Machine& machine, InodeId inode_id, uint64_t size_bytes);
 
 }  // namespace epochfs::kernel_model

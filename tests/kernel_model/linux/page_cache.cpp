@@ -34,7 +34,6 @@ PagePointer add_locked_page(Inode& inode, uint64_t index) {
   return inode.pages[index] = std::make_shared<Page>(Page{
              .index = index,
              .is_locked = true,
-             .follows_setattr = !inode.machine.connection.is_unanswered(inode.setattr_request_id),
              .follows_extension = !inode.running_truncations.empty() &&
                                   *inode.running_truncations.begin() < inode.get_size_bytes()});
 }
@@ -143,7 +142,6 @@ void send_write_backs(Inode& inode) {
     if (entry == inode.write_backs.end()) {
       return;
     }
-    discard_stores(inode, DiscardCause::kCroppedWriteBack, entry->stores, inode.get_size_bytes());
     const uint64_t offset = entry->page_index * kPageBytes;
     if (offset >= inode.get_size_bytes()) {
       inode.write_backs.erase(entry);
@@ -293,7 +291,7 @@ void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset, 
     } else {
       inode.machine.scheduler.log_event("zero {} bytes at {} of {:x}", size_bytes, offset,
                                         inode.id);
-      if ((is_write || page->follows_setattr) && page->is_valid &&
+      if (is_write && page->is_valid &&
           page->data.find_first_not_of('\0', offset - page_offset) <
               offset - page_offset + size_bytes) {
         inode.zeroed_ranges.push_back({offset, offset + size_bytes});

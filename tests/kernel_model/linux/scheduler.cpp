@@ -138,7 +138,7 @@ uint64_t Scheduler::get_expiry_tick(double timeout_s) const {
 std::vector<pid_t> Scheduler::list_visible_threads() const {
   std::vector<pid_t> thread_ids;
   for (const auto& [thread_id, thread] : threads_) {
-    if (!thread.is_hidden && !thread.is_daemon) {
+    if (!thread.is_hidden && &thread != current_thread_) {
       thread_ids.push_back(thread_id);
     }
   }

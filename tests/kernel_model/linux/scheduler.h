@@ -88,7 +88,7 @@ class Scheduler {
   [[nodiscard]] uint64_t get_expiry_tick(double timeout_s) const;
 
   [[nodiscard]] bool has_threads() const { return !threads_.empty(); }
-  // Returns those that /proc shows, without the daemon's own.
+  // Returns those that /proc shows, except the current one.
   [[nodiscard]] std::vector<pid_t> list_visible_threads() const;
   [[nodiscard]] std::string describe_threads() const;
   [[nodiscard]] const SchedulerOptions& get_options() const { return options_; }

@@ -42,7 +42,7 @@ std::optional<std::string> make_thread_file(const Thread& thread, std::string_vi
 std::string get_thread_path(pid_t /*thread_id*/, std::string_view /*name*/) { return {}; }
 
 // SimulatedNotifier asks the scheduler instead.
-std::vector<pid_t> list_foreign_threads() { return {}; }
+std::vector<pid_t> list_other_threads() { return {}; }
 
 std::ifstream open_thread_file(pid_t thread_id, std::string_view name) {
   const Thread* thread = kernel_model::find_thread(thread_id);

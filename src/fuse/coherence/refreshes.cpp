@@ -1,0 +1,264 @@
+// The refresh of the kernel's copy of the attributes.
+//
+// The kernel ignores the attributes in a reply if anything updated or invalidated the inode after
+// the request began, and the system call continues with the old copy. A read then misses appended
+// data or returns zeros for removed data, and a permission check uses the old mode. So after
+// another client has changed them, the daemon updates that copy and reads it back, before it
+// answers a request that depends on it. A notification raises the size. For any other change, the
+// daemon itself calls stat on the inode.
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A write or truncation makes the kernel ignore a smaller size while it waits for the page of a
+// READ. So a READ stops waiting after this many refreshes that the kernel ignored for no other
+// reason. Every runnable thread runs between two of them.
+constexpr uint8_t kMaxIgnoredRefreshCount = 3;
+constexpr uint8_t kRefreshImpossible = UINT8_MAX;
+
+}  // namespace
+
+// Without root, a refresh needs a descriptor. Opening the path can wait for the lock of a
+// directory, so only a caller that holds no lock may wait for that.
+Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_id) {
+  if (request.ignored_refresh_count != kRefreshImpossible || request.close_path ||
+      !has_uncertain_access(inode_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  std::optional<std::string> path = inodes_.find_path(inode_id);
+  if (!call.is_lock_free || !path) {
+    return {};
+  }
+  PROBE("fuse.inode_opened_by_path");
+  request.ignored_refresh_count = 0;
+  request.close_path = [] {};
+  ++own_call_count_;
+  kernel_.look_up_path(std::move(*path),
+                       [this, held = request.shared_from_this()](InodeId, Task close_path) {
+                         --own_call_count_;
+                         if (held->close_path) {
+                           held->close_path = std::move(close_path);
+                           resume_request_(held, {});
+                         } else {
+                           close_path();  // The request was cancelled.
+                         }
+                       });
+  hold_request(request);
+  return tl::unexpected(Error{kPostponed});
+}
+
+Result<void> Coherence::confirm_size(Request& request, client::Operation& operation,
+                                     InodeId inode_id) {
+  if (!is_size_in_use(inode_id) || operation.get_pending_mutation() != nullptr) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
+  return would_resize(view) ? confirm_attributes(request, view) : Result<void>();
+}
+
+// Succeeds once the kernel's copy of the attributes equals `view`.
+Result<void> Coherence::confirm_attributes(Request& request, const client::InodeView& view) {
+  const InodeId inode_id = view.inode_id;
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr) {
+    return {};
+  }
+  // The root starts with mode 0, and no invalidation can wait for an unknown thread to replace it.
+  inode->are_permissions_confirmed &= inode->is_reported || request.thread_id != 0;
+  record_attributes(*inode, view);
+  if (has_outdated_resize(inode_id)) {
+    PROBE("fuse.request_follows_outdated_resize");
+    watch_locked_resize(inode_id);
+    RETURN_IF_ERROR(follow_resize(request, inode_id, locked_resizes_.at(inode_id)));
+  }
+  const bool is_fill = request.kind == RequestKind::kPageFill;
+  if (inode->is_size_confirmed && (is_fill || inode->are_permissions_confirmed)) {
+    return {};
+  }
+  if (std::exchange(request.refreshed_size_bytes, inode->reported.size_bytes) !=
+          inode->reported.size_bytes &&
+      is_size_in_use(inode_id)) {
+    request.ignored_refresh_count = 0;
+  }
+  if (is_fill && request.ignored_refresh_count >= kMaxIgnoredRefreshCount) {
+    return {};
+  }
+  Activity* activity = find_activity(inode_id);
+  if (request.ignored_refresh_count == kRefreshImpossible) {
+    // The caller will truncate the pages itself, unless the refresh for a held fill does.
+    if (inode->has_shrunk && has_held_request(inode_id, [&](const Request& other) {
+          return other.kind != RequestKind::kDirectWrite &&
+                 other.range.end > inode->reported.size_bytes;
+        })) {
+      return postpone_request(request, activity->waiters);
+    }
+    // A thread's second request began after the last INVAL_INODE if its first reply followed that.
+    if (request.thread_id != 0 && !invalidations_.contains(inode->invalidation_id) &&
+        std::exchange(inode->last_thread_id, request.thread_id) == request.thread_id) {
+      inode->are_permissions_confirmed = true;
+    }
+    return {};
+  }
+  if (activity == nullptr || !activity->is_refreshing) {
+    // The resize for which a drain waits may sleep on a fill that needs this refresh.
+    if (is_draining(inode_id, is_fill && has_resize(inode_id) ? Drain::Phase::kThreads
+                                                              : Drain::Phase::kResizes)) {
+      return postpone_request(request, drain_waiters_);
+    }
+    // So may the call of the previous refresh.
+    if (activity != nullptr && (activity->is_raising_size || is_shrink_blocked(inode_id) ||
+                                (!is_fill && activity->refresh_call_count != 0))) {
+      return postpone_request(request, activity->waiters);
+    }
+    start_refresh(inode_id, request.thread_id);
+  }
+  request.follows_refresh = true;
+  return postpone_request(request, activities_.at(inode_id).refresh_waiters);
+}
+
+// The kernel would ignore the smaller size, or truncate the pages that a WRITE has filled.
+bool Coherence::is_shrink_blocked(InodeId inode_id) {
+  return inodes_.find_inode(inode_id)->has_shrunk &&
+         has_held_request(inode_id, [](const Request& request) {
+           return request.is_truncation || request.kind == RequestKind::kCachedWrite;
+         });
+}
+
+// The file must not shrink until `on_done` runs, unless its size is then unconfirmed.
+void Coherence::raise_size(InodeId inode_id, uint64_t size_bytes, const Task& on_done) {
+  activities_[inode_id].is_raising_size = true;
+  record_notification(inode_id);
+  kernel_.raise_size(inode_id, size_bytes, [this, inode_id, on_done] {
+    activities_.at(inode_id).is_raising_size = false;
+    record_notification(inode_id);
+    on_done();
+    update_activity(inode_id);
+  });
+}
+
+bool Coherence::is_raising_size(InodeId inode_id) {
+  const Activity* activity = find_activity(inode_id);
+  return activity != nullptr && activity->is_raising_size;
+}
+
+void Coherence::start_refresh(InodeId inode_id, pid_t thread_id) {
+  PROBE("fuse.attribute_refresh");
+  KernelInode& inode = *inodes_.find_inode(inode_id);
+  inode.has_refreshed_size |= !inode.is_size_confirmed;
+  const KernelAttributes expected = inode.reported;
+  const bool may_grow = !inode.is_size_confirmed && expected.size_bytes > inode.min_size_bytes &&
+                        is_size_in_use(inode_id);
+  Activity& activity = activities_[inode_id];
+  activity.is_refreshing = true;
+  activity.has_raised_size = may_grow;
+  ++activity.refresh_call_count;
+  ++own_call_count_;
+  const auto on_returned = [this, inode_id] {
+    --own_call_count_;
+    if (--activities_.at(inode_id).refresh_call_count == 0) {
+      refresh_resizes_.erase(inode_id);
+    }
+    update_activity(inode_id);
+  };
+  const auto call_stat = [=, this] {
+    const KernelInode* current = inodes_.find_inode(inode_id);
+    kernel_.refresh_attributes(
+        inode_id, thread_id, expected,
+        std::bind_front(&Coherence::finish_refresh, this, inode_id, thread_id,
+                        current == nullptr ? 0 : current->notification_count, expected),
+        on_returned);
+  };
+  if (may_grow) {
+    raise_size(inode_id, expected.size_bytes, call_stat);
+  } else {
+    call_stat();
+  }
+}
+
+// Precedes the reply to a GETATTR of the daemon itself.
+Result<void> Coherence::prepare_refresh_reply(const Request& request, client::Operation& operation,
+                                              const client::InodeView& view) {
+  const InodeId inode_id = view.inode_id;
+  KernelInode& inode = *inodes_.find_inode(inode_id);
+  record_attributes(inode, view);
+  Activity* activity = find_activity(inode_id);
+  if (activity == nullptr || activity->refresh_call_count == 0) {
+    return {};
+  }
+  if (!inode.is_size_confirmed && !inode.is_directory) {
+    if (is_shrink_blocked(inode_id)) {  // The waiters start another refresh.
+      return make_error(std::errc::device_or_resource_busy, "inode_id={} has a held mutation",
+                        inode_id);
+    }
+    uint64_t size_bytes = inode.reported.size_bytes;
+    RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, size_bytes));
+    if (const auto previous = refresh_resizes_.find(inode_id); previous != refresh_resizes_.end()) {
+      PROBE("fuse.overlapping_refresh");
+      size_bytes = std::min(size_bytes, previous->second.size_bytes);
+    }
+    refresh_resizes_[inode_id] = {request.kind, request.arrival_sequence, size_bytes,
+                                  request.thread_id};
+  }
+  activity->is_refresh_answered = activity->is_refreshing;
+  return {};
+}
+
+void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notification_count,
+                               const KernelAttributes& expected,
+                               const std::optional<KernelAttributes>& attributes) {
+  Activity& activity = activities_.at(inode_id);
+  const bool was_answered = std::exchange(activity.is_refresh_answered, false);
+  activity.is_refreshing = false;
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode != nullptr && !attributes) {
+    PROBE("fuse.attribute_refresh_impossible");
+    inode->is_size_confirmed |= !inode->has_shrunk && inode->open_count != 0 &&
+                                inode->are_permissions_confirmed && activity.has_raised_size &&
+                                expected == inode->reported;
+    // The inode may still be reachable through the descriptors of another caller.
+    for (const RequestPointer& request : activity.refresh_waiters) {
+      if (request->thread_id == thread_id) {
+        request->ignored_refresh_count = kRefreshImpossible;
+      }
+    }
+    // The kernel may search the directory by an old mode, so each name must be checked by a LOOKUP.
+    if (inode->is_directory && !inode->are_permissions_confirmed) {
+      fence_directory(inode_id);
+    }
+  } else if (inode != nullptr) {
+    inode->has_shrunk = attributes->size_bytes > inode->reported.size_bytes;
+    inode->is_size_confirmed = attributes->size_bytes == inode->reported.size_bytes;
+    inode->are_permissions_confirmed = attributes->has_same_permissions(inode->reported);
+    if (inode->is_size_confirmed) {
+      inode->unapplied_size_bytes.reset();
+    }
+    if (*attributes != expected && expected == inode->reported &&
+        notification_count == inode->notification_count) {
+      PROBE("fuse.attribute_refresh_ignored");
+      for (const RequestPointer& request : std::exchange(activity.refresh_waiters, {})) {
+        if (was_answered && !inode->unapplied_size_bytes &&
+            !has_held_request(inode_id, &Request::is_truncation) &&
+            request->ignored_refresh_count < kMaxIgnoredRefreshCount) {
+          ++request->ignored_refresh_count;
+        }
+        if (request->kind == RequestKind::kPageFill && request->ignored_refresh_count != 0) {
+          run_after_all_threads(inode_id, make_resume_task(*request));
+        } else {
+          std::ignore = poll_request(*request);
+        }
+      }
+    }
+  }
+  resume_requests(activity.refresh_waiters);
+  update_activity(inode_id);
+}
+
+}  // namespace epochfs::fuse

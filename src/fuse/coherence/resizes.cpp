@@ -1,0 +1,246 @@
+// Resizes: system calls that change the kernel's size or truncate its pages after their reply.
+//
+// Such a call sends no further request, and sleeps on each page that a fill has locked. If the size
+// of the file changed before it returned, it would zero current data or expose the padding of a
+// page. So the size stays until then: a drain or an extension waits, and fills are still answered.
+//
+// A wait ends early only if the call is stalled, which means that it depends on the waiter. A timer
+// starts that check and does not decide it: every runnable thread runs, and the call must then be
+// asleep while no request of the file waits for the servers.
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// A wait for all threads reads the whole of /proc, so this many polls precede it.
+constexpr uint16_t kPollCountBeforeProbe = 50;
+// No probe shows whether a thread outside the daemon's PID namespace is runnable.
+constexpr uint16_t kHiddenThreadPollCount = 500;
+
+}  // namespace
+
+// The call of `request` holds the lock of the inode until it returns.
+void Coherence::track_locked_resize(const Request& request, uint64_t size_bytes) {
+  Resize& resize = locked_resizes_[request.file_id];
+  if (resize.sequence != request.arrival_sequence) {
+    resized_file_ids_.erase(resize.thread_id);
+    resize = {request.kind, request.arrival_sequence, size_bytes, request.thread_id};
+  }
+  resize.size_bytes = size_bytes;
+  resize.has_lost_session = false;
+  if (request.thread_id != 0) {
+    resized_file_ids_[request.thread_id] = request.file_id;
+  }
+}
+
+// The kernel ends a cached WRITE at a page that is written in part and has no valid data. Another
+// client must not append before the rest arrives. The first request does not say whether a second
+// follows, and the second starts at a page boundary.
+void Coherence::track_split_write(const Request& request) {
+  const ByteRange& range = request.range;
+  if (range.end % options_.page_bytes == 0 && range.end - range.begin < options_.page_bytes) {
+    track_locked_resize(request, request.range.end);
+  } else {
+    end_locked_resize(request.file_id);
+  }
+}
+
+bool Coherence::has_locked_resize(InodeId inode_id, RequestKind kind) const {
+  const auto resize = locked_resizes_.find(inode_id);
+  return resize != locked_resizes_.end() && resize->second.kind == kind;
+}
+
+bool Coherence::has_resize(InodeId inode_id) const {
+  return locked_resizes_.contains(inode_id) || refresh_resizes_.contains(inode_id);
+}
+
+// Whether a call may still store a size that another client has replaced. It has then outlasted its
+// session, or has changed a hot file without a lease.
+bool Coherence::has_outdated_resize(InodeId inode_id) {
+  const auto entry = locked_resizes_.find(inode_id);
+  const KernelInode* inode =
+      entry == locked_resizes_.end() ? nullptr : inodes_.find_inode(inode_id);
+  if (inode == nullptr) {
+    return false;
+  }
+  const Resize& resize = entry->second;
+  const uint64_t size_bytes = inode->reported.size_bytes;
+  return (resize.kind == RequestKind::kMutation ? resize.size_bytes != size_bytes
+                                                : resize.size_bytes > size_bytes) &&
+         !has_held_request(inode_id, [&](const Request& request) {
+           return request.arrival_sequence == resize.sequence;
+         });
+}
+
+// Ends the resizes that have returned, or that `request` continues at a higher offset.
+void Coherence::end_previous_resizes(const Request& request) {
+  if (request.kind == RequestKind::kCachedWrite && reserved_ids_.contains(request.file_id) &&
+      has_locked_resize(request.file_id, request.kind)) {
+    track_locked_resize(request, request.range.end);  // It may be the second part.
+    return;
+  }
+  if (request.kind == RequestKind::kDirectWrite || request.kind == RequestKind::kCachedWrite ||
+      request.is_truncation) {
+    end_locked_resize(request.file_id);
+  }
+  // A read-ahead can arrive after a later request of its thread.
+  if (const auto entry = resized_file_ids_.find(request.thread_id);
+      entry != resized_file_ids_.end() && request.kind != RequestKind::kPageFill) {
+    end_locked_resize(entry->second);
+  }
+}
+
+void Coherence::end_locked_resize(InodeId inode_id) {
+  const auto entry = locked_resizes_.find(inode_id);
+  if (entry == locked_resizes_.end()) {
+    return;
+  }
+  if (has_outdated_resize(inode_id)) {
+    KernelInode& inode = *inodes_.find_inode(inode_id);
+    inode.is_size_confirmed = false;
+    inode.has_shrunk = true;
+    inode.min_size_bytes = std::min(inode.min_size_bytes, entry->second.size_bytes);
+    invalidate_attributes(inode_id);
+  }
+  resized_file_ids_.erase(entry->second.thread_id);
+  locked_resizes_.erase(entry);
+  if (!drains_.empty()) {
+    post_task([this] { review_drains(); });
+  }
+}
+
+// Ends the locked resize of the file, if it has one, once its call has released the inode's lock.
+void Coherence::watch_locked_resize(InodeId inode_id) {
+  const auto entry = locked_resizes_.find(inode_id);
+  if (entry == locked_resizes_.end() || std::exchange(entry->second.is_lock_awaited, true)) {
+    return;
+  }
+  kernel_.expire_names(inode_id, {"."}, [this, inode_id, sequence = entry->second.sequence] {
+    if (const auto current = locked_resizes_.find(inode_id);
+        current != locked_resizes_.end() && current->second.sequence == sequence) {
+      end_locked_resize(inode_id);
+    }
+  });
+}
+
+// Whether the call may sleep on a request that completes without a new lease, or is runnable. The
+// thread of another process can also run in user mode, so only a probe waits for that.
+bool Coherence::may_progress(InodeId inode_id, const Resize& resize) {
+  const bool is_reserved = reserved_ids_.contains(inode_id);
+  const auto is_independent = [&](const Request& request) {
+    if (request.arrival_sequence == resize.sequence) {
+      return !resize.has_lost_session && (request.kind != RequestKind::kCachedWrite || is_reserved);
+    }
+    return request.is_loading || (request.kind == RequestKind::kWriteBack && is_reserved);
+  };
+  return is_raising_size(inode_id) || has_held_request(inode_id, is_independent) ||
+         (kernel_.is_own_thread(resize.thread_id) &&
+          kernel_.read_system_call(resize.thread_id).kind == SystemCallKind::kRunning);
+}
+
+// Postpones `request`, unless `resize` is stalled.
+Result<void> Coherence::follow_resize(Request& request, InodeId inode_id, const Resize& resize) {
+  if (request.blocks_resize) {
+    return {};
+  }
+  const uint16_t poll_count = resize.thread_id == 0 && resize.sequence != 0 ? kHiddenThreadPollCount
+                                                                            : kPollCountBeforeProbe;
+  if (may_progress(inode_id, resize)) {
+    request.idle_poll_count = std::min(request.idle_poll_count, poll_count);
+    return poll_request(request);
+  }
+  if (request.idle_poll_count > poll_count) {
+    PROBE("fuse.request_blocks_resize");
+    request.blocks_resize = true;
+    return {};
+  }
+  if (++request.idle_poll_count <= poll_count) {
+    return poll_request(request);
+  }
+  run_after_all_threads(inode_id, make_resume_task(request));
+  return tl::unexpected(Error{kPostponed});
+}
+
+// Must succeed before a mutation that may extend the file to `size_bytes`, in the same attempt.
+Result<void> Coherence::prepare_extension(Request& request, client::Operation& operation,
+                                          InodeId inode_id, uint64_t size_bytes) {
+  const auto refresh = refresh_resizes_.find(inode_id);
+  if (refresh == refresh_resizes_.end() || size_bytes <= refresh->second.size_bytes ||
+      operation.get_pending_mutation() != nullptr) {
+    return {};
+  }
+  PROBE("fuse.extension_waits_for_refresh");
+  RETURN_IF_ERROR(operation.get_access_attributes(inode_id));  // The fills need that lease too.
+  resume_requests(activities_.at(inode_id).waiters);           // See admit_fill.
+  return follow_resize(request, inode_id, refresh->second);
+}
+
+// Returns whether the resizes of the drain's files have returned or are stalled. Its first phase
+// waits only for earlier ones, so that a series of them cannot starve it.
+bool Coherence::pass_resizes(Drain& drain) {
+  bool is_complete = true;
+  for (Resizes* resizes : {&locked_resizes_, &refresh_resizes_}) {
+    for (auto& [inode_id, resize] : *resizes) {
+      if (!drain.contains_inode(inode_id) || resize.stall_sequence > drain.start_sequence ||
+          (drain.phase == Drain::Phase::kResizes && resize.sequence > drain.start_sequence) ||
+          !admit_page_requests(drain, inode_id)) {
+        continue;
+      }
+      PROBE("fuse.recall_waits_for_resize");
+      is_complete = false;
+      watch_locked_resize(inode_id);
+      if (drain.is_probe_due) {
+        probe_resize(*resizes, inode_id);
+      }
+    }
+  }
+  return is_complete;
+}
+
+void Coherence::probe_resize(Resizes& resizes, InodeId inode_id) {
+  const Resize resize = resizes.at(inode_id);
+  probe_stall(
+      inode_id, [=, this] { return may_progress(inode_id, resize); },
+      [=, this, &resizes] {
+        if (const auto current = resizes.find(inode_id);
+            current != resizes.end() && current->second.sequence == resize.sequence) {
+          PROBE("fuse.resize_stalled");
+          current->second.stall_sequence = ++last_sequence_;
+        }
+      });
+}
+
+// Runs `on_stalled` if the file does not change and `is_progressing` stays false while every
+// runnable thread runs.
+void Coherence::probe_stall(InodeId inode_id, const std::function<bool()>& is_progressing,
+                            const Task& on_stalled) {
+  const auto get_idle_change_count = [=, this]() -> std::optional<uint64_t> {
+    const KernelInode* inode = inodes_.find_inode(inode_id);
+    return inode == nullptr || is_progressing() ? std::nullopt : std::optional(inode->change_count);
+  };
+  if (const std::optional<uint64_t> change_count = get_idle_change_count()) {
+    PROBE("fuse.lock_holder_probed");
+    run_after_all_threads(inode_id, [=] {
+      if (get_idle_change_count() == change_count) {
+        on_stalled();
+      }
+    });
+  }
+}
+
+// Also waits until their requests have arrived. The second pass covers the threads that the first
+// has woken.
+void Coherence::run_after_all_threads(InodeId inode_id, Task task) {
+  const auto run_pass = [this, inode_id](Task on_done) {
+    kernel_.invalidate_pages(inode_id, {}, /*may_be_dirty=*/true, {kAllThreads},
+                             std::move(on_done));
+  };
+  run_pass(std::bind_front(run_pass, std::move(task)));
+}
+
+}  // namespace epochfs::fuse
