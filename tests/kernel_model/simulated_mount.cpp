@@ -222,7 +222,7 @@ void SimulatedMount::monitor_client() {
     Call loss = start_call(fmt::format("recover after {:?}", status.discarded->reason));
     loss.kind = Call::Kind::kLoss;
     recovery_reasons_.push_back(status.discarded->reason);
-    ++machine_.recovery_count;
+    ++machine_.connection.recovery_count;
     std::ignore = client_->get_client().acknowledge_discarded_epochs();
     finish_call(std::move(loss));
   } else if (status.saved_sequence == status.accepted_sequence &&

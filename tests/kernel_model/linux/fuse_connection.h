@@ -29,6 +29,7 @@ struct FuseReply {
   fuse_file_info info{};
   std::string data;
   std::vector<ListedEntry> listed_entries;
+  uint64_t recovery_count = 0;  // When the daemon replied.
 };
 
 // Calls the handler of one request.
@@ -83,6 +84,8 @@ class FuseConnection {
 
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
   [[nodiscard]] std::string describe_requests() const;
+
+  uint64_t recovery_count = 0;  // The runs of `epochfs recover`.
 
  private:
   void run_on_worker(Task task);

@@ -60,8 +60,8 @@ struct StoreGroup {
   bool lacks_space = false;
   bool lacks_lease = false;
   int error_number = 0;
-  // Machine::recovery_count when the write-back was sent, or at the fill if `lacks_space`, and at
-  // the reply.
+  // FuseConnection::recovery_count when the write-back was sent, or at the fill if `lacks_space`,
+  // and at the reply.
   uint64_t first_recovery_count = 0;
   uint64_t last_recovery_count = 0;
 };
@@ -89,7 +89,7 @@ struct Page {
   bool is_removed = false;
   bool is_filled_by_fault = false;  // In a writable mapping of a visible thread.
   bool lacks_space = false;  // Another READ has filled it after the daemon had reported ENOSPC.
-  uint64_t fill_recovery_count = 0;    // Machine::recovery_count at that READ.
+  uint64_t fill_recovery_count = 0;    // FuseConnection::recovery_count at that READ.
   std::shared_ptr<StoreGroup> stores;  // Those that last made it dirty.
   bool is_being_written = false;  // It is valid only through a write whose WRITE has no reply yet.
   bool has_withdrawn_write = false;  // A fatal signal kept its WRITE from the daemon.
@@ -199,7 +199,6 @@ struct Machine {
   std::function<bool(InodeId)> lacks_space;  // Whether the daemon could not reserve its pages.
   std::vector<std::shared_ptr<StoreGroup>> lost_stores;
   bool has_open_requests = true;   // The negation of fuse_conn::no_open.
-  uint64_t recovery_count = 0;     // The runs of `epochfs recover`.
   uint64_t attribute_version = 1;  // fuse_conn::attr_version.
   uint64_t last_object_id = 0;     // Numbers dentries and mappings.
   std::map<InodeId, std::weak_ptr<Inode>> inodes;

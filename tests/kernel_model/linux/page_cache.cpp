@@ -94,7 +94,7 @@ void finish_read(Inode& inode, std::span<const PagePointer> pages, uint64_t requ
       pages[index]->data = data.substr(index * kPageBytes, kPageBytes);
       pages[index]->lacks_space =
           !pages[index]->is_filled_by_fault && inode.machine.lacks_space(inode.id);
-      pages[index]->fill_recovery_count = inode.machine.recovery_count;
+      pages[index]->fill_recovery_count = reply->recovery_count;
       pages[index]->is_valid = true;
       // The thread that has set FUSE_I_SIZE_UNSTABLE has no request, and may wait for this page.
       if (inode.is_size_unstable && !inode.is_write_back_blocked && !inode.has_sent_write &&
@@ -149,7 +149,7 @@ void send_write_backs(Inode& inode) {
     }
     entry->is_sent = true;
     if (!entry->stores->lacks_space) {
-      entry->stores->first_recovery_count = inode.machine.recovery_count;
+      entry->stores->first_recovery_count = inode.machine.connection.recovery_count;
     }
     fuse_file_info info{.fh = entry->handle->info.fh};
     info.writepage = 1;
@@ -162,7 +162,7 @@ void send_write_backs(Inode& inode) {
             PROBE("kernel.write_back_failed");
             file->write_back_error = static_cast<int>(reply.error().code);
             entry->stores->error_number = file->write_back_error;
-            entry->stores->last_recovery_count = file->machine.recovery_count;
+            entry->stores->last_recovery_count = file->machine.connection.recovery_count;
             file->machine.lost_stores.push_back(entry->stores);
           }
           file->invalid_mask |= kTimeFields;
