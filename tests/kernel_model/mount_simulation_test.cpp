@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <initializer_list>
+
 #include "base/probe.h"
 
 namespace epochfs::kernel_model {
@@ -88,6 +90,17 @@ TEST_P(MountSimulation, GivesOnlyRightAnswersDuringResizes) {
     EXPECT_NE(get_probe_counter(name), 0) << "no seed has reached probe " << name;
   }
 #endif
+}
+
+// Each has failed once; see journal/page-cache-truncation.md.
+TEST(MountSimulationRegression, GivesOnlyRightAnswers) {
+  spdlog::set_level(spdlog::level::critical);
+  for (const uint64_t seed : std::initializer_list<uint64_t>{
+           2404974, 2607392, 3035800, 3056844, 3410028, 3412969, 1003104795, 1003209375, 1003309341,
+           1003315097, 1003315973, 4003009413, 4003043751, 4003214960, 6003327686}) {
+    const Result<uint64_t> result = run_mount_simulation(seed);
+    EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;
+  }
 }
 
 TEST_P(MountSimulation, ReplaysExactlyFromItsSeed) {

@@ -262,6 +262,7 @@ TEST_P(PageCacheRace, ARefreshThatSleepsOnAWriteDoesNotHideItsData) {
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
   start_thread(0ms, [&](Thread&) {
     EXPECT_EQ(load_byte(0), 'a');
+    invalidate_pages(file_.get_inode(), {1, 1});
     // The refresh has stored the size. It will zero the first page, and then sleep on the second.
     ASSERT_OK(write_file(file_, kPageBytes - 1, "bb"));
     EXPECT_EQ(load_byte(kPageBytes - 1), 'b');
@@ -388,17 +389,9 @@ TEST_P(PageCacheRace, TheSecondPartOfAWriteAndAFillOfItsPageCompleteDuringARecal
     EXPECT_EQ(load_byte(kPageBytes), 'b');
   });
   ASSERT_TRUE(cluster_.get_world().run_until([&] { return is_refilled; }, 5s));
-  start_thread(0ms, [&](Thread&) {
-    const std::string name = fmt::format("invalidate_pages({:x})", inode.id);
-    get_scheduler().wait_until("page job", [&] {
-      Thread* job = inode.has_sent_write ? find_thread(name) : nullptr;
-      if (job != nullptr) {
-        job->scheduling_delay = kSchedulingDelay;
-      }
-      return thread_count_ == 1;
-    });
-  });
+  const Duration start_time = cluster_.get_world().get_elapsed_time();
   EXPECT_EQ(remote_.read_file("/d/file").value().back(), 'b');
+  EXPECT_LT(cluster_.get_world().get_elapsed_time() - start_time, 1s);  // Below kProbeInterval.
   join_threads();
 }
 
