@@ -643,6 +643,29 @@ TEST_P(PageCacheRace, AWriteBackBehindATruncationDoesNotReachTheNextSession) {
   EXPECT_THAT(remote_.read_file("/d/file").value(), testing::StartsWith("c"));
 }
 
+TEST_P(PageCacheRace, AStoreToThePageOfAHeldWriteDoesNotReachTheNextSession) {
+  start_thread(0ms, [&](Thread&) { store_byte(0, 'b'); });
+  join_threads();
+  mount_.set_paused(true);
+  start_thread(0ms, [&](Thread&) { std::ignore = write_file(file_, 1, "w"); });
+  // This lock keeps the background write-back from cleaning the page.
+  bool is_resumed = false;
+  start_thread(1ms, [&](Thread&) {
+    const PagePointer page = grab_page(file_.get_inode(), 0);
+    get_scheduler().wait_until("reply",
+                               [&] { return is_resumed && !file_.get_inode().has_sent_write; });
+    page->is_locked = false;
+  });
+  cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  ASSERT_OK(remote_.write_file("/d/file", 0, "c"));
+  mount_.set_paused(false);
+  ASSERT_TRUE(cluster_.get_world().run_until([&] { return file_.get_inode().has_sent_write; }, 5s));
+  is_resumed = true;
+  join_threads();
+  cluster_.run_for(1s);
+  EXPECT_THAT(remote_.read_file("/d/file").value(), testing::StartsWith("c"));
+}
+
 TEST_P(PageCacheRace, ATruncationInTheNextSessionDoesNotHideALostStore) {
   start_thread(
       0ms, [&](Thread&) { access_mapping(file_, 1, /*is_store=*/true).value()->data[0] = 'b'; });

@@ -146,6 +146,9 @@ bool LeaseCheck::require_mergeable_status(InodeId inode_id, bool prefers_edge_ba
 void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
   if (!need.is_held && skips_missing_leases_) {
     is_edge_backed_ = false;
+    if (is_exclusive(need.mode)) {  // The lease lacks only its edge backing.
+      require_committed(need.range);
+    }
     return;
   }
   if (needs_.needs.size() < (need.is_held ? kMaxHeldNeedCount : kMaxNeedCount)) {

@@ -126,7 +126,7 @@ void Coherence::finish_request(Request& request) {
                        make_unreserved_error(request.file_id).value());
     }
   }
-  if (request.is_truncation && request.refuses_stores) {  // See lose_reservation.
+  if (request.has_lost_reservation) {  // See lose_reservation.
     discard_pages(request.file_id, kAllPages);
     discarding_ids_.erase(discarding_ids_.find(request.file_id));
   }

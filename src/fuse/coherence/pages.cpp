@@ -255,8 +255,10 @@ void Coherence::lose_reservation(InodeId inode_id) {
     return;
   }
   for (const RequestPointer& request : activity->held_requests) {
-    // A write-back that is queued behind it must fail even if the next session reserves the file.
-    if (request->is_truncation && !std::exchange(request->refuses_stores, true)) {
+    // A write-back that is queued behind a truncation, or whose page a job skips for a WRITE, must
+    // fail even if the next session reserves the file.
+    if ((request->is_truncation || request->kind == RequestKind::kCachedWrite) &&
+        !std::exchange(request->has_lost_reservation, true)) {
       discarding_ids_.insert(inode_id);
       if (const KernelInode* inode = inodes_.find_inode(inode_id);
           inode != nullptr && inode->mappable_count != 0 && activity->has_lost_reservation) {

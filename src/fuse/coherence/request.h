@@ -50,10 +50,11 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   uint64_t refreshed_size_bytes = 0;  // The size of the last refresh or raise_size for it.
   // Stores below this offset may be queued behind this truncation, and have lost their session.
   uint64_t lost_stores_end_offset = 0;
-  std::function<void()> close_path;  // Set if the daemon has opened the inode for this request.
-  bool is_held = false;              // It was not answered in its first attempt.
-  bool is_tracked = false;           // It is listed with the activity of `file_id`.
-  bool holds_inode_lock = false;     // It is a SETATTR without a size.
+  std::function<void()> close_path;   // Set if the daemon has opened the inode for this request.
+  bool is_held = false;               // It was not answered in its first attempt.
+  bool is_tracked = false;            // It is listed with the activity of `file_id`.
+  bool holds_inode_lock = false;      // It is a SETATTR without a size.
+  bool has_lost_reservation = false;  // Write-backs of its file fail until its pages are dropped.
   bool is_classified = false;
   bool has_passed_fence = false;
   bool has_dropped_listing = false;
