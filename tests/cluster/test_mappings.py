@@ -281,3 +281,15 @@ def test_full_file_system_refuses_a_store_up_front_and_allows_reads(start_cluste
     for name in ("dense", "allocated", "reserved"):
         assert (reader / name).read_bytes() == b"m" * MIB
     cluster.check_file_system(0)
+
+
+def test_store_to_the_last_byte_that_another_mount_appended_is_kept(directories):
+    """The daemon raises the kernel's size while the fault holds the lock of the last page."""
+    (directories[1] / "file").write_bytes(b"." * PAGE_BYTES)
+    with map_file(directories[0] / "file") as mapping:
+        os.truncate(directories[0] / "file", 1)
+        for offset in range(1, 9):
+            with open(directories[1] / "file", "ab") as file:
+                file.write(b".")
+            mapping[offset : offset + 1] = b"A"
+    assert (directories[1] / "file").read_bytes() == b"." + b"A" * 8

@@ -762,6 +762,28 @@ TEST_P(UnprivilegedDaemon, AShortFillLowersTheSize) {
   EXPECT_EQ(get_probe_counter("kernel.size_lowered_by_read"), previous_count + 1);
 }
 
+TEST_P(UnprivilegedDaemon, AStatWithoutADescriptorTruncatesNoLaterStore) {
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 0}));
+  // A truncation by the stat would sleep on this page, as on that of a held fill.
+  bool is_stored = false;
+  start_thread(0ms, [&](Thread&) {
+    const PagePointer page = grab_page(file_.get_inode(), 1);
+    get_scheduler().wait_until("store", [&] { return is_stored; });
+    page->is_locked = false;
+  });
+  start_thread(1ms, [&](Thread&) { EXPECT_EQ(stat_file(file_).value().st_size, 0); });
+  cluster_.run_for(kSchedulingDelay);
+  ASSERT_OK(remote_.write_file("/d/file", 0, "bb"));
+  start_thread(0ms, [&](Thread& thread) {
+    thread.open_inode_ids.insert(file_.get_inode().id);
+    ASSERT_OK(stat_file(file_));
+    store_byte(0, 'c');
+    is_stored = true;
+  });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "cb");
+}
+
 TEST_P(UnprivilegedDaemon, AChmodWithoutADescriptorZeroesNoDataOfAHeldFill) {
   start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
   join_threads();

@@ -107,7 +107,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     record_attributes(*inode, view);  // The next open confirms the size.
   } else {
     RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
-    RETURN_IF_ERROR(confirm_attributes(request, view));
+    RETURN_IF_ERROR(confirm_attributes(request, view, has_file_handle));
   }
   if (request.is_held && !is_own) {
     record_reply(request, 0, inode_id);

@@ -330,7 +330,8 @@ class Coherence final : public client::UpperCache {
 
   // refreshes.cpp
   Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
-  Result<void> confirm_attributes(Request& request, const client::InodeView& view);
+  Result<void> confirm_attributes(Request& request, const client::InodeView& view,
+                                  bool has_file_handle = false);
   [[nodiscard]] bool is_shrink_blocked(InodeId inode_id);
   void raise_size(InodeId inode_id, uint64_t size_bytes, const Task& on_done);
   [[nodiscard]] bool is_raising_size(InodeId inode_id);

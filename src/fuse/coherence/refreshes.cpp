@@ -65,7 +65,8 @@ Result<void> Coherence::confirm_size(Request& request, client::Operation& operat
 }
 
 // Succeeds once the kernel's copy of the attributes equals `view`.
-Result<void> Coherence::confirm_attributes(Request& request, const client::InodeView& view) {
+Result<void> Coherence::confirm_attributes(Request& request, const client::InodeView& view,
+                                           bool has_file_handle) {
   const InodeId inode_id = view.inode_id;
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr) {
@@ -93,6 +94,13 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
   }
   Activity* activity = find_activity(inode_id);
   if (request.ignored_refresh_count == kRefreshImpossible) {
+    // A lookup or a stat needs no copy of the size, so the kernel may ignore its reply.
+    if (request.kind == RequestKind::kOther && !has_file_handle &&
+        inode->are_permissions_confirmed && inode->has_shrunk && may_be_open(*inode)) {
+      PROBE("fuse.smaller_size_withheld");
+      invalidate_attributes(inode_id);
+      return {};
+    }
     // The caller will truncate the pages itself, unless the refresh for a held fill does.
     if (inode->has_shrunk && has_held_request(inode_id, [&](const Request& other) {
           return other.kind != RequestKind::kDirectWrite &&
