@@ -5,6 +5,13 @@
 
 namespace epochfs::server {
 
+proto::Message make_failure_reply(const Error& error) {
+  proto::Message reply;
+  reply.mutable_failure()->set_error_number(static_cast<int>(error.code));
+  reply.mutable_failure()->set_message(error.message);
+  return reply;
+}
+
 bool Requester::has_same_connection(const Requester& other) const {
   return connection_.lock() == other.connection_.lock();
 }
@@ -14,12 +21,7 @@ void Requester::send_reply(proto::Message reply) const {
   send_notification(std::move(reply));
 }
 
-void Requester::send_failure(const Error& error) const {
-  proto::Message reply;
-  reply.mutable_failure()->set_error_number(static_cast<int>(error.code));
-  reply.mutable_failure()->set_message(error.message);
-  send_reply(std::move(reply));
-}
+void Requester::send_failure(const Error& error) const { send_reply(make_failure_reply(error)); }
 
 void Requester::send_notification(proto::Message notification) const {
   if (const auto inbound = connection_.lock()) {

@@ -32,6 +32,8 @@ class Requester {
   [[nodiscard]] bool has_same_connection(const Requester& other) const;
 
   void send_reply(proto::Message reply) const;
+  // Only for an error that every replica would report. A leader may have been deposed, so it sends
+  // others after a commit.
   void send_failure(const Error& error) const;
   void send_notification(proto::Message notification) const;
   // Makes the sender reconnect and repeat its unanswered requests.
@@ -54,5 +56,7 @@ class RequesterGroup {
  private:
   std::vector<Requester> requesters_;
 };
+
+[[nodiscard]] proto::Message make_failure_reply(const Error& error);
 
 }  // namespace epochfs::server

@@ -43,5 +43,37 @@ TEST_P(Failover, SilentLeaderIsLeftWithoutIdleTimeout) {
   EXPECT_LT(stall / 1ms, 2000);
 }
 
+TEST(DeposedLeader, RefusesNoRequestThatItsSuccessorMayAccept) {
+  SimulatedCluster cluster({.shard_count = 1, .edge_count = 0});
+  TestClient& client = cluster.add_client();
+  ASSERT_TRUE(client.get_attributes("/"));
+  const SessionId session_id = client.get_status().session_id;
+  // Each names a server, session or shard that a successor may have added.
+  std::vector<proto::Message> requests(3);
+  requests[0].mutable_membership_request()->add_drained_server_ids(cluster.get_server_count());
+  requests[1].mutable_eviction_request()->set_session_id(session_id + 1);
+  requests[2].mutable_shard_request()->set_session_id(session_id);
+  requests[2].mutable_shard_request()->set_shard_id(1);
+  requests[2].mutable_shard_request()->mutable_acquire();
+
+  const std::string address = cluster.wait_for_leader(kRootShardId).get_address();
+  SimulatedProcess& sender = cluster.add_raw_client();
+  const auto connection = sender.connect({.address = address});
+  int failure_count = 0;
+  connection->set_handlers(
+      {[&](const proto::Message& reply) { failure_count += reply.has_failure() ? 1 : 0; },
+       [](const Error&) {}});
+  const auto count_refusals = [&] {
+    for (const proto::Message& request : requests) {
+      connection->send_message(request);
+    }
+    cluster.run_for(1s);
+    return std::exchange(failure_count, 0);
+  };
+  EXPECT_EQ(count_refusals(), 3);
+  cluster.get_network().isolate_hosts({address, sender.get_options().address});
+  EXPECT_EQ(count_refusals(), 0);
+}
+
 }  // namespace
 }  // namespace epochfs

@@ -245,9 +245,9 @@ TEST(ServerChange, OnlyRootCredentialMayChangeMembershipAndOnlyServersSpreadMaps
   options.credential.set_role(proto::ROLE_CLIENT);
   const auto connection = cluster.get_world().add_process(options).connect(
       {.address = cluster.wait_for_leader(kRootShardId).get_address()});
-  std::vector<int> error_numbers;
+  std::vector<std::pair<uint64_t, int>> errors;  // Request ids and error numbers.
   connection->set_handlers({.on_message = [&](const proto::Message& reply) {
-    error_numbers.push_back(reply.failure().error_number());
+    errors.emplace_back(reply.request_id(), reply.failure().error_number());
   }});
   proto::ClusterMap map = cluster.get_cluster_map();
   map.set_version(9);
@@ -255,11 +255,14 @@ TEST(ServerChange, OnlyRootCredentialMayChangeMembershipAndOnlyServersSpreadMaps
   requests[0].mutable_membership_request()->add_added_server_addresses("new:1");
   *requests[1].mutable_server_probe()->mutable_cluster_map() = map;
   *requests[2].mutable_replica_hello()->mutable_cluster_map() = map;
-  for (const proto::Message& request : requests) {
+  for (uint64_t request_id = 0; proto::Message & request : requests) {
+    request.set_request_id(++request_id);
     connection->send_message(request);
   }
   cluster.run_for(1s);
-  EXPECT_THAT(error_numbers, ElementsAre(EPERM, EINVAL, EPERM));
+  EXPECT_THAT(errors,
+              testing::UnorderedElementsAre(testing::Pair(1, EPERM), testing::Pair(2, EINVAL),
+                                            testing::Pair(3, EPERM)));
   EXPECT_EQ(cluster.change_membership({})->cluster_map().version(), 0);
 }
 

@@ -98,7 +98,7 @@ void Coordinator::handle_message(proto::Message message, const proto::Credential
                                  const Requester& requester) {
   if (const Result<void> result = dispatch_message(std::move(message), credential, requester);
       !result) {
-    requester.send_failure(result.error());
+    send_reply_after_commit(context_, requester, make_failure_reply(result.error()));
   }
 }
 

@@ -14,10 +14,11 @@ void RequestRelay::handle_request(proto::ShardRequest request, const Requester& 
   const int shard_count = session_.leader.get_cluster_map().shards_size();
   if (std::cmp_greater_equal(request.shard_id(), shard_count) ||
       request.body_case() == proto::ShardRequest::BODY_NOT_SET) {
-    requester.send_failure(
-        {std::errc::invalid_argument,
-         fmt::format("shard request has no body, or shard_id={} is not below shard_count={}",
-                     request.shard_id(), shard_count)});
+    const Error error{
+        std::errc::invalid_argument,
+        fmt::format("shard request has no body, or shard_id={} is not below shard_count={}",
+                    request.shard_id(), shard_count)};
+    send_reply_after_commit(session_.leader, requester, make_failure_reply(error));
     return;
   }
   const uint64_t request_id = requester.get_request_id();

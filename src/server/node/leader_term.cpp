@@ -110,7 +110,7 @@ void LeaderTerm::handle_client_message(proto::Message message, const proto::Cred
   if (controller_ != nullptr &&
       (message.has_home_shard_request() || message.has_membership_request())) {
     if (const Result<void> result = call_controller(message, credential, requester); !result) {
-      requester.send_failure(result.error());
+      send_reply_after_commit(*this, requester, make_failure_reply(result.error()));
     }
     return;
   }
