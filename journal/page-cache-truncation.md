@@ -1,5 +1,7 @@
 # Truncations of the page cache
 
+[One rule for the kernel's size](resizes.md) has replaced most of the waits below.
+
 ## Problem
 
 After it has stored a size, a kernel thread truncates the page cache without a request. It sleeps on each

@@ -92,7 +92,7 @@ TEST_P(MountSimulation, GivesOnlyRightAnswersDuringResizes) {
 #endif
 }
 
-// Each has failed once; see journal/page-cache-truncation.md.
+// Each has failed once; see journal/resizes.md.
 TEST(MountSimulationRegression, GivesOnlyRightAnswers) {
   spdlog::set_level(spdlog::level::critical);
   for (const uint64_t seed : std::initializer_list<uint64_t>{
