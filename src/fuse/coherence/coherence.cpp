@@ -94,7 +94,7 @@ void Coherence::finish_request(Request& request) {
     close_path();
   }
   if (request.restarts_call) {
-    fence_placeholders(request.thread_id);
+    fence_placeholders(request);
     restarted_calls_.try_emplace(request.thread_id, kUnreadRegisters);
   }
   if (request.kind == RequestKind::kMutation) {

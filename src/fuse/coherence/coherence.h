@@ -351,7 +351,7 @@ class Coherence final : public client::UpperCache {
   void drop_hidden_listing(InodeId directory_id);
   void record_entry_change(const Request& request, InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
-  bool claim_restart(pid_t thread_id, const std::string& registers);
+  bool claim_restart(Request& request, const std::string& registers);
   void raise_fence(InodeId directory_id);
   void start_fence_timeout(Activity& activity) const;
   void lower_fence(InodeId directory_id);
@@ -370,7 +370,7 @@ class Coherence final : public client::UpperCache {
   Result<bool> needs_placeholder(Request& request, client::Operation& operation, InodeId parent_id,
                                  std::string_view name, const client::InodeView& child);
   EntryReply make_placeholder(InodeId parent_id, std::string_view name, client::InodeView child);
-  void fence_placeholders(pid_t thread_id);
+  void fence_placeholders(Request& request);
   void record_link_change(InodeId inode_id);
 
   // opens.cpp

@@ -63,7 +63,7 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
     ASSIGN_OR_RETURN(call, read_system_call(request));
   }
   if (may_hold_lock(call)) {
-    claim_restart(request.thread_id, call.registers);  // The kernel may use it up.
+    claim_restart(request, call.registers);  // The kernel may use it up.
   }
   EntryReply reply = make_entry(request, parent_id, name, *child);
   ++moving_lookup_count_;
@@ -80,8 +80,9 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
 
 // The kernel restarts a call only once, so a second ESTALE would reach the application. Records
 // that restart, and returns whether it was still unused.
-bool Coherence::claim_restart(pid_t thread_id, const std::string& registers) {
-  const auto [entry, is_new] = restarted_calls_.try_emplace(thread_id);
+bool Coherence::claim_restart(Request& request, const std::string& registers) {
+  const auto [entry, is_new] = restarted_calls_.try_emplace(request.thread_id);
+  request.has_claimed_restart = true;
   return std::exchange(entry->second, registers) != registers || is_new;
 }
 
@@ -257,7 +258,7 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   }
   const bool is_revalidating = std::erase(activity.revalidating_thread_ids, request.thread_id) != 0;
   if (may_hold_lock(call)) {
-    if (claim_restart(request.thread_id, call.registers)) {
+    if (claim_restart(request, call.registers)) {
       if (activity.fence_count == activity.move_count) {
         restarted_calls_.erase(request.thread_id);
         return {};  // No name is stale, so the call keeps its restart.

@@ -80,7 +80,7 @@ Result<void> Coherence::follow_revalidations(Request& open, InodeId inode_id) {
 
 Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_id) {
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  if (!claim_restart(request.thread_id, call.registers)) {
+  if (!claim_restart(request, call.registers)) {
     return {};
   }
   PROBE("fuse.truncating_open_restarted");

@@ -93,18 +93,21 @@ EntryReply Coherence::make_placeholder(InodeId parent_id, std::string_view name,
 
 // The call of the thread restarts, and must not get a second placeholder. So its path walk waits
 // until the old name is no longer in use.
-void Coherence::fence_placeholders(pid_t thread_id) {
+void Coherence::fence_placeholders(Request& request) {
   for (auto& entry : recalled_names_) {
     RecalledName& recalled = entry.second;
     std::erase_if(recalled.placeholder_lookups, [&](const auto& lookup) {
-      const auto [lookup_thread_id, parent_id] = lookup.first;
-      if (lookup_thread_id == thread_id) {
-        PROBE("fuse.placeholder_restarted_call");
-        restarted_calls_[thread_id] = lookup.second;
-        raise_move_fence(parent_id);
-        recalled.fenced_ids.push_back(parent_id);
+      const auto [thread_id, parent_id] = lookup.first;
+      if (thread_id != request.thread_id) {
+        return false;
       }
-      return lookup_thread_id == thread_id;
+      PROBE("fuse.placeholder_restarted_call");
+      if (!request.has_claimed_restart) {  // Otherwise `lookup` may belong to an earlier call.
+        claim_restart(request, lookup.second);
+      }
+      raise_move_fence(parent_id);
+      recalled.fenced_ids.push_back(parent_id);
+      return true;
     });
   }
 }

@@ -57,6 +57,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool has_lost_reservation = false;  // Write-backs of its file fail until its pages are dropped.
   bool is_classified = false;
   bool has_passed_fence = false;
+  bool has_claimed_restart = false;
   bool has_dropped_listing = false;
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
