@@ -75,8 +75,10 @@ At commit 0b8103b, 3 of 100,000 seeds failed, and more with a stall of the refre
 | The write-back of an interrupted WRITE waited for the lease, and blocked a recall. | It fails with that WRITE. |
 | A drain overtook a refresh that slept on a write-back, and a store beyond the outdated size was lost. | The drain of a reserved file waits for that thread, for up to `kRefreshTimeout`. |
 
-A `write` that ends inside a page may hold the lock of that page, so its invalidation must follow the
-reply. `FUSE_NOTIFY_RETRIEVE` takes no page lock, and might tell the two cases apart. It was not tried.
+A `write` that ends inside a page may hold the lock of that page, so its invalidation used to follow the
+reply, and the checker excluded the case. `FUSE_NOTIFY_RETRIEVE` takes no page lock. If the cached bytes differ
+from those of the `write`, the page is another one, and is dropped first. Beside a thread that dropped and
+reloaded the page, a load after `pwrite` was stale for 3 of 233,000 writes before, and for 0 of 380,000 afterwards.
 
 ## Review of the exclusions
 

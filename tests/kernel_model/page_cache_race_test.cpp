@@ -553,6 +553,20 @@ TEST_P(PageCacheRace, AWriteOfAWholePageDropsItsRefilledPageBeforeItReturns) {
   join_threads();
 }
 
+TEST_P(PageCacheRace, AStoreToARefilledPageDoesNotUndoAWriteOfAPartialPage) {
+  fill_first_page();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(file_, 0, "b"));
+  });
+  start_refill();
+  start_thread(kSchedulingDelay * 3 / 4, [&](Thread&) {
+    access_mapping(file_, 0, /*is_store=*/true).value()->data[1] = 'c';
+  });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value().substr(0, 3), "bca");
+}
+
 TEST_P(PageCacheRace, AWriteOfAPartialPageDropsItsRefilledPage) {
   fill_first_page();
   start_thread(0ms, [&](Thread& thread) {

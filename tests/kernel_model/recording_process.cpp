@@ -412,13 +412,8 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
   for (uint64_t index = 0; index < end_index; ++index) {
     call.writes.push_back({{Kind::kExistence, call.inode_id, index}, 1});
   }
-  const uint64_t overtaken_count = descriptor.file.get_inode().overtaken_write_count;
   const Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
   record_zeroed_ranges(call, descriptor.file.get_inode());
-  if (descriptor.file.get_inode().overtaken_write_count != overtaken_count) {
-    PROBE("check.excluded_write");
-    call.is_unordered = true;
-  }
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
 }

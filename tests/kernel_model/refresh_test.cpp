@@ -34,6 +34,8 @@ class RecordingKernel final : public Kernel {
                         Task on_done) override {
     page_jobs.push_back(std::move(on_done));
   }
+  void read_cached_data(InodeId /*inode_id*/, ByteRange /*range*/,
+                        std::vector<pid_t> /*thread_ids*/, DataCallback /*on_done*/) override {}
   void expire_names(InodeId, std::vector<std::string>, Task) override {}
   void release_inodes(std::vector<UnusedInode>) override {}
   void look_up_path(std::string, PathCallback) override {}

@@ -74,6 +74,15 @@ void SimulatedNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange
   });
 }
 
+void SimulatedNotifier::read_cached_data(InodeId inode_id, ByteRange range,
+                                         std::vector<pid_t> thread_ids, DataCallback on_done) {
+  start_job(fmt::format("read_cached_data({:x})", inode_id), [=, this]() -> Task {
+    wait_for_threads(thread_ids);
+    enter_kernel();
+    return std::bind_front(on_done, notify_retrieve(machine_, inode_id, range));
+  });
+}
+
 void SimulatedNotifier::expire_names(InodeId parent_id, std::vector<std::string> names,
                                      Task on_done) {
   start_job(fmt::format("expire_names({:x}/{})", parent_id, fmt::join(names, ",")), [=, this] {

@@ -28,6 +28,8 @@ class SimulatedNotifier final : public fuse::Kernel {
                          InodeListCallback on_done) override;
   void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
                         std::vector<pid_t> thread_ids, Task on_done) override;
+  void read_cached_data(InodeId inode_id, ByteRange range, std::vector<pid_t> thread_ids,
+                        DataCallback on_done) override;
   void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) override;
   void release_inodes(std::vector<fuse::UnusedInode> inodes) override;
   void raise_size(InodeId inode_id, uint64_t size_bytes, Task on_done) override;

@@ -391,7 +391,10 @@ class Coherence final : public client::UpperCache {
 
   // writes.cpp
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
-  Result<void> prepare_cached_write(Request& request, client::Operation& operation);
+  Result<void> prepare_cached_write(Request& request, client::Operation& operation,
+                                    std::string_view data);
+  Result<void> drop_refilled_pages(Request& write, const ByteRange& last_page,
+                                   std::string_view data);
   void record_fill(const Request& fill, const KernelInode& inode);
   [[nodiscard]] bool may_have_refilled_page(const Request& write);
   void finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset);

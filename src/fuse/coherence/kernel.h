@@ -86,6 +86,7 @@ class Kernel {
  public:
   using InodeListCallback = std::function<void(std::vector<InodeId>)>;
   using AttributeCallback = std::function<void(std::optional<KernelAttributes>)>;
+  using DataCallback = std::function<void(const std::string&)>;
   using PathCallback = std::function<void(InodeId found_id, Task close_path)>;
 
   virtual ~Kernel() = default;
@@ -103,6 +104,10 @@ class Kernel {
   // of them. If `may_be_dirty`, it also waits until the queued write-back requests have arrived.
   virtual void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
                                 std::vector<pid_t> thread_ids, Task on_done) = 0;
+
+  // Reads the page cache up to the kernel's size or the first missing page. Takes no page lock.
+  virtual void read_cached_data(InodeId inode_id, ByteRange range, std::vector<pid_t> thread_ids,
+                                DataCallback on_done) = 0;
 
   // Keeps the dentries, and makes their next use send a LOOKUP. Waits for each request that holds
   // the lock of the directory. For a regular file it only waits for that lock.

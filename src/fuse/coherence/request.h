@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <system_error>
 
 #include "model/file_allocation.h"
@@ -68,7 +69,8 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool is_plain_read = false;
   bool is_pending = false;  // This WRITE is applied, and waits for its commit.
   bool is_written = false;
-  bool is_unreserved = false;      // Its pages are not reserved.
+  std::optional<bool> is_last_page_refilled;  // See drop_refilled_pages.
+  bool is_unreserved = false;                 // Its pages are not reserved.
   bool excludes_fills = false;     // No page of `file_id` is filled until it is answered.
   bool has_absent_page = false;    // The last page of this cached WRITE holds no valid data.
   bool has_dropped_pages = false;  // This cached WRITE has done so after it blocked a refresh.

@@ -25,7 +25,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
     request.is_pending = false;
     RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, range.end));
     RETURN_IF_ERROR(request.kind == RequestKind::kCachedWrite
-                        ? prepare_cached_write(request, operation)
+                        ? prepare_cached_write(request, operation, data)
                         : prepare_direct_write(request, *inode, options.is_append));
   }
   compare_attributes(operation, inode_id);
@@ -77,7 +77,8 @@ Result<void> Coherence::prepare_direct_write(Request& request, const KernelInode
 }
 
 // A WRITE may wait for a drain or a refresh only if no page job can be waiting for its last page.
-Result<void> Coherence::prepare_cached_write(Request& request, client::Operation& operation) {
+Result<void> Coherence::prepare_cached_write(Request& request, client::Operation& operation,
+                                             std::string_view data) {
   const InodeId inode_id = request.file_id;
   const std::optional<ByteRange> page = find_locked_page(request);
   request.has_absent_page = page && (request.has_absent_page || !may_have_pages(inode_id, *page));
@@ -102,19 +103,41 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
   if (!may_have_refilled_page(request)) {
     return {};
   }
-  if (!page) {
-    return exclude_pages(request, inode_id, request.range);
-  }
-  // After the reply, the new size would expose the padding of a refilled page.
+  return page ? drop_refilled_pages(request, *page, data)
+              : exclude_pages(request, inode_id, request.range);
+}
+
+// The write-back of a refilled page would undo `write`, so it must precede it. But `write` may hold
+// the lock of `last_page`, unless the cached page lacks its data.
+Result<void> Coherence::drop_refilled_pages(Request& write, const ByteRange& last_page,
+                                            std::string_view data) {
+  const InodeId inode_id = write.file_id;
+  const ByteRange last_part{std::max(write.range.begin, last_page.begin), write.range.end};
   const uint64_t size_bytes = inodes_.find_inode(inode_id)->reported.size_bytes;
-  const ByteRange padding{size_bytes,
-                          std::min(request.range.end, recent_fills_.at(inode_id).range.end)};
-  if (padding.end <= padding.begin) {
+  std::vector<pid_t> thread_ids =
+      find_threads({make_object_range(inode_id)}, /*is_held_only=*/true);
+  if (std::max(size_bytes, last_page.begin) <
+      std::min(last_part.end, recent_fills_.at(inode_id).range.end)) {
+    write.is_last_page_refilled = true;  // The padding beyond the kernel's size cannot be read.
+  } else if (!write.is_last_page_refilled.has_value()) {
+    kernel_.read_cached_data(
+        inode_id, last_part, std::move(thread_ids),
+        [&write, resume = make_resume_task(write),
+         expected = std::string(data.substr(last_part.begin - write.range.begin))](
+            const std::string& cached) {
+          write.is_last_page_refilled = !expected.starts_with(cached);
+          resume();
+        });
+    return tl::unexpected(Error{kPostponed});
+  }
+  const ByteRange range{write.range.begin,
+                        *write.is_last_page_refilled ? last_part.end : last_part.begin};
+  if (range.begin == range.end) {
     return {};
   }
-  if (!std::exchange(request.excludes_fills, true)) {
-    PROBE("fuse.extension_drops_refilled_page");
-    drop_pages(inode_id, padding, [this, held = request.shared_from_this()] {
+  if (!std::exchange(write.excludes_fills, true)) {
+    PROBE("fuse.write_drops_refilled_page");
+    drop_pages(inode_id, range, [this, held = write.shared_from_this()] {
       if (std::erase(polled_requests_, held) != 0) {
         resume_request_(held, {});
       }
@@ -124,11 +147,9 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
   if (activity.job_id == 0 || activity.is_job_complete) {
     return {};
   }
-  // The job follows the threads of earlier replies, and is stalled if this WRITE has locked the
-  // page.
-  RETURN_IF_ERROR(
-      follow_threads(request, find_threads({make_object_range(inode_id)}, /*is_held_only=*/true)));
-  return follow_resize(request, inode_id, {});
+  // The job follows the threads of earlier replies, and is stalled if `write` has locked the page.
+  RETURN_IF_ERROR(follow_threads(write, std::move(thread_ids)));
+  return follow_resize(write, inode_id, {});
 }
 
 // Only a mappable handle writes through the page cache.

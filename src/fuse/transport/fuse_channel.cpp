@@ -13,6 +13,7 @@
 #include "base/cpu_count.h"
 #include "base/thread_name.h"
 #include "fuse/transport/kernel_protocol.h"
+#include "fuse/transport/notifications.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -141,6 +142,18 @@ void FuseChannel::wait_for_queued_requests() const {
   wait_for_earlier_requests();
 }
 
+std::string FuseChannel::read_cached_data(fuse_ino_t inode_id, const ByteRange& range) const {
+  std::unique_lock lock(retrieval_mutex_);
+  const uint64_t retrieval_id = ++last_retrieval_id_;
+  lock.unlock();
+  if (send_retrieve_notification(fuse_session_fd(session_), retrieval_id, inode_id, range)) {
+    wait_for_queued_requests();
+  }
+  lock.lock();
+  auto entry = retrieved_data_.extract(retrieval_id);
+  return entry ? std::move(entry.mapped()) : std::string();
+}
+
 std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
   std::map<std::string, uint64_t> counts;
   for (uint32_t opcode = 0; opcode < request_counts_.size(); ++opcode) {
@@ -265,6 +278,11 @@ void FuseChannel::wait_for_earlier_requests() const {
 }
 
 void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
+  if (const auto reply = parse_retrieve_reply(buffer)) {
+    const std::lock_guard lock(retrieval_mutex_);
+    retrieved_data_.emplace(*reply);
+    return;
+  }
   DispatchScope scope(fuse_session_fd(session_), buffer, worker.replies);
   const fuse_buf request{.size = scope.translate_request(root_id_), .mem = buffer};
   const auto run_handler = [&] {

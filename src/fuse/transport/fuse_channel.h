@@ -21,6 +21,7 @@
 #include "fuse/transport/dispatch_delegate.h"
 #include "fuse/transport/libfuse.h"
 #include "fuse/transport/reply_writers.h"
+#include "model/file_allocation.h"
 
 namespace epochfs::fuse {
 
@@ -73,6 +74,8 @@ class FuseChannel {
   void wait_for_replies() const;
   // Returns once every request that the kernel has queued so far is dispatched. The same applies.
   void wait_for_queued_requests() const;
+  // See Kernel::read_cached_data. The same applies.
+  [[nodiscard]] std::string read_cached_data(fuse_ino_t inode_id, const ByteRange& range) const;
   // Whether the kernel allows shared mappings of direct handles. Requires the lock.
   [[nodiscard]] bool has_direct_mappings() const { return has_direct_mappings_; }
 
@@ -134,6 +137,10 @@ class FuseChannel {
   std::atomic<std::chrono::steady_clock::time_point> backlog_time_;
   PollGuard poll_guard_;
   std::atomic<bool> is_stopping_ = false;
+
+  mutable std::mutex retrieval_mutex_;
+  mutable uint64_t last_retrieval_id_ = 0;
+  mutable std::map<uint64_t, std::string> retrieved_data_;
 };
 
 }  // namespace epochfs::fuse

@@ -113,6 +113,14 @@ void KernelNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> r
   });
 }
 
+void KernelNotifier::read_cached_data(InodeId inode_id, ByteRange range,
+                                      std::vector<pid_t> thread_ids, DataCallback on_done) {
+  submit_job([=, this, thread_ids = std::move(thread_ids), on_done = std::move(on_done)]() -> Task {
+    wait_for_threads(thread_ids);
+    return std::bind_front(on_done, channel_.read_cached_data(inode_id, range));
+  });
+}
+
 void KernelNotifier::expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) {
   submit_job([this, parent_id, names = std::move(names), on_done = std::move(on_done)]() mutable {
     for (const std::string& name : names) {

@@ -94,6 +94,15 @@ bool is_lock_request(const char* request) {
   return opcode == FUSE_GETLK || opcode == FUSE_SETLK || opcode == FUSE_SETLKW;
 }
 
+std::optional<std::pair<uint64_t, std::string_view>> parse_retrieve_reply(const char* request) {
+  const auto header = load_struct<fuse_in_header>(request);
+  if (header.opcode != FUSE_NOTIFY_REPLY) {
+    return std::nullopt;
+  }
+  return std::pair(header.unique, std::string_view(request, header.len)
+                                      .substr(sizeof(header) + sizeof(fuse_notify_retrieve_in)));
+}
+
 bool offers_direct_mappings(const char* request) {
   return load_struct<fuse_in_header>(request).opcode == FUSE_INIT &&
          (load_arguments<fuse_init_in>(request).flags & FUSE_INIT_EXT) != 0 &&

@@ -6,8 +6,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/units.h"
 #include "fuse/transport/libfuse.h"
@@ -25,6 +27,9 @@ void negotiate_capabilities(void* context, fuse_conn_info* connection);
 
 // Whether `request` is a GETLK, SETLK or SETLKW.
 [[nodiscard]] bool is_lock_request(const char* request);
+// Returns the id and the data of a NOTIFY_REPLY, and nothing for another request.
+[[nodiscard]] std::optional<std::pair<uint64_t, std::string_view>> parse_retrieve_reply(
+    const char* request);
 
 // Whether `request` is an INIT that offers shared mappings of direct handles, which are accepted.
 [[nodiscard]] bool offers_direct_mappings(const char* request);

@@ -66,6 +66,16 @@ void send_entry_invalidation(int device_descriptor, InodeId parent_id, const std
                     name.c_str(), name.size() + 1);
 }
 
+bool send_retrieve_notification(int device_descriptor, uint64_t reply_id, InodeId inode_id,
+                                const ByteRange& range) {
+  return send_notification(
+      device_descriptor, FUSE_NOTIFY_RETRIEVE,
+      fuse_notify_retrieve_out{.notify_unique = reply_id,
+                               .nodeid = inode_id,
+                               .offset = range.begin,
+                               .size = static_cast<uint32_t>(range.end - range.begin)});
+}
+
 bool send_prune_notification(int device_descriptor, std::span<const InodeId> inode_ids) {
   return send_notification(device_descriptor, kPruneCode,
                            PruneRequest{static_cast<uint32_t>(inode_ids.size())}, inode_ids.data(),

@@ -175,16 +175,11 @@ Result<uint64_t> write_through_pages(const File& file, uint64_t offset, std::str
     size_bytes += part.size();
   }
   wait_for_write_back(inode, get_page_range(offset, offset + size_bytes));
-  const bool ends_in_partial_page =
-      size_bytes < kPageBytes || (offset + size_bytes) % kPageBytes != 0;
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("WRITE {:x} cached offset={} bytes={}", inode.id, offset, size_bytes),
       [&, write = make_write(inode.id, file.handle->info, offset,
                              std::string(data.substr(0, size_bytes)))](const auto& operations,
                                                                        fuse_req_t request) {
-        inode.overtaken_write_count += std::ranges::count_if(pages, [&](const PagePointer& page) {
-          return ends_in_partial_page && page->is_removed && inode.pages.contains(page->index);
-        });
         inode.has_sent_write = true;
         write(operations, request);
       });

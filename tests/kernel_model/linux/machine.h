@@ -160,8 +160,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::vector<std::weak_ptr<Handle>> write_handles;  // Those with a shared writable mapping.
   int write_back_error = 0;
   bool has_sent_write = false;  // A cached WRITE has reached the daemon and has no reply yet.
-  // Counts the WRITEs before whose arrival another thread had replaced one of their pages.
-  uint64_t overtaken_write_count = 0;
   // The sizes that apply_attributes has stored, after which its thread was preempted.
   std::multiset<uint64_t> pending_truncations;
   std::multiset<uint64_t> running_truncations;  // Those at which it is truncating the pages.

@@ -61,6 +61,19 @@ void notify_entry(Machine& machine, InodeId parent_id, const std::string& name,
   }
 }
 
+std::string notify_retrieve(Machine& machine, InodeId inode_id, const ByteRange& range) {
+  const InodePointer inode = find_inode(machine, inode_id);
+  if (!inode || range.begin >= inode->get_size_bytes()) {
+    return {};
+  }
+  const auto page = inode->pages.find(range.begin / kPageBytes);
+  if (page == inode->pages.end() || !page->second->is_valid) {
+    return {};
+  }
+  return page->second->data.substr(range.begin % kPageBytes,
+                                   std::min(range.end, inode->get_size_bytes()) - range.begin);
+}
+
 void notify_prune(Machine& machine, InodeId inode_id) {
   prune_dentries(
       machine, [&](const Dentry& dentry) { return dentry.inode && dentry.inode->id == inode_id; });

@@ -19,5 +19,7 @@ void notify_entry(Machine& machine, InodeId parent_id, const std::string& name,
 void notify_prune(Machine& machine, InodeId inode_id);
 // fuse_notify_store, for one byte before `size_bytes` whose copy fails. It can add an invalid page.
 void notify_size(Machine& machine, InodeId inode_id, uint64_t size_bytes);
+// fuse_retrieve, for a range within one page.
+std::string notify_retrieve(Machine& machine, InodeId inode_id, const ByteRange& range);
 
 }  // namespace epochfs::kernel_model
