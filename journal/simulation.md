@@ -292,7 +292,7 @@ A model that had not written them compared the fault tests with those of 0.1.0.
 The first rule for a declaration used only delivered messages. It failed 5 of 76,000 seeds wrongly,
 because a leader's proposed membership had reached no follower. It now reads the logs too.
 
-Longer sweeps showed five checks to be wrong. No limit changed.
+Longer sweeps showed six checks to be wrong. No limit changed.
 
 | False failure | Change |
 |---|---|
@@ -301,15 +301,29 @@ Longer sweeps showed five checks to be wrong. No limit changed.
 | Lease ranges seemed to raise a failover's work from 2.5 to 4.2 ms. The cheapest baseline had half as many messages. | All tasks within 2 s of the crash count, so every reconnection does. The tasks that read a store are also checked by themselves. |
 | A failover took 2.1 s behind a release that advanced 4 segments per commit. | Half of those runs use the default of 256. The others keep 4, and their writer never downgrades idle leases. |
 | A client's task was charged 212 MB when the recorded history grew. | The recording is not counted. |
+| Lease ranges again seemed to raise a failover's work, from 2.9 to 3.9 ms, in 2 of 92,000 seeds. An election of 99 ms instead of 9 ms tripled each reader's connection attempts. | The readers are paused until the election ends, and three more failovers check the duration without that. The largest difference in 60 runs fell from 1,065 to 215 µs. With the leases in the records of format version 1, the check still fails 6 of 6 runs. |
+
+## Failures after the status reads
+
+At 16fbd0f, 2 of 12,500 seeds failed. Both were first attributed to the seven features that had just
+landed, but only one came from them. Sweeps of 92,000, 128,000 and 198,000 further seeds, each after the
+preceding fixes, found two more faults. Each row has a directed test that fails without its fix.
+
+| Symptom | Seed | Cause |
+|---|---|---|
+| A restricted client's `stat` never returned | 2401148 at 16fbd0f | A denial fails a call only if the request named exactly its needs. The request of a status read always gained a need for the access key. |
+| A task cost 72 ms | 2602422 at 16fbd0f | A leader read 16,842 entries for a new learner, because all fit into its window. It now reads one fragment per follower and task. The replay for a renewed snapshot read up to 4 MiB, and was changed likewise without a failing seed. |
+| Three clients' operations never returned | 21021552 at bff4fe6 | The oldest lost an earlier lease before each denial, so its next attempt stopped short of the denied needs and forgot the denial. An operation now keeps its denied and unanswered requests. A first version kept only the latest denial, which would miss one that arrives after another shard's grant has started the next attempt. |
+| A valid request to drain a server was refused | 51322455 at fdae2c4 | A deposed leader did not know that server. Successful replies waited for a quorum, but refusals did not. Those that depend on the shard's state now do. |
+
+With all fixes, 132,000 new seeds between 61,000,000 and 61,323,999 passed at ae2b0fb, built with clang at
+`-O1`. The last two faults each failed fewer than 1 in 100,000 seeds, so others as rare may remain.
 
 ## Open failures at 16fbd0f
 
-None is diagnosed. Before the status reads, hot files, packed pages and persistent cache, 24,000 new seeds of
-`simulate` passed at 80fea0b.
+None is diagnosed.
 
 | Program | Failing seeds | Failure |
 |---|---|---|
-| `simulate`, 12,500 seeds | 2401148 | An operation is stuck. |
-| | 2602422 | A task costs 72 ms, against a limit of 50. |
 | `simulate_mounts`, 40,000 seeds | 2404974 | A load misses a `write` of its own mount. |
 | | 2607392 | A `read` returns a false hole. |
