@@ -15,8 +15,12 @@ namespace epochfs::mount {
 EventWaiter::EventWaiter() : notifications_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) {
-    sigaddset(&signals, signal_number);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  // A blocked signal is queued even if it is ignored, as SIGHUP is under nohup.
+  if (struct sigaction action{};
+      sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+    sigaddset(&signals, SIGHUP);
   }
   CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
   signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));

@@ -12,6 +12,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +35,14 @@ def run_epochfs(
     if check and result.returncode != 0:
         raise AssertionError(f"{result.args} exited with {result.returncode}: {result.stderr}")
     return result
+
+
+def is_process_stopped(pid: int) -> bool:
+    states = set()
+    for task in os.listdir(f"/proc/{pid}/task"):
+        with suppress(OSError), open(f"/proc/{pid}/task/{task}/stat") as file:
+            states.add(file.read().rpartition(")")[2].split()[0])
+    return states <= {"T", "Z"}
 
 
 def wait_until(predicate: Callable[[], object], timeout_seconds: float = 120) -> None:

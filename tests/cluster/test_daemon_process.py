@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, list_mount_points, run_epochfs, wait_until
-from posix_support import make_mount_command, needs_root
+from posix_support import add_mount, get_mount_status, make_mount_command, needs_root
 from system_calls import call_libc
 
 AUTOFS_IOC_READY = 0x9360
@@ -245,3 +245,14 @@ def test_a_daemon_reports_its_uncommitted_epochs_and_waits_for_them(start_cluste
     wait_until(lambda: not is_running(daemon_id))
     cluster.up()
     assert (cluster.mounts[0] / "file").read_text() == "new"
+
+
+def test_a_daemon_under_nohup_survives_sighup(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, edges=0, mounts=1)
+    handler = signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    with ExitStack() as stack:
+        stack.callback(signal.signal, signal.SIGHUP, handler)
+        mount = stack.enter_context(add_mount(cluster, tmp_path / "nohup", "rw"))
+        os.kill(get_mount_status(mount)["daemon_pid"], signal.SIGHUP)
+        (cluster.mounts[0] / "file").write_text("data")
+        assert (mount / "file").read_text() == "data"

@@ -10,10 +10,9 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from random import Random
 
-from harness import Cluster, run_epochfs, wait_until
+from harness import Cluster, is_process_stopped, run_epochfs, wait_until
 
 from promises.history import LOCK_PHASE, Fault, HistoryFile
 from promises.layout import Workload
@@ -209,11 +208,3 @@ def is_lock_phase_running() -> bool:
     """True in the late part of a window, which all mounts have joined."""
     kind, remaining_seconds = get_current_window()
     return kind == LOCK_PHASE and 0.5 < remaining_seconds < 1.5
-
-
-def is_process_stopped(pid: int) -> bool:
-    states = set()
-    for task in os.listdir(f"/proc/{pid}/task"):
-        with suppress(OSError), open(f"/proc/{pid}/task/{task}/stat") as file:
-            states.add(file.read().rpartition(")")[2].split()[0])
-    return states <= {"T", "Z"}
