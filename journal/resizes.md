@@ -54,6 +54,7 @@ Medians of three alternating runs, on a machine with a load of 50:
 | 6003517131 | A write-back was cropped by a pending truncation that was later undone. |
 | 1003507876 | A dirty page in the range of a held WRITE reached the next session. |
 | 3621715, 1003623797 | Without root, a caller without a descriptor truncated the pages itself. The kernel now ignores its reply. |
+| 3931229 | The late `chmod` reply of a hidden thread restored an old mode. Each SETATTR of such a thread now counts as a resize. |
 | 3410028 | An error of the model, which dated a fill by the wake-up of its thread. |
 
 ## Wrong guesses
@@ -66,5 +67,8 @@ Medians of three alternating runs, on a machine with a load of 50:
 
 ## Limits
 
+- Seed 6003729388 failed at 5ab7f1f, as 1 of about 58,000 in its range, and has no fix or exclusion. A refresh slept on the
+  page of an extending WRITE. A fault then took that page first, the refresh zeroed the new data, and a store saved the
+  zeros. The WRITE and the fill must both be answered, because the refresh waits for them.
 - The probe for a stall lets all threads run twice. A longer chain of preempted threads can look stalled.
 - After four restarts, a drain stops admitting the fills of a resize.

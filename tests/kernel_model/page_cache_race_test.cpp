@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/file.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <functional>
@@ -327,6 +328,27 @@ TEST_P(PageCacheRace, ALateChmodFromAnotherPidNamespaceDoesNotRestoreAnOldSize) 
     EXPECT_EQ(read_file(file_, 0, 4), "a");
     thread.scheduling_delay = kSchedulingDelay;
     EXPECT_EQ(read_file(file_, 0, 4), "a");
+  });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, ALateChmodFromAnotherPidNamespaceDoesNotRestoreAnOldMode) {
+  Inode& directory = *file_.dentry->parent->inode;
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = 4 * kSchedulingDelay;
+    thread.is_hidden = true;
+    const Semaphore::Guard lock(get_scheduler(), directory.lock, /*is_exclusive=*/true);
+    struct stat values{};
+    values.st_mode = ACCESSPERMS;
+    ASSERT_OK(set_attributes(directory, values, FUSE_SET_ATTR_MODE, nullptr));
+  });
+  cluster_.run_for(5 * kSchedulingDelay);
+  ASSERT_OK(remote_.set_attributes("/d", {.mode = S_IRWXU}));
+  // Its GETATTR starts before the chmod applies its reply, so the kernel ignores the new mode.
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = 2 * kSchedulingDelay;
+    thread.user_id = 1000;
+    EXPECT_THAT(check_permission(directory, X_OK), FailsWith(std::errc::permission_denied));
   });
   join_threads();
 }

@@ -145,9 +145,10 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
       inode->has_shrunk = true;
     }
     if (request.file_id != 0) {
-      track_locked_resize(request, view.get_size_bytes());
-      if (!view.is_status_leased) {
-        watch_locked_resize(view.inode_id);  // No recall does.
+      track_locked_resize(request, inode->reported.size_bytes);
+      locked_resizes_.at(view.inode_id).attributes = inode->reported;
+      if (!view.is_status_leased || request.thread_id == 0) {
+        watch_locked_resize(view.inode_id);  // No recall or later request may end it.
       }
     } else if (!inode->is_size_confirmed && !inode->is_directory) {
       revalidated_files_.try_emplace(view.inode_id);  // Its thread will truncate the pages.

@@ -252,8 +252,9 @@ class Coherence final : public client::UpperCache {
     uint64_t size_bytes = 0;  // The end of a write, or the smallest size that a refresh received.
     pid_t thread_id = 0;
     bool is_lock_awaited = false;
-    bool has_lost_session = false;  // Its request may then wait for a lease again.
-    uint64_t stall_sequence = 0;    // The drains that started before this no longer wait for it.
+    bool has_lost_session = false;               // Its request may then wait for a lease again.
+    std::optional<KernelAttributes> attributes;  // In the reply to a SETATTR.
+    uint64_t stall_sequence = 0;  // The drains that started before this no longer wait for it.
   };
   using Resizes = absl::btree_map<InodeId, Resize>;
 

@@ -59,8 +59,8 @@ bool Coherence::has_resize(InodeId inode_id) const {
   return locked_resizes_.contains(inode_id) || refresh_resizes_.contains(inode_id);
 }
 
-// Whether a call may still store a size that another client has replaced. It has then outlasted its
-// session, or has changed a hot file without a lease.
+// Whether a call may still store attributes that another client has replaced. It has then outlasted
+// its session, or has received its reply after a drain.
 bool Coherence::has_outdated_resize(InodeId inode_id) {
   const auto entry = locked_resizes_.find(inode_id);
   const KernelInode* inode =
@@ -69,9 +69,8 @@ bool Coherence::has_outdated_resize(InodeId inode_id) {
     return false;
   }
   const Resize& resize = entry->second;
-  const uint64_t size_bytes = inode->reported.size_bytes;
-  return (resize.kind == RequestKind::kMutation ? resize.size_bytes != size_bytes
-                                                : resize.size_bytes > size_bytes) &&
+  return (resize.attributes ? *resize.attributes != inode->reported
+                            : resize.size_bytes > inode->reported.size_bytes) &&
          !has_held_request(inode_id, [&](const Request& request) {
            return request.arrival_sequence == resize.sequence;
          });
@@ -102,8 +101,10 @@ void Coherence::end_locked_resize(InodeId inode_id) {
   }
   if (has_outdated_resize(inode_id)) {
     KernelInode& inode = *inodes_.find_inode(inode_id);
-    inode.is_size_confirmed = false;
-    inode.has_shrunk = true;
+    inode.is_size_confirmed = inode.is_directory;
+    inode.has_shrunk = !inode.is_directory;
+    inode.are_permissions_confirmed &=
+        entry->second.attributes.value_or(inode.reported).has_same_permissions(inode.reported);
     inode.min_size_bytes = std::min(inode.min_size_bytes, entry->second.size_bytes);
     invalidate_attributes(inode_id);
   }

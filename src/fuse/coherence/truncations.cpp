@@ -21,7 +21,8 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   if (size_bytes) {
     return prepare_truncation(request, operation, *inode, *size_bytes);
   }
-  if (inode->open_count == 0) {
+  // Only the lock of the inode shows when an unknown thread has applied its reply.
+  if (inode->open_count == 0 && request.thread_id != 0) {
     return {};
   }
   request.file_id = inode_id;
