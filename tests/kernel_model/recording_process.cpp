@@ -66,13 +66,6 @@ void record_truncation(Call& call, uint64_t cell_count) {
   }
 }
 
-// Whether the dentry has moved after the first refusal, and the directory has then moved again.
-bool has_met_second_move(const Thread& thread) {
-  const auto& moves = thread.refused_moves;
-  return moves.size() == 2 && moves[0].first == moves[1].first &&
-         moves[0].second != moves[1].second;
-}
-
 bool is_withdrawn(const Page& page) { return page.has_withdrawn_write && !page.is_valid; }
 
 // The cases of README.md in which the kernel alone can discard a store at `offset`.
@@ -113,7 +106,6 @@ Call RecordingProcess::start_call(int64_t number, std::string_view description, 
   }
   call.kind = is_final_ ? Call::Kind::kFinalRead : Call::Kind::kOther;
   machine_.scheduler.get_current_thread().paths.clear();
-  machine_.scheduler.get_current_thread().refused_moves.clear();
   machine_.scheduler.get_current_thread().system_call =
       fmt::format("{} 0 {:x} {:x} 0 0", number, call.start, flags);
   return call;
@@ -150,7 +142,6 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
     ++get_probe_counter(fmt::format("error.{}", strerrorname_np(error)));
     const bool is_explained =
         !mount_.is_running() || (error == EINTR && thread.signal == Signal::kFatal) ||
-        (error == ESTALE && has_met_second_move(thread)) ||
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
         result.error().message == kWriteBackErrorMessage ||  // See SimulatedMount::check_losses.
         ((error == EIO || error == ESTALE || is_mapping) &&
@@ -302,7 +293,8 @@ void RecordingProcess::rename_path(const std::string& source_path, const std::st
   } else if (get_error(result) == EEXIST) {
     call.reads.push_back({target, kAnyValue});
   }
-  if (!result && result.error().message == kRefusedMoveMessage) {
+  if (!result && result.error().message == kRefusedMoveMessage &&
+      machine_.scheduler.get_current_thread().is_hidden) {
     PROBE("check.excluded_rename");
     finish_call(std::move(call), result, {ESTALE});
   } else {

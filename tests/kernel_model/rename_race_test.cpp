@@ -1,5 +1,6 @@
 // Another client renames an object while a system call on this mount is preempted.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 
@@ -12,6 +13,7 @@
 #include "client/client_fixture.h"
 #include "kernel_model/linux/attributes.h"
 #include "kernel_model/linux/dentry_cache.h"
+#include "kernel_model/linux/file_calls.h"
 #include "kernel_model/linux/path_calls.h"
 #include "kernel_model/simulated_mount.h"
 
@@ -32,6 +34,7 @@ class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, boo
   void SetUp() override { ASSERT_OK(remote_.create_directory("/d/other")); }
 
   void TearDown() override {
+    machine_.scheduler.start_thread("close", [this] { open_directory_ = nullptr; });
     ASSERT_TRUE(cluster_.get_world().run_until(
         [&] {
           mount_.drop_dentries();
@@ -122,6 +125,54 @@ class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, boo
     ASSERT_OK(remote_.rename_path("/d/other/source", "/d/target"));
   }
 
+  // Leaves the directory at d/moving, and its dentry at d/other/moving.
+  void move_away_and_back() {
+    ASSERT_OK(remote_.rename_path("/d/moving", "/d/other/moving"));
+    machine_.scheduler
+        .start_thread("visitor",
+                      [this] {
+                        const Result<DentryPointer> directory =
+                            walk_path(machine_, "d/other/moving", /*is_forced=*/false);
+                        ASSERT_TRUE(directory);
+                        open_directory_ = *directory;
+                      })
+        .is_daemon = true;  // It then waits at no fence.
+    cluster_.run_for(100ms);
+    ASSERT_OK(remote_.rename_path("/d/other/moving", "/d/moving"));
+  }
+
+  // Runs both attempts of a call. d/moving has moved before each, and the first must fail.
+  void check_second_move(int call_number, const std::function<Result<void>(bool)>& attempt) {
+    ASSERT_OK(remote_.create_directory("/d/moving"));
+    ASSERT_OK(remote_.create_file("/d/moving/file", "data"));
+    move_away_and_back();
+    bool has_failed = false;
+    bool has_moved_again = false;
+    start_thread(call_number, 0ms, [&] {
+      const Result<void> first = attempt(/*is_forced=*/false);
+      EXPECT_EQ(first ? std::errc{} : first.error().code, std::errc{ESTALE});
+      has_failed = true;
+      while (!has_moved_again) {
+        machine_.scheduler.sleep_for(1ms);
+      }
+      ASSERT_OK(attempt(/*is_forced=*/true));
+    });
+    ASSERT_TRUE(cluster_.get_world().run_until([&] { return has_failed; }, 60s));
+    cluster_.run_for(200ms);
+    move_away_and_back();
+    has_moved_again = true;
+    join_thread();
+  }
+
+  // Makes __d_unalias fail for 100 ms. Must be called from a thread of the model.
+  void hold_rename_lock() {
+    machine_.scheduler.start_thread("lock holder", [this] {
+      const Semaphore::Guard lock(machine_.scheduler, machine_.rename_lock, true);
+      machine_.scheduler.sleep_for(100ms);
+    });
+    machine_.scheduler.sleep_for(1ms);
+  }
+
   SimulatedCluster cluster_{{.wan_link = {.latency = 100us}}};  // Far below kSchedulingDelay.
   TestClient& remote_ = add_writer(cluster_, "/d");
   History history_;
@@ -130,6 +181,7 @@ class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, boo
                         {.kernel_version = std::get<int>(GetParam()), .reclaim_interval = 10s},
                         history_};
   Machine& machine_ = mount_.get_machine();
+  DentryPointer open_directory_;
   bool is_thread_running_ = false;
 };
 
@@ -240,6 +292,67 @@ TEST_P(RenameRace, UnlinkLowersTheLinkCountWhileTheOldDirectoryIsLocked) {
   });
   join_thread();
 }
+
+TEST_P(RenameRace, StatOfARenamedFileNeedsNoRestart) {
+  ASSERT_OK(remote_.create_file("/d/other/source", "data"));
+  move_from_locked_directory();
+  start_thread(SYS_statx, 0ms, [&] {
+    const DentryPointer target = walk_path(machine_, "d/target", /*is_forced=*/true).value();
+    const Result<struct stat> status = update_attributes(*target->inode, kAllFields);
+    ASSERT_OK(status);
+    EXPECT_EQ(status->st_size, 4);
+    machine_.scheduler.sleep_for(2s);
+    EXPECT_EQ(status->st_ino, stat_path(machine_, "d/target").value().st_ino);
+  });
+  join_thread();
+}
+
+TEST_P(RenameRace, OpenReturnsNoPlaceholder) {
+  ASSERT_OK(remote_.create_file("/d/other/source"));
+  move_from_locked_directory();
+  start_thread(SYS_openat, 0ms, [&] {
+    Result<File> file = open_file(machine_, "d/target", O_RDONLY);
+    ASSERT_OK(file);
+    EXPECT_EQ(file->get_inode().id, stat_path(machine_, "d/target").value().st_ino);
+  });
+  join_thread();
+}
+
+// Another client moves a directory again during the restart of a call that the daemon can inspect.
+class SecondMove : public RenameRace {};
+
+TEST_P(SecondMove, StatSucceeds) {
+  check_second_move(SYS_statx, [&](bool is_forced) -> Result<void> {
+    hold_rename_lock();
+    ASSIGN_OR_RETURN(const DentryPointer file, walk_path(machine_, "d/moving/file", is_forced));
+    ASSIGN_OR_RETURN(const struct stat status, update_attributes(*file->inode, kAllFields));
+    EXPECT_EQ(status.st_size, 4);
+    return {};
+  });
+}
+
+TEST_P(SecondMove, RenameSucceeds) {
+  check_second_move(SYS_renameat2, [&](bool is_forced) {
+    return attempt_rename(machine_, "d/moving", "d/other/target", 0, is_forced);
+  });
+  EXPECT_EQ(read_link_count("d/moving"), 0);
+  EXPECT_EQ(read_link_count("d/other/target/file"), 1);
+}
+
+TEST_P(SecondMove, ChdirReachesTheRealDirectory) {
+  check_second_move(SYS_chdir, [&](bool is_forced) -> Result<void> {
+    hold_rename_lock();
+    ASSIGN_OR_RETURN(const DentryPointer directory, walk_path(machine_, "d/moving", is_forced));
+    EXPECT_EQ(directory, open_directory_);
+    return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Callers, SecondMove,
+                         testing::Combine(testing::Values(kOldestVersion, kPruneVersion),
+                                          testing::Values(Visibility::kStack,
+                                                          Visibility::kSystemCall),
+                                          testing::Values(false)));
 
 INSTANTIATE_TEST_SUITE_P(
     Callers, RenameRace,

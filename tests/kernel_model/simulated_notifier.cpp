@@ -28,6 +28,11 @@ fuse::KernelAttributes decode_attributes(const Inode& inode) {
           inode.attributes.st_uid, inode.attributes.st_gid};
 }
 
+std::set<std::string> get_paths(const fuse::SystemCall& call) {
+  const Thread* thread = find_thread(call.thread_id);
+  return thread == nullptr ? std::set<std::string>() : thread->paths;
+}
+
 bool is_stale(const Result<DentryPointer>& result) {
   return !result && result.error().code == std::errc{ESTALE};
 }
@@ -200,10 +205,15 @@ void SimulatedNotifier::look_up_path(std::string path, PathCallback on_done) {
   });
 }
 
+void SimulatedNotifier::read_arguments(const fuse::SystemCall& call, PathListCallback on_done) {
+  start_job("read_arguments", [on_done, paths = get_paths(call)]() -> Task {
+    return std::bind_front(on_done, std::vector(paths.begin(), paths.end()));
+  });
+}
+
 void SimulatedNotifier::look_up_arguments(const fuse::SystemCall& call,
                                           std::function<void(bool)> on_done) {
-  const Thread* thread = find_thread(call.thread_id);
-  const std::set<std::string> paths = thread == nullptr ? std::set<std::string>() : thread->paths;
+  const std::set<std::string> paths = get_paths(call);
   start_job("look_up_arguments", [=, this]() -> Task {
     return std::bind_front(on_done, std::ranges::any_of(paths, [this](const std::string& path) {
                              return is_stale(open_path(path));

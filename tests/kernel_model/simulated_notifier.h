@@ -36,6 +36,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const fuse::KernelAttributes& expected,
                           AttributeCallback on_done, Task on_returned) override;
   void look_up_path(std::string path, PathCallback on_done) override;
+  void read_arguments(const fuse::SystemCall& call, PathListCallback on_done) override;
   void look_up_arguments(const fuse::SystemCall& call, std::function<void(bool)> on_done) override;
 
   [[nodiscard]] bool has_direct_mappings() const override;

@@ -81,6 +81,9 @@ Result<bool> Coherence::is_status_lease_optional(Request& request, client::Opera
 
 Result<AttributeReply> Coherence::get_attributes(Request& request, client::Operation& operation,
                                                  InodeId inode_id, bool has_file_handle) {
+  if (readable_placeholders_.contains(inode_id)) {
+    return get_placeholder_attributes(operation, inode_id);
+  }
   const bool is_own = own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);
   if (Activity* activity = find_activity(inode_id); activity != nullptr && !is_own) {
     // A GETATTR with a file handle precedes each read from the page cache.
@@ -92,6 +95,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   ASSIGN_OR_RETURN(const bool is_lease_optional,
                    is_status_lease_optional(request, operation, inode_id));
   operation.set_status_lease_optional(is_lease_optional);
+  RETURN_IF_ERROR(confirm_moved_entry(request, operation, inode_id));
   ASSIGN_OR_RETURN(client::InodeView view, operation.get_access_attributes(inode_id));
   // A current snapshot costs a round trip, which a path walk does not need.
   // A GETATTR with a file handle is no stat, and uses only the size.
@@ -109,10 +113,24 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
     RETURN_IF_ERROR(confirm_attributes(request, view, has_file_handle));
   }
+  moved_entries_.erase({inode_id, request.thread_id});
   if (request.is_held && !is_own) {
     record_reply(request, 0, inode_id);
   }
   return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
+}
+
+// No invalidation reaches a placeholder, so the kernel applies this reply and must not cache it.
+Result<AttributeReply> Coherence::get_placeholder_attributes(client::Operation& operation,
+                                                             InodeId placeholder_id) {
+  PROBE("fuse.placeholder_read");
+  auto& [inode_id, kernel_copy] = readable_placeholders_.at(placeholder_id);
+  operation.set_status_lease_optional(true);
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(inode_id));
+  kernel_copy.is_reported = true;
+  kernel_copy.reported = make_kernel_attributes(view);
+  kernel_copy.acl_hash = hash_acl(*view.access);
+  return AttributeReply{view};
 }
 
 Result<client::InodeView> Coherence::set_attributes(Request& request, client::Operation& operation,
@@ -179,7 +197,10 @@ bool Coherence::may_check_permission(const SystemCall& call, const KernelInode& 
 // states can allow what neither state does, so the call restarts if they have changed in between.
 Result<void> Coherence::prepare_acl_reply(Request& request, const client::Operation& operation,
                                           InodeId inode_id, const proto::Access& access) {
-  KernelInode* inode = inodes_.find_inode(inode_id);
+  const auto placeholder = readable_placeholders_.find(inode_id);
+  KernelInode* inode = placeholder != readable_placeholders_.end()
+                           ? &placeholder->second.kernel_copy
+                           : inodes_.find_inode(inode_id);
   if (inode == nullptr) {
     return {};
   }
@@ -219,7 +240,8 @@ Result<void> Coherence::confirm_owner(Request& request, client::Operation& opera
 
 bool Coherence::has_uncertain_access(InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
-  return inode != nullptr && !inode->are_permissions_confirmed;
+  return inode != nullptr ? !inode->are_permissions_confirmed
+                          : readable_placeholders_.contains(inode_id);
 }
 
 bool Coherence::has_access_changed(const Request& request, InodeId inode_id,

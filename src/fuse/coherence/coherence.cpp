@@ -153,7 +153,9 @@ void Coherence::record_failed_truncation(const Request& request) {
 }
 
 void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
-  if (inodes_.drop_lookups(inode_id, lookup_count)) {
+  if (const auto placeholder = readable_placeholders_.extract(inode_id)) {
+    client_->drop_references(placeholder.mapped().inode_id, 1);
+  } else if (inodes_.drop_lookups(inode_id, lookup_count)) {
     end_reservation(inode_id);
     end_locked_resize(inode_id);
     recent_fills_.erase(inode_id);

@@ -151,6 +151,10 @@ class Coherence final : public client::UpperCache {
   void record_rename(const Request& request, InodeId source_parent_id, std::string_view source_name,
                      InodeId target_parent_id, std::string_view target_name, bool is_exchange);
 
+  // Returns the inode whose state answers the requests that only read `inode_id`. It differs for a
+  // readable placeholder; see placeholders.cpp.
+  [[nodiscard]] InodeId resolve_placeholder(InodeId inode_id) const;
+
   // Open files; see opens.cpp, reads.cpp and writes.cpp. `flags` are those of open(2).
   // For a writable handle, it must succeed before a truncation and open_file, in the same attempt.
   Result<void> prepare_open(Request& request, const client::Operation& operation, InodeId inode_id,
@@ -226,6 +230,20 @@ class Coherence final : public client::UpperCache {
     // The registers of each call that it has given a placeholder, by thread and directory.
     std::map<std::pair<pid_t, InodeId>, std::string> placeholder_lookups;
     std::vector<InodeId> fenced_ids;
+  };
+
+  // A placeholder that answers GETATTR, GETXATTR, READLINK and LOOKUP for its inode.
+  struct ReadablePlaceholder {
+    InodeId inode_id = 0;
+    KernelInode kernel_copy;  // Only its reported owner and ACL are set.
+  };
+
+  // The name at which a call has found a moved directory, so that the kernel may restart it.
+  struct MovedEntry {
+    std::string name;
+    std::string registers;
+    TimePoint expiry_time;
+    uint32_t repeat_count = 0;
   };
 
   // The first step of a recall, during which the client still uses its leases.
@@ -322,6 +340,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool would_resize(const client::InodeView& view);
   Result<bool> is_status_lease_optional(Request& request, client::Operation& operation,
                                         InodeId inode_id);
+  Result<AttributeReply> get_placeholder_attributes(client::Operation& operation,
+                                                    InodeId placeholder_id);
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
   static void record_size(KernelInode& inode, uint64_t size_bytes);
@@ -357,12 +377,22 @@ class Coherence final : public client::UpperCache {
   void start_fence_timeout(Activity& activity) const;
   void lower_fence(InodeId directory_id);
   void fence_directory(InodeId directory_id, std::vector<std::string> names = {});
-  void move_directory(InodeId parent_id, InodeId directory_id);
-  void raise_move_fence(InodeId directory_id);
-  void lower_move_fence(InodeId directory_id);
-  void repeat_lookups(InodeId parent_id, const SystemCall& call);
   void look_up_next_orphan();
   void evict_unused_entries();
+
+  // moved_directories.cpp
+  [[nodiscard]] bool may_move_dentry(InodeId inode_id, InodeId parent_id) const;
+  Result<bool> can_use_placeholder(Request& request, const SystemCall& call, std::string_view name);
+  Result<EntryReply> make_moved_entry(Request& request, InodeId parent_id, std::string_view name,
+                                      const client::InodeView& child);
+  Result<void> confirm_moved_entry(Request& request, client::Operation& operation,
+                                   InodeId parent_id);
+  [[nodiscard]] bool has_moved_entry(InodeId parent_id) const;
+  void move_directory(InodeId parent_id, InodeId directory_id);
+  void prepare_restart(InodeId parent_id, const SystemCall& call);
+  void repeat_lookups(InodeId parent_id, const SystemCall& call);
+  void raise_move_fence(InodeId directory_id);
+  void lower_move_fence(InodeId directory_id);
 
   // placeholders.cpp
   [[nodiscard]] Task track_recalled_names(InodeId directory_id,
@@ -370,7 +400,9 @@ class Coherence final : public client::UpperCache {
   void run_after_directory_lock(InodeId directory_id, std::vector<Task> tasks);
   Result<bool> needs_placeholder(Request& request, client::Operation& operation, InodeId parent_id,
                                  std::string_view name, const client::InodeView& child);
-  EntryReply make_placeholder(InodeId parent_id, std::string_view name, client::InodeView child);
+  EntryReply substitute_entry(InodeId parent_id, std::string_view name,
+                              const client::InodeView& child, bool is_readable);
+  EntryReply make_placeholder(client::InodeView child, bool is_readable);
   void fence_placeholders(Request& request);
   void record_link_change(InodeId inode_id);
 
@@ -464,6 +496,8 @@ class Coherence final : public client::UpperCache {
   absl::btree_multiset<InodeId> moving_directory_ids_;
   std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
+  std::map<std::pair<InodeId, pid_t>, MovedEntry> moved_entries_;  // By parent and thread.
+  absl::flat_hash_map<InodeId, ReadablePlaceholder> readable_placeholders_;
   absl::flat_hash_map<pid_t, Reply> replies_;
   // The files for follow_revalidations, each with the sequence since which opens wait, or 0.
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;

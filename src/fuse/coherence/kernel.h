@@ -61,6 +61,8 @@ struct SystemCall {
   bool is_chown = false;
   bool may_rename = false;  // It may be looking up the source or the target of a rename.
   bool is_stat = false;     // It returns the attributes in the reply, and uses no copy of the size.
+  // It is a stat, or adds, removes or renames an entry. It keeps no directory that it finds.
+  bool accepts_placeholder = false;
   bool is_lock_free = false;  // It holds the lock of no directory while it waits for a GETATTR.
   // It is read, sendfile or a similar call, and not known to be handling a page fault.
   bool is_read = false;
@@ -68,6 +70,10 @@ struct SystemCall {
   std::optional<InodeId> source_id;  // The inode number of the file that it reads, if known.
   std::string registers;             // Identifies the call across its restart.
 
+  // Whether it may be in its path walk, or may hold the lock of a directory.
+  [[nodiscard]] bool may_hold_lock() const {
+    return kind == SystemCallKind::kEntryMutation || kind == SystemCallKind::kAttributeMutation;
+  }
   friend bool operator==(const SystemCall&, const SystemCall&) = default;
 };
 
@@ -87,6 +93,7 @@ class Kernel {
   using InodeListCallback = std::function<void(std::vector<InodeId>)>;
   using AttributeCallback = std::function<void(std::optional<KernelAttributes>)>;
   using DataCallback = std::function<void(const std::string&)>;
+  using PathListCallback = std::function<void(const std::vector<std::string>&)>;
   using PathCallback = std::function<void(InodeId found_id, Task close_path)>;
 
   virtual ~Kernel() = default;
@@ -131,6 +138,8 @@ class Kernel {
   // Looks up `path`, which is relative to the root of the mount, until the result is not ESTALE.
   // `found_id` is 0 after an error. refresh_attributes can reach the inode until `close_path` runs.
   virtual void look_up_path(std::string path, PathCallback on_done) = 0;
+  // `on_done` receives those path arguments of `call` that the daemon can read.
+  virtual void read_arguments(const SystemCall& call, PathListCallback on_done) = 0;
   // Looks up each path argument of `call` once. `on_done` receives whether a result was ESTALE.
   virtual void look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) = 0;
 

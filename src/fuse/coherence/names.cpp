@@ -20,22 +20,19 @@ namespace {
 constexpr Duration kContentionDuration = std::chrono::seconds(10);
 // Covers the rounding of the kernel's timeouts.
 constexpr Duration kFenceMargin = std::chrono::seconds(1);
-
-// Whether the call may be in its path walk, or may hold the lock of a directory.
-bool may_hold_lock(const SystemCall& call) {
-  return call.kind == SystemCallKind::kEntryMutation ||
-         call.kind == SystemCallKind::kAttributeMutation;
-}
+// Threads that have exited leave their restarted call behind.
+constexpr size_t kCallsPerSweep = 1024;
 
 }  // namespace
 
 Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation& operation,
                                             InodeId parent_id, std::string_view name) {
+  const InodeId directory_id = resolve_placeholder(parent_id);
   operation.set_status_lease_optional(true);
-  Result<client::InodeView> child = operation.look_up_entry(parent_id, name);
+  Result<client::InodeView> child = operation.look_up_entry(directory_id, name);
   if (child && !child->is_status_leased && is_size_in_use(child->inode_id)) {
     operation.set_status_lease_optional(false);
-    child = operation.look_up_entry(parent_id, name);
+    child = operation.look_up_entry(directory_id, name);
   }
   if (!child && child.error().code != std::errc::no_such_file_or_directory) {
     return tl::unexpected(std::move(child.error()));
@@ -44,43 +41,37 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (child && child->inode_id == root_id_) {
     return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);
   }
-  if (child) {
-    RETURN_IF_ERROR(confirm_size(request, operation, child->inode_id));
+  if (readable_placeholders_.contains(parent_id)) {
+    return child ? make_placeholder(*child, /*is_readable=*/true) : EntryReply();
   }
-  if (child) {
-    ASSIGN_OR_RETURN(const bool is_ambiguous,
-                     needs_placeholder(request, operation, parent_id, name, *child));
-    if (is_ambiguous) {
-      return make_placeholder(parent_id, name, *child);
-    }
+  if (!child) {
+    return make_entry(request, parent_id, name, std::nullopt);
   }
-  const bool has_moved = child && inodes_.has_other_parent(child->inode_id, parent_id);
-  if (!has_moved && !(child && moving_directory_ids_.contains(child->inode_id))) {
-    return make_entry(request, parent_id, name, child ? std::optional(*child) : std::nullopt);
+  RETURN_IF_ERROR(confirm_size(request, operation, child->inode_id));
+  ASSIGN_OR_RETURN(const bool is_ambiguous,
+                   needs_placeholder(request, operation, parent_id, name, *child));
+  if (is_ambiguous) {
+    // For any other type, GETATTR is the last request of an open or a chdir, which must restart.
+    const proto::FileType type = child->access->type();
+    return substitute_entry(parent_id, name, *child,
+                            type == proto::FILE_TYPE_REGULAR || type == proto::FILE_TYPE_SYMLINK);
   }
-  SystemCall call;
-  if (!kernel_.is_own_thread(request.thread_id)) {
-    ASSIGN_OR_RETURN(call, read_system_call(request));
+  if (may_move_dentry(child->inode_id, parent_id)) {
+    return make_moved_entry(request, parent_id, name, *child);
   }
-  if (may_hold_lock(call)) {
-    claim_restart(request, call.registers);  // The kernel may use it up.
-  }
-  EntryReply reply = make_entry(request, parent_id, name, *child);
-  ++moving_lookup_count_;
-  if (has_moved) {
-    move_directory(parent_id, child->inode_id);
-  }
-  if (call.kind != SystemCallKind::kUnknown) {
-    raise_move_fence(parent_id);
-    activities_.at(parent_id).repeated_calls.push_back(call);
-    repeat_lookups(parent_id, call);
-  }
-  return reply;
+  return make_entry(request, parent_id, name, *child);
 }
 
 // The kernel restarts a call only once, so a second ESTALE would reach the application. Records
 // that restart, and returns whether it was still unused.
 bool Coherence::claim_restart(Request& request, const std::string& registers) {
+  if (!restarted_calls_.contains(request.thread_id) &&
+      (restarted_calls_.size() + 1) % kCallsPerSweep == 0) {
+    absl::erase_if(restarted_calls_, [this](const auto& call) {
+      return call.first != 0 &&
+             kernel_.read_system_call(call.first).kind == SystemCallKind::kUnknown;
+    });
+  }
   const auto [entry, is_new] = restarted_calls_.try_emplace(request.thread_id);
   request.has_claimed_restart = true;
   return std::exchange(entry->second, registers) != registers || is_new;
@@ -257,7 +248,7 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
     return poll_request(request);
   }
   const bool is_revalidating = std::erase(activity.revalidating_thread_ids, request.thread_id) != 0;
-  if (may_hold_lock(call)) {
+  if (call.may_hold_lock()) {
     if (claim_restart(request, call.registers)) {
       if (activity.fence_count == activity.move_count) {
         restarted_calls_.erase(request.thread_id);
@@ -327,60 +318,6 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
                       start_fence_timeout(activities_.at(directory_id));
                       kernel_.expire_names(directory_id, names, on_expired);
                     });
-}
-
-// If a LOOKUP finds a directory that another client has moved, the kernel must move the old dentry.
-// It only tries the two locks for that, and otherwise restarts the system call after ESTALE. So the
-// daemon repeats the lookup until the dentry has moved, while the restarted call waits at a fence.
-void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
-  std::optional<std::string> path = inodes_.find_path(directory_id);
-  if (!path) {
-    inodes_.mark_parent_unknown(directory_id);
-    return;
-  }
-  PROBE("fuse.directory_moved");
-  raise_move_fence(parent_id);
-  moving_directory_ids_.insert(directory_id);
-  kernel_.look_up_path(std::move(*path), [=, this](InodeId found_id, const Task& close_path) {
-    close_path();
-    if (found_id != directory_id) {
-      inodes_.mark_parent_unknown(directory_id);
-    }
-    moving_directory_ids_.erase(moving_directory_ids_.find(directory_id));
-    lower_move_fence(parent_id);
-    for (const Task& on_moved : std::exchange(move_callbacks_, {})) {
-      on_moved();
-    }
-  });
-}
-
-// The restart must not meet another moved directory, so the daemon first walks the whole paths of
-// the call. They can lead to a file system that blocks, so no other thread waits for this.
-void Coherence::repeat_lookups(InodeId parent_id, const SystemCall& call) {
-  kernel_.look_up_arguments(call, [=, this, lookup_count = moving_lookup_count_](bool is_stale) {
-    if (!is_stale || lookup_count == moving_lookup_count_) {  // ESTALE can have other causes.
-      std::vector<SystemCall>& calls = activities_.at(parent_id).repeated_calls;
-      calls.erase(std::ranges::find(calls, call));
-      lower_move_fence(parent_id);
-    } else if (moving_directory_ids_.empty()) {
-      repeat_lookups(parent_id, call);
-    } else {
-      move_callbacks_.emplace_back([=, this] { repeat_lookups(parent_id, call); });
-    }
-  });
-}
-
-void Coherence::raise_move_fence(InodeId directory_id) {
-  invalidate_attributes(directory_id);
-  raise_fence(directory_id);
-  ++activities_.at(directory_id).move_count;
-  ++own_call_count_;
-}
-
-void Coherence::lower_move_fence(InodeId directory_id) {
-  --own_call_count_;
-  --activities_.at(directory_id).move_count;
-  lower_fence(directory_id);
 }
 
 // A directory stays in the kernel while any dentry beneath it does, even an expired one. A

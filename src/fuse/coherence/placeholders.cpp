@@ -4,7 +4,8 @@
 // both find one inode, and vfs_rename reports success without a request. A LOOKUP does not say
 // whether it is that of the target. So it is answered with a placeholder: the right attributes
 // under an inode id that does not exist, without a timeout. Requests that carry only names then
-// work, RENAME among them. Any request for that id fails with ESTALE, which restarts its call.
+// work, RENAME among them. A readable placeholder also answers the requests of a path walk and a
+// stat. Any other request for that id fails with ESTALE, which restarts its call.
 
 #include <algorithm>
 #include <utility>
@@ -50,6 +51,9 @@ void Coherence::run_after_directory_lock(InodeId directory_id, std::vector<Task>
 Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& operation,
                                           InodeId parent_id, std::string_view name,
                                           const client::InodeView& child) {
+  if (!options_.has_open_requests) {
+    return false;  // The mount is read-only.
+  }
   bool is_needed = false;
   const auto [begin, end] = recalled_names_.equal_range(child.inode_id);
   for (auto entry = begin; entry != end; ++entry) {
@@ -79,16 +83,30 @@ Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& o
   return is_needed;
 }
 
-EntryReply Coherence::make_placeholder(InodeId parent_id, std::string_view name,
-                                       client::InodeView child) {
+EntryReply Coherence::substitute_entry(InodeId parent_id, std::string_view name,
+                                       const client::InodeView& child, bool is_readable) {
   PROBE("fuse.placeholder");
   inodes_.record_name(parent_id, name, child.inode_id, /*is_valid=*/false);
   if (inodes_.find_inode(child.inode_id) != nullptr) {
     substituted_ids_.insert(child.inode_id);
   }
+  return make_placeholder(child, is_readable);
+}
+
+EntryReply Coherence::make_placeholder(client::InodeView child, bool is_readable) {
   // A shard allocates its ids in ascending order, and so never reaches these.
-  child.inode_id = make_id(get_shard_id(child.inode_id) + 1, 0) - ++last_sequence_;
+  const InodeId placeholder_id = make_id(get_shard_id(child.inode_id) + 1, 0) - ++last_sequence_;
+  if (is_readable) {
+    readable_placeholders_[placeholder_id].inode_id = child.inode_id;
+    client_->add_reference(child.inode_id);
+  }
+  child.inode_id = placeholder_id;
   return {.child = child};
+}
+
+InodeId Coherence::resolve_placeholder(InodeId inode_id) const {
+  const auto placeholder = readable_placeholders_.find(inode_id);
+  return placeholder == readable_placeholders_.end() ? inode_id : placeholder->second.inode_id;
 }
 
 // The call of the thread restarts, and must not get a second placeholder. So its path walk waits
@@ -112,10 +130,11 @@ void Coherence::fence_placeholders(Request& request) {
   }
 }
 
-// The kernel may have updated the link count and change time of a placeholder instead.
+// The kernel may have moved a placeholder instead, and updated its link count and change time.
 void Coherence::record_link_change(InodeId inode_id) {
   if (substituted_ids_.contains(inode_id)) {
     invalidate_attributes(inode_id);
+    inodes_.mark_parent_unknown(inode_id);
   }
 }
 

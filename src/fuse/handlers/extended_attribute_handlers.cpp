@@ -45,9 +45,10 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
       handle,
       [=, name = std::string(raw_name)](FuseRequest& request,
                                         client::Operation& operation) -> Result<void> {
-        ASSIGN_OR_RETURN(const proto::Access* access,
-                         get_checked_access(request, operation, inode_id, name, R_OK));
         Coherence& coherence = get_adapter(request.handle).get_coherence();
+        ASSIGN_OR_RETURN(const proto::Access* access,
+                         get_checked_access(request, operation,
+                                            coherence.resolve_placeholder(inode_id), name, R_OK));
         if (is_acl_name(name)) {
           RETURN_IF_ERROR(coherence.prepare_acl_reply(request, operation, inode_id, *access));
         } else if (name == kCapabilityName) {

@@ -124,8 +124,9 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       handle,
       [parent_id, name = std::string(name)](FuseRequest& request,
                                             client::Operation& operation) -> Result<void> {
-        RETURN_IF_ERROR(recheck_access(request, operation, parent_id, X_OK));
         Coherence& coherence = get_adapter(request.handle).get_coherence();
+        RETURN_IF_ERROR(
+            recheck_access(request, operation, coherence.resolve_placeholder(parent_id), X_OK));
         ASSIGN_OR_RETURN(const EntryReply reply,
                          coherence.look_up_entry(request, operation, parent_id, name));
         const fuse_entry_param entry = prepare_entry_reply(request, reply);
@@ -146,7 +147,8 @@ void handle_batch_forget(fuse_req_t handle, size_t count, fuse_forget_data* item
   fuse_reply_none(handle);
 }
 
-void handle_readlink(fuse_req_t handle, fuse_ino_t inode_id) {
+void handle_readlink(fuse_req_t handle, fuse_ino_t node_id) {
+  const InodeId inode_id = get_adapter(handle).get_coherence().resolve_placeholder(node_id);
   get_adapter(handle).run_request(
       handle, [inode_id](FuseRequest& request, client::Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));

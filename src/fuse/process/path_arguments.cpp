@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 
@@ -18,6 +19,7 @@ namespace {
 struct PathArgument {
   uint64_t address = 0;
   int directory_descriptor = AT_FDCWD;
+  std::string path;
 };
 
 std::vector<PathArgument> find_path_arguments(const CallRegisters& call) {
@@ -40,27 +42,43 @@ std::vector<PathArgument> find_path_arguments(const CallRegisters& call) {
   return paths;
 }
 
+std::vector<PathArgument> load_path_arguments(pid_t thread_id, const std::string& registers) {
+  const std::optional<CallRegisters> call = parse_call_registers(registers);
+  if (!call) {
+    return {};
+  }
+  std::ifstream memory = system::open_thread_file(thread_id, "mem");
+  std::vector<PathArgument> arguments;
+  for (PathArgument& argument : find_path_arguments(*call)) {
+    std::array<char, PATH_MAX> path{};
+    if (memory.seekg(static_cast<std::streamoff>(argument.address))
+            .getline(path.data(), PATH_MAX, '\0')) {
+      argument.path = path.data();
+      arguments.push_back(std::move(argument));
+    }
+  }
+  return arguments;
+}
+
 }  // namespace
 
 bool walk_path_arguments(const std::string& mount_path, pid_t thread_id,
                          const std::string& registers) {
-  const std::optional<CallRegisters> call = parse_call_registers(registers);
-  if (!call) {
-    return false;
+  return std::ranges::any_of(load_path_arguments(thread_id, registers), [&](const auto& argument) {
+    const int descriptor = argument.directory_descriptor;
+    const std::string directory = argument.path.starts_with('/') ? "root"
+                                  : descriptor == AT_FDCWD       ? "cwd"
+                                                                 : fmt::format("fd/{}", descriptor);
+    return walk_path(mount_path, thread_id, directory, argument.path);
+  });
+}
+
+std::vector<std::string> read_path_arguments(pid_t thread_id, const std::string& registers) {
+  std::vector<std::string> paths;
+  for (PathArgument& argument : load_path_arguments(thread_id, registers)) {
+    paths.push_back(std::move(argument.path));
   }
-  std::ifstream memory = system::open_thread_file(thread_id, "mem");
-  for (const auto& [address, descriptor] : find_path_arguments(*call)) {
-    std::array<char, PATH_MAX> path{};
-    if (memory.seekg(static_cast<std::streamoff>(address)).getline(path.data(), PATH_MAX, '\0')) {
-      const std::string directory = path[0] == '/'           ? "root"
-                                    : descriptor == AT_FDCWD ? "cwd"
-                                                             : fmt::format("fd/{}", descriptor);
-      if (walk_path(mount_path, thread_id, directory, path.data())) {
-        return true;
-      }
-    }
-  }
-  return false;
+  return paths;
 }
 
 }  // namespace epochfs::fuse

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <string>
+#include <vector>
 
 namespace epochfs::fuse {
 
@@ -11,5 +12,8 @@ namespace epochfs::fuse {
 // paths are untrusted, because the thread can change its memory. Blocks on a page fault.
 [[nodiscard]] bool walk_path_arguments(const std::string& mount_path, pid_t thread_id,
                                        const std::string& registers);
+// Returns those paths instead, without the ones that cannot be read.
+[[nodiscard]] std::vector<std::string> read_path_arguments(pid_t thread_id,
+                                                           const std::string& registers);
 
 }  // namespace epochfs::fuse

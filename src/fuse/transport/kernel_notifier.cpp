@@ -219,6 +219,12 @@ void KernelNotifier::look_up_path(std::string path, PathCallback on_done) {
   });
 }
 
+void KernelNotifier::read_arguments(const SystemCall& call, PathListCallback on_done) {
+  submit_job([call, on_done = std::move(on_done)]() -> Task {
+    return std::bind_front(on_done, read_path_arguments(call.thread_id, call.registers));
+  });
+}
+
 void KernelNotifier::look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) {
   submit_job([this, call, on_done = std::move(on_done)]() -> Task {
     return std::bind_front(

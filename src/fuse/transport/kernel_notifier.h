@@ -40,6 +40,7 @@ class KernelNotifier final : public Kernel {
   void refresh_attributes(InodeId inode_id, pid_t thread_id, const KernelAttributes& expected,
                           AttributeCallback on_done, Task on_returned) override;
   void look_up_path(std::string path, PathCallback on_done) override;
+  void read_arguments(const SystemCall& call, PathListCallback on_done) override;
   void look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) override;
   [[nodiscard]] bool has_direct_mappings() const override { return channel_.has_direct_mappings(); }
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;

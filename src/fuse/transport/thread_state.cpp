@@ -227,13 +227,14 @@ SystemCall read_system_call(pid_t thread_id) {
   // A 32-bit program has other numbers. A worker of io_uring shows any call of its creator, with
   // zeros for the stack pointer and the program counter.
   const EntryCall* entry_call = find_entry_call(number);
-  call.may_rename =
-      classify_kernel_stack(stack) != SystemCallKind::kPathWalk &&
-      (call.registers.ends_with(" 0x0 0x0") ||
-       (entry_call != nullptr ? entry_call->is_rename
-                              : std::ranges::count(kPermissionCheckNumbers, number) == 0));
+  const bool is_worker = call.registers.ends_with(" 0x0 0x0");
+  call.may_rename = classify_kernel_stack(stack) != SystemCallKind::kPathWalk &&
+                    (is_worker || (entry_call != nullptr
+                                       ? entry_call->is_rename
+                                       : std::ranges::count(kPermissionCheckNumbers, number) == 0));
   call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
   call.is_stat = std::ranges::count(kStatNumbers, number) != 0;
+  call.accepts_placeholder = !is_worker && (call.is_stat || entry_call != nullptr);
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
   call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&

@@ -128,16 +128,11 @@ Result<DentryPointer> add_dentry(const EntryPath& entry, const fuse_entry_param&
   } else if (dentry->parent != entry.parent) {
     if (machine.rename_lock.has_writer() || dentry->parent->inode->lock.has_writer()) {
       PROBE("kernel.alias_move_refused");
-      machine.scheduler.get_current_thread().refused_moves.emplace_back(inode->id,
-                                                                        inode->alias_version);
       return tl::unexpected(Error{std::errc{ESTALE}, std::string(kRefusedMoveMessage)});
     }
     PROBE("kernel.alias_moved");
   }
   if (inode && inode->is_directory()) {
-    if (inode->directory_alias.expired() || dentry->parent != entry.parent) {
-      inode->alias_version = ++machine.last_object_id;
-    }
     inode->directory_alias = dentry;
   }
   move_dentry(dentry, entry);

@@ -170,7 +170,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::set<pid_t> padding_reader_ids;  // Their current read has passed a Page::padding_offset.
 
   std::weak_ptr<Dentry> directory_alias;
-  uint64_t alias_version = 0;  // Changes when a lookup creates it or gives it another parent.
   ListingCache listing;
   uint64_t change_count = 0;  // i_version.
 };

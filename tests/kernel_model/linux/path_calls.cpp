@@ -230,12 +230,17 @@ Result<void> remove_entry(Machine& machine, std::string_view path, bool is_direc
   });
 }
 
+Result<void> attempt_rename(Machine& machine, std::string_view source_path,
+                            std::string_view target_path, unsigned flags, bool is_forced) {
+  ASSIGN_OR_RETURN(const EntryPath from, walk_to_parent(machine, source_path, is_forced));
+  ASSIGN_OR_RETURN(const EntryPath to, walk_to_parent(machine, target_path, is_forced));
+  return rename_in_parents(from, to, flags, is_forced);
+}
+
 Result<void> rename_entry(Machine& machine, std::string_view source_path,
                           std::string_view target_path, unsigned flags) {
-  return retry_if_stale([&](bool is_forced) -> Result<void> {
-    ASSIGN_OR_RETURN(const EntryPath from, walk_to_parent(machine, source_path, is_forced));
-    ASSIGN_OR_RETURN(const EntryPath to, walk_to_parent(machine, target_path, is_forced));
-    return rename_in_parents(from, to, flags, is_forced);
+  return retry_if_stale([&](bool is_forced) {
+    return attempt_rename(machine, source_path, target_path, flags, is_forced);
   });
 }
 

@@ -27,6 +27,9 @@ Result<void> remove_entry(Machine& machine, std::string_view path, bool is_direc
 // `flags` are those of renameat2(2).
 Result<void> rename_entry(Machine& machine, std::string_view source_path,
                           std::string_view target_path, unsigned flags);
+// The same without the restart after ESTALE.
+Result<void> attempt_rename(Machine& machine, std::string_view source_path,
+                            std::string_view target_path, unsigned flags, bool is_forced);
 
 // Opens the directory and calls getdents64 until it returns nothing.
 Result<std::vector<ListedEntry>> list_directory(Machine& machine, std::string_view path);

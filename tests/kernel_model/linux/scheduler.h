@@ -38,8 +38,6 @@ struct Thread {
 
   // What /proc shows.
   bool has_visible_stack = true;
-  // The inode and its alias_version for each move that __d_unalias has refused in this call.
-  std::vector<std::pair<uint64_t, uint64_t>> refused_moves;
   std::multiset<uint64_t> open_inode_ids;
   std::string system_call;              // In the format of /proc/PID/syscall.
   std::set<std::string> paths;          // The arguments of that call whose walk has begun.
