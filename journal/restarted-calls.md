@@ -19,3 +19,16 @@ parents, for which RENAME then had to fail. The daemon now reads the paths of th
 
 A caller that the daemon cannot inspect gets no readable placeholder for a directory, because `chdir` sends the same
 requests as `stat` and would keep it.
+
+## A stress on real mounts
+
+Three threads on each of two mounts renamed, opened and read the status of one file and one directory between two parents, for 20 s.
+
+One `open` in 4,583 calls still failed with `ESTALE`, which the model's programs do not reach. An absent name has no dentry
+to revalidate, so its lookup waits for the parent's lock while the directory moves back. It is now answered as absent.
+That is safe here, unlike in the table, because each later call repeats the permission check first.
+
+Callers outside the daemon's PID namespace stalled for 19 s or 38 s. `/proc/PID/stack` showed a `rename` in
+`may_delete_dentry`. Its GETATTR waited at a fence, which in turn waited for the lock of that rename, until the names
+timed out. The daemon cannot tell that GETATTR from one of a path walk, and passing it earlier would allow a stale
+name or a second `ESTALE`. So the stall remains.

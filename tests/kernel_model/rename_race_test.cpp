@@ -348,6 +348,29 @@ TEST_P(SecondMove, ChdirReachesTheRealDirectory) {
   });
 }
 
+TEST_P(SecondMove, OnlyTheRestartMissesADirectoryThatReturnsAfterItsPermissionCheck) {
+  ASSERT_OK(remote_.create_directory("/d/moving"));
+  move_away_and_back();
+  start_thread(SYS_chdir, 0ms, [&] {
+    hold_rename_lock();
+    EXPECT_FALSE(walk_path(machine_, "d/moving", /*is_forced=*/false));
+    machine_.scheduler.sleep_for(1s);
+    const EntryPath entry = walk_to_parent(machine_, "d/moving", /*is_forced=*/true).value();
+    machine_.scheduler.sleep_for(1s);  // Stands for the wait for the lock of the parent.
+    hold_rename_lock();
+    const Result<DentryPointer> dentry = look_up_locked(entry, /*is_forced=*/true);
+    ASSERT_OK(dentry);
+    EXPECT_EQ((*dentry)->inode, nullptr);
+    ASSERT_OK(check_access(machine_, "d/moving", X_OK));
+  });
+  cluster_.run_for(500ms);
+  ASSERT_OK(remote_.rename_path("/d/moving", "/d/other/moving"));
+  cluster_.run_for(1s);
+  ASSERT_OK(remote_.rename_path("/d/other/moving", "/d/moving"));
+  move_away_and_back();
+  join_thread();
+}
+
 INSTANTIATE_TEST_SUITE_P(Callers, SecondMove,
                          testing::Combine(testing::Values(kOldestVersion, kPruneVersion),
                                           testing::Values(Visibility::kStack,

@@ -113,7 +113,10 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     RETURN_IF_ERROR(open_unreachable_inode(request, inode_id));
     RETURN_IF_ERROR(confirm_attributes(request, view, has_file_handle));
   }
-  moved_entries_.erase({inode_id, request.thread_id});
+  if (const auto entry = moved_entries_.find({inode_id, request.thread_id});
+      entry != moved_entries_.end() && !entry->second.is_absent) {
+    moved_entries_.erase(entry);
+  }
   if (request.is_held && !is_own) {
     record_reply(request, 0, inode_id);
   }

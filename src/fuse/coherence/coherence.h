@@ -244,6 +244,7 @@ class Coherence final : public client::UpperCache {
     std::string registers;
     TimePoint expiry_time;
     uint32_t repeat_count = 0;
+    bool is_absent = false;  // At the last GETATTR of the parent by that thread.
   };
 
   // The first step of a recall, during which the client still uses its leases.
@@ -387,6 +388,8 @@ class Coherence final : public client::UpperCache {
                                       const client::InodeView& child);
   Result<void> confirm_moved_entry(Request& request, client::Operation& operation,
                                    InodeId parent_id);
+  [[nodiscard]] bool was_absent_during_call(const SystemCall& call, InodeId parent_id,
+                                            std::string_view name) const;
   [[nodiscard]] bool has_moved_entry(InodeId parent_id) const;
   void move_directory(InodeId parent_id, InodeId directory_id);
   void prepare_restart(InodeId parent_id, const SystemCall& call);

@@ -67,6 +67,10 @@ Result<EntryReply> Coherence::make_moved_entry(Request& request, InodeId parent_
   if (!kernel_.is_own_thread(request.thread_id)) {
     ASSIGN_OR_RETURN(call, read_system_call(request));
   }
+  if (was_absent_during_call(call, parent_id, name)) {
+    PROBE("fuse.restart_found_absent_name");
+    return EntryReply();
+  }
   ASSIGN_OR_RETURN(const bool is_placeholder_usable, can_use_placeholder(request, call, name));
   const bool is_known = call.kind != SystemCallKind::kUnknown;
   if (is_known && !claim_restart(request, call.registers) && is_placeholder_usable) {
@@ -109,8 +113,9 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
   MovedEntry& moved = entry->second;
+  moved.is_absent = false;
   if (call.kind != SystemCallKind::kPathWalk || call.registers != moved.registers ||
-      moved.repeat_count == kMaxRepeatCount) {
+      moved.expiry_time <= runtime_.get_time() || moved.repeat_count == kMaxRepeatCount) {
     return {};
   }
   const Result<client::InodeView> child = operation.look_up_entry(parent_id, moved.name);
@@ -133,8 +138,18 @@ Result<void> Coherence::confirm_moved_entry(Request& request, client::Operation&
       })) {
     return postpone_request(request, drain_waiters_);  // That recall would not wait for the thread.
   }
-  hold_request(request);
+  moved.is_absent = !child && child.error().code == std::errc::no_such_file_or_directory;
+  hold_request(request);  // A recall waits only for the threads of held requests.
   return {};
+}
+
+// The lookup of an absent name waits for the lock of the parent, and no recall can wait for that.
+// Each call checks the parent anew until `expiry_time`, so `is_absent` is not from an earlier one.
+bool Coherence::was_absent_during_call(const SystemCall& call, InodeId parent_id,
+                                       std::string_view name) const {
+  const auto entry = moved_entries_.find({parent_id, call.thread_id});
+  return entry != moved_entries_.end() && entry->second.is_absent && entry->second.name == name &&
+         entry->second.expiry_time > runtime_.get_time();
 }
 
 // The attributes of the parent then get no timeout, so that the restart sends its GETATTR.
