@@ -318,12 +318,3 @@ preceding fixes, found two more faults. Each row has a directed test that fails 
 
 With all fixes, 132,000 new seeds between 61,000,000 and 61,323,999 passed at ae2b0fb, built with clang at
 `-O1`. The last two faults each failed fewer than 1 in 100,000 seeds, so others as rare may remain.
-
-## Open failures at 16fbd0f
-
-None is diagnosed.
-
-| Program | Failing seeds | Failure |
-|---|---|---|
-| `simulate_mounts`, 40,000 seeds | 2404974 | A load misses a `write` of its own mount. |
-| | 2607392 | A `read` returns a false hole. |

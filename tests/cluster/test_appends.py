@@ -23,14 +23,24 @@ def append_with_call_flag(file, record):
     return os.pwritev(file.fileno(), [record], 0, os.RWF_APPEND)
 
 
+def append_many_buffers(file, record):
+    """Each buffer counts as a page, of which a request has at most 256."""
+    buffer_bytes = len(record) // 1000 + 1
+    offsets = range(0, len(record), buffer_bytes)
+    buffers = [record[offset : offset + buffer_bytes] for offset in offsets]
+    return os.pwritev(file.fileno(), buffers, 0, os.RWF_APPEND)
+
+
 # A record of half a page can end at a page boundary, like the first part of a longer one.
-@pytest.mark.parametrize("record_bytes", [mmap.PAGESIZE // 2, 3000, 10_000])
+@pytest.mark.parametrize("record_bytes", [mmap.PAGESIZE // 2, 3000, 10_000, 3 << 20])
 @pytest.mark.parametrize(
     ("access_mode", "append_record"),
     [
         (os.O_RDWR, append_after_fcntl),
         (os.O_RDWR, append_with_call_flag),
+        (os.O_WRONLY, append_after_fcntl),
         (os.O_WRONLY, append_with_call_flag),
+        (os.O_WRONLY, append_many_buffers),
     ],
 )
 def test_records_of_two_mounts_stay_whole(directories, access_mode, append_record, record_bytes):

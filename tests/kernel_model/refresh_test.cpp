@@ -37,6 +37,9 @@ class RecordingKernel final : public Kernel {
   void read_cached_data(InodeId /*inode_id*/, ByteRange /*range*/,
                         std::vector<pid_t> /*thread_ids*/, DataCallback /*on_done*/) override {}
   void expire_names(InodeId, std::vector<std::string>, Task) override {}
+  std::function<bool()> pass_inode_lock(InodeId, Task) override {
+    return [] { return true; };
+  }
   void release_inodes(std::vector<UnusedInode>) override {}
   void look_up_path(std::string, PathCallback) override {}
   void read_arguments(const SystemCall&, PathListCallback) override {}

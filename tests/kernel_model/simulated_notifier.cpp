@@ -99,6 +99,20 @@ void SimulatedNotifier::expire_names(InodeId parent_id, std::vector<std::string>
   });
 }
 
+std::function<bool()> SimulatedNotifier::pass_inode_lock(InodeId inode_id, Task on_done) {
+  const auto sender_id = std::make_shared<pid_t>(0);
+  start_job(fmt::format("pass_inode_lock({:x})", inode_id), [=, this] {
+    *sender_id = machine_.scheduler.get_current_thread().id;
+    notify_entry(machine_, inode_id, ".", /*is_expire_only=*/true);
+    *sender_id = 0;
+    return on_done;
+  });
+  return [sender_id] {
+    const Thread* sender = find_thread(*sender_id);
+    return sender != nullptr && !sender->is_runnable;
+  };
+}
+
 void SimulatedNotifier::release_inodes(std::vector<fuse::UnusedInode> inodes) {
   start_job("release_inodes", [=, this]() -> Task {
     for (const fuse::UnusedInode& inode : inodes) {

@@ -216,6 +216,7 @@ Result<LeaseCheck> OperationAttempt::begin_write() {
 
 Result<void> OperationAttempt::wait_for_leases(const LeaseCheck& check) {
   if (!check.is_satisfied()) {
+    lacks_lease_ = true;
     return wait_for_retry();
   }
   return {};

@@ -267,11 +267,14 @@ class Coherence final : public client::UpperCache {
   // A system call that may still change the kernel's size or truncate its pages; see resizes.cpp.
   struct Resize {
     RequestKind kind = RequestKind::kOther;
-    uint64_t sequence = 0;    // Of its last request.
+    uint64_t sequence = 0;    // Of its first request.
     uint64_t size_bytes = 0;  // The end of a write, or the smallest size that a refresh received.
     pid_t thread_id = 0;
-    bool is_lock_awaited = false;
-    bool has_lost_session = false;               // Its request may then wait for a lease again.
+    uint64_t request_sequence = sequence;     // Of its last request.
+    bool is_applied = true;                   // The mutation of that request is.
+    std::function<bool()> is_lock_contended;  // Set while the lock is awaited; see pass_inode_lock.
+    uint64_t continued_bytes = 0;             // Of the requests that have joined it since then.
+    bool has_lost_session = false;            // Its request may then wait for a lease again.
     std::optional<KernelAttributes> attributes;  // In the reply to a SETATTR.
     uint64_t stall_sequence = 0;  // The drains that started before this no longer wait for it.
   };
@@ -441,7 +444,9 @@ class Coherence final : public client::UpperCache {
   // resizes.cpp
   void track_locked_resize(const Request& request, uint64_t size_bytes);
   [[nodiscard]] bool has_outdated_resize(InodeId inode_id);
-  void track_split_write(const Request& request);
+  [[nodiscard]] bool may_continue_write(const Request& request) const;
+  Result<void> continue_write(Request& request);
+  [[nodiscard]] bool belongs_to_resize(const Request& request) const;
   [[nodiscard]] bool has_locked_resize(InodeId inode_id, RequestKind kind) const;
   [[nodiscard]] bool has_resize(InodeId inode_id) const;
   void end_previous_resizes(const Request& request);

@@ -117,8 +117,12 @@ class Kernel {
                                 DataCallback on_done) = 0;
 
   // Keeps the dentries, and makes their next use send a LOOKUP. Waits for each request that holds
-  // the lock of the directory. For a regular file it only waits for that lock.
+  // the lock of the directory.
   virtual void expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) = 0;
+
+  // Acquires and releases the lock of an inode. The result tells whether the effect is asleep on
+  // that lock, so that `on_done` will follow its current holder.
+  virtual std::function<bool()> pass_inode_lock(InodeId inode_id, Task on_done) = 0;
 
   // Makes the kernel forget those of `inodes` that nothing uses. Mount points count as used.
   virtual void release_inodes(std::vector<UnusedInode> inodes) = 0;

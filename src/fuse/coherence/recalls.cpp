@@ -105,7 +105,7 @@ bool Coherence::pass_inode_locks(Drain& drain) {
       if (const KernelInode* inode = inodes_.find_inode(file_id);
           inode && inode->mappable_count != 0) {
         drain.locked_ids->insert(file_id);
-        kernel_.expire_names(file_id, {"."}, [this, file_id, locked_ids = drain.locked_ids] {
+        kernel_.pass_inode_lock(file_id, [this, file_id, locked_ids = drain.locked_ids] {
           locked_ids->erase(file_id);
           review_drains();
         });
@@ -148,11 +148,10 @@ bool Coherence::pass_inode_locks(Drain& drain) {
 // Lets the postponed requests of the file run, because a resize may sleep on their pages. The drain
 // then starts again. Returns false if it has done so too often, which would starve the recall.
 bool Coherence::admit_page_requests(Drain& drain, InodeId inode_id) {
-  const bool is_split = has_locked_resize(inode_id, RequestKind::kCachedWrite);
   if (drain.phase == Drain::Phase::kThreads ||
       !has_held_request(inode_id, [&](const Request& request) {
         return request.kind == RequestKind::kCachedWrite
-                   ? !is_split
+                   ? !belongs_to_resize(request)
                    : request.kind == RequestKind::kPageFill && !request.is_loading;
       })) {
     return true;

@@ -66,7 +66,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool follows_refresh = false;  // The kernel may then ignore the attributes in its reply.
   uint16_t idle_poll_count = 0;  // See follow_resize.
   bool blocks_resize = false;    // It no longer waits for a resize, which is stalled.
-  bool is_loading = false;       // This page fill has its lease, and waits for data or space.
+  bool is_loading = false;  // This fill or WRITE waits for data, space or memory, but no lease.
   bool is_plain_read = false;
   bool is_pending = false;  // This WRITE is applied, and waits for its commit.
   bool is_written = false;

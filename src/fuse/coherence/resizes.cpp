@@ -21,33 +21,64 @@ namespace {
 constexpr uint16_t kPollCountBeforeProbe = 50;
 // No probe shows whether a thread outside the daemon's PID namespace is runnable.
 constexpr uint16_t kHiddenThreadPollCount = 500;
+// Bounds how long one write delays a recall.
+constexpr uint64_t kMaxContinuedBytes = 16 * kMiB;
 
 }  // namespace
 
 // The call of `request` holds the lock of the inode until it returns.
 void Coherence::track_locked_resize(const Request& request, uint64_t size_bytes) {
   Resize& resize = locked_resizes_[request.file_id];
-  if (resize.sequence != request.arrival_sequence) {
+  if (resize.request_sequence != request.arrival_sequence) {
     resized_file_ids_.erase(resize.thread_id);
     resize = {request.kind, request.arrival_sequence, size_bytes, request.thread_id};
   }
   resize.size_bytes = size_bytes;
+  resize.is_applied = true;
   resize.has_lost_session = false;
   if (request.thread_id != 0) {
     resized_file_ids_[request.thread_id] = request.file_id;
   }
 }
 
-// The kernel ends a cached WRITE at a page that is written in part and has no valid data. Another
-// client must not append before the rest arrives. The first request does not say whether a second
-// follows, and the second starts at a page boundary.
-void Coherence::track_split_write(const Request& request) {
-  const ByteRange& range = request.range;
-  if (range.end % options_.page_bytes == 0 && range.end - range.begin < options_.page_bytes) {
-    track_locked_resize(request, request.range.end);
-  } else {
-    end_locked_resize(request.file_id);
+bool Coherence::may_continue_write(const Request& request) const {
+  const auto entry = locked_resizes_.find(request.file_id);
+  return (request.kind == RequestKind::kDirectWrite ||
+          (request.kind == RequestKind::kCachedWrite && reserved_ids_.contains(request.file_id))) &&
+         entry != locked_resizes_.end() && entry->second.kind == request.kind &&
+         entry->second.thread_id == request.thread_id &&
+         entry->second.size_bytes == request.range.begin;
+}
+
+// The kernel splits a write at its limit of pages, and at a cached page that is written in part and
+// has no valid data. Another client must not change the file between the parts. No request says
+// whether it continues a call, so each one that may do so joins the resize. A wait for the lock
+// ends between two calls, so a series of them cannot starve a drain.
+Result<void> Coherence::continue_write(Request& request) {
+  if (!may_continue_write(request) || belongs_to_resize(request)) {
+    return {};
   }
+  Resize& resize = locked_resizes_.at(request.file_id);
+  if (resize.is_lock_contended) {
+    if (!resize.is_lock_contended()) {
+      return poll_request(request);  // That wait may have ended before this call.
+    }
+    PROBE("fuse.write_continued");
+    resize.continued_bytes += request.range.end - request.range.begin;
+  }
+  if (resize.continued_bytes > kMaxContinuedBytes) {
+    end_locked_resize(request.file_id);
+  } else {
+    resize.request_sequence = request.arrival_sequence;
+    resize.is_applied = false;
+  }
+  return {};
+}
+
+bool Coherence::belongs_to_resize(const Request& request) const {
+  const auto entry = locked_resizes_.find(request.file_id);
+  return entry != locked_resizes_.end() &&
+         entry->second.request_sequence == request.arrival_sequence;
 }
 
 bool Coherence::has_locked_resize(InodeId inode_id, RequestKind kind) const {
@@ -72,15 +103,13 @@ bool Coherence::has_outdated_resize(InodeId inode_id) {
   return (resize.attributes ? *resize.attributes != inode->reported
                             : resize.size_bytes > inode->reported.size_bytes) &&
          !has_held_request(inode_id, [&](const Request& request) {
-           return request.arrival_sequence == resize.sequence;
+           return request.arrival_sequence == resize.request_sequence;
          });
 }
 
-// Ends the resizes that have returned, or that `request` continues at a higher offset.
+// Ends the resizes that must have returned before `request` was sent.
 void Coherence::end_previous_resizes(const Request& request) {
-  if (request.kind == RequestKind::kCachedWrite && reserved_ids_.contains(request.file_id) &&
-      has_locked_resize(request.file_id, request.kind)) {
-    track_locked_resize(request, request.range.end);  // It may be the second part.
+  if (may_continue_write(request)) {
     return;
   }
   if (request.kind == RequestKind::kDirectWrite || request.kind == RequestKind::kCachedWrite ||
@@ -118,15 +147,16 @@ void Coherence::end_locked_resize(InodeId inode_id) {
 // Ends the locked resize of the file, if it has one, once its call has released the inode's lock.
 void Coherence::watch_locked_resize(InodeId inode_id) {
   const auto entry = locked_resizes_.find(inode_id);
-  if (entry == locked_resizes_.end() || std::exchange(entry->second.is_lock_awaited, true)) {
+  if (entry == locked_resizes_.end() || entry->second.is_lock_contended) {
     return;
   }
-  kernel_.expire_names(inode_id, {"."}, [this, inode_id, sequence = entry->second.sequence] {
-    if (const auto current = locked_resizes_.find(inode_id);
-        current != locked_resizes_.end() && current->second.sequence == sequence) {
-      end_locked_resize(inode_id);
-    }
-  });
+  entry->second.is_lock_contended =
+      kernel_.pass_inode_lock(inode_id, [this, inode_id, sequence = entry->second.sequence] {
+        if (const auto current = locked_resizes_.find(inode_id);
+            current != locked_resizes_.end() && current->second.sequence == sequence) {
+          end_locked_resize(inode_id);
+        }
+      });
 }
 
 // Whether the call may sleep on a request that completes without a new lease, or is runnable. The
@@ -134,8 +164,8 @@ void Coherence::watch_locked_resize(InodeId inode_id) {
 bool Coherence::may_progress(InodeId inode_id, const Resize& resize) {
   const bool is_reserved = reserved_ids_.contains(inode_id);
   const auto is_independent = [&](const Request& request) {
-    if (request.arrival_sequence == resize.sequence) {
-      return !resize.has_lost_session && (request.kind != RequestKind::kCachedWrite || is_reserved);
+    if (request.arrival_sequence == resize.request_sequence) {
+      return !resize.has_lost_session && (resize.is_applied || request.is_loading || is_reserved);
     }
     return request.is_loading || (request.kind == RequestKind::kWriteBack && is_reserved);
   };

@@ -22,7 +22,8 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   // The kernel passes O_APPEND even with RWF_NOAPPEND. But an append starts at the kernel's size.
   options.is_append = options.is_append && range.begin >= inode->min_size_bytes;
   if (operation.get_pending_mutation() == nullptr) {
-    request.is_pending = false;
+    request.is_pending = request.is_loading = false;
+    RETURN_IF_ERROR(continue_write(request));
     RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, range.end));
     RETURN_IF_ERROR(request.kind == RequestKind::kCachedWrite
                         ? prepare_cached_write(request, operation, data)
@@ -32,8 +33,8 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   Result<uint64_t> result = operation.write_data(inode_id, range.begin, data, options);
   request.is_pending =
       request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
-  if (request.kind == RequestKind::kDirectWrite &&
-      (result || operation.get_pending_mutation() != nullptr)) {
+  request.is_loading = !result && !operation.lacks_lease();
+  if (result || operation.get_pending_mutation() != nullptr) {
     track_locked_resize(request, range.end);
   }
   ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
@@ -49,7 +50,6 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   }
   if (request.kind == RequestKind::kCachedWrite) {
     finish_cached_write(request, *inode, offset);
-    track_split_write(request);
   }
   if (options.mode_bits_to_clear != 0) {
     invalidate_attributes(inode_id);
@@ -62,7 +62,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
 Result<void> Coherence::prepare_direct_write(Request& request, const KernelInode& inode,
                                              bool is_append) {
   // A drain waits only for a write that arrived before it, so a series of writes cannot starve it.
-  if (std::ranges::any_of(drains_, [&](const Drain& drain) {
+  if (!belongs_to_resize(request) && std::ranges::any_of(drains_, [&](const Drain& drain) {
         return drain.contains_inode(request.file_id) &&
                (drain.phase >= Drain::Phase::kPages ||
                 drain.start_sequence < request.arrival_sequence);
@@ -83,7 +83,7 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
   const std::optional<ByteRange> page = find_locked_page(request);
   request.has_absent_page = page && (request.has_absent_page || !may_have_pages(inode_id, *page));
   if (!page || request.has_absent_page || !reserved_ids_.contains(inode_id)) {
-    if (is_draining(inode_id, Drain::Phase::kPages) && !has_locked_resize(inode_id, request.kind)) {
+    if (is_draining(inode_id, Drain::Phase::kPages) && !belongs_to_resize(request)) {
       return postpone_request(request, drain_waiters_);
     }
     if (Activity* activity = find_activity(inode_id); activity && activity->is_refreshing) {

@@ -131,6 +131,18 @@ void KernelNotifier::expire_names(InodeId parent_id, std::vector<std::string> na
   });
 }
 
+std::function<bool()> KernelNotifier::pass_inode_lock(InodeId inode_id, Task on_done) {
+  const auto sender_id = std::make_shared<std::atomic<pid_t>>(0);
+  submit_job([=, this, on_done = std::move(on_done)] {
+    *sender_id = gettid();
+    send_entry_invalidation(get_device(), channel_.get_node_id(inode_id), ".",
+                            /*is_expire_only=*/true);
+    *sender_id = 0;
+    return on_done;
+  });
+  return [sender_id] { return is_sleeping_in_notification(*sender_id) && *sender_id != 0; };
+}
+
 // Before Linux 6.18, only dropping a dentry releases its inode. That detaches what is mounted on
 // it, and makes getcwd fail below it.
 void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
