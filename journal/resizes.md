@@ -57,6 +57,13 @@ Medians of three alternating runs, on a machine with a load of 50:
 | 3931229 | The late `chmod` reply of a hidden thread restored an old mode. Each SETATTR of such a thread now counts as a resize. |
 | 3410028 | An error of the model, which dated a fill by the wake-up of its thread. |
 
+## Writes of several requests
+
+A drain used to wait only for the second part of a small cached write. Now each contiguous WRITE of the same thread joins the
+resize. While a drain waits for the lock of the inode, a WRITE joins only if the waiting thread is asleep on that lock,
+which proves that it will return after this call. The count of write calls in `/proc` was not used, because it
+is missing for hidden threads.
+
 ## Wrong guesses
 
 - `start_request` ran before the kind of a request was set, so its conditions on that kind had never held.
@@ -67,8 +74,10 @@ Medians of three alternating runs, on a machine with a load of 50:
 
 ## Limits
 
-- Seed 6003729388 failed at 5ab7f1f, as 1 of about 58,000 in its range, and has no fix or exclusion. A refresh slept on the
-  page of an extending WRITE. A fault then took that page first, the refresh zeroed the new data, and a store saved the
-  zeros. The WRITE and the fill must both be answered, because the refresh waits for them.
+- A refresh can sleep on the page of an extending WRITE. If a fault then takes that page first, the refresh zeroes
+  the new data (seeds 6003729388 and 1003949781). The refresh waits for both requests, so both must be answered, and a
+  failed fill raises `SIGBUS`. Callers now resume only once the refresh sleeps, and the write-back restores a tail
+  that is all zeros. A load can still see the zeros, and a store into them saves them. Lowering the size to a page
+  boundary first would zero nothing, but would give `SIGBUS` below the end of the file. Not built.
 - The probe for a stall lets all threads run twice. A longer chain of preempted threads can look stalled.
 - After four restarts, a drain stops admitting the fills of a resize.

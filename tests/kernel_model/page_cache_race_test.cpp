@@ -283,6 +283,22 @@ TEST_P(PageCacheRace, ARefreshThatSleepsOnAWriteDoesNotHideItsData) {
       5s));
 }
 
+TEST_P(PageCacheRace, AStoreDoesNotSaveTheZerosOfARefreshThatSleptOnAWrite) {
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
+  // The write and then the fault lock the page before the preempted refresh does.
+  start_thread(0ms, [&](Thread&) {
+    get_scheduler().wait_until("refresh", [&] { return file_.get_inode().get_size_bytes() == 1; });
+    ASSERT_OK(write_file(file_, 1, "bb"));
+    store_byte(0, 'c');
+  });
+  ASSERT_TRUE(
+      cluster_.get_world().run_until([&] { return find_thread("force_sync") != nullptr; }, 5s));
+  find_thread("force_sync")->scheduling_delay = kSchedulingDelay;
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value(), "cbb");
+}
+
 TEST_P(PageCacheRace, AStatDuringADirectWriteTruncatesNoLaterData) {
   File direct_file;
   start_thread(0ms, [&](Thread&) {

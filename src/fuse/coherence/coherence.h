@@ -438,6 +438,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool may_have_refilled_page(const Request& write);
   void finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset);
   static tl::unexpected<Error> make_unreserved_error(InodeId inode_id);
+  Result<std::string> restore_zeroed_data(const Request& write_back, client::Operation& operation,
+                                          std::string_view data);
   Result<void> write_back_pages(Request& request, client::Operation& operation,
                                 std::string_view data);
 

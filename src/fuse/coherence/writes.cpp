@@ -206,6 +206,27 @@ tl::unexpected<Error> Coherence::make_unreserved_error(InodeId inode_id) {
   return make_error(std::errc::io_error, "the pages of inode_id={} are not reserved", inode_id);
 }
 
+// If an extension could not wait for a refresh, that refresh zeroes the rest of its last page and
+// then writes the page back. Returns `data` with the content of the file in place of those zeros.
+Result<std::string> Coherence::restore_zeroed_data(const Request& write_back,
+                                                   client::Operation& operation,
+                                                   std::string_view data) {
+  const uint64_t offset = refresh_resizes_.at(write_back.file_id).size_bytes;
+  const uint64_t page_bytes = options_.page_bytes;
+  const ByteRange& range = write_back.range;
+  const uint64_t end_offset =
+      std::min(range.end, (offset + page_bytes - 1) / page_bytes * page_bytes);
+  std::string restored(data);
+  if (range.begin <= offset && offset < end_offset &&
+      data.find_first_not_of('\0', offset - range.begin) >= end_offset - range.begin) {
+    PROBE("fuse.zeroed_data_restored");
+    ASSIGN_OR_RETURN(const std::string content,
+                     operation.read_data(write_back.file_id, offset, end_offset - offset));
+    restored.replace(offset - range.begin, content.size(), content);
+  }
+  return restored;
+}
+
 // Without a reservation, only the pages that a held WRITE has filled can be dirty and current.
 Result<void> Coherence::write_back_pages(Request& request, client::Operation& operation,
                                          std::string_view data) {
@@ -219,7 +240,12 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
   if (!request.refuses_stores && !discarding_ids_.contains(inode_id) &&
       (reserved_ids_.contains(inode_id) ||
        (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages)))) {
-    result = operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true});
+    const auto write_pages = [&](std::string_view pages) {
+      return operation.write_data(inode_id, request.range.begin, pages, {.is_write_back = true});
+    };
+    result = refresh_resizes_.contains(inode_id)
+                 ? restore_zeroed_data(request, operation, data).and_then(write_pages)
+                 : write_pages(data);
   }
   if (result) {
     ++inodes_.find_inode(inode_id)->change_count;
