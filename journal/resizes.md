@@ -55,6 +55,8 @@ Medians of three alternating runs, on a machine with a load of 50:
 | 1003507876 | A dirty page in the range of a held WRITE reached the next session. |
 | 3621715, 1003623797 | Without root, a caller without a descriptor truncated the pages itself. The kernel now ignores its reply. |
 | 3931229 | The late `chmod` reply of a hidden thread restored an old mode. Each SETATTR of such a thread now counts as a resize. |
+| 1004107098 | A WRITE waited for space while its locked page blocked the drain that would release other space. |
+| 1004101714 | A late LOOKUP reply instantiated an inode that was written and evicted meanwhile. The last RELEASE now waits for it. A change without a descriptor still has this race. |
 | 3410028 | An error of the model, which dated a fill by the wake-up of its thread. |
 
 ## Writes of several requests
@@ -77,7 +79,8 @@ is missing for hidden threads.
 - A refresh can sleep on the page of an extending WRITE. If a fault then takes that page first, the refresh zeroes
   the new data (seeds 6003729388 and 1003949781). The refresh waits for both requests, so both must be answered, and a
   failed fill raises `SIGBUS`. Callers now resume only once the refresh sleeps, and the write-back restores a tail
-  that is all zeros. A load can still see the zeros, and a store into them saves them. Lowering the size to a page
+  that is all zeros. A load can still see the zeros (seed 4119461), a store into them saves them, and a store to a page
+  wholly beyond the smaller size is discarded without a request (seed 4110343). Lowering the size to a page
   boundary first would zero nothing, but would give `SIGBUS` below the end of the file. Not built.
 - The probe for a stall lets all threads run twice. A longer chain of preempted threads can look stalled.
 - After four restarts, a drain stops admitting the fills of a resize.

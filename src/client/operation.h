@@ -132,8 +132,8 @@ class Operation {
 
   // Whether an earlier attempt of this operation had to wait.
   [[nodiscard]] virtual bool has_waited() const = 0;
-  // Whether a call of this attempt has failed with kWouldBlock because it lacks a lease.
-  [[nodiscard]] virtual bool lacks_lease() const = 0;
+  // Whether a call of this attempt waits for a lease or for space, which other clients may hold.
+  [[nodiscard]] virtual bool depends_on_other_clients() const = 0;
 
   // Not null from the call of a pending mutation on, and throughout the following attempt.
   //

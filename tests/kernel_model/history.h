@@ -73,8 +73,7 @@ struct Call {
   bool is_unordered = false;
   // It has copied the zeros that pad a page beyond the end of the file; see README.md.
   bool has_read_padding = false;
-  bool may_span_sessions =
-      false;  // Set for a write, whose requests other mounts can then separate.
+  bool may_be_split = false;  // Set for a write, whose requests other mounts can then separate.
   std::vector<Access> reads;
   std::vector<Access> writes;
   // For a failed open with O_TRUNC: it may have truncated the file that this entry named.

@@ -291,14 +291,14 @@ class HistoryChecker {
            !truncation.call->truncated_entry;
   }
 
-  // If the session ends between two requests of a cached write, another mount can truncate the
+  // If a cached write outlasts its session or waits for space, another mount can truncate the
   // file.
   static bool may_split_write(const Write& truncation, const Call& write) {
     Register next_cell = truncation.access.target;
     next_cell.cell_index += kCellsPerPage - (next_cell.cell_index % kCellsPerPage);
     return truncation.call != nullptr && truncation.call->mount_index != write.mount_index &&
            truncation.remote_end > write.start && write.kind == Call::Kind::kCachedWrite &&
-           write.may_span_sessions && find_access(write.writes, next_cell) != nullptr;
+           write.may_be_split && find_access(write.writes, next_cell) != nullptr;
   }
 
   // A cell that exists and is 0 needs an extension that skipped it, after the cell became 0.

@@ -414,7 +414,7 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
     call.writes.push_back({{Kind::kExistence, call.inode_id, index}, 1});
   }
   const Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
-  call.may_span_sessions = mount_.has_failed_since(call.start);
+  call.may_be_split = state_.may_lack_space || mount_.has_failed_since(call.start);
   record_zeroed_ranges(call, descriptor.file.get_inode());
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);

@@ -216,7 +216,7 @@ Result<LeaseCheck> OperationAttempt::begin_write() {
 
 Result<void> OperationAttempt::wait_for_leases(const LeaseCheck& check) {
   if (!check.is_satisfied()) {
-    lacks_lease_ = true;
+    depends_on_other_clients_ = true;
     return wait_for_retry();
   }
   return {};
@@ -229,6 +229,7 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) 
   if (missing == costs.end()) {
     return {};
   }
+  depends_on_other_clients_ = true;
   const SharedOutcome& previous = state_.space_request;
   if (previous && !previous->is_finished()) {
     return wait_for_retry();

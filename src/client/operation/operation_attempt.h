@@ -48,7 +48,7 @@ class OperationAttempt final : public Operation {
   void enqueue_waiter(const std::shared_ptr<Waiter>& waiter);
 
   [[nodiscard]] bool has_waited() const override { return has_waited_; }
-  [[nodiscard]] bool lacks_lease() const override { return lacks_lease_; }
+  [[nodiscard]] bool depends_on_other_clients() const override { return depends_on_other_clients_; }
   [[nodiscard]] const PendingMutation* get_pending_mutation() const override {
     return state_.replay ? state_.replay->get_pending_mutation() : nullptr;
   }
@@ -137,7 +137,7 @@ class OperationAttempt final : public Operation {
   std::optional<Error> request_error_;
   absl::InlinedVector<WaitQueue*, 2> wait_queues_;
   bool has_waited_;
-  bool lacks_lease_ = false;
+  bool depends_on_other_clients_ = false;
   bool is_waiting_ = false;
   bool has_mutated_ = false;
   bool is_status_lease_optional_ = false;

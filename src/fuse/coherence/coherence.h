@@ -163,6 +163,8 @@ class Coherence final : public client::UpperCache {
   Result<void> restart_truncating_open(Request& request, InodeId inode_id);
   OpenMode open_file(pid_t thread_id, InodeId inode_id, int flags);
   void close_file(InodeId inode_id, const OpenMode& mode);
+  // Runs `task`, which answers a RELEASE, once the kernel may evict the inode.
+  void run_after_lookups(InodeId inode_id, const Task& task);
   // Must succeed between get_attributes and the reply to a GETATTR without a file handle.
   Result<void> check_implicit_open(const Request& request, InodeId inode_id);
   // Each serves `request.range` of `request.file_id`, for a handle that was opened with `mode`.
@@ -476,6 +478,7 @@ class Coherence final : public client::UpperCache {
                              const ByteRange& range);
   void discard_pages(InodeId inode_id, const ByteRange& range);
   void start_page_job(InodeId inode_id);
+  void probe_page_job(InodeId inode_id);
   void finish_page_job(InodeId inode_id);
   void end_reservation(InodeId inode_id);
   void lose_reservation(InodeId inode_id);

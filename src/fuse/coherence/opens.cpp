@@ -142,4 +142,22 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   }
 }
 
+// After an eviction, a late LOOKUP reply would instantiate the inode as it was before a write.
+void Coherence::run_after_lookups(InodeId inode_id, const Task& task) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  std::vector<pid_t> thread_ids;
+  if (inode != nullptr && inode->open_count == 0 && inode->change_count != 0) {
+    thread_ids = find_threads({make_object_range(inode_id)});
+    std::erase_if(thread_ids, [&](pid_t thread_id) {
+      const Reply& reply = replies_.at(thread_id);
+      return reply.child_id != inode_id || reply.parent_id == 0;
+    });
+  }
+  if (thread_ids.empty()) {
+    task();
+  } else {
+    invalidate_inodes({}, std::move(thread_ids), [task](const std::vector<InodeId>&) { task(); });
+  }
+}
+
 }  // namespace epochfs::fuse

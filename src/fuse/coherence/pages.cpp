@@ -166,6 +166,29 @@ void Coherence::start_page_job(InodeId inode_id) {
                            });
 }
 
+// A WRITE can wait for space that another client releases only after this drain. If the job is
+// stalled, that WRITE has locked its last page, which then has no valid data.
+void Coherence::probe_page_job(InodeId inode_id) {
+  const Activity* activity = find_activity(inode_id);
+  if (activity == nullptr || activity->job_id == 0) {
+    return;
+  }
+  const auto is_progressing = [this, inode_id, job_id = activity->job_id] {
+    const Activity* current = find_activity(inode_id);
+    return current == nullptr || current->job_id != job_id || current->is_job_complete ||
+           has_held_request(inode_id, &Request::delays_write_back);
+  };
+  probe_stall(inode_id, is_progressing, [this, inode_id] {
+    for (const RequestPointer& write : activities_.at(inode_id).held_requests) {
+      if (write->kind == RequestKind::kCachedWrite && find_locked_page(*write) &&
+          !std::exchange(write->has_absent_page, true)) {
+        PROBE("fuse.page_job_stalled");
+        start_page_job(inode_id);
+      }
+    }
+  });
+}
+
 // Before Linux 6.16, an invalidation does not wait for a write-back that the kernel has started by
 // itself. So a job also waits for the write-back requests that have arrived, and for a truncation,
 // behind which the kernel queues them.

@@ -179,6 +179,9 @@ bool Coherence::drop_reserved_pages(const Drain& drain) {
       PROBE("fuse.reserved_pages_recalled");
       drop_pages(file_id, kAllPages, nullptr);
     }
+    if (drain.is_probe_due) {
+      probe_page_job(file_id);
+    }
     // The pages of a pending WRITE are valid, so a mapping can change them.
     is_complete =
         is_complete && !may_have_pages(file_id) && !has_held_request(file_id, &Request::is_pending);

@@ -81,12 +81,17 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     RETURN_IF_ERROR(follow_resize(request, inode_id, locked_resizes_.at(inode_id)));
   }
   // The caller could otherwise lock a page for a WRITE before the refresh has truncated it.
-  if (const auto refresh = refresh_resizes_.find(inode_id);
-      refresh != refresh_resizes_.end() &&
-      kernel_.read_system_call(refresh->second.thread_id).kind == SystemCallKind::kRunning) {
-    return follow_threads(request, {refresh->second.thread_id});
-  }
   const bool is_fill = request.kind == RequestKind::kPageFill;
+  if (const auto refresh = refresh_resizes_.find(inode_id); refresh != refresh_resizes_.end()) {
+    if (kernel_.read_system_call(refresh->second.thread_id).kind == SystemCallKind::kRunning) {
+      return follow_threads(request, {refresh->second.thread_id});
+    }
+    if (!is_fill && has_held_request(inode_id, [](const Request& other) {
+          return other.kind == RequestKind::kPageFill;
+        })) {
+      RETURN_IF_ERROR(follow_resize(request, inode_id, refresh->second));
+    }
+  }
   if (inode->is_size_confirmed && (is_fill || inode->are_permissions_confirmed)) {
     return {};
   }

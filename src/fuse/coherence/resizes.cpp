@@ -165,7 +165,7 @@ bool Coherence::may_progress(InodeId inode_id, const Resize& resize) {
   const bool is_reserved = reserved_ids_.contains(inode_id);
   const auto is_independent = [&](const Request& request) {
     if (request.arrival_sequence == resize.request_sequence) {
-      return !resize.has_lost_session && (resize.is_applied || request.is_loading || is_reserved);
+      return !resize.has_lost_session && (resize.is_applied || request.is_loading);
     }
     return request.is_loading || (request.kind == RequestKind::kWriteBack && is_reserved);
   };

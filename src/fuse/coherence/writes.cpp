@@ -22,7 +22,8 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   // The kernel passes O_APPEND even with RWF_NOAPPEND. But an append starts at the kernel's size.
   options.is_append = options.is_append && range.begin >= inode->min_size_bytes;
   if (operation.get_pending_mutation() == nullptr) {
-    request.is_pending = request.is_loading = false;
+    request.is_pending = false;
+    request.is_loading = false;
     RETURN_IF_ERROR(continue_write(request));
     RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, range.end));
     RETURN_IF_ERROR(request.kind == RequestKind::kCachedWrite
@@ -33,7 +34,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   Result<uint64_t> result = operation.write_data(inode_id, range.begin, data, options);
   request.is_pending =
       request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
-  request.is_loading = !result && !operation.lacks_lease();
+  request.is_loading = !result && !operation.depends_on_other_clients();
   if (result || operation.get_pending_mutation() != nullptr) {
     track_locked_resize(request, range.end);
   }
