@@ -97,3 +97,11 @@ got `SIGBUS`, and the failed write-back put the mount into its `EIO` state. That
 `fuse_page_mkwrite`, but the model recognized it only after a successful store. It now does so at the
 fault that makes the page dirty. The product is unchanged: the mount still reports a loss there,
 although no store took effect.
+
+## One old change time on Linux 6.1
+
+In an emulated guest, `test_late_reply_does_not_hide_a_change_by_the_same_mount` failed once. A copy
+that repeats the `stat` found one old time in 78,000 changes, and the very next call was right. A late
+reply would have stayed until the next `GETATTR`. The probable cause is the order of the stores in
+`fuse_change_attributes_common`, whose window the emulation widens. That is inferred from the source.
+The model applies a reply in one step, so it cannot show this. The test is unchanged.
