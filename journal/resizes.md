@@ -56,7 +56,7 @@ Medians of three alternating runs, on a machine with a load of 50:
 | 3621715, 1003623797 | Without root, a caller without a descriptor truncated the pages itself. The kernel now ignores its reply. |
 | 3931229 | The late `chmod` reply of a hidden thread restored an old mode. Each SETATTR of such a thread now counts as a resize. |
 | 1004107098 | A WRITE waited for space while its locked page blocked the drain that would release other space. |
-| 1004101714 | A late LOOKUP reply instantiated an inode that was written and evicted meanwhile. The last RELEASE now waits for it. A change without a descriptor still has this race. |
+| 1004101714, 1007613081 | A late LOOKUP reply instantiated an inode that was changed and evicted meanwhile. The last RELEASE and a SETATTR now wait for it. A change of links or extended attributes does not. |
 | 3410028 | An error of the model, which dated a fill by the wake-up of its thread. |
 
 ## Writes of several requests
@@ -65,6 +65,10 @@ A drain used to wait only for the second part of a small cached write. Now each 
 resize. While a drain waits for the lock of the inode, a WRITE joins only if the waiting thread is asleep on that lock,
 which proves that it will return after this call. The count of write calls in `/proc` was not used, because it
 is missing for hidden threads.
+
+A loop of 100-byte cached writes delayed another mount's `read` by up to 9 s, because each started a page job that
+slept on the next. Delaying each WRITE by five polls made that worse. A drain now starts no job for a page that is
+written in part: the median is 0.2 s and the maximum 0.7 s, on a loaded machine.
 
 ## Wrong guesses
 

@@ -5,9 +5,11 @@ import fcntl
 import mmap
 import os
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from harness import TIMEOUT_SECONDS
 from posix_support import KERNEL_RELEASE
 
 RWF_NOAPPEND = 0x20
@@ -111,3 +113,27 @@ def test_the_call_flag_of_a_32_bit_program_appends_at_an_outdated_size(directori
                 raise
             pytest.skip("the kernel runs no 32-bit programs")
     assert (directories[0] / "file").read_bytes() == b"....A"
+
+
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
+def test_series_of_small_writes_does_not_starve_a_reader(directories, access_mode):
+    (directories[0] / "log").write_bytes(b".")
+    script = "import os\nwhile True: os.write(1, b'.' * 100)"
+    with (
+        open(os.open(directories[0] / "log", access_mode), "wb", buffering=0) as output,
+        open(directories[1] / "log", "rb", buffering=0) as file,
+        ThreadPoolExecutor(1) as pool,
+        subprocess.Popen([sys.executable, "-Ic", script], stdout=output) as writer,
+    ):
+
+        def read_until_sizes_differ():
+            sizes = set()
+            while len(sizes) < RECORD_COUNT:
+                sizes.add(os.fstat(file.fileno()).st_size)
+                assert os.pread(file.fileno(), 1, 0) == b"."
+                assert writer.poll() is None
+
+        try:
+            pool.submit(read_until_sizes_differ).result(TIMEOUT_SECONDS)
+        finally:
+            writer.kill()

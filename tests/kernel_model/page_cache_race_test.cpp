@@ -152,6 +152,41 @@ class PageCacheRace : public testing::TestWithParam<int> {
     join_threads();
   }
 
+  // Runs `change` and evicts the inode while a LOOKUP reply is not applied. Returns the attributes
+  // that a later stat of that name sees.
+  struct stat stat_after_late_lookup(const Task& change) {
+    EXPECT_TRUE(remote_.create_file("/d/new", "a"));
+    Machine& machine = mount_.get_machine();
+    DentryPointer dentry;
+    start_thread(0ms, [&](Thread&) {
+      ASSERT_OK(link_file(machine, "d/new", "d/link"));
+      dentry = walk_path(machine, "d/new", /*is_forced=*/false).value();
+      drop_dentry(machine, walk_path(machine, "d/link", /*is_forced=*/false).value());
+    });
+    join_threads();
+    struct stat attributes{};
+    start_thread(0ms, [&](Thread& thread) {
+      ASSERT_OK(stat_path(machine, "d"));
+      thread.scheduling_delay = 4 * kSchedulingDelay;
+      ASSERT_OK(stat_path(machine, "d/link"));
+    });
+    start_thread(0ms, [&](Thread&) {
+      get_scheduler().wait_until("lookup", [&] { return !machine.names_in_lookup.empty(); });
+      get_scheduler().sleep_for(5 * kSchedulingDelay);
+      change();
+      dentry = nullptr;
+      get_scheduler().sleep_for(1ms);
+      mount_.drop_dentries();
+      get_scheduler().sleep_for(1ms);
+      if (Thread* invalidation = find_thread("invalidate_inodes")) {
+        invalidation->scheduling_delay = kSchedulingDelay;
+      }
+      attributes = stat_path(machine, "d/link").value();
+    });
+    join_threads();
+    return attributes;
+  }
+
   Scheduler& get_scheduler() { return mount_.get_machine().scheduler; }
 
   bool is_daemon_root_;
@@ -367,6 +402,19 @@ TEST_P(PageCacheRace, ALateChmodFromAnotherPidNamespaceDoesNotRestoreAnOldMode) 
     EXPECT_THAT(check_permission(directory, X_OK), FailsWith(std::errc::permission_denied));
   });
   join_threads();
+}
+
+TEST_P(PageCacheRace, ALateLookupDoesNotUndoAChmodOfAnEvictedInode) {
+  const struct stat attributes = stat_after_late_lookup(
+      [&] { ASSERT_OK(change_mode(mount_.get_machine(), "d/new", S_IRWXU)); });
+  EXPECT_EQ(attributes.st_mode & ALLPERMS, S_IRWXU);
+}
+
+TEST_P(PageCacheRace, ALateLookupDoesNotUndoAWriteToAnEvictedInode) {
+  const struct stat attributes = stat_after_late_lookup([&] {
+    ASSERT_OK(write_file(open_file(mount_.get_machine(), "d/new", O_WRONLY).value(), 1, "b"));
+  });
+  EXPECT_EQ(attributes.st_size, 2);
 }
 
 TEST_P(PageCacheRace, ALateLookupFromAnotherPidNamespaceCachesNoOldSize) {

@@ -171,7 +171,8 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
       if (!view.is_status_leased || request.thread_id == 0) {
         watch_locked_resize(view.inode_id);  // No recall or later request may end it.
       }
-    } else if (!inode->is_size_confirmed && !inode->is_directory) {
+    }
+    if (inode->open_count == 0 && !inode->is_size_confirmed && !inode->is_directory) {
       revalidated_files_.try_emplace(view.inode_id);  // Its thread will truncate the pages.
     }
   }
@@ -320,6 +321,8 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
   if (lease_timeout == Duration::zero() || !view.is_status_leased || inode == nullptr ||
       !inode->are_permissions_confirmed || invalidations_.contains(inode->invalidation_id) ||
       (is_mutation && request.thread_id == 0) ||
+      (activity != nullptr && !request.follows_lookups &&
+       has_held_request(view.inode_id, &Request::follows_lookups)) ||
       (activity != nullptr && (activity->fence_count != 0 || activity->blocks_reads()))) {
     return Duration::zero();
   }

@@ -416,6 +416,7 @@ class Coherence final : public client::UpperCache {
 
   // opens.cpp
   [[nodiscard]] OpenMode choose_open_mode(int flags) const;
+  [[nodiscard]] std::vector<pid_t> find_lookup_threads(InodeId inode_id) const;
   Result<void> follow_revalidations(Request& open, InodeId inode_id);
 
   // truncations.cpp

@@ -142,16 +142,23 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   }
 }
 
-// After an eviction, a late LOOKUP reply would instantiate the inode as it was before a write.
+// If the inode were changed and evicted first, these threads would instantiate it unchanged.
+std::vector<pid_t> Coherence::find_lookup_threads(InodeId inode_id) const {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, reply] : replies_) {
+    if (reply.parent_id != 0 && (reply.child_id == inode_id || reply.affects_all)) {
+      thread_ids.push_back(thread_id);
+    }
+  }
+  std::ranges::sort(thread_ids);
+  return thread_ids;
+}
+
 void Coherence::run_after_lookups(InodeId inode_id, const Task& task) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   std::vector<pid_t> thread_ids;
   if (inode != nullptr && inode->open_count == 0 && inode->change_count != 0) {
-    thread_ids = find_threads({make_object_range(inode_id)});
-    std::erase_if(thread_ids, [&](pid_t thread_id) {
-      const Reply& reply = replies_.at(thread_id);
-      return reply.child_id != inode_id || reply.parent_id == 0;
-    });
+    thread_ids = find_lookup_threads(inode_id);
   }
   if (thread_ids.empty()) {
     task();

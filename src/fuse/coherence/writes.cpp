@@ -188,7 +188,18 @@ void Coherence::finish_cached_write(const Request& request, KernelInode& inode, 
   if (request.refuses_stores) {
     discard_pages(inode_id, request.range);
   }
-  if (offset != request.range.begin) {
+  if (is_draining(inode_id, Drain::Phase::kPages) && !inode.has_pages && !may_be_refilled) {
+    // A page that is written in part is valid only if a job will drop it anyway. Another job for it
+    // would sleep on the next WRITE, so a series of them would starve the drain.
+    const uint64_t page_bytes = options_.page_bytes;
+    const ByteRange whole_pages{(request.range.begin + page_bytes - 1) / page_bytes * page_bytes,
+                                request.range.end / page_bytes * page_bytes};
+    if (whole_pages.begin < whole_pages.end) {
+      drop_pages(inode_id, whole_pages, nullptr);
+    } else if (!may_have_pages(inode_id, request.range)) {
+      return;
+    }
+  } else if (offset != request.range.begin) {
     PROBE("fuse.append_at_stale_offset");
     drop_pages(inode_id, kAllPages, nullptr);
   } else if (request.is_held || may_be_refilled || (activity != nullptr && activity->job_id != 0) ||
