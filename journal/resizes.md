@@ -57,6 +57,7 @@ Medians of three alternating runs, on a machine with a load of 50:
 | 3931229 | The late `chmod` reply of a hidden thread restored an old mode. Each SETATTR of such a thread now counts as a resize. |
 | 1004107098 | A WRITE waited for space while its locked page blocked the drain that would release other space. |
 | 1004101714, 1007613081 | A late LOOKUP reply instantiated an inode that was changed and evicted meanwhile. The last RELEASE and a SETATTR now wait for it. A change of links or extended attributes does not. |
+| 4004708906 | Without root, a mode counted as confirmed by a reply that a notification then overtook. Withholding a smaller size kept it outdated. |
 | 3410028 | An error of the model, which dated a fill by the wake-up of its thread. |
 
 ## Writes of several requests

@@ -324,7 +324,8 @@ void Coherence::invalidate_inodes(std::vector<InodeNotification> inodes,
 void Coherence::record_notification(InodeId inode_id) {
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->notification_count;
-    inode->last_thread_id = 0;
+    // The kernel may now ignore the reply that confirm_attributes has relied on.
+    inode->are_permissions_confirmed &= !replies_.contains(std::exchange(inode->last_thread_id, 0));
   }
 }
 

@@ -107,7 +107,8 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
   if (request.ignored_refresh_count == kRefreshImpossible) {
     // A lookup or a stat needs no copy of the size, so the kernel may ignore its reply.
     if (request.kind == RequestKind::kOther && !has_file_handle &&
-        inode->are_permissions_confirmed && inode->has_shrunk && may_be_open(*inode)) {
+        inode->are_permissions_confirmed && !replies_.contains(inode->last_thread_id) &&
+        inode->has_shrunk && may_be_open(*inode)) {
       PROBE("fuse.smaller_size_withheld");
       invalidate_attributes(inode_id);
       return {};
@@ -120,7 +121,8 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
       return postpone_request(request, activity->waiters);
     }
     // A thread's second request began after the last INVAL_INODE if its first reply followed that.
-    if (request.thread_id != 0 && !invalidations_.contains(inode->invalidation_id) &&
+    if (!inode->are_permissions_confirmed && request.thread_id != 0 &&
+        !invalidations_.contains(inode->invalidation_id) &&
         std::exchange(inode->last_thread_id, request.thread_id) == request.thread_id) {
       inode->are_permissions_confirmed = true;
     }
@@ -253,6 +255,7 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
       fence_directory(inode_id);
     }
   } else if (inode != nullptr) {
+    inode->last_thread_id = 0;
     inode->has_shrunk = attributes->size_bytes > inode->reported.size_bytes;
     inode->is_size_confirmed = attributes->size_bytes == inode->reported.size_bytes;
     inode->are_permissions_confirmed = attributes->has_same_permissions(inode->reported);
