@@ -74,6 +74,13 @@ of the used space. Without the second condition, a cut office that holds a few m
 every `ENOSPC` of a really full file system into a wait without end. An active session that charges
 nothing for two lease periods is no longer expected, so a faulty client cannot block writers.
 
+A one-hour run later found a fourth way. A mount had unlinked 21 large files 0.3 s earlier, and its
+epochs were still waiting for `fold_time`. Only the recall of an unused grant caused a flush, and it had
+none. A deletion needs no grant at all, so a shard now records each session that asks it for space or an
+exclusive lease. A round has all of them flush, and waits for a request that follows the flush. Committing
+deletions at once when space is scarce was rejected by reasoning: it leaves a window of one round trip.
+Mounts of 0.1.0 are not recorded, because they would not answer.
+
 ## Unequal and disjoint servers
 
 ### Problem

@@ -19,6 +19,9 @@ class SpaceLedger {
   virtual void handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
                                     PeerResponder responder) = 0;
 
+  // Reports that the session's uncommitted epochs may free space from now on.
+  virtual void add_writer(SessionId session_id) = 0;
+
   // The total granted to the session minus the total of its applied charges.
   [[nodiscard]] virtual Space get_unused_grant(SessionId session_id) const = 0;
   virtual void consume_grant(SessionId session_id, const Space& charge) = 0;

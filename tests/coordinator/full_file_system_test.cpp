@@ -61,5 +61,62 @@ TEST_P(FullFileSystem, HoldsNearlyItsCapacityAndReusesDeletedSpace) {
   EXPECT_TRUE(successor.flush_mutations());
 }
 
+// The parameter is the home shard of the session that deletes.
+class UncommittedDeletion : public testing::TestWithParam<ShardId> {
+ protected:
+  static constexpr uint64_t kSmallCapacityBytes = 8 * kMiB;
+
+  UncommittedDeletion() {
+    EXPECT_TRUE(writer_.create_file("/new"));
+    EXPECT_TRUE(filler_.create_directory("/old"));
+    for (int index = 0; index < kFileCount; ++index) {
+      EXPECT_TRUE(filler_.create_file(fmt::format("/old/{}", index)));
+    }
+    const std::string path = fmt::format("/old/{}", kFileCount - 1);
+    for (uint64_t offset = 0;
+         offset < kSmallCapacityBytes && filler_.write_file(path, offset, data_);) {
+      offset += data_.size();
+    }
+    EXPECT_FALSE(writer_.write_file("/new", 0, data_));
+    EXPECT_EQ(filler_.get_status().unused_grant, Space{});
+  }
+
+  static void delete_files(TestClient& client) {
+    for (int index = 0; index < kFileCount; ++index) {
+      ASSERT_TRUE(client.unlink_file(fmt::format("/old/{}", index)));
+    }
+    ASSERT_GT(client.get_status().accepted_sequence, client.get_status().committed_sequence);
+  }
+
+  static constexpr int kFileCount = 10;
+  const std::string data_ = std::string(kMiB, 'x');
+  SimulatedCluster cluster_{
+      {.server_count = 1, .shard_count = 3, .capacity_bytes = kSmallCapacityBytes}};
+  TestClient& writer_ = cluster_.add_client({.client = {.home_shard_id = 0}});
+  TestClient& filler_ = cluster_.add_client({.client = {.home_shard_id = 1}});
+  TestClient& newcomer_ = cluster_.add_client({.client = {.home_shard_id = GetParam()}});
+};
+
+INSTANTIATE_TEST_SUITE_P(HomeShard, UncommittedDeletion, testing::Values(0, 1, 2));
+
+TEST_P(UncommittedDeletion, OfASessionWithoutAnUnusedGrantPreventsARefusal) {
+  delete_files(filler_);
+  EXPECT_TRUE(writer_.write_file("/new", 0, data_));
+}
+
+TEST_P(UncommittedDeletion, OfASessionThatNeverHadAGrantPreventsARefusal) {
+  delete_files(newcomer_);
+  EXPECT_TRUE(writer_.write_file("/new", 0, data_));
+}
+
+TEST_P(UncommittedDeletion, OfACrashedSessionDelaysARefusalForABoundedTime) {
+  delete_files(newcomer_);
+  newcomer_.crash_client();
+  writer_.set_timeout(std::chrono::seconds(15));
+  const Result<void> result = writer_.write_file("/new", 0, data_);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, std::errc::no_space_on_device);
+}
+
 }  // namespace
 }  // namespace epochfs::server

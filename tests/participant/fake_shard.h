@@ -31,6 +31,7 @@ class FakeLedger final : public SpaceLedger {
   [[nodiscard]] Space get_unused_grant(SessionId) const override { return unused_grant; }
   void consume_grant(SessionId, const Space& charge) override { consumed += charge; }
   void update_usage(const Space& added, const Space& removed) override;
+  void add_writer(SessionId) override {}
   void set_erasure_pending(bool) override {}
   void end_session(SessionId session_id) override { ended_session_ids.push_back(session_id); }
   [[nodiscard]] Space get_used_space() const override { return used; }

@@ -235,6 +235,9 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
   const uint32_t record_limit = message.prefetch().record_limit();
   message.set_accepts_hot_files(true);
   proto::ShardRequest shard_request;
+  shard_request.set_may_free_space(
+      is_exclusive(message.prefetch().mode()) ||
+      std::ranges::any_of(message.required(), is_exclusive, &proto::Lease::mode));
   *shard_request.mutable_acquire() = std::move(message);
   request->outcome = requester_.send_request(
       std::move(shard_request),

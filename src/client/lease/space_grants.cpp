@@ -67,6 +67,7 @@ SharedOutcome SpaceGrants::request_space(ShardId shard_id, const Space& cost,
   const Space required_total = grant.charged_total + grant.held + cost;
   const Space desired_total = required_total + grant.window;
   proto::ShardRequest request;
+  request.set_may_free_space(true);
   *request.mutable_space()->mutable_required_total() = encode_space(required_total);
   *request.mutable_space()->mutable_desired_total() = encode_space(desired_total);
 
@@ -111,19 +112,32 @@ void SpaceGrants::prepare_space(ShardId shard_id, const Space& cost) {
 }
 
 void SpaceGrants::receive_recall(ShardId shard_id, const proto::SpaceRecall& recall) {
+  if (recall.has_granted_total()) {
+    return_grant(shard_id, decode_space(recall.granted_total()));
+  }
+  const Sequence sequence = pipeline_.get_accepted_sequence();
+  pipeline_.request_flush(sequence);
+  if (!recall.flush_ids().empty()) {
+    proto::ShardRequest request;
+    *request.mutable_space()->mutable_flush_ids() = recall.flush_ids();
+    requester_.send_request(std::move(request), {.shard_id = shard_id, .after_sequence = sequence},
+                            [](const Result<proto::ShardReply>&) {});
+  }
+}
+
+void SpaceGrants::return_grant(ShardId shard_id, const Space& granted_total) {
   Grant& grant = grants_[shard_id];
   grant.may_top_up = false;
   // A reply that is still in flight may carry more. The operation that waits for it gets to use
   // that part first, and the shard repeats the recall.
   if (grant.request_count == 0) {
-    grant.granted_total = get_maximum(grant.granted_total, decode_space(recall.granted_total()));
+    grant.granted_total = get_maximum(grant.granted_total, granted_total);
   }
   if (const Space unused = get_unused_grant(shard_id); unused != Space{}) {
     PROBE("client.space_returned");
     charge_grant(shard_id, unused, pipeline_.begin_bookkeeping(true));
     pipeline_.end_mutation();
   }
-  pipeline_.request_flush(pipeline_.get_accepted_sequence());
 }
 
 }  // namespace epochfs::client

@@ -50,6 +50,7 @@ class SpaceGrants {
   };
 
   void request_top_up(ShardId shard_id);
+  void return_grant(ShardId shard_id, const Space& granted_total);
 
   ShardRequester& requester_;
   EpochPipeline& pipeline_;

@@ -41,11 +41,18 @@ class ShardParticipant final : public Participant {
     const SessionId session_id = request.session_id();
     if (const auto form = check_shard_request_form(request, tables_.inode_ids); !form) {
       responder(make_shard_request_failure(form.error()));
-    } else if (read_session_progress(records_, session_id).is_ended) {
+      return;
+    }
+    if (read_session_progress(records_, session_id).is_ended) {
       // The client learns of the end from its coordinator, and repeats the request in a new
       // session.
       PROBE("participant.request_after_end");
-    } else if (request.has_acquire()) {
+      return;
+    }
+    if (request.may_free_space()) {
+      ledger_.add_writer(session_id);
+    }
+    if (request.has_acquire()) {
       leases_.acquire_leases(relayed, locks_.delegate_fresh_ids(session_id, std::move(responder)));
     } else if (request.has_lock()) {
       locks_.handle_request(relayed, std::move(responder));

@@ -62,11 +62,14 @@ void ShardLedger::report_server_limits(const std::vector<uint64_t>& capacity_byt
 
 void ShardLedger::handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
                                        PeerResponder responder) {
+  for (const uint64_t flush_id : request.flush_ids()) {
+    reclaimer_.record_flush(session_id, flush_id);
+  }
   Waiter waiter{.session_id = session_id,
                 .required_total = decode_space(request.required_total()),
                 .desired_total = decode_space(request.desired_total()),
                 .responder = std::move(responder)};
-  if (!kMaxRequiredSpace.covers(get_required_space(waiter))) {
+  if (!request.flush_ids().empty() || !kMaxRequiredSpace.covers(get_required_space(waiter))) {
     answer_waiter(waiter);
     return;
   }
@@ -118,7 +121,7 @@ Space ShardLedger::get_speculative_space(const Waiter& waiter) const {
   }
   // With equal shares, the sessions of all shards together leave about half of the space. Otherwise
   // the first ones would take it all, and each later request would recall their grants.
-  const uint64_t share_count = (accounts_.get_grants().size() + waiters_.size()) *
+  const uint64_t share_count = (accounts_.get_grantee_count() + waiters_.size()) *
                                static_cast<uint64_t>(context_.get_cluster_map().shards_size());
   const Space obtainable = get_obtainable_space();
   const Space share{obtainable.bytes / std::max<uint64_t>(share_count, 1),

@@ -30,6 +30,7 @@ class ShardLedger final : public SpaceLedger {
 
   void handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
                             PeerResponder responder) override;
+  void add_writer(SessionId session_id) override { accounts_.add_writer(session_id); }
   [[nodiscard]] Space get_unused_grant(SessionId session_id) const override;
   void consume_grant(SessionId session_id, const Space& charge) override;
   void update_usage(const Space& added, const Space& removed) override;

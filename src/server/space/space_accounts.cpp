@@ -1,5 +1,7 @@
 #include "server/space/space_accounts.h"
 
+#include <utility>
+
 #include "base/serialization.h"
 #include "proto/coordinator_records.pb.h"
 #include "server/message_record.h"
@@ -16,9 +18,10 @@ SpaceAccounts::SpaceAccounts(storage::RecordStore& records) : records_(records) 
   scan_message_records<proto::GrantRecord>(
       records, RecordPrefix::kSpaceGrant, [this](const proto::GrantRecord& record) {
         const Grant grant{decode_space(record.granted_total()),
-                          decode_space(record.charged_total())};
+                          decode_space(record.charged_total()), record.may_free_space()};
         grants_.emplace(record.session_id(), grant);
         granted_ += grant.get_unused_space();
+        grantee_count_ += grant.granted_total == Space{} ? 0 : 1;
         return true;
       });
 }
@@ -53,14 +56,25 @@ void SpaceAccounts::update_grant(SessionId session_id, const Space& granted, con
   }
   Grant& grant = grants_[session_id];
   granted_ = granted_ - grant.get_unused_space();
+  grantee_count_ += grant.granted_total == Space{} && granted != Space{} ? 1 : 0;
   grant.granted_total += granted;
   grant.charged_total += charged;
   granted_ += grant.get_unused_space();
+  store_grant(session_id, grant);
+}
 
+void SpaceAccounts::add_writer(SessionId session_id) {
+  if (Grant& grant = grants_[session_id]; !std::exchange(grant.may_free_space, true)) {
+    store_grant(session_id, grant);
+  }
+}
+
+void SpaceAccounts::store_grant(SessionId session_id, const Grant& grant) {
   proto::GrantRecord record;
   record.set_session_id(session_id);
   *record.mutable_granted_total() = encode_space(grant.granted_total);
   *record.mutable_charged_total() = encode_space(grant.charged_total);
+  record.set_may_free_space(grant.may_free_space);
   records_.put_record(encode_record_key(RecordPrefix::kSpaceGrant, {session_id}),
                       serialize_message(record));
 }
@@ -68,6 +82,7 @@ void SpaceAccounts::update_grant(SessionId session_id, const Space& granted, con
 void SpaceAccounts::erase_grant(SessionId session_id) {
   if (const auto grant = grants_.extract(session_id)) {
     granted_ = granted_ - grant.mapped().get_unused_space();
+    grantee_count_ -= grant.mapped().granted_total == Space{} ? 0 : 1;
     records_.erase_record(encode_record_key(RecordPrefix::kSpaceGrant, {session_id}));
   }
 }

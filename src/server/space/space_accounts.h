@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <map>
 
 #include "model/identifiers.h"
@@ -14,6 +15,7 @@ class SpaceAccounts {
   struct Grant {
     Space granted_total;
     Space charged_total;
+    bool may_free_space = false;
 
     [[nodiscard]] Space get_unused_space() const { return granted_total - charged_total; }
   };
@@ -31,16 +33,20 @@ class SpaceAccounts {
   [[nodiscard]] Space get_returned_total() const { return returned_total_; }
   [[nodiscard]] Grant get_grant(SessionId session_id) const;
   [[nodiscard]] const std::map<SessionId, Grant>& get_grants() const { return grants_; }
+  // Counts the sessions whose granted total is not 0.
+  [[nodiscard]] size_t get_grantee_count() const { return grantee_count_; }
 
   void update_usage(const Space& added, const Space& removed);
   void raise_borrowed_total(const Space& borrowed_total);
   void return_free_space();
   // Adds to the session's totals.
   void update_grant(SessionId session_id, const Space& granted, const Space& charged);
+  void add_writer(SessionId session_id);
   void erase_grant(SessionId session_id);
 
  private:
   void store_shard_record();
+  void store_grant(SessionId session_id, const Grant& grant);
 
   storage::RecordStore& records_;
   Space used_;
@@ -48,6 +54,7 @@ class SpaceAccounts {
   Space borrowed_total_;
   Space returned_total_;
   std::map<SessionId, Grant> grants_;
+  size_t grantee_count_ = 0;
 };
 
 }  // namespace epochfs::server

@@ -23,7 +23,11 @@ void SpaceReclaimer::add_request(const proto::ReclaimRequest& request, PeerRespo
   if (!request.may_recall_grants()) {
     return;
   }
+  added.flush_id = context_.get_runtime().generate_random_number();
   for (const auto& [session_id, grant] : accounts_.get_grants()) {
+    if (grant.may_free_space) {
+      added.unflushed_session_ids.insert(session_id);
+    }
     if (grant.get_unused_space() != Space{} && !waiting_session_ids.contains(session_id)) {
       added.recalled_totals.emplace(session_id, grant.granted_total);
     }
@@ -48,6 +52,27 @@ void SpaceReclaimer::serve_requests() {
   }
 }
 
+void SpaceReclaimer::record_flush(SessionId session_id, uint64_t flush_id) {
+  for (Request& request : requests_) {
+    if (request.flush_id == flush_id && request.unflushed_session_ids.erase(session_id) != 0) {
+      PROBE("space.flush_confirmed");
+      on_changed_();
+    }
+  }
+}
+
+void SpaceReclaimer::abandon_flushes(SessionId session_id) {
+  for (Request& request : requests_) {
+    request.unflushed_session_ids.erase(session_id);
+  }
+  on_changed_();
+}
+
+void SpaceReclaimer::forget_holder(SessionId session_id) {
+  holders_.erase(session_id);
+  abandon_flushes(session_id);
+}
+
 void SpaceReclaimer::update_request(Request& request) {
   if (accounts_.get_free_space() != Space{}) {
     accounts_.return_free_space();
@@ -63,7 +88,11 @@ void SpaceReclaimer::update_request(Request& request) {
     *request.reply.mutable_expected() = encode_space(get_expected_space(request));
     request.recalled_totals.clear();
   }
-  const bool may_return_more = !request.recalled_totals.empty() || is_erasure_pending_;
+  if (is_late) {
+    request.unflushed_session_ids.clear();
+  }
+  const bool may_return_more = !request.recalled_totals.empty() ||
+                               !request.unflushed_session_ids.empty() || is_erasure_pending_;
   if (!may_return_more || is_late ||
       accounts_.get_returned_total().covers(request.target_returned_total)) {
     request.reply.set_may_return_more(may_return_more);
@@ -72,6 +101,9 @@ void SpaceReclaimer::update_request(Request& request) {
 }
 
 void SpaceReclaimer::record_delivery(SessionId session_id, bool is_active) {
+  if (!is_active) {
+    abandon_flushes(session_id);
+  }
   const TimePoint now = context_.get_runtime().get_time();
   const Space charged_total = accounts_.get_grant(session_id).charged_total;
   const auto [element, is_new] = holders_.try_emplace(session_id);
@@ -98,19 +130,22 @@ Space SpaceReclaimer::get_expected_space(const Request& request) const {
 }
 
 void SpaceReclaimer::send_recalls() {
-  std::map<SessionId, Space> recalled_totals;
+  std::map<SessionId, proto::SpaceRecall> recalls;
   for (const Request& request : requests_) {
     if (!request.exchange_number) {
       for (const auto& [session_id, granted_total] : request.recalled_totals) {
-        recalled_totals[session_id] = granted_total;
+        *recalls[session_id].mutable_granted_total() = encode_space(granted_total);
+      }
+      for (const SessionId session_id : request.unflushed_session_ids) {
+        recalls[session_id].add_flush_ids(request.flush_id);
       }
     }
   }
   recall_calls_.clear();
-  for (const auto& [session_id, granted_total] : recalled_totals) {
-    send_recall(session_id, granted_total);
+  for (auto& [session_id, recall] : recalls) {
+    send_recall(session_id, std::move(recall));
   }
-  if (!recalled_totals.empty() && !repeat_timer_.is_pending()) {
+  if (!recalls.empty() && !repeat_timer_.is_pending()) {
     repeat_timer_.start_once(kRecallInterval, [this] {
       send_recalls();
       on_changed_();
@@ -118,20 +153,21 @@ void SpaceReclaimer::send_recalls() {
   }
 }
 
-void SpaceReclaimer::send_recall(SessionId session_id, const Space& granted_total) {
-  PROBE("space.grant_recalled");
+void SpaceReclaimer::send_recall(SessionId session_id, proto::SpaceRecall recall) {
+  if (recall.has_granted_total()) {
+    PROBE("space.grant_recalled");
+  }
   proto::PeerRequest request;
   proto::ShardNotification& notification = *request.mutable_notify();
   notification.set_session_id(session_id);
   notification.set_shard_id(context_.get_shard_id());
-  *notification.mutable_space_recall()->mutable_granted_total() = encode_space(granted_total);
+  *notification.mutable_space_recall() = std::move(recall);
   recall_calls_[session_id] =
       context_.call_shard(get_shard_id(session_id), std::move(request),
                           [this, session_id](const proto::PeerReply& reply) {
                             if (reply.notify().is_session_ended()) {
                               accounts_.erase_grant(session_id);
                               forget_holder(session_id);
-                              on_changed_();
                             } else if (accounts_.get_grants().contains(session_id)) {
                               record_delivery(session_id, !reply.notify().is_session_expired());
                             }

@@ -15,7 +15,8 @@
 
 namespace epochfs::server {
 
-// Serves the ReclaimRequests to one shard: recalls grants, and returns free space to the pool.
+// Serves the ReclaimRequests to one shard: recalls grants, has the writers flush their deletions,
+// and returns free space to the pool.
 class SpaceReclaimer {
  public:
   // How long a request waits for holders that do not give up their grant.
@@ -34,8 +35,10 @@ class SpaceReclaimer {
                    const std::set<SessionId>& waiting_session_ids);
   // Must be called after each change to the accounts and each exchange with the pool.
   void serve_requests();
+  // Reports that the shard has applied what the session had accepted when it received `flush_id`.
+  void record_flush(SessionId session_id, uint64_t flush_id);
   void set_erasure_pending(bool is_pending) { is_erasure_pending_ = is_pending; }
-  void forget_holder(SessionId session_id) { holders_.erase(session_id); }
+  void forget_holder(SessionId session_id);
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
 
  private:
@@ -44,6 +47,8 @@ class SpaceReclaimer {
     Space target_returned_total;
     TimePoint deadline;
     std::map<SessionId, Space> recalled_totals;  // The granted totals that are not yet charged.
+    uint64_t flush_id = 0;  // Random, so that no answer to an earlier leader has it.
+    std::set<SessionId> unflushed_session_ids;
     // Set once the request waits only for this exchange with the pool.
     std::optional<uint64_t> exchange_number;
     proto::ReclaimReply reply;
@@ -57,10 +62,11 @@ class SpaceReclaimer {
   };
 
   void update_request(Request& request);
+  void abandon_flushes(SessionId session_id);
   void record_delivery(SessionId session_id, bool is_active);
   [[nodiscard]] Space get_expected_space(const Request& request) const;
   void send_recalls();
-  void send_recall(SessionId session_id, const Space& granted_total);
+  void send_recall(SessionId session_id, proto::SpaceRecall recall);
 
   ShardContext& context_;
   SpaceAccounts& accounts_;
