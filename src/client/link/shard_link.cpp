@@ -18,6 +18,9 @@ constexpr Duration kReconnectDelayStep = std::chrono::milliseconds(10);
 // The control connection detects a lost server. On a saturated link a bulk connection is silent for
 // seconds while TCP retransmits, and a reconnection would send every batch in flight again.
 constexpr Duration kBulkIdleTimeout = std::chrono::seconds(20);
+// An attempt to connect may take this many times as long as a probe. On a link with much jitter,
+// one handshake can take three times as long as another.
+constexpr int kAttemptDurationFactor = 4;
 
 std::optional<ServerId> get_hinted_leader_id(const proto::NotLeader& hint) {
   return hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt;
@@ -116,9 +119,9 @@ void ShardLink::send_probe(proto::Message request) {
           [this, server_id = *probe_target_id_,
            send_time = runtime_.get_time()](const proto::Message& reply) {
             // The attempt that an earlier answer has started is not stalled merely because this
-            // probe overtook it. It gets twice the probe's duration.
+            // probe overtook it.
             const TimePoint now = runtime_.get_time();
-            if (probe_answer_time_ > now - 2 * (now - send_time)) {
+            if (probe_answer_time_ > now - kAttemptDurationFactor * (now - send_time)) {
               return;
             }
             PROBE("client.probe_reconnect");
