@@ -67,6 +67,11 @@ TEST_P(MountSimulation, GivesOnlyRightAnswers) {
                                  "kernel.page_laundered",
                                  "kernel.refresh_stalled",
                                  "mount.loss_acknowledged"}) {
+    // Some paths occur in 1% of the seeds, so any change of the schedules can move them out of a
+    // group.
+    for (uint64_t round = 1; round < 8 && get_probe_counter(name) == 0; ++round) {
+      check_seed_group(GetParam() + (round * kGroupCount * kSeedsPerGroup));
+    }
     EXPECT_NE(get_probe_counter(name), 0) << "no seed has reached probe " << name;
   }
 #endif
