@@ -56,7 +56,7 @@ Medians of three alternating runs, on a machine with a load of 50:
 | 3621715, 1003623797 | Without root, a caller without a descriptor truncated the pages itself. The kernel now ignores its reply. |
 | 3931229 | The late `chmod` reply of a hidden thread restored an old mode. Each SETATTR of such a thread now counts as a resize. |
 | 1004107098 | A WRITE waited for space while its locked page blocked the drain that would release other space. |
-| 1004101714, 1007613081 | A late LOOKUP reply instantiated an inode that was changed and evicted meanwhile. The last RELEASE and a SETATTR now wait for it. A change of links or extended attributes does not. |
+| 1004101714, 1007613081 | A late LOOKUP reply instantiated an inode that was changed and evicted meanwhile. The last RELEASE, and a change of the attributes, links or extended attributes now wait for it. After other changes, the times and a directory's link count stay old until the FORGET has been handled. |
 | 4004708906 | Without root, a mode counted as confirmed by a reply that a notification then overtook. Withholding a smaller size kept it outdated. |
 | 3410028 | An error of the model, which dated a fill by the wake-up of its thread. |
 

@@ -410,6 +410,12 @@ TEST_P(PageCacheRace, ALateLookupDoesNotUndoAChmodOfAnEvictedInode) {
   EXPECT_EQ(attributes.st_mode & ALLPERMS, S_IRWXU);
 }
 
+TEST_P(PageCacheRace, ALateLookupDoesNotUndoALinkToAnEvictedInode) {
+  const struct stat attributes =
+      stat_after_late_lookup([&] { ASSERT_OK(link_file(mount_.get_machine(), "d/new", "third")); });
+  EXPECT_EQ(attributes.st_nlink, 3);
+}
+
 TEST_P(PageCacheRace, ALateLookupDoesNotUndoAWriteToAnEvictedInode) {
   const struct stat attributes = stat_after_late_lookup([&] {
     ASSERT_OK(write_file(open_file(mount_.get_machine(), "d/new", O_WRONLY).value(), 1, "b"));

@@ -108,6 +108,12 @@ class Coherence final : public client::UpperCache {
                                         InodeId inode_id, bool has_file_handle);
   // Must succeed before a reply with the attributes of an existing inode, in the same attempt.
   Result<void> confirm_size(Request& request, client::Operation& operation, InodeId inode_id);
+  // Must succeed before a change to the links or extended attributes, in the same attempt.
+  Result<void> follow_lookups(Request& request, const client::Operation& operation,
+                              InodeId inode_id);
+  // The same for the object of an entry that is removed or replaced, if it has another link.
+  Result<void> prepare_removal(Request& request, client::Operation& operation, InodeId parent_id,
+                               std::string_view name);
   // Must succeed before set_attributes in the same attempt, and again before a later reply.
   Result<void> prepare_setattr(Request& request, client::Operation& operation, InodeId inode_id,
                                std::optional<uint64_t> size_bytes);

@@ -154,6 +154,30 @@ std::vector<pid_t> Coherence::find_lookup_threads(InodeId inode_id) const {
   return thread_ids;
 }
 
+Result<void> Coherence::follow_lookups(Request& request, const client::Operation& operation,
+                                       InodeId inode_id) {
+  if (request.follows_lookups || operation.get_pending_mutation() != nullptr) {
+    return {};
+  }
+  std::vector<pid_t> thread_ids = find_lookup_threads(inode_id);
+  if (!thread_ids.empty()) {
+    request.follows_lookups = true;
+    request.file_id = inode_id;
+    track_request(request);
+  }
+  return follow_threads(request, std::move(thread_ids));
+}
+
+Result<void> Coherence::prepare_removal(Request& request, client::Operation& operation,
+                                        InodeId parent_id, std::string_view name) {
+  const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
+  const std::optional<client::InodeView> child =
+      child_id == 0 ? std::nullopt : operation.peek_attributes(child_id);
+  return child && child->access->parent_ids_size() > 1
+             ? follow_lookups(request, operation, child_id)
+             : Result<void>();
+}
+
 void Coherence::run_after_lookups(InodeId inode_id, const Task& task) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   std::vector<pid_t> thread_ids;

@@ -56,7 +56,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool is_tracked = false;            // It is listed with the activity of `file_id`.
   bool holds_inode_lock = false;      // It is a SETATTR without a size.
   bool has_lost_reservation = false;  // Write-backs of its file fail until its pages are dropped.
-  bool follows_lookups = false;       // Until this SETATTR is answered, its inode gets no timeout.
+  bool follows_lookups = false;       // Until this change is answered, its inode gets no timeout.
   bool is_classified = false;
   bool has_passed_fence = false;
   bool has_claimed_restart = false;

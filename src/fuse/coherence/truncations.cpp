@@ -18,12 +18,7 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   if (inode == nullptr || operation.get_pending_mutation() != nullptr) {
     return {};
   }
-  if (std::vector<pid_t> thread_ids = find_lookup_threads(inode_id);
-      !thread_ids.empty() && !std::exchange(request.follows_lookups, true)) {
-    request.file_id = inode_id;
-    track_request(request);
-    return follow_threads(request, std::move(thread_ids));
-  }
+  RETURN_IF_ERROR(follow_lookups(request, operation, inode_id));
   if (size_bytes) {
     return prepare_truncation(request, operation, *inode, *size_bytes);
   }

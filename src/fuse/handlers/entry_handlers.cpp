@@ -85,8 +85,9 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
       [inode_id, entry = EntryName{parent_id, name}](FuseRequest& request,
                                                      client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
-        RETURN_IF_ERROR(
-            get_adapter(request.handle).get_coherence().confirm_size(request, operation, inode_id));
+        Coherence& coherence = get_adapter(request.handle).get_coherence();
+        RETURN_IF_ERROR(coherence.follow_lookups(request, operation, inode_id));
+        RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,
                          operation.link_object(inode_id, entry.parent_id, entry.name));
         return reply_with_entry(request, entry, child);
@@ -101,10 +102,10 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       [entry = EntryName{parent_id, name}](FuseRequest& request,
                                            client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(recheck_removal(request, operation, entry));
+        Coherence& coherence = get_adapter(request.handle).get_coherence();
+        RETURN_IF_ERROR(coherence.prepare_removal(request, operation, entry.parent_id, entry.name));
         RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
-        get_adapter(request.handle)
-            .get_coherence()
-            .record_removal(request, entry.parent_id, entry.name);
+        coherence.record_removal(request, entry.parent_id, entry.name);
         return reply_with_success(request);
       });
 }
@@ -114,12 +115,12 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
                           client::RenameMode mode) {
   RETURN_IF_ERROR(recheck_removal(request, operation, source));
   RETURN_IF_ERROR(recheck_removal(request, operation, target));
+  Coherence& coherence = get_adapter(request.handle).get_coherence();
+  RETURN_IF_ERROR(coherence.prepare_removal(request, operation, target.parent_id, target.name));
   RETURN_IF_ERROR(
       operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
-  get_adapter(request.handle)
-      .get_coherence()
-      .record_rename(request, source.parent_id, source.name, target.parent_id, target.name,
-                     mode == client::RenameMode::kExchange);
+  coherence.record_rename(request, source.parent_id, source.name, target.parent_id, target.name,
+                          mode == client::RenameMode::kExchange);
   return reply_with_success(request);
 }
 

@@ -85,6 +85,7 @@ Result<void> apply_changes(FuseRequest& request, client::Operation& operation, I
   FuseAdapter& adapter = get_adapter(request.handle);
   RETURN_IF_ERROR(
       adapter.get_process_checks().check_changes(request, operation, inode_id, changes));
+  RETURN_IF_ERROR(adapter.get_coherence().follow_lookups(request, operation, inode_id));
   ASSIGN_OR_RETURN(const client::InodeView inode, operation.set_attributes(inode_id, changes));
   adapter.record_change(inode_id);
   adapter.get_coherence().record_implicit_change(request, inode_id);
