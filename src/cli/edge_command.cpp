@@ -9,6 +9,7 @@
 #include "config/cluster_config.h"
 #include "config/quantity.h"
 #include "edge/edge_node.h"
+#include "shared_cache/cache_service.h"
 #include "storage/disk_budget.h"
 #include "storage/storage_directory.h"
 
@@ -18,6 +19,7 @@ namespace {
 struct EdgeOptions {
   DaemonOptions daemon;
   std::string site_name;
+  uint64_t cache_limit_bytes = 64 * kGiB;
 };
 
 Result<std::string> find_edge_address(const proto::ClusterMap& map, const EdgeOptions& options) {
@@ -47,6 +49,24 @@ edge::EdgeNodeOptions fit_edge_to_disk(uint64_t disk_bytes) {
   return options;
 }
 
+// The cache takes only what the log and the ballast cannot need, and shrinks if other files take
+// it.
+disk_cache::DiskCacheOptions fit_cache_to_disk(const EdgeOptions& options,
+                                               const std::string& cluster_name,
+                                               uint64_t disk_bytes) {
+  const edge::EdgeNodeOptions log = fit_edge_to_disk(disk_bytes);
+  const uint64_t log_bytes = (2 * log.capacity_bytes) + log.log_slack_bytes;
+  const uint64_t capacity_bytes =
+      std::min(options.cache_limit_bytes, disk_bytes - log_bytes - (disk_bytes / 4));
+  return {.path = std::filesystem::absolute(options.daemon.data_directory / "office-cache"),
+          .identity = cluster_name,
+          .capacity_bytes = capacity_bytes,
+          .max_record_count = capacity_bytes / (4 * kKiB),
+          .write_queue_bytes = 256 * kMiB,
+          .min_free_bytes = log_bytes,
+          .is_write_through = true};
+}
+
 Result<void> run_edge(const EdgeOptions& options) {
   ASSIGN_OR_RETURN(const config::ClusterConfig config,
                    config::load_cluster_config(options.daemon.config_path));
@@ -71,6 +91,23 @@ Result<void> run_edge(const EdgeOptions& options) {
   node_options.is_disk_full = [&disk] { return disk.get_headroom_bytes() == 0; };
   spdlog::info("storing up to {} of epochs",
                config::format_size_bytes(node_options.capacity_bytes));
+  const disk_cache::DiskCacheOptions cache_options =
+      fit_cache_to_disk(options, config.name, daemon.disk_bytes);
+  net::ThreadedRuntime& cache_runtime =
+      daemon.network->create_runtime(shared_cache::kCacheServiceId);
+  std::unique_ptr<shared_cache::CacheService> cache;
+  cache_runtime.run_serialized([&] {
+    cache = std::make_unique<shared_cache::CacheService>(
+        cache_runtime, shared_cache::CacheServiceOptions{cache_options});
+  });
+  // In the background, so that no save waits for a task of the cache.
+  node_options.on_revocations = [&](const proto::CredentialRevocations& revocations) {
+    runtime.run_in_background(
+        [&, revocations] {
+          cache_runtime.run_serialized([&] { cache->add_revocations(revocations); });
+        },
+        [] {});
+  };
   std::unique_ptr<edge::EdgeNode> node;
   runtime.run_serialized(
       [&] { node = edge::make_edge_node(runtime, storage->get_log(), node_options); });
@@ -79,6 +116,11 @@ Result<void> run_edge(const EdgeOptions& options) {
     runtime.run_serialized([&] {
       list.add_metric("edge_stored_bytes", "Size of the stored epochs.", node->get_stored_bytes());
     });
+    cache_runtime.run_serialized([&] {
+      list.add_metric("edge_cache_bytes", "Size of the office cache.", cache->get_stored_bytes());
+    });
+    list.add_metric("edge_cache_capacity_bytes", "Limit on the size of the office cache.",
+                    cache_options.capacity_bytes);
     list.add_metric("edge_capacity_bytes", "Limit on the size of the stored epochs.",
                     node_options.capacity_bytes);
   });
@@ -94,6 +136,8 @@ void add_edge_command(CLI::App& parent) {
   const auto options = std::make_shared<EdgeOptions>();
   command.add_option("--site", options->site_name, "This edge's site in the cluster file")
       ->required();
+  add_size_option(command, "--office-cache", options->cache_limit_bytes,
+                  "Limit on this edge's part of the office cache, or 0 for none (default: 64GiB)");
   add_daemon_options(command, options->daemon);
   set_command_action(command, [options] { return run_edge(*options); });
 }

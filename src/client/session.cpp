@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "model/cluster_map.h"
+
 namespace epochfs::client {
 
 Session::Session(const SessionEnvironment& environment, OpenedSession opened)
@@ -15,6 +17,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               opened.session_id,
               environment.retry_operations},
       lease(context, opened.lease_duration, opened.request_time, environment.on_inactive),
+      office_cache(context.runtime, link->get_revocations(),
+                   {.max_queued_bytes = context.get_data_limit_bytes() / 4}),
       blocks(environment.disk_cache, rights, environment.counters.prefetch),
       cache(blocks, environment.counters.prefetch, context.get_metadata_limit_bytes()),
       pipeline(context, lease, cache, blocks, opened.cluster_map, opened.edge_addresses,
@@ -64,9 +68,11 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       .on_newer_map =
           [this, on_newer_map = environment.on_newer_map](const proto::ClusterMap& map) {
             pipeline.follow_cluster_map(map);
+            office_cache.set_node_addresses(list_edge_addresses(map, context.options.site_name));
             on_newer_map(map);
           },
   });
+  office_cache.set_node_addresses(opened.edge_addresses);
   lease.renew_session();
   allocator.request_ids();
 }

@@ -24,6 +24,7 @@
 #include "client/prefetch/read_ahead.h"
 #include "client/session_context.h"
 #include "model/credential_rights.h"
+#include "shared_cache/cache_client.h"
 
 namespace epochfs::client {
 
@@ -59,6 +60,7 @@ struct Session {
   std::unique_ptr<ShardLink> link;
   SessionContext context;
   SessionLease lease;
+  shared_cache::CacheClient office_cache;  // On the edges of the site.
   BlockCache blocks;
   ObjectCache cache;
   EpochPipeline pipeline;

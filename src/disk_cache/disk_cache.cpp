@@ -104,6 +104,11 @@ bool DiskCache::has_record(const RecordKey& key) const {
   return find_location({hash_name(key.name).index_bits, key.index}) != nullptr;
 }
 
+uint64_t DiskCache::get_value_bytes(const RecordKey& key) const {
+  const Location* location = find_location({hash_name(key.name).index_bits, key.index});
+  return location == nullptr ? 0 : location->size_bytes;
+}
+
 void DiskCache::read_records(std::vector<RecordKey> keys, ReadCallback on_read) {
   const auto reads = std::make_shared<std::vector<ValueRead>>();
   for (const RecordKey& key : keys) {
@@ -284,6 +289,16 @@ void DiskCache::evict_segment(uint64_t segment_id) {
     evicted_segment_ids_.push_back(segment_id);
     open_segment_id_ = std::max(open_segment_id_, segment_id + 1);
   }
+}
+
+void DiskCache::restore_free_space() {
+  const uint64_t missing_bytes =
+      options_.min_free_bytes - std::min(options_.min_free_bytes, files_.get_free_bytes());
+  for (const uint64_t limit_bytes = stored_bytes_ - std::min(stored_bytes_, missing_bytes);
+       stored_bytes_ > limit_bytes;) {
+    evict_segment(segments_.begin()->first);
+  }
+  schedule_writes();
 }
 
 void DiskCache::flush_writes(Task on_done) {

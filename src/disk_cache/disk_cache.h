@@ -21,7 +21,7 @@
 
 namespace epochfs::disk_cache {
 
-inline constexpr uint64_t kMaxValueBytes = kMiB - 1;
+inline constexpr uint64_t kMaxValueBytes = (2 * kMiB) - 1;
 
 // Identifies a group of records, such as the blocks of one version of a file.
 using RecordName = std::array<uint64_t, 4>;
@@ -42,22 +42,27 @@ enum class Retention : uint8_t {
 // A persistent cache of checksummed records. It appends them to segment files, keeps an index in
 // memory, and evicts the oldest segment. It never syncs. Damage and I/O errors are misses.
 //
-// It follows the threading rule of its Runtime. Only open_cache performs I/O on the calling thread.
+// It follows the threading rule of its Runtime. Only open_cache and restore_free_space perform
+// I/O on the calling thread.
 class DiskCache {
  public:
   // Receives one element for each key. It is absent for a miss.
   using ReadCallback = std::function<void(std::vector<std::optional<std::string>>)>;
 
-  // Loads the index. `runtime` must outlive the result.
+  // Loads the index, on any thread. `runtime` must outlive the result.
   [[nodiscard]] static Result<std::unique_ptr<DiskCache>> open_cache(Runtime& runtime,
                                                                      DiskCacheOptions options);
   DiskCache(Runtime& runtime, DiskCacheOptions options, uint64_t hash_seed);
 
-  // Adds or replaces a record. Erases it and returns false if the value exceeds kMaxValueBytes, the
-  // write queue is full, or a write has recently failed.
+  // Adds or replaces a record. Erases it and returns false if the value exceeds kMaxValueBytes, or
+  // unless accepts_writes holds.
   bool put_record(const RecordKey& key, std::string_view value, Retention retention);
+  // False while the write queue is full, and shortly after a failed write.
+  [[nodiscard]] bool accepts_writes() const;
   // A later read may still miss.
   [[nodiscard]] bool has_record(const RecordKey& key) const;
+  // Returns 0 for an absent record.
+  [[nodiscard]] uint64_t get_value_bytes(const RecordKey& key) const;
   // Runs `on_read` as a later task. Erases the records that are damaged.
   void read_records(std::vector<RecordKey> keys, ReadCallback on_read);
   // Erases the records from `begin_index` up to, but excluding, `end_index`.
@@ -66,19 +71,21 @@ class DiskCache {
   // a segment that has reached its limit of renames.
   void rename_records(const RecordName& source, const RecordName& destination, Retention retention);
 
+  // Evicts as many segments as the file system needs to have `min_free_bytes` again.
+  void restore_free_space();
   // Runs `on_done` as a later task, once the write queue is empty.
   void flush_writes(Task on_done);
   // Includes the write queue.
   [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
 
  private:
-  static constexpr int kSegmentIdBitCount = 19;
+  static constexpr int kSegmentIdBitCount = 18;
 
   struct Location {
     uint64_t checksum = 0;
     uint64_t segment_id_bits : kSegmentIdBitCount = 0;
     uint64_t offset : 24 = 0;
-    uint64_t size_bytes : 20 = 0;
+    uint64_t size_bytes : 21 = 0;
     uint64_t is_persistent : 1 = 0;
   };
   struct Segment {
@@ -106,7 +113,6 @@ class DiskCache {
   [[nodiscard]] ValueRead plan_read(const RecordKey& key) const;
   void finish_read(const RecordKey& key, const ValueRead& read);
 
-  [[nodiscard]] bool accepts_writes() const;
   Segment& get_open_segment();
   SegmentWrite& get_queued_write(uint64_t segment_id);
   void enforce_limits();

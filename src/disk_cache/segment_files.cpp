@@ -84,11 +84,21 @@ uint64_t SegmentFiles::get_data_bytes(uint64_t segment_id) const {
       .value_or(0);
 }
 
+uint64_t SegmentFiles::get_free_bytes() const {
+  std::error_code error;
+  return std::filesystem::space(path_, error).available;
+}
+
 void SegmentFiles::read_values(std::span<ValueRead> reads) const {
+  std::optional<uint64_t> open_segment_id;
+  Result<File> file = tl::unexpected(Error{});
   for (ValueRead& read : reads) {
-    if (!read.value) {
-      const Result<File> file =
-          File::open_path(get_path(read.segment_id, kDataExtension), O_RDONLY);
+    if (read.size_bytes == 0) {
+      read.value = "";
+    } else if (!read.value) {
+      if (std::exchange(open_segment_id, read.segment_id) != read.segment_id) {
+        file = File::open_path(get_path(read.segment_id, kDataExtension), O_RDONLY);
+      }
       read.value = file ? file->read_range(read.offset, read.size_bytes).value_or("") : "";
     }
     if (compute_value_checksum(*read.value) != read.expected_checksum) {
@@ -100,9 +110,7 @@ void SegmentFiles::read_values(std::span<ValueRead> reads) const {
 Result<void> SegmentFiles::write_segment(const SegmentWrite& write, uint64_t min_free_bytes,
                                          bool is_write_through) const {
   if (!write.data.empty()) {
-    std::error_code error;
-    if (const uint64_t free_bytes = std::filesystem::space(path_, error).available;
-        free_bytes < min_free_bytes) {
+    if (const uint64_t free_bytes = get_free_bytes(); free_bytes < min_free_bytes) {
       return make_error(std::errc::no_space_on_device,
                         "path={:?} has free_bytes={}, below min_free_bytes={}", path_.string(),
                         free_bytes, min_free_bytes);

@@ -55,6 +55,8 @@ class SegmentFiles {
   // Each returns an empty result after an error.
   [[nodiscard]] std::vector<IndexEntry> read_index(uint64_t segment_id) const;
   [[nodiscard]] uint64_t get_data_bytes(uint64_t segment_id) const;
+  // Of the file system. Returns the maximum after an error.
+  [[nodiscard]] uint64_t get_free_bytes() const;
 
   // Reads each `value` that is absent, and resets those that lack their expected checksum.
   void read_values(std::span<ValueRead> reads) const;

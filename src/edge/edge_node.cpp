@@ -20,7 +20,9 @@ namespace {
 class EdgeService final : public EdgeNode {
  public:
   EdgeService(Runtime& runtime, storage::AppendLog& log, EdgeNodeOptions options)
-      : runtime_(runtime), store_(log, std::move(options)) {
+      : runtime_(runtime),
+        on_revocations_(options.on_revocations),
+        store_(log, std::move(options)) {
     runtime.set_accept_handler(lifetime_.guard_callback(
         [this](std::unique_ptr<Connection> connection) { add_peer(std::move(connection)); }));
   }
@@ -106,6 +108,9 @@ class EdgeService final : public EdgeNode {
         discard_session(peer.connection->get_peer_credential(), message.edge_discard());
         return {};
       case proto::Message::kRevocations:
+        if (on_revocations_) {
+          on_revocations_(message.revocations());
+        }
         revoked_credential_ids_.insert(message.revocations().credential_ids().begin(),
                                        message.revocations().credential_ids().end());
         return {};
@@ -243,6 +248,7 @@ class EdgeService final : public EdgeNode {
   }
 
   Runtime& runtime_;
+  std::function<void(const proto::CredentialRevocations&)> on_revocations_;
   EpochStore store_;
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 0;

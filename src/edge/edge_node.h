@@ -23,6 +23,8 @@ struct EdgeNodeOptions {
   uint64_t retained_log_count = 100'000;
   // While it returns true, the edge refuses new epochs as if it were at its capacity.
   std::function<bool()> is_disk_full = [] { return false; };
+  // Receives each list of revocations from the servers. May be null.
+  std::function<void(const proto::CredentialRevocations&)> on_revocations;
 };
 
 // An edge: the durable logs of an office's sessions, as specified in proto/edge.proto. It serves

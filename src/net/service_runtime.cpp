@@ -1,8 +1,11 @@
 #include "net/service_runtime.h"
 
+#include <openssl/rand.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/strand.hpp>
 
+#include "base/check.h"
 #include "net/clock.h"
 #include "net/network_connection.h"
 
@@ -11,12 +14,6 @@ namespace {
 
 // Limit on the part of ConnectOptions::idle_timeout that connecting may take.
 constexpr Duration kMaxConnectTimeout = std::chrono::seconds(30);
-
-std::mt19937_64 make_seeded_generator() {
-  std::random_device device;
-  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
-  return std::mt19937_64(seed);
-}
 
 proto::ConnectionHello make_hello(const ConnectOptions& options) {
   proto::ConnectionHello hello;
@@ -54,7 +51,6 @@ void establish_channel(NodeResources& resources, const ConnectOptions& options,
 ServiceRuntime::ServiceRuntime(uint32_t service_id, NodeResources& resources)
     : service_id_(service_id),
       resources_(resources),
-      random_generator_(make_seeded_generator()),
       loop_(fmt::format("runtime-{}", service_id)),
       timers_(loop_),
       background_pool_(fmt::format("background-{}", service_id)) {}
@@ -103,6 +99,12 @@ TimePoint ServiceRuntime::get_time() const { return get_boot_time(); }
 
 int64_t ServiceRuntime::get_wall_time_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+uint64_t ServiceRuntime::generate_random_number() {
+  uint64_t number = 0;
+  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&number), sizeof(number)) == 1);
+  return number;
 }
 
 Runtime::TimerId ServiceRuntime::start_timer(Duration delay, Task task) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <random>
-
 #include "net/background_pool.h"
 #include "net/event_loop.h"
 #include "net/handshake.h"
@@ -35,7 +33,7 @@ class ServiceRuntime final : public ThreadedRuntime {
   [[nodiscard]] bool is_polling() override { return get_context().is_polling(); }
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] int64_t get_wall_time_ns() const override;
-  uint64_t generate_random_number() override { return random_generator_(); }
+  uint64_t generate_random_number() override;
   void post_task(Task task) override { loop_.post_task(std::move(task)); }
   TimerId start_timer(Duration delay, Task task) override;
   void cancel_timer(TimerId timer_id) override { timers_.cancel_timer(timer_id); }
@@ -48,7 +46,6 @@ class ServiceRuntime final : public ThreadedRuntime {
 
   const uint32_t service_id_;
   NodeResources& resources_;
-  std::mt19937_64 random_generator_;
   AcceptHandler accept_handler_;
   EventLoop loop_;
   TimerQueue timers_;

@@ -20,7 +20,7 @@ inline constexpr Duration kMaxStallDuration = std::chrono::seconds(30);
 
 struct ConnectOptions {
   std::string address;      // HOST:PORT.
-  uint32_t service_id = 0;  // The shard id on a server, and 0 on an edge.
+  uint32_t service_id = 0;  // A shard id, 0 for an edge's logs, or kCacheServiceId.
   proto::Role peer_role = proto::ROLE_SERVER;
   // Both ends encode, encrypt and decode off their runtime's thread, at some cost in latency.
   bool is_bulk = false;

@@ -27,6 +27,7 @@ class Runtime {
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   // Nanoseconds since 1970. May step in either direction.
   [[nodiscard]] virtual int64_t get_wall_time_ns() const = 0;
+  // Cryptographically secure, except in the simulator.
   virtual uint64_t generate_random_number() = 0;
 
   // Runs `task` after the events that are already pending, in the order of posting.

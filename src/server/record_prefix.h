@@ -12,6 +12,7 @@ enum class RecordPrefix : char {
   kPartCursor = 'j',   // Parts that are partially applied.
   kStagedChunk = 'z',  // The content of large outbox parts.
   kGarbage = 'd',      // Runs of removed blocks that are not erased yet.
+  kSecret = 'K',       // See derive_secret.
   kOrphan = 'n',       // Objects without a parent.
 
   kParticipant = 'p',  // Watermarks of the sessions that use the shard.
@@ -53,6 +54,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kPartCursor:
     case RecordPrefix::kStagedChunk:
     case RecordPrefix::kGarbage:
+    case RecordPrefix::kSecret:
     case RecordPrefix::kOrphan:
     case RecordPrefix::kLeaseSegment:
     case RecordPrefix::kLeaseExtent:

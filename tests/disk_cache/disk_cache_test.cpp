@@ -146,6 +146,17 @@ TEST_F(DiskCacheRecords, ShrinksBelowTheMinimumFreeSpace) {
   EXPECT_EQ(measure_file_bytes(), 0);
 }
 
+TEST_F(DiskCacheRecords, AnIdleCacheYieldsItsSpace) {
+  ASSERT_TRUE(put_value(0));
+  cache->restore_free_space();
+  options.min_free_bytes = UINT64_MAX;
+  reopen_cache();
+  ASSERT_GT(measure_file_bytes(), 0);
+  cache->restore_free_space();
+  flush_writes();
+  EXPECT_EQ(measure_file_bytes(), 0);
+}
+
 TEST_F(DiskCacheRecords, RenamesDoNotGrowAnIndexFileWithoutBound) {
   for (uint64_t index = 0; index < 1000; ++index) {
     ASSERT_TRUE(put_value(index));

@@ -210,6 +210,10 @@ void SimulatedCluster::add_edge(uint32_t site_index) {
   edges_[site_index].emplace_back(world_, make_process_options(address, proto::ROLE_EDGE),
                                   options_.log_options, options_.edge_options);
   hosts_[address] = &edges_[site_index].back();
+  if (options_.office_cache_bytes != 0) {
+    hosts_[address]->start_cache_service(
+        {{.path = get_cache_path(address), .capacity_bytes = options_.office_cache_bytes}});
+  }
 }
 
 Result<proto::MembershipStatus> SimulatedCluster::change_membership(

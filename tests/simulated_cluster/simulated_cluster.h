@@ -45,6 +45,7 @@ struct SimulatedClusterOptions {
       .segment_run_count = 16, .cache_bytes = 64 * kKiB, .step_segment_count = 4};
   raft::ReplicaOptions replica_options;  // Without the ids.
   edge::EdgeNodeOptions edge_options;
+  uint64_t office_cache_bytes = 0;  // Per edge, on the real disk.
   MemoryLogOptions log_options;
   LinkOptions lan_link;  // Within the datacenter and within a site.
   LinkOptions wan_link = {.latency = std::chrono::milliseconds(20),

@@ -28,6 +28,7 @@ void SimulatedHost::crash_host(CrashKind kind) {
   Disk disk = back_up_disk();
   server_.reset();
   edge_.reset();
+  cache_.reset();
   services_.clear();
   disk_ = std::move(disk);
 }
@@ -41,8 +42,14 @@ void SimulatedHost::restart_host() {
       process->restart_process();
     }
   }
-  if (const auto* edge_options = std::get_if<edge::EdgeNodeOptions>(&node_options_)) {
+  start_cache_service(cache_options_);
+  if (auto* edge_options = std::get_if<edge::EdgeNodeOptions>(&node_options_)) {
     storage::AppendLog& log = *open_service(0).log;
+    edge_options->on_revocations = [this](const proto::CredentialRevocations& revocations) {
+      if (cache_) {
+        cache_->add_revocations(revocations);
+      }
+    };
     edge_ = edge::make_edge_node(get_process(0), log, *edge_options);
     return;
   }
@@ -51,6 +58,13 @@ void SimulatedHost::restart_host() {
   server_ = std::make_unique<server::ServerHost>(static_cast<server::ServerPlatform&>(*this),
                                                  std::move(options));
   CHECK(server_->start_nodes().has_value());
+}
+
+void SimulatedHost::start_cache_service(shared_cache::CacheServiceOptions options) {
+  cache_options_ = std::move(options);
+  if (cache_options_.disk.is_enabled()) {
+    cache_.emplace(get_process(shared_cache::kCacheServiceId), cache_options_);
+  }
 }
 
 void SimulatedHost::pause_host() {

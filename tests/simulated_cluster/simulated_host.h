@@ -10,6 +10,7 @@
 
 #include "edge/edge_node.h"
 #include "server/host/server_host.h"
+#include "shared_cache/cache_service.h"
 #include "support/memory_append_log.h"
 #include "support/memory_key_value_store.h"
 #include "support/simulated_world.h"
@@ -55,6 +56,9 @@ class SimulatedHost final : private server::ServerPlatform {
     get_process(shard_id).stall_background_work(duration);
   }
 
+  // The host must be running. The service then restarts with it.
+  void start_cache_service(shared_cache::CacheServiceOptions options);
+
   // Returns what a power loss could leave now.
   [[nodiscard]] Disk back_up_disk();
   // The host must be down. An empty `disk` wipes it.
@@ -95,6 +99,8 @@ class SimulatedHost final : private server::ServerPlatform {
   std::map<uint32_t, HostedService> services_;
   std::unique_ptr<server::ServerHost> server_;
   std::unique_ptr<edge::EdgeNode> edge_;
+  shared_cache::CacheServiceOptions cache_options_;
+  std::optional<shared_cache::CacheService> cache_;
   uint64_t disk_replacement_count_ = 0;
   bool is_running_ = false;
 };

@@ -1,0 +1,1 @@
+epochfs_add_test(shared_cache epochfs_shared_cache epochfs_test_support)
