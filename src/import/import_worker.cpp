@@ -61,18 +61,16 @@ Result<void> ImportWorker::import_subtree(EntryGroup directory) {
 }
 
 // All directories of a share are created first, while this session holds their parent.
-Result<void> ImportWorker::import_queued_entries() {
-  while (const std::optional<EntryGroup> group = state_.get_queue().take_group()) {
-    std::vector<EntryGroup> directories;
-    for (const SourceEntry& entry : group->entries) {
-      ASSIGN_OR_RETURN(std::optional<EntryGroup> child, import_postponed_entry(*group, entry));
-      if (child) {
-        directories.push_back(std::move(*child));
-      }
+Result<void> ImportWorker::import_share(const EntryGroup& share) {
+  std::vector<EntryGroup> directories;
+  for (const SourceEntry& entry : share.entries) {
+    ASSIGN_OR_RETURN(std::optional<EntryGroup> child, import_postponed_entry(share, entry));
+    if (child) {
+      directories.push_back(std::move(*child));
     }
-    for (EntryGroup& directory : directories) {
-      RETURN_IF_ERROR(import_subtree(std::move(directory)));
-    }
+  }
+  for (EntryGroup& directory : directories) {
+    RETURN_IF_ERROR(import_subtree(std::move(directory)));
   }
   return {};
 }

@@ -16,8 +16,8 @@ class ImportWorker {
 
   // Imports everything below `directory`, except what it passes to idle workers.
   Result<void> import_subtree(EntryGroup directory);
-  // Imports entries from the queue until all workers are idle.
-  Result<void> import_queued_entries();
+  // Imports entries that were taken from the queue.
+  Result<void> import_share(const EntryGroup& share);
 
  private:
   struct PostponedGroup {

@@ -78,30 +78,8 @@ class TreeImport {
                                     kMaxShareEntryCount),
                options.on_failure) {}
 
-  Result<void> open_sessions() {
-    const auto& addresses = options_.cluster_map.server_addresses();
-    for (uint32_t index = 0; index < sessions_.size(); ++index) {
-      ImportSession& session = sessions_[index];
-      // No later mutation cancels an earlier one, so there is nothing to fold. A prefetched
-      // tree would mostly belong to other sessions.
-      ASSIGN_OR_RETURN(session.client,
-                       admin::BlockingClient::create(
-                           network_.create_runtime(index),
-                           {.server_addresses = {addresses.begin(), addresses.end()},
-                            .client_name = fmt::format("import-{}", index),
-                            .home_shard_id = index % count_open_shards(options_.cluster_map),
-                            .memory_limit_bytes = kSessionMemoryBytes,
-                            .prefetches_trees = false,
-                            .fold_duration = Duration::zero()}));
-      session.importer = std::make_unique<EntryImporter>(*session.client, state_, index);
-    }
-    for (const ImportSession& session : sessions_) {
-      RETURN_IF_ERROR(session.client->wait_for_session(kConnectTimeout));
-    }
-    return {};
-  }
-
   Result<void> copy_tree(SourceObject source) {
+    RETURN_IF_ERROR(open_session(0));
     EntryGroup root;
     RETURN_IF_ERROR(run_phase([&](size_t index) -> Result<void> {
       if (index == 0) {
@@ -109,25 +87,60 @@ class TreeImport {
       }
       return {};
     }));
-    RETURN_IF_ERROR(run_phase([&](size_t index) -> Result<void> {
-      ImportWorker worker(*sessions_[index].importer, state_, root.target->inode_id);
-      if (index == 0) {
-        RETURN_IF_ERROR(worker.import_subtree(root));
-      }
-      RETURN_IF_ERROR(worker.import_queued_entries());
-      return sessions_[index].client->flush_mutations();
-    }));
+    RETURN_IF_ERROR(run_phase([&](size_t index) { return run_worker(index, root); }));
+    std::erase_if(sessions_, [](const ImportSession& session) { return !session.importer; });
     return run_phase([this](size_t index) { return sessions_[index].importer->create_links(); });
   }
 
   // Flushes, and frees the leases. Fails if a session has lost epochs.
   Result<void> close_sessions() {
-    return run_phase([this](size_t index) { return sessions_[index].client->shut_down(); });
+    return run_phase([this](size_t index) {
+      return sessions_[index].importer ? sessions_[index].client->shut_down() : Result<void>();
+    });
   }
 
   [[nodiscard]] ImportProgress get_progress() const { return state_.get_progress(); }
 
  private:
+  Result<void> open_session(size_t index) {
+    const auto& addresses = options_.cluster_map.server_addresses();
+    ImportSession& session = sessions_[index];
+    // No later mutation cancels an earlier one, so there is nothing to fold. A prefetched
+    // tree would mostly belong to other sessions.
+    ASSIGN_OR_RETURN(
+        session.client,
+        admin::BlockingClient::create(
+            network_.create_runtime(index),
+            {.server_addresses = {addresses.begin(), addresses.end()},
+             .client_name = fmt::format("import-{}", index),
+             .home_shard_id = static_cast<ShardId>(index % count_open_shards(options_.cluster_map)),
+             .memory_limit_bytes = kSessionMemoryBytes,
+             .prefetches_trees = false,
+             .fold_duration = Duration::zero()}));
+    RETURN_IF_ERROR(session.client->wait_for_session(kConnectTimeout));
+    session.importer = std::make_unique<EntryImporter>(*session.client, state_, index);
+    return {};
+  }
+
+  // A worker other than the first opens its session when it receives entries.
+  Result<void> run_worker(size_t index, const EntryGroup& root) {
+    std::optional<EntryGroup> share;
+    if (index != 0) {
+      share = state_.get_queue().take_group();
+      if (!share) {
+        return {};
+      }
+      RETURN_IF_ERROR(open_session(index));
+    }
+    ImportWorker worker(*sessions_[index].importer, state_, root.target->inode_id);
+    RETURN_IF_ERROR(share ? worker.import_share(*std::exchange(share, std::nullopt))
+                          : worker.import_subtree(root));
+    while (const std::optional<EntryGroup> next_share = state_.get_queue().take_group()) {
+      RETURN_IF_ERROR(worker.import_share(*next_share));
+    }
+    return sessions_[index].client->flush_mutations();
+  }
+
   Result<EntryGroup> import_root(const ImportSession& session, SourceObject source) {
     ASSIGN_OR_RETURN(const InodeId inode_id,
                      prepare_destination(TargetWriter(*session.client), options_.destination_path,
@@ -192,7 +205,6 @@ Result<ImportProgress> import_tree(const ImportOptions& options) {
                       options.credential_path.string());
   }
   TreeImport tree_import(options, *network);
-  RETURN_IF_ERROR(tree_import.open_sessions());
   // The next import continues from what was copied before an error.
   const Result<void> copy_result = tree_import.copy_tree(std::move(source));
   const Result<void> close_result = tree_import.close_sessions();
