@@ -18,6 +18,8 @@ int64_t get_monotonic_ns(TimePoint time) { return Duration(time.time_since_epoch
 }  // namespace
 
 void ServerClock::record_sample(TimePoint request_time, int64_t server_time_ns) {
+  min_round_trip_ =
+      std::min(min_round_trip_.value_or(Duration::max()), runtime_.get_time() - request_time);
   const TimePoint now = runtime_.get_time();
   OffsetBounds bounds{.min_ns = server_time_ns - get_monotonic_ns(now),
                       .max_ns = server_time_ns - get_monotonic_ns(request_time),

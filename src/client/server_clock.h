@@ -29,6 +29,8 @@ class ServerClock {
   [[nodiscard]] int64_t take_timestamp(TimePoint now);
   // The same, without the ordering against other timestamps.
   [[nodiscard]] int64_t estimate_time_ns(TimePoint now) const;
+  // Returns the shortest round trip of any sample, or zero before the first.
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.value_or(Duration{}); }
 
  private:
   // Bounds on the servers' wall clock minus the local monotonic clock, which counts a suspend.
@@ -40,6 +42,7 @@ class ServerClock {
 
   const Runtime& runtime_;
   std::optional<OffsetBounds> bounds_;
+  std::optional<Duration> min_round_trip_;
   int64_t min_timestamp_ns_ = 0;
 };
 

@@ -194,6 +194,118 @@ TEST(Prefetch, AWalkOverTheTreeOfAnIdleWriterWaitsForFewRoundTrips) {
   }
 }
 
+TEST(Prefetch, NewSiblingDirectoriesAreListedAndThenRemovedWithFewRequests) {
+  constexpr int kDirectoryCount = 100;
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/tree");
+  TestClient& reader = cluster.add_client();
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    create_tree(writer, fmt::format("/tree/{}", index), {.depth = 0, .file_count = 1});
+  }
+
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    ASSERT_OK(reader.list_directory(fmt::format("/tree/{}", index)));
+  }
+  const uint64_t request_count = writer.get_status().lease_request_count;
+  TreeWalker(cluster, writer).walk_tree("/tree", /*removes_paths=*/true);
+
+  EXPECT_LT(reader.get_status().lease_request_count, kDirectoryCount / 2);
+  EXPECT_LT(writer.get_status().lease_request_count - request_count, kDirectoryCount / 2);
+}
+
+TEST(Prefetch, AWalkOverNewEmptyDirectoriesWaitsForFewRoundTrips) {
+  SimulatedCluster cluster;
+  create_tree(cluster.add_client(), "/tree",
+              {.depth = 1, .subdirectory_count = 3000, .file_count = 0});
+  TestClient& reader = cluster.add_client();
+
+  EXPECT_EQ(TreeWalker(cluster, reader).walk_tree("/tree"), 3001);
+
+  EXPECT_LE(count_waited_round_trips(reader), 40);
+}
+
+TEST(Prefetch, AWriterAndAReaderThatAlternateInATreeWaitForFewRoundTrips) {
+  SimulatedCluster cluster;
+  TestClient& writer = cluster.add_client();
+  const std::vector<std::string> paths = create_tree(writer, "/tree", {.depth = 4});
+  cluster.run_for(35s);
+  TestClient& reader = cluster.add_client();
+  TreeWalker(cluster, reader).walk_tree("/tree");
+  cluster.run_for(2s);
+  const int64_t writer_round_trip_count = count_waited_round_trips(writer);
+  const int64_t reader_round_trip_count = count_waited_round_trips(reader);
+
+  for (size_t index = 0; index < paths.size(); index += 77) {
+    ASSERT_OK(writer.unlink_file(paths[index]));
+    ASSERT_OK(writer.create_file(paths[index]));
+    cluster.run_for(500us);
+  }
+  cluster.run_for(2s);
+  TreeWalker(cluster, reader).walk_tree("/tree");
+
+  EXPECT_LE(count_waited_round_trips(writer) - writer_round_trip_count, 15);
+  EXPECT_LE(count_waited_round_trips(reader) - reader_round_trip_count, 15);
+}
+
+TEST(Prefetch, SavingTwoFilesDoesNotReclaimATreeFromItsReader) {
+  SimulatedCluster cluster;
+  TestClient& writer = cluster.add_client();
+  const std::vector<std::string> paths = create_tree(writer, "/tree", {.depth = 3});
+  cluster.run_for(35s);
+  TestClient& reader = cluster.add_client();
+  TreeWalker(cluster, reader).walk_tree("/tree");
+  cluster.run_for(35s);
+  const uint64_t object_count = reader.get_status().cached_object_count;
+
+  for (const std::string& path : {paths[paths.size() / 2], paths.back()}) {
+    ASSERT_OK(writer.create_file(path + ".new"));
+    ASSERT_OK(writer.rename_path(path + ".new", path));
+  }
+  cluster.run_for(2s);
+
+  EXPECT_GT(reader.get_status().cached_object_count, object_count - 50);
+}
+
+TEST(Prefetch, ReplacingFilesAboveAnotherClientsFinishedEditsCostsNoRoundTripPerFile) {
+  SimulatedCluster cluster;
+  TestClient& writer = cluster.add_client();
+  const std::vector<std::string> paths = create_tree(writer, "/tree", {.depth = 3});
+  cluster.run_for(35s);
+  TestClient& editor = cluster.add_client();
+  for (size_t index = 35; index < paths.size(); index += 70) {
+    ASSERT_OK(editor.write_file(paths[index], 0, "changed"));
+  }
+  cluster.run_for(2s);
+  TreeWalker(cluster, writer).walk_tree("/tree");
+  const Duration start_time = cluster.get_world().get_elapsed_time();
+
+  for (const std::string& path : paths) {
+    ASSERT_OK(writer.unlink_file(path));
+    ASSERT_OK(writer.create_file(path));
+  }
+
+  EXPECT_LT((cluster.get_world().get_elapsed_time() - start_time) / kRoundTrip, 30);
+}
+
+TEST(Prefetch, ConcurrentLookupsInALargeDirectoryFetchLittleElse) {
+  SimulatedCluster cluster;
+  const std::vector<std::string> paths =
+      create_tree(cluster.add_client(), "/d", {.depth = 0, .file_count = 20000});
+  cluster.run_for(2s);
+  TestClient& reader = cluster.add_client();
+
+  size_t found_count = 0;
+  for (size_t index = 0; index < 50; ++index) {
+    reader.start_attempt([&, path = paths[index * 397]](Operation& operation) {
+      return resolve_path(operation, path).map([&](InodeId) { ++found_count; });
+    });
+  }
+  cluster.run_for(2s);
+
+  EXPECT_EQ(found_count, 50);
+  EXPECT_LT(reader.get_status().wan_received_bytes, 128 * kKiB);
+}
+
 TEST(Prefetch, AWalkOverATreeThatIsScatteredOverShardsWaitsForFewRoundTrips) {
   SimulatedCluster cluster({.shard_count = 4});
   TestClient& writer = cluster.add_client();

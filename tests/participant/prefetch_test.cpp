@@ -127,16 +127,18 @@ TEST_F(Prefetch, SkipsWhatTheHolderDeclines) {
             (std::vector{kRootInodeId, directory_id, first_id, second_id}));
 }
 
-TEST_F(Prefetch, AWaiterThatSharedADeclinedRecallStartsOneThatCannotBeDeclined) {
+TEST_F(Prefetch, AWaiterBehindASpeculativeRecallAtOnceStartsOneThatCannotBeDeclined) {
   proto::AcquireRequest request = make_prefetch(kRootInodeId, kShared);
   request.mutable_prefetch()->mutable_speculation();
   shard.send_acquire(kReader, request);
   const KeyRange range = make_object_range(last_id);
   const PendingReply pending = shard.send_acquire(kOther, make_acquire(range, kShared));
-  decline_recall(shard.take_recalls(kWriter).at(0), range);
+  const std::vector<proto::Recall> recalls = shard.take_recalls(kWriter);
+  ASSERT_EQ(recalls.size(), 2);
+  decline_recall(recalls[0], range);
   EXPECT_FALSE(*pending);
 
-  decline_recall(shard.take_recalls(kWriter).at(0), range);
+  decline_recall(recalls[1], range);
 
   EXPECT_EQ(list_object_ids(pending->value().shard().acquire()), std::vector{last_id});
 }

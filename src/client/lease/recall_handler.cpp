@@ -66,7 +66,9 @@ void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall
          .recall = recall,
          .deferral_deadline = session_.context.runtime.get_time() + kMaxDeferralDuration});
     if (PendingRecall& added = recalls_.back(); recall.has_speculation()) {
-      added.declined_ranges = session_.activity.decline_active_ranges(added.recall);
+      added.declined_ranges =
+          session_.activity.decline_active_ranges(added.recall, added.unshared_directory_ids);
+      session_.acquirer.get_prefetcher().record_speculative_recall(added.recall);
     } else if (recall.waiter_session_id() != 0 &&
                recall.waiter_session_id() != session_.context.session_id) {
       record_required_recall(added);
@@ -86,7 +88,8 @@ void RecallHandler::record_required_recall(PendingRecall& pending) {
       if (!is_readable(limit.mode())) {
         session_.acquirer.record_recall(inode_id);
       }
-      session_.activity.record_required_recall(inode_id, pending.unshared_directory_ids);
+      session_.activity.record_required_recall(inode_id, limit.mode(),
+                                               pending.unshared_directory_ids);
     }
   }
   pending.shared_directory_ids = session_.activity.list_shared_directories(pending.recall);

@@ -16,9 +16,11 @@ namespace {
 constexpr Duration kActivityResolution = std::chrono::milliseconds(100);
 // Longer than the pauses of a build.
 constexpr Duration kActivityTimeout = std::chrono::seconds(30);
-// Once other sessions have required this many objects in the active subtrees of a directory, while
-// this one did nothing there, they are taking over finished work, and a shorter timeout applies.
-constexpr uint32_t kHandoverRecallCount = 2;
+// Once other sessions have required enough objects in the active subtrees of a directory, while
+// this one did nothing there, they are taking over finished work, and a shorter timeout applies. A
+// subdirectory itself has the weight 1, because `ls -l` recalls it without entering it.
+constexpr uint32_t kHandoverRecallWeight = 8;
+constexpr uint32_t kEnteredSubtreeRecallWeight = 4;
 constexpr Duration kChangeHandoverTimeout = std::chrono::seconds(1);
 constexpr Duration kUseHandoverTimeout = kActivityResolution;
 
@@ -34,6 +36,8 @@ class ActivityTracker::ActiveSubtrees {
         cache_(tracker.cache_),
         traversed_ids_(speculation.traversed_directory_ids().begin(),
                        speculation.traversed_directory_ids().end()),
+        scope_id_(speculation.scope_directory_id()),
+        is_reclaim_(speculation.is_reclaim()),
         now_(now) {
     traversed_ids_.insert(kRootInodeId);
   }
@@ -50,13 +54,25 @@ class ActivityTracker::ActiveSubtrees {
                                Duration handover_timeout) const {
     const Inode* directory =
         traversed_ids_.contains(top.inode_id) ? &top : cache_.find_inode(top.get_parent_id());
-    // A session that has lost the directory has not changed anything beneath it since.
-    const bool is_handed_over =
-        directory == nullptr || !directory->has_access ||
-        (tracker_.get_activity(directory->inode_id).*field).required_recall_count >=
-            kHandoverRecallCount;
     return tracker_.get_activity_time(top, field, now_) >
-           now_ - (is_handed_over ? handover_timeout : kActivityTimeout);
+           now_ - (is_reclaim_ || is_handed_over(directory, field) ? handover_timeout
+                                                                   : kActivityTimeout);
+  }
+
+  // Above the scope, a mere path walk to the scope would count as a handover.
+  [[nodiscard]] bool is_handed_over(const Inode* directory, ActivityField field) const {
+    for (; directory != nullptr && directory->has_access;
+         directory = cache_.find_inode(directory->get_parent_id())) {
+      if ((tracker_.get_activity(directory->inode_id).*field).recall_weight >=
+          kHandoverRecallWeight) {
+        return true;
+      }
+      if (scope_id_ == 0 || directory->inode_id == scope_id_ || directory->get_parent_id() == 0) {
+        return false;
+      }
+    }
+    // A session that has lost the directory has not changed anything beneath it since.
+    return true;
   }
 
   const Inode& find_subtree_top(const Inode& inode) {
@@ -84,6 +100,8 @@ class ActivityTracker::ActiveSubtrees {
   const ActivityTracker& tracker_;
   const ObjectCache& cache_;
   absl::flat_hash_set<InodeId> traversed_ids_;
+  InodeId scope_id_;
+  bool is_reclaim_;
   TimePoint now_;
   absl::flat_hash_map<InodeId, const Inode*> tops_;  // By directory.
 };
@@ -180,7 +198,7 @@ std::vector<InodeId> ActivityTracker::list_shared_directories(const proto::Recal
   return directory_ids;
 }
 
-void ActivityTracker::record_required_recall(InodeId inode_id,
+void ActivityTracker::record_required_recall(InodeId inode_id, LeaseMode limit,
                                              std::vector<InodeId>& unshared_directory_ids) {
   // One operation may recall the keys of an object one after another.
   if (std::exchange(last_required_id_, inode_id) == inode_id) {
@@ -192,12 +210,11 @@ void ActivityTracker::record_required_recall(InodeId inode_id,
     bool is_above_activity = false;
     for (Inode* inode = recalled; inode != nullptr;
          inode = cache_.find_inode(inode->get_parent_id())) {
-      // `ls -l` recalls each subdirectory without entering it.
-      const bool is_entered =
-          !recalled->is_directory() || recalled->get_parent_id() != inode->inode_id;
+      const bool is_entered = !is_readable(limit) || !recalled->is_directory() ||
+                              recalled->get_parent_id() != inode->inode_id;
       if (const auto activity = directories_.find(inode->inode_id);
-          activity != directories_.end() && is_above_activity && is_entered) {
-        ++(activity->second.*field).required_recall_count;
+          activity != directories_.end() && is_above_activity) {
+        (activity->second.*field).recall_weight += is_entered ? kEnteredSubtreeRecallWeight : 1;
       }
       is_above_activity =
           is_above_activity || get_activity_time(*inode, field, now) > now - kActivityTimeout;
@@ -205,17 +222,24 @@ void ActivityTracker::record_required_recall(InodeId inode_id,
   }
   for (Inode* inode = recalled; inode != nullptr;
        inode = cache_.find_inode(inode->get_parent_id())) {
-    if (const auto activity = directories_.find(inode->inode_id);
-        activity != directories_.end() &&
-        activity->second.change.required_recall_count >= kHandoverRecallCount &&
-        std::exchange(activity->second.subdirectory_change_time, TimePoint::min()) >
-            now - kActivityTimeout) {
-      unshared_directory_ids.push_back(inode->inode_id);
+    if (get_activity(inode->inode_id).change.recall_weight >= kHandoverRecallWeight) {
+      end_sharing(inode->inode_id, unshared_directory_ids);
     }
   }
 }
 
-std::vector<KeyRange> ActivityTracker::decline_active_ranges(proto::Recall& recall) const {
+void ActivityTracker::end_sharing(InodeId directory_id,
+                                  std::vector<InodeId>& unshared_directory_ids) {
+  if (const auto activity = directories_.find(directory_id);
+      activity != directories_.end() &&
+      std::exchange(activity->second.subdirectory_change_time, TimePoint::min()) >
+          context_.runtime.get_time() - kActivityTimeout) {
+    unshared_directory_ids.push_back(directory_id);
+  }
+}
+
+std::vector<KeyRange> ActivityTracker::decline_active_ranges(
+    proto::Recall& recall, std::vector<InodeId>& unshared_directory_ids) {
   ActiveSubtrees subtrees(*this, recall.speculation(), context_.runtime.get_time());
   std::vector<KeyRange> declined_ranges;
   google::protobuf::RepeatedPtrField<proto::Lease> accepted_limits;
@@ -239,6 +263,8 @@ std::vector<KeyRange> ActivityTracker::decline_active_ranges(proto::Recall& reca
           declined_ranges.push_back({.begin = std::max(object.begin, range.begin)});
         }
         accepted_begin = declined_ranges.back().end = std::min(object.end, range.end);
+      } else if (inode.is_directory()) {
+        end_sharing(inode.inode_id, unshared_directory_ids);
       }
       is_previous_declined = is_declined;
     });

@@ -23,10 +23,13 @@ class ActivityTracker {
   // Reports a recall of the object that an operation of another session waits for.
   // Appends the directories above it that are thereby no longer shared: other sessions are taking
   // over the work beneath them.
-  void record_required_recall(InodeId inode_id, std::vector<InodeId>& unshared_directory_ids);
+  void record_required_recall(InodeId inode_id, LeaseMode limit,
+                              std::vector<InodeId>& unshared_directory_ids);
 
   // Removes the keys of active subtrees from the limits of a speculative recall, and returns them.
-  [[nodiscard]] std::vector<KeyRange> decline_active_ranges(proto::Recall& recall) const;
+  // Appends the other directories of the recall that were shared, and thereby no longer are.
+  [[nodiscard]] std::vector<KeyRange> decline_active_ranges(
+      proto::Recall& recall, std::vector<InodeId>& unshared_directory_ids);
   // Returns the recalled directories in whose subdirectories the session has recently made changes.
   // A cut office that held one of them edge-backed would block the paths to this work.
   [[nodiscard]] std::vector<InodeId> list_shared_directories(const proto::Recall& recall) const;
@@ -35,7 +38,7 @@ class ActivityTracker {
   // The latest activity of one kind on a directory or beneath it.
   struct SubtreeActivity {
     TimePoint time = TimePoint::min();
-    uint32_t required_recall_count = 0;  // Since then, within the active subtrees of its children.
+    uint32_t recall_weight = 0;  // Since then, within the active subtrees of its children.
   };
   struct DirectoryActivity {
     SubtreeActivity change;
@@ -48,6 +51,7 @@ class ActivityTracker {
 
   void prune_directories(TimePoint now);
   void record_activity(const Inode& inode, ActivityField field, TimePoint now);
+  void end_sharing(InodeId directory_id, std::vector<InodeId>& unshared_directory_ids);
   [[nodiscard]] DirectoryActivity get_activity(InodeId directory_id) const;
   [[nodiscard]] TimePoint get_activity_time(const Inode& inode, ActivityField field,
                                             TimePoint now) const;

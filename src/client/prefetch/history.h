@@ -6,7 +6,7 @@
 #include <cstdint>
 
 #include "base/units.h"
-#include "client/client.h"
+#include "client/session_context.h"
 #include "model/identifiers.h"
 
 namespace epochfs::client {
@@ -42,6 +42,28 @@ class HistoryMap {
 
   uint64_t max_count_;
   absl::flat_hash_map<Key, Value> values_;
+};
+
+// Counts the round trips that recent misses have cost. Concurrent misses count once, because they
+// wait together and no prefetch could have avoided the later ones.
+class MissCounter {
+ public:
+  // Returns the new count. It restarts after `timeout` without a miss.
+  uint32_t record_miss(const SessionContext& context, Duration timeout) {
+    const TimePoint now = context.runtime.get_time();
+    if (counted_time_ <= now - context.clock.get_min_round_trip()) {
+      count_ = has_expired(now, timeout) ? 1 : count_ + 1;
+      counted_time_ = now;
+    }
+    return count_;
+  }
+  [[nodiscard]] bool has_expired(TimePoint now, Duration timeout) const {
+    return counted_time_ < now - timeout;
+  }
+
+ private:
+  uint32_t count_ = 0;
+  TimePoint counted_time_ = TimePoint::min();
 };
 
 // The time of the latest listing of each directory.

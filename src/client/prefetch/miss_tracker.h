@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "base/units.h"
 #include "client/cache/object_cache.h"
@@ -14,9 +15,10 @@ namespace epochfs::client {
 // Where recent cache misses suggest that the next ones will be. A directory is traversed once there
 // are misses under several of its children.
 struct MissScope {
-  InodeId directory_id = 0;         // The highest traversed directory above the latest miss.
-  InodeId lowest_directory_id = 0;  // The lowest one.
-  uint32_t miss_count = 0;          // Recent misses beneath `directory_id`.
+  InodeId directory_id = 0;             // The highest traversed directory above the latest miss.
+  InodeId lowest_directory_id = 0;      // The lowest one.
+  uint32_t miss_count = 0;              // Beneath `directory_id`. See MissCounter.
+  uint64_t reclaimed_object_count = 0;  // See MissTracker::record_loss.
 };
 
 // Counts misses per directory. A walk along one path traverses nothing, because each directory sees
@@ -24,29 +26,39 @@ struct MissScope {
 class MissTracker {
  public:
   // Without `options.prefetches_trees` a scope is always the directory of the miss.
-  MissTracker(const ObjectCache& cache, const ListingTimes& listing_times,
-              const ClientOptions& options)
-      : cache_(cache),
-        listing_times_(listing_times),
-        includes_ancestors_(options.prefetches_trees),
-        histories_(options) {}
+  MissTracker(const SessionContext& context, const ObjectCache& cache,
+              const ListingTimes& listing_times)
+      : context_(context), cache_(cache), listing_times_(listing_times) {}
 
   // `child_id` is 0 for a miss on the directory's own entries. Returns nothing if neither the
   // directory nor an ancestor is traversed.
-  std::optional<MissScope> record_miss(InodeId directory_id, InodeId child_id, TimePoint now);
+  std::optional<MissScope> record_miss(InodeId directory_id, InodeId child_id);
+  // Reports that another session's prefetch beneath the directory has taken objects that this one
+  // had used. A burst of misses there reclaims them.
+  void record_loss(InodeId directory_id, uint64_t object_count);
 
  private:
   struct History {
-    uint32_t miss_count = 0;
+    MissCounter misses;
     bool is_traversed = false;
-    TimePoint last_miss_time;
     absl::InlinedVector<InodeId, 3> child_ids;  // With misses, until it is traversed.
   };
+  struct Loss {
+    uint64_t object_count = 0;
+    MissCounter misses;  // Without those in or beneath the directory of their predecessor.
+    InodeId last_directory_id = 0;
+    bool is_reclaimed = false;
+  };
 
+  // `path_ids` leads from the directory of a miss up to an ancestor. Counts the miss against the
+  // loss beneath that ancestor, and returns how many objects to reclaim.
+  uint64_t update_loss(std::span<const InodeId> path_ids);
+
+  const SessionContext& context_;
   const ObjectCache& cache_;
   const ListingTimes& listing_times_;
-  bool includes_ancestors_;
-  HistoryMap<InodeId, History> histories_;
+  HistoryMap<InodeId, History> histories_{context_.options};
+  HistoryMap<InodeId, Loss> losses_{context_.options};
 };
 
 }  // namespace epochfs::client

@@ -1,13 +1,16 @@
 #include "client/prefetch/prefetch_planner.h"
 
+#include <utility>
+
 namespace epochfs::client {
 namespace {
 
 constexpr Duration kHistoryTimeout = std::chrono::seconds(10);
 // After a recall, this many misses on the object must pass without another before requests widen.
-constexpr int kNarrowMissCount = 3;
+constexpr int64_t kNarrowMissCount = 3;
 // A read also asks for this many records beneath the missing object, which shortens a path walk.
 constexpr uint32_t kNearbyRecordCount = 64;
+constexpr uint64_t kEntriesPerRoundTrip = 16384;
 
 }  // namespace
 
@@ -16,13 +19,22 @@ PrefetchPlanner::Plan PrefetchPlanner::plan_request(const LeaseMiss& miss) {
   if (miss.inode_id == 0) {
     return plan;
   }
-  ObjectHistory& history = record_event(miss.inode_id);
+  ObjectHistory& history = histories_.get_or_add_value(miss.inode_id);
+  if (history.misses.has_expired(context_.runtime.get_time(), kHistoryTimeout)) {
+    history = {};
+  }
+  const int64_t miss_count = history.misses.record_miss(context_, kHistoryTimeout) -
+                             (history.was_recalled ? 1 + kNarrowMissCount : 0);
   const Inode* inode = cache_.find_inode(miss.inode_id);
-  if (++history.miss_count <= 0 || (inode != nullptr && inode->is_oversized())) {
+  if (miss_count <= 0 || (inode != nullptr && inode->is_oversized())) {
     return plan;
   }
-  plan.extent = history.miss_count > 1 || is_exclusive(miss.mode) ? Plan::Extent::kRequireEntries
-                                                                  : Plan::Extent::kDesireObject;
+  // Lookups fetch all entries once they have waited about as long as that takes.
+  const uint64_t entry_count = inode == nullptr ? 0 : inode->status.entry_count();
+  plan.extent = std::cmp_greater(miss_count, 1 + (entry_count / kEntriesPerRoundTrip)) ||
+                        is_exclusive(miss.mode)
+                    ? Plan::Extent::kRequireEntries
+                    : Plan::Extent::kDesireObject;
   if (miss.directory_id == 0) {
     return plan;
   }
@@ -37,17 +49,8 @@ PrefetchPlanner::Plan PrefetchPlanner::plan_request(const LeaseMiss& miss) {
 }
 
 void PrefetchPlanner::record_recall(InodeId inode_id) {
-  record_event(inode_id).miss_count = -kNarrowMissCount;
-}
-
-PrefetchPlanner::ObjectHistory& PrefetchPlanner::record_event(InodeId inode_id) {
-  const TimePoint now = context_.runtime.get_time();
-  ObjectHistory& history = histories_.get_or_add_value(inode_id);
-  if (now - history.last_event_time > kHistoryTimeout) {
-    history.miss_count = 0;
-  }
-  history.last_event_time = now;
-  return history;
+  ObjectHistory& history = histories_.get_or_add_value(inode_id) = {.was_recalled = true};
+  history.misses.record_miss(context_, kHistoryTimeout);
 }
 
 }  // namespace epochfs::client

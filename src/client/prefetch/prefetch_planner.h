@@ -31,11 +31,9 @@ class PrefetchPlanner {
 
  private:
   struct ObjectHistory {
-    int miss_count = 0;  // Negative after a recall.
-    TimePoint last_event_time;
+    MissCounter misses;  // Since the latest recall, which counts as one.
+    bool was_recalled = false;
   };
-
-  ObjectHistory& record_event(InodeId inode_id);
 
   SessionContext& context_;
   const ObjectCache& cache_;

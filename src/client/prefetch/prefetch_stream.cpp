@@ -11,11 +11,10 @@
 namespace epochfs::client {
 namespace {
 
-// The window doubles with each miss in the scope, and grows by a multiple of the used objects.
+// The window doubles with each miss in the scope.
 constexpr uint64_t kBaseReadWindow = 256;
 constexpr uint64_t kBaseWriteWindow = 128;
 constexpr uint32_t kMaxDoublingCount = 20;
-constexpr uint64_t kWindowGrowthPerUse = 8;
 // The window of a round that covers only the directory of a miss.
 constexpr uint64_t kLocalWindow = 1024;
 constexpr size_t kMaxLocalRoundCount = 32;
@@ -37,8 +36,6 @@ constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
 constexpr int kMaxFollowUpRoundCount = 24;
 // A holder that declined may hand its subtree over after the next misses.
 constexpr uint32_t kImmediateRetryCount = 3;
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(200);
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
 bool is_directory(const EntryTarget& target) {
@@ -56,23 +53,18 @@ void visit_ancestors(const ObjectCache& cache, InodeId directory_id, auto visito
 }  // namespace
 
 void PrefetchStream::record_miss(const LeaseMiss& miss, uint64_t window_limit) {
-  const TimePoint now = session_.context.runtime.get_time();
   const std::optional<MissScope> scope = misses_.record_miss(
-      miss.directory_id, miss.inode_id == miss.directory_id ? 0 : miss.inode_id, now);
+      miss.directory_id, miss.inode_id == miss.directory_id ? 0 : miss.inode_id);
   if (!scope) {
     return;
-  }
-  if (!scope_ || scope_->directory_id != scope->directory_id ||
-      now - last_event_time_ > kIdleTimeout) {
-    scope_start_use_count_ = use_count_;
   }
   scope_ = scope;
   last_miss_ = miss;
   window_limit_ = window_limit;
   // The program has entered the object, so its holder may now release the rest of it.
-  refusals_.erase(miss.inode_id);
-  earned_visit_count_ += kVisitsPerMiss;
+  refusal_counts_.get_or_add_value(miss.inode_id) = 0;
   has_missed_ = true;
+  earned_visit_count_ += kVisitsPerMiss + scope->reclaimed_object_count;
   start_rounds();
   if (!request_times_.empty()) {
     session_.context.runtime.post_task(
@@ -119,9 +111,6 @@ void PrefetchStream::run_round() {
   is_round_scheduled_ = is_round_due_ = false;
   --remaining_round_count_;
   const TimePoint now = session_.context.runtime.get_time();
-  absl::erase_if(refusals_, [&](const auto& element) {
-    return now > element.second.retry_time + kIdleTimeout;
-  });
   const uint64_t window = get_window();
   next_round_use_count_ = use_count_ + 1 + (window / kRefillDivisor);
   earned_visit_count_ +=
@@ -130,9 +119,6 @@ void PrefetchStream::run_round() {
   RoundPlan plan = plan_round(scope_->directory_id, window, earned_visit_count_);
   earned_visit_count_ -= std::min(earned_visit_count_, plan.visit_count);
   const uint64_t free_count = window - std::min(window, plan.ready_object_count);
-  if (!std::exchange(has_missed_, false) && free_count < window / kRefillDivisor) {
-    return;
-  }
   for (auto& [shard_id, shard] : plan.shards) {
     if (request_times_.try_emplace(shard_id, now).second) {
       const uint64_t share =
@@ -147,6 +133,27 @@ void PrefetchStream::run_round() {
           });
     }
   }
+  if (std::exchange(has_missed_, false) && !plan.refused_roots.empty()) {
+    send_probe(std::move(plan.refused_roots));
+  }
+}
+
+// A shard reads a subtree before it recalls it, so a holder that keeps declining is asked only for
+// a few roots. Once it releases one, all are requested again.
+void PrefetchStream::send_probe(std::vector<EntryTarget> refused_roots) {
+  PROBE("client.prefetch_probed");
+  const ShardId shard_id = get_shard_id(refused_roots.front().child_id);
+  std::erase_if(refused_roots,
+                [&](const EntryTarget& root) { return get_shard_id(root.child_id) != shard_id; });
+  proto::Prefetch prefetch = make_prefetch(refused_roots, std::min(kLocalWindow, get_window()));
+  session_.sender(
+      shard_id, std::move(prefetch), [this, roots = std::move(refused_roots)](uint64_t) {
+        if (std::ranges::any_of(roots, [&](const EntryTarget& root) { return is_leased(root); })) {
+          refusal_counts_.clear_values();
+          is_round_due_ = true;
+          schedule_round();
+        }
+      });
 }
 
 // The round in flight was planned before the miss, and may take many round trips to arrive.
@@ -158,7 +165,7 @@ void PrefetchStream::run_local_round(const WalkCursor& cursor) {
     return;
   }
   cursor_ = cursor;
-  const uint64_t window = get_local_window(directory_id);
+  const uint64_t window = std::min(kLocalWindow, get_window());
   const RoundPlan plan = plan_round(directory_id, window, kVisitsPerMiss);
   for (const auto& [shard_id, shard] : plan.shards) {
     ++local_request_counts_[directory_id];
@@ -196,7 +203,9 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t 
       }
       return WalkAction::kDescend;
     }
-    if (!is_refused(target.child_id)) {
+    if (is_refused(target.child_id)) {
+      plan.refused_roots.push_back(target);
+    } else {
       ShardPlan& shard = plan.shards[get_shard_id(target.child_id)];
       const uint64_t object_count = is_directory(target) ? kEstimatedSubtreeObjectCount : 1;
       shard.roots.push_back(target);
@@ -234,6 +243,11 @@ proto::Prefetch PrefetchStream::make_prefetch(std::span<const EntryTarget> roots
     prefetch.add_root_inode_ids(root.child_id);
   }
   proto::Speculation& speculation = *prefetch.mutable_speculation();
+  speculation.set_scope_directory_id(scope_->directory_id);
+  if (scope_->reclaimed_object_count != 0) {
+    PROBE("client.prefetch_reclaims");
+    speculation.set_is_reclaim(true);
+  }
   visit_ancestors(session_.cache, scope_->lowest_directory_id, [&](const Inode& directory) {
     speculation.add_traversed_directory_ids(directory.inode_id);
     return speculation.traversed_directory_ids_size() < kMaxTraversedDirectoryCount;
@@ -250,7 +264,8 @@ void PrefetchStream::finish_request(ShardId shard_id, const std::vector<EntryTar
   for (const EntryTarget& root :
        std::span(roots.begin(), has_progress ? last_granted.base() : roots.end())) {
     if (!is_leased(root)) {
-      record_refusal(root.child_id);
+      PROBE("client.prefetch_refused");
+      ++refusal_counts_.get_or_add_value(root.child_id);
     }
   }
   is_round_due_ = is_round_due_ || (has_progress && remaining_round_count_ > 0);
@@ -259,30 +274,10 @@ void PrefetchStream::finish_request(ShardId shard_id, const std::vector<EntryTar
   }
 }
 
-void PrefetchStream::record_refusal(InodeId inode_id) {
-  PROBE("client.prefetch_refused");
-  Refusal& refusal = refusals_[inode_id];
-  if (++refusal.count > kImmediateRetryCount) {
-    refusal.delay = std::clamp(2 * refusal.delay, kMinRetryDelay, kMaxRetryDelay);
-  }
-  refusal.retry_time = session_.context.runtime.get_time() + refusal.delay;
-}
-
 uint64_t PrefetchStream::get_window() const {
+  const uint32_t doubling_count = std::min(scope_->miss_count, kMaxDoublingCount);
   const uint64_t base_window = is_exclusive(last_miss_.mode) ? kBaseWriteWindow : kBaseReadWindow;
-  return std::min(window_limit_, (base_window << std::min(scope_->miss_count, kMaxDoublingCount)) +
-                                     (kWindowGrowthPerUse * (use_count_ - scope_start_use_count_)));
-}
-
-// A directory is taken whole if the cache could hold one such for each concurrent round.
-uint64_t PrefetchStream::get_local_window(InodeId directory_id) const {
-  const uint64_t share = std::min(
-      kLocalWindow, ObjectCache::estimate_object_count(session_.context.get_metadata_limit_bytes() /
-                                                       kMaxLocalRoundCount));
-  const Inode* directory = session_.cache.find_inode(directory_id);
-  const bool fits_share =
-      directory != nullptr && directory->has_status && directory->status.entry_count() <= share;
-  return fits_share ? share : std::min(kLocalWindow, get_window());
+  return std::min(window_limit_, (base_window << doubling_count) + scope_->reclaimed_object_count);
 }
 
 bool PrefetchStream::is_leased(const EntryTarget& target) const {
@@ -299,9 +294,8 @@ bool PrefetchStream::is_candidate(const EntryTarget& target) const {
 }
 
 bool PrefetchStream::is_refused(InodeId inode_id) const {
-  const auto refusal = refusals_.find(inode_id);
-  return refusal != refusals_.end() &&
-         session_.context.runtime.get_time() < refusal->second.retry_time;
+  const uint32_t* count = refusal_counts_.find_value(inode_id);
+  return count != nullptr && *count > kImmediateRetryCount;
 }
 
 }  // namespace epochfs::client

@@ -20,7 +20,7 @@
 namespace epochfs::client {
 
 // Keeps a window of unused objects ahead of the cursor leased, within the scope of the recent
-// misses. The window grows with those misses and with each object that is used.
+// misses. The window grows with those misses.
 //
 // A round walks the cache outward from the cursor, and asks each shard for the subtrees that are
 // missing there. Their replies reveal children on other shards, so rounds repeat until the window
@@ -41,10 +41,13 @@ class PrefetchStream {
 
   explicit PrefetchStream(const Dependencies& dependencies)
       : session_(dependencies),
-        misses_(dependencies.cache, dependencies.listing_times, dependencies.context.options) {}
+        misses_(dependencies.context, dependencies.cache, dependencies.listing_times) {}
 
   // `window_limit` counts objects.
   void record_miss(const LeaseMiss& miss, uint64_t window_limit);
+  void record_loss(InodeId directory_id, uint64_t object_count) {
+    misses_.record_loss(directory_id, object_count);
+  }
   // Reports the total of the objects that were used in this stream's mode for the first time.
   void record_use_count(uint64_t use_count) {
     use_count_ = use_count;
@@ -58,16 +61,12 @@ class PrefetchStream {
     std::vector<EntryTarget> roots;
     uint64_t estimated_object_count = 0;
   };
-  struct Refusal {
-    TimePoint retry_time;
-    uint32_t count = 0;
-    Duration delay{};
-  };
   struct RoundPlan {
     absl::btree_map<ShardId, ShardPlan> shards;
     uint64_t ready_object_count = 0;      // Leased and unused.
     uint64_t estimated_object_count = 0;  // Beneath the roots of all shards.
     uint64_t visit_count = 0;
+    std::vector<EntryTarget> refused_roots;
   };
 
   void follow_cursor();
@@ -79,10 +78,9 @@ class PrefetchStream {
   [[nodiscard]] proto::Prefetch make_prefetch(std::span<const EntryTarget> roots,
                                               uint64_t object_count) const;
   void finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots);
-  void record_refusal(InodeId inode_id);
+  void send_probe(std::vector<EntryTarget> refused_roots);
 
   [[nodiscard]] uint64_t get_window() const;
-  [[nodiscard]] uint64_t get_local_window(InodeId directory_id) const;
   [[nodiscard]] bool is_leased(const EntryTarget& target) const;
   [[nodiscard]] bool is_candidate(const EntryTarget& target) const;
   [[nodiscard]] bool is_refused(InodeId inode_id) const;
@@ -96,7 +94,6 @@ class PrefetchStream {
   TimePoint last_event_time_;
 
   uint64_t use_count_ = 0;
-  uint64_t scope_start_use_count_ = 0;
   uint64_t round_use_count_ = 0;  // At the latest round.
   uint64_t next_round_use_count_ = UINT64_MAX;
   uint64_t earned_visit_count_ = 0;
@@ -107,8 +104,8 @@ class PrefetchStream {
   bool is_round_scheduled_ = false;
   absl::btree_map<ShardId, TimePoint> request_times_;          // Of the requests in flight.
   absl::flat_hash_map<InodeId, size_t> local_request_counts_;  // In flight, by directory.
-  // Roots that a shard did not grant, mostly because their holder declined the recall.
-  absl::flat_hash_map<InodeId, Refusal> refusals_;
+  // How often a shard has not granted a root, mostly because its holder declined the recall.
+  HistoryMap<InodeId, uint32_t> refusal_counts_{session_.context.options};
   Lifetime lifetime_;
 };
 

@@ -51,8 +51,7 @@ void ReadAhead::record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) 
     PROBE("client.read_pass_repeated");
     read_ids_.clear_values();
   }
-  const std::optional<MissScope> scope =
-      misses_.record_miss(inode.get_parent_id(), inode.inode_id, context_.runtime.get_time());
+  const std::optional<MissScope> scope = misses_.record_miss(inode.get_parent_id(), inode.inode_id);
   if (!scope) {
     return;
   }

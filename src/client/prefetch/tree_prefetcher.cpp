@@ -10,6 +10,8 @@ namespace {
 // A window may fill this fraction of the metadata cache.
 constexpr uint64_t kCacheDivisor = 3;
 constexpr uint64_t kMinWindowLimit = 16;
+// Each round walks its window while it holds the client.
+constexpr uint64_t kMaxWindowLimit = 131072;
 
 }  // namespace
 
@@ -48,9 +50,25 @@ void TreePrefetcher::record_listing(Inode& directory, uint64_t first_position) {
 
 void TreePrefetcher::record_first_change() { writes_.record_use_count(++changed_object_count_); }
 
+void TreePrefetcher::record_speculative_recall(const proto::Recall& recall) {
+  uint64_t readable_count = 0;
+  uint64_t exclusive_count = 0;
+  for (const proto::Lease& limit : recall.limits()) {
+    cache_.visit_inodes(get_range(limit), [&](const Inode& inode) {
+      if (!inode.is_prefetched) {
+        readable_count += is_readable(limit.mode()) ? 0 : 1;
+        exclusive_count += is_exclusive(cache_.get_mode({inode.inode_id, kStatusPosition})) ? 1 : 0;
+      }
+    });
+  }
+  reads_.record_loss(recall.speculation().scope_directory_id(), readable_count);
+  writes_.record_loss(recall.speculation().scope_directory_id(), exclusive_count);
+}
+
 uint64_t TreePrefetcher::adapt_window_limit() {
-  const uint64_t max_limit =
-      ObjectCache::estimate_object_count(context_.get_metadata_limit_bytes() / kCacheDivisor);
+  const uint64_t max_limit = std::min(
+      kMaxWindowLimit,
+      ObjectCache::estimate_object_count(context_.get_metadata_limit_bytes() / kCacheDivisor));
   const uint64_t used_count = context_.counters.prefetch.used_object_count - judged_used_count_;
   const uint64_t wasted_count = cache_.get_wasted_object_count() - judged_wasted_count_;
   if (const uint64_t limit = max_limit >> halving_count_; used_count + wasted_count >= limit) {

@@ -28,6 +28,8 @@ class TreePrefetcher {
   void record_listing(Inode& directory, uint64_t first_position);
   // Reports the first change to an object since it was cached.
   void record_first_change();
+  // Reports the accepted limits, before they are applied.
+  void record_speculative_recall(const proto::Recall& recall);
 
   [[nodiscard]] const ListingTimes& get_listing_times() const { return listing_times_; }
 

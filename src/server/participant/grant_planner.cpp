@@ -163,8 +163,10 @@ void GrantPlanner::visit_descendants(PrefetchWalk& walk) {
 }
 
 void GrantPlanner::visit_object(PrefetchWalk& walk, InodeId inode_id) {
-  walk.is_full = walk.is_full || get_remaining_count(walk.record_limit) == 0 ||
-                 walk.visited_ids.size() >= kMaxGrantRecordCount;
+  // An object that is not available adds no record, but costs as much to read.
+  walk.is_full =
+      walk.is_full || get_remaining_count(walk.record_limit) == 0 ||
+      walk.visited_ids.size() >= std::min(walk.prefetch.record_limit(), kMaxGrantRecordCount);
   if (walk.is_full || !inputs_.tables.inode_ids.is_allocated(inode_id) ||
       (inputs_.paths != nullptr && !inputs_.paths->is_unchanged(inode_id)) ||
       !walk.visited_ids.insert(inode_id).second) {

@@ -41,8 +41,12 @@ bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLim
     holder.coverage.visit_runs(range, [&](const KeyRange& run, const Coverage& coverage) {
       bool is_covered = false;
       for (const auto& [generation, recalled_limit] : coverage) {
-        is_covered = is_covered || !is_readable(recalled_limit) || is_readable(limit);
         Recall& recall = holder.recalls.at(generation);
+        // The holder may decline it, which would cost the operation another round trip.
+        const bool is_declinable =
+            speculation == nullptr && recall.speculation && !recall.is_answered;
+        is_covered =
+            is_covered || (!is_declinable && (!is_readable(recalled_limit) || is_readable(limit)));
         if (speculation == nullptr && origin < recall.origin && !recall.is_answered) {
           PROBE("participant.recall_promoted");
           recall.origin = origin;
