@@ -24,6 +24,7 @@ constexpr Duration kWriteDelay = std::chrono::milliseconds(100);
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(1);
 // Each insertion examines this many locations, so about 1 in 16 lies in an evicted segment.
 constexpr int kSweptLocationCount = 8;
+constexpr size_t kMaxOpenFileCount = 128;
 
 std::optional<std::string> find_unwritten_value(const std::vector<SegmentWrite>& writes,
                                                 const ValueRead& read) {
@@ -126,6 +127,41 @@ void DiskCache::read_records(std::vector<RecordKey> keys, ReadCallback on_read) 
       }));
 }
 
+std::optional<std::string> DiskCache::try_read_record(const RecordKey& key) {
+  if (options_.synchronous_reads == SynchronousReads::kNone) {
+    return std::nullopt;
+  }
+  ValueRead read = plan_read(key);
+  if (!read.value) {
+    // Opening a file may wait for the disk, so the first read of a segment is asynchronous.
+    if (const auto& file = segments_.at(read.segment_id).data_file) {
+      read.value = options_.synchronous_reads == SynchronousReads::kAll
+                       ? file->read_range(read.offset, read.size_bytes).value_or("")
+                       : file->read_resident_range(read.offset, read.size_bytes);
+    }
+  }
+  if (!read.value || compute_value_checksum(*read.value) != read.expected_checksum) {
+    return std::nullopt;
+  }
+  PROBE("disk_cache.synchronous_hit");
+  finish_read(key, read);
+  return std::move(read.value);
+}
+
+void DiskCache::retain_data_file(const ValueRead& read) {
+  if (!read.data_file || std::exchange(segments_.at(read.segment_id).data_file, read.data_file)) {
+    return;
+  }
+  readable_segment_ids_.push_back(read.segment_id);
+  if (readable_segment_ids_.size() > kMaxOpenFileCount) {
+    if (const auto oldest = segments_.find(readable_segment_ids_.front());
+        oldest != segments_.end()) {
+      oldest->second.data_file.reset();
+    }
+    readable_segment_ids_.pop_front();
+  }
+}
+
 ValueRead DiskCache::plan_read(const RecordKey& key) const {
   const NameHash hash = hash_name(key.name);
   const Location* location = find_location({hash.index_bits, key.index});
@@ -154,6 +190,7 @@ void DiskCache::finish_read(const RecordKey& key, const ValueRead& read) {
     return;
   }
   PROBE("disk_cache.hit");
+  retain_data_file(read);
   COUNT_METRIC("disk_cache_read_bytes_total", "Data served by the disk cache.", read.size_bytes);
   // A record that is used in the last quarter before its eviction moves to the open segment.
   const auto is_nearly_reached = [](uint64_t amount, uint64_t limit) {

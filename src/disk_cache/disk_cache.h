@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -42,8 +43,8 @@ enum class Retention : uint8_t {
 // A persistent cache of checksummed records. It appends them to segment files, keeps an index in
 // memory, and evicts the oldest segment. It never syncs. Damage and I/O errors are misses.
 //
-// It follows the threading rule of its Runtime. Only open_cache and restore_free_space perform
-// I/O on the calling thread.
+// It follows the threading rule of its Runtime. Only open_cache and restore_free_space wait for
+// the disk.
 class DiskCache {
  public:
   // Receives one element for each key. It is absent for a miss.
@@ -65,6 +66,8 @@ class DiskCache {
   [[nodiscard]] uint64_t get_value_bytes(const RecordKey& key) const;
   // Runs `on_read` as a later task. Erases the records that are damaged.
   void read_records(std::vector<RecordKey> keys, ReadCallback on_read);
+  // Reads a record if that needs no wait for the disk. After a miss, read_records may still hit.
+  [[nodiscard]] std::optional<std::string> try_read_record(const RecordKey& key);
   // Erases the records from `begin_index` up to, but excluding, `end_index`.
   void erase_records(const RecordName& name, uint64_t begin_index, uint64_t end_index);
   // Moves the records of `source` to `destination`, without copying their values. Erases those in
@@ -92,6 +95,7 @@ class DiskCache {
     uint64_t data_bytes = 0;
     uint64_t index_bytes = 0;
     uint64_t record_count = 0;
+    std::shared_ptr<const storage::File> data_file;  // Only if it is in `readable_segment_ids_`.
   };
   // The two halves of the 128-bit hash of a RecordName.
   struct NameHash {
@@ -112,6 +116,7 @@ class DiskCache {
 
   [[nodiscard]] ValueRead plan_read(const RecordKey& key) const;
   void finish_read(const RecordKey& key, const ValueRead& read);
+  void retain_data_file(const ValueRead& read);
 
   Segment& get_open_segment();
   SegmentWrite& get_queued_write(uint64_t segment_id);
@@ -131,6 +136,7 @@ class DiskCache {
   IndexKey next_swept_key_;
   absl::btree_map<uint64_t, Segment> segments_;
   uint64_t open_segment_id_ = 0;
+  std::deque<uint64_t> readable_segment_ids_;  // In the order in which their files were opened.
   uint64_t stored_bytes_ = 0;
   uint64_t record_count_ = 0;
 

@@ -10,6 +10,13 @@ namespace epochfs::disk_cache {
 // The memory of the index for one record: 32 bytes in a B-tree whose nodes are 3/4 full.
 inline constexpr uint64_t kIndexBytesPerRecord = 44;
 
+// Which records DiskCache::try_read_record reads on the calling thread.
+enum class SynchronousReads : uint8_t {
+  kNone,
+  kResident,  // Those in the kernel's page cache.
+  kAll,       // For the simulator, whose runs must not depend on the page cache.
+};
+
 struct DiskCacheOptions {
   std::string path;  // An absolute path. The directory is created with mode 0700.
   // Records that were stored under another identity are removed.
@@ -22,6 +29,7 @@ struct DiskCacheOptions {
   // Waits until the disk has accepted each write, so that no burst of write-back delays the
   // synchronous writes of a log on the same disk.
   bool is_write_through = false;
+  SynchronousReads synchronous_reads = SynchronousReads::kNone;
 
   [[nodiscard]] bool is_enabled() const { return !path.empty() && capacity_bytes != 0; }
 };

@@ -91,15 +91,17 @@ uint64_t SegmentFiles::get_free_bytes() const {
 
 void SegmentFiles::read_values(std::span<ValueRead> reads) const {
   std::optional<uint64_t> open_segment_id;
-  Result<File> file = tl::unexpected(Error{});
+  std::shared_ptr<const File> file;
   for (ValueRead& read : reads) {
     if (read.size_bytes == 0) {
       read.value = "";
     } else if (!read.value) {
       if (std::exchange(open_segment_id, read.segment_id) != read.segment_id) {
-        file = File::open_path(get_path(read.segment_id, kDataExtension), O_RDONLY);
+        Result<File> opened = File::open_path(get_path(read.segment_id, kDataExtension), O_RDONLY);
+        file = opened ? std::make_shared<File>(*std::move(opened)) : nullptr;
       }
       read.value = file ? file->read_range(read.offset, read.size_bytes).value_or("") : "";
+      read.data_file = &read == &reads.back() ? file : nullptr;
     }
     if (compute_value_checksum(*read.value) != read.expected_checksum) {
       read.value.reset();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "storage/file.h"
 
 namespace epochfs::disk_cache {
 
@@ -37,6 +38,7 @@ struct ValueRead {
   uint64_t size_bytes = 0;
   uint64_t expected_checksum = 0;
   std::optional<std::string> value;
+  std::shared_ptr<const storage::File> data_file;  // Set only for the last read of a call.
 };
 
 [[nodiscard]] uint64_t compute_value_checksum(std::string_view value);

@@ -18,7 +18,8 @@ Result<disk_cache::DiskCacheOptions> make_disk_cache_options(
       .path = path,
       .identity = std::move(certificates),
       .capacity_bytes = capacity_bytes.value_or(std::min(8 * kGiB, disk_bytes / 10)),
-      .min_free_bytes = std::min(2 * kGiB, disk_bytes / 20)};
+      .min_free_bytes = std::min(2 * kGiB, disk_bytes / 20),
+      .synchronous_reads = disk_cache::SynchronousReads::kResident};
 }
 
 }  // namespace epochfs::mount

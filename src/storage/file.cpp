@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -66,6 +67,16 @@ Result<std::string> File::read_range(uint64_t offset, uint64_t size_bytes) const
     read_bytes += count;
   }
   bytes.resize(read_bytes);
+  return bytes;
+}
+
+std::optional<std::string> File::read_resident_range(uint64_t offset, uint64_t size_bytes) const {
+  std::string bytes(size_bytes, '\0');
+  const iovec buffer{bytes.data(), bytes.size()};
+  if (preadv2(descriptor_, &buffer, 1, static_cast<off_t>(offset), RWF_NOWAIT) !=
+      std::ssize(bytes)) {
+    return std::nullopt;
+  }
   return bytes;
 }
 

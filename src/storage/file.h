@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -28,6 +29,9 @@ class File {
   [[nodiscard]] Result<uint64_t> get_size() const;
   // The result is shorter than `size_bytes` only at the end of the file.
   [[nodiscard]] Result<std::string> read_range(uint64_t offset, uint64_t size_bytes) const;
+  // Fails instead of waiting for the disk, and if the file ends within the range.
+  [[nodiscard]] std::optional<std::string> read_resident_range(uint64_t offset,
+                                                               uint64_t size_bytes) const;
   [[nodiscard]] Result<void> write_range(uint64_t offset, std::string_view bytes) const;
   [[nodiscard]] Result<void> truncate_to(uint64_t size_bytes) const;
   [[nodiscard]] Result<void> allocate_blocks(uint64_t size_bytes) const;

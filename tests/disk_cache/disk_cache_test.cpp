@@ -68,6 +68,26 @@ TEST_F(DiskCacheRecords, OnlyPersistentRecordsSurviveARestart) {
   EXPECT_EQ(read_record({kName, 1}), std::nullopt);
 }
 
+TEST_F(DiskCacheRecords, ASynchronousReadNeedsAnOpenSegmentAndAnIntactRecord) {
+  options.synchronous_reads = SynchronousReads::kAll;
+  put_value(0);
+  put_value(1);
+  reopen_cache();
+  put_value(2);
+  EXPECT_EQ(cache->try_read_record({kName, 2}), make_value(2));
+  EXPECT_EQ(cache->try_read_record({kName, 1}), std::nullopt);
+  EXPECT_EQ(read_record({kName, 0}), make_value(0));
+  EXPECT_EQ(cache->try_read_record({kName, 1}), make_value(1));
+  EXPECT_EQ(cache->try_read_record({kOtherName, 1}), std::nullopt);
+
+  for (const auto& entry : std::filesystem::directory_iterator(options.path)) {
+    std::filesystem::resize_file(entry.path(), 1999);
+    std::filesystem::resize_file(entry.path(), 2000);
+  }
+  EXPECT_EQ(cache->try_read_record({kName, 0}), make_value(0));
+  EXPECT_EQ(cache->try_read_record({kName, 1}), std::nullopt);
+}
+
 TEST_F(DiskCacheRecords, RenamePersistsTheRecordsThatWereNotErased) {
   put_value(0, Retention::kTemporary);
   put_value(1, Retention::kTemporary);

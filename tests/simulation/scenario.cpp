@@ -30,6 +30,10 @@ client::ClientOptions draw_client_options(SeededRandom& random) {
   options.exclusive_idle_timeout = milliseconds(draw_one_of(random, {300, 3000, 30'000}));
   options.disk_cache.capacity_bytes =
       random.draw_chance(25) ? draw_one_of(random, {200 * kKiB, kGiB}) : 0;
+  // A further random draw would change the scenarios of the recorded seeds.
+  options.disk_cache.synchronous_reads = options.fold_duration < seconds(1)
+                                             ? disk_cache::SynchronousReads::kAll
+                                             : disk_cache::SynchronousReads::kNone;
   return options;
 }
 

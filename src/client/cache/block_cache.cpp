@@ -50,9 +50,21 @@ bool BlockCache::has_blocks(const Inode& inode, const BlockRun& run) const {
 }
 
 bool BlockCache::use_block(const Inode& inode, uint64_t block_index) {
-  const auto element = find_block(inode, block_index);
+  auto element = find_block(inode, block_index);
   if (element == index_.end()) {
-    return is_hole(inode, block_index);
+    if (is_hole(inode, block_index)) {
+      return true;
+    }
+    std::optional<std::string> data =
+        disk_cache_ == nullptr
+            ? std::nullopt
+            : disk_cache_->try_read_record(
+                  {get_record_name(inode.inode_id, get_tag(inode)), block_index});
+    if (!data) {
+      return false;
+    }
+    insert_block(inode, block_index, *std::move(data), BlockSource::kDisk);
+    element = find_block(inode, block_index);
   }
   const auto block = element->second;
   counters_.used_data_bytes +=

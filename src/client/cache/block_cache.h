@@ -37,8 +37,8 @@ class BlockCache {
   // Whether the block is in memory, on disk, or known to be a hole.
   [[nodiscard]] bool has_block(const Inode& inode, uint64_t block_index) const;
   [[nodiscard]] bool has_blocks(const Inode& inode, const BlockRun& run) const;
-  // Returns whether the block is in memory or known to be a hole. That then holds until the next
-  // call of evict_blocks.
+  // Loads the block from the disk cache if that needs no wait. Returns whether it is in memory or
+  // known to be a hole. That then holds until the next call of evict_blocks.
   bool use_block(const Inode& inode, uint64_t block_index);
   // Requires use_block. Bytes after the end of the result are zero.
   [[nodiscard]] std::string_view get_data(const Inode& inode, uint64_t block_index) const;
