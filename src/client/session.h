@@ -8,6 +8,7 @@
 #include "client/cache/block_cache.h"
 #include "client/cache/block_fetcher.h"
 #include "client/cache/object_cache.h"
+#include "client/cache/office_publisher.h"
 #include "client/epoch/epoch_pipeline.h"
 #include "client/epoch/pending_mutations.h"
 #include "client/lease/inode_allocator.h"
@@ -72,6 +73,8 @@ struct Session {
   ActivityTracker activity;
   RecallHandler recalls;
   SpaceGrants grants;
+  BlockReader block_reader;
+  OfficePublisher publisher;
   BlockFetcher fetcher;
   ReadAhead read_ahead;
   MemoryGovernor memory;

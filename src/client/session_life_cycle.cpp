@@ -81,7 +81,7 @@ void SessionLifeCycle::shut_down(std::function<void(Result<void>)> on_done) {
     if (result || result.error().code != kWouldBlock) {
       runtime_.post_task(lifetime_.guard_callback([this] {
         if (session_) {
-          close_session("the client shut down");
+          session_->publisher.flush_files([this] { close_session("the client shut down"); });
         } else {
           finish_shutdown();
         }

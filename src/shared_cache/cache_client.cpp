@@ -128,6 +128,15 @@ void CacheClient::get_or_claim_values(proto::KeySpace key_space, std::vector<std
   start_lookup(key_space, std::move(keys), /*claims_misses=*/true, std::move(on_part));
 }
 
+void CacheClient::claim_values(proto::KeySpace key_space, const std::vector<std::string>& keys) {
+  proto::CacheRequest request;
+  request.set_key_space(key_space);
+  request.set_claims_misses(true);
+  request.mutable_keys()->Assign(keys.begin(), keys.end());
+  send_requests(
+      std::move(request), [](const std::vector<size_t>&, const proto::CacheReply&) {}, [] {});
+}
+
 void CacheClient::start_lookup(proto::KeySpace key_space, std::vector<std::string> keys,
                                bool claims_misses, PartHandler on_part) {
   std::vector<size_t> key_indexes(keys.size());

@@ -55,6 +55,8 @@ class CacheClient {
   // wait. The caller must fetch its misses without waiting for later parts.
   void get_or_claim_values(proto::KeySpace key_space, std::vector<std::string> keys,
                            PartHandler on_part);
+  // Only announces the put of the values that are missing.
+  void claim_values(proto::KeySpace key_space, const std::vector<std::string>& keys);
   // Drops the values above kMaxValueBytes, and those beyond `max_queued_bytes`. Puts that overlap
   // in time have no order.
   void put_values(proto::KeySpace key_space, std::vector<KeyValue> entries, Task on_done = [] {});

@@ -182,6 +182,7 @@ Scenario draw_scenario(uint64_t seed) {
     std::vector<ActionKind>& actions = scenario.workload.actions;
     actions.insert(actions.end(), actions.size() / 2, ActionKind::kUseCacheEntry);
   }
+  scenario.cluster.office_cache_bytes = draw_one_of<uint64_t>(random, {0, 100 * kKiB, kGiB, kGiB});
   return scenario;
 }
 

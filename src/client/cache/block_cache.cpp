@@ -23,6 +23,8 @@ constexpr uint64_t kMaxSmallFileBytes = kBlockBytes * 2 * kMaxHoleCount;
 // Replacing a tag visits each cached block. This many large files therefore keep kChangedTag after
 // their commit, and with it their known holes.
 constexpr size_t kRetainedLargeFileCount = 64;
+// Each report of a file as written takes writes of this fraction of its size.
+constexpr uint64_t kWrittenSizeDivisor = 4;
 
 KeyRange make_block_range(InodeId inode_id, const BlockRun& run) {
   return {{inode_id, run.begin}, {inode_id, run.end}};
@@ -162,11 +164,15 @@ void BlockCache::write_block(const Inode& inode, uint64_t block_index, uint64_t 
   }
   block.data.replace(offset, data.size(), data);
   block_bytes_ += get_cost_bytes(block);
-  block.write_sequence = changed_files_.at(inode.inode_id).version.sequence;
+  ChangedFile& file = changed_files_.at(inode.inode_id);
+  file.size_bytes = inode.status.size_bytes();
+  file.written_bytes += data.size();
+  block.write_sequence = file.version.sequence;
   block.stored_length = std::max(block.stored_length, offset + data.size());
 }
 
 void BlockCache::truncate_file(const Inode& inode, uint64_t size_bytes) {
+  changed_files_.at(inode.inode_id).size_bytes = size_bytes;
   punch_blocks(inode, {get_block_count(size_bytes), UINT64_MAX});
   const uint64_t block_index = size_bytes / kBlockBytes;
   invalidate_copies(inode.inode_id, {block_index, block_index + 1});
@@ -198,12 +204,55 @@ void BlockCache::handle_commit(Sequence committed_sequence) {
       std::make_reverse_iterator(change_order_.upper_bound({committed_sequence, UINT64_MAX})),
       change_order_.rend());
   size_t large_file_count = 0;
+  std::vector<WrittenFile> written_files;
   for (const auto& [sequence, inode_id] : latest_first) {
-    if (!changed_files_.at(inode_id).has_known_holes ||
-        ++large_file_count > kRetainedLargeFileCount) {
+    ChangedFile& file = changed_files_.at(inode_id);
+    if (!file.is_write_only && std::exchange(file.reported_sequence, sequence) != sequence &&
+        file.size_bytes > kMaxInlineDataBytes &&
+        file.written_bytes >= file.size_bytes / kWrittenSizeDivisor) {
+      written_files.push_back({inode_id, file.version, file.size_bytes});
+      file.written_bytes -= file.size_bytes / kWrittenSizeDivisor;
+    }
+    if (!file.has_known_holes || ++large_file_count > kRetainedLargeFileCount) {
       finish_change(inode_id);
     }
   }
+  if (!written_files.empty()) {
+    on_files_written_(written_files);
+  }
+}
+
+void BlockCache::copy_blocks(const std::vector<VersionedBlock>& sources,
+                             disk_cache::DiskCache::ReadCallback on_copied) const {
+  std::vector<std::optional<std::string>> copies;
+  std::vector<disk_cache::RecordKey> record_keys;
+  for (const auto& [key, version] : sources) {
+    const auto file = changed_files_.find(key.inode_id);
+    const DataVersion tag =
+        file != changed_files_.end() && file->second.version == version ? kChangedTag : version;
+    if (const auto element = index_.find(key);
+        element != index_.end() && element->second->tag == tag) {
+      copies.emplace_back(element->second->data);
+    } else {
+      copies.emplace_back();
+      record_keys.push_back({get_record_name(key.inode_id, tag), key.position});
+    }
+  }
+  if (disk_cache_ == nullptr || record_keys.empty()) {
+    on_copied(std::move(copies));
+    return;
+  }
+  disk_cache_->read_records(std::move(record_keys),
+                            [copies = std::move(copies), on_copied = std::move(on_copied)](
+                                std::vector<std::optional<std::string>> values) mutable {
+                              auto value = values.begin();
+                              for (std::optional<std::string>& copy : copies) {
+                                if (!copy) {
+                                  copy = std::move(*value++);
+                                }
+                              }
+                              on_copied(std::move(copies));
+                            });
 }
 
 void BlockCache::end_session(Sequence committed_sequence) {

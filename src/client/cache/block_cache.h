@@ -5,11 +5,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "client/cache/prefetch_counters.h"
 #include "client/overlay/inode.h"
@@ -22,6 +24,18 @@
 namespace epochfs::client {
 
 enum class BlockSource : uint8_t { kGrant, kRequest, kPrefetch, kDisk };
+
+// A committed file of which the session has written a large part.
+struct WrittenFile {
+  InodeId inode_id = 0;
+  DataVersion version;
+  uint64_t size_bytes = 0;
+};
+
+struct VersionedBlock {
+  Key key;  // (inode id, block index)
+  DataVersion version;
+};
 
 // File data in memory, in LRU order, above the disk cache. Each block has a tag, and is served only
 // for a leased status with that tag, so the loss of a lease needs no invalidation.
@@ -72,6 +86,14 @@ class BlockCache {
   // Forgets a destroyed file.
   void erase_file(InodeId inode_id);
 
+  // handle_commit calls `handler`, but not for inline files.
+  void set_written_file_handler(std::function<void(const std::vector<WrittenFile>&)> handler) {
+    on_files_written_ = std::move(handler);
+  }
+  // Passes the data of each block that is cached to `on_copied`, possibly before it returns.
+  void copy_blocks(const std::vector<VersionedBlock>& sources,
+                   disk_cache::DiskCache::ReadCallback on_copied) const;
+
   void handle_commit(Sequence committed_sequence);
   // Leaves only committed versions in the disk cache.
   void end_session(Sequence committed_sequence);
@@ -95,6 +117,9 @@ class BlockCache {
   struct ChangedFile {
     DataVersion version;
     Sequence refetch_sequence = 0;
+    uint64_t size_bytes = 0;         // After the latest write or truncation.
+    uint64_t written_bytes = 0;      // Less what its reports as a WrittenFile have taken.
+    Sequence reported_sequence = 0;  // Of the latest version that was considered for such a report.
     // The credential could not read the file, so its blocks may hold only the session's writes.
     bool is_write_only = false;
     bool has_known_holes = false;
@@ -123,6 +148,7 @@ class BlockCache {
   disk_cache::DiskCache* disk_cache_;
   CredentialRights rights_;
   PrefetchCounters& counters_;
+  std::function<void(const std::vector<WrittenFile>&)> on_files_written_;
   BlockIndex index_;
   BlockList blocks_;  // Least recently used first.
   uint64_t block_bytes_ = 0;

@@ -20,30 +20,14 @@ KeyRange make_block_range(InodeId inode_id, uint64_t first_block_index, uint64_t
   return {{inode_id, first_block_index}, {inode_id, end_block_index}};
 }
 
-// A block that the reply omits is a hole, unless its file is not leased.
-absl::btree_map<Key, std::string> take_block_data(const proto::ReadBlocksRequest& request,
-                                                  proto::ReadBlocksReply& reply) {
-  absl::btree_map<Key, std::string> data;
-  for (const proto::BlockRange& range : request.ranges()) {
-    if (std::ranges::count(reply.unleased_inode_ids(), range.inode_id()) == 0) {
-      for (uint64_t offset = 0; offset < range.block_count(); ++offset) {
-        data.try_emplace(Key{range.inode_id(), range.first_block_index() + offset});
-      }
-    }
-  }
-  for (proto::Block& block : *reply.mutable_blocks()) {
-    data[Key{block.inode_id(), block.block_index()}] = std::move(*block.mutable_data());
-  }
-  return data;
-}
-
 }  // namespace
 
 uint64_t BlockFetcher::Request::add_block(const Inode& inode, const DataVersion& tag,
                                           uint64_t block_index) {
   if (spans.empty() || spans.back().inode_id != inode.inode_id ||
       spans.back().end_block_index != block_index) {
-    spans.push_back({inode.inode_id, block_index, block_index, tag});
+    spans.push_back(
+        {inode.inode_id, block_index, block_index, tag, get_data_version(inode.status)});
   }
   ++spans.back().end_block_index;
   ++block_count;
@@ -142,28 +126,23 @@ void BlockFetcher::send_request(Request request) {
                          control_bytes_ + request.size_bytes <= kMaxControlBytes;
   const uint64_t control_bytes = is_urgent ? request.size_bytes : 0;
   control_bytes_ += control_bytes;
-  proto::ShardRequest message;
+  std::vector<VersionedBlock> blocks;
   for (const Span& span : request.spans) {
-    proto::BlockRange& range = *message.mutable_read_blocks()->add_ranges();
-    range.set_inode_id(span.inode_id);
-    range.set_first_block_index(span.first_block_index);
-    range.set_block_count(static_cast<uint32_t>(span.end_block_index - span.first_block_index));
+    for (uint64_t index = span.first_block_index; index < span.end_block_index; ++index) {
+      blocks.push_back({{span.inode_id, index}, span.version});
+    }
   }
   const ShardRequestOptions options{.shard_id = get_shard_id(request.spans.front().inode_id),
                                     .after_sequence = request.after_sequence,
                                     .channel = is_urgent ? Channel::kControl : Channel::kBulk,
                                     .expected_reply_bytes = request.size_bytes};
-  requester_.send_request(
-      message, options,
-      [this, control_bytes, size_bytes = options.expected_reply_bytes,
-       ranges = message.read_blocks(),
-       on_reply = register_request(std::move(request))](Result<proto::ShardReply> reply) {
-        in_flight_bytes_ -= size_bytes;
-        control_bytes_ -= control_bytes;
-        on_reply(reply.map([&](proto::ShardReply& body) {
-          return take_block_data(ranges, *body.mutable_read_blocks());
-        }));
-      });
+  reader_.read_blocks(std::move(blocks), options,
+                      [this, control_bytes, size_bytes = options.expected_reply_bytes,
+                       on_reply = register_request(std::move(request))](Result<BlockData> data) {
+                        in_flight_bytes_ -= size_bytes;
+                        control_bytes_ -= control_bytes;
+                        on_reply(std::move(data));
+                      });
 }
 
 void BlockFetcher::read_from_disk(Request request) {

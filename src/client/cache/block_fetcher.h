@@ -7,22 +7,22 @@
 #include <vector>
 
 #include "client/cache/block_cache.h"
+#include "client/cache/block_reader.h"
 #include "client/cache/object_cache.h"
-#include "client/link/shard_requester.h"
 #include "model/block_set.h"
 #include "model/range_map.h"
 
 namespace epochfs::client {
 
-// Fetches file data into memory, from the disk cache or the shards.
+// Fetches file data into memory, from the disk cache, the office cache or the shards.
 class BlockFetcher {
  public:
   class RequestBuilder;
 
-  BlockFetcher(SessionContext& context, ShardRequester& requester, ObjectCache& cache,
-               BlockCache& blocks, disk_cache::DiskCache* disk_cache)
+  BlockFetcher(SessionContext& context, BlockReader& reader, ObjectCache& cache, BlockCache& blocks,
+               disk_cache::DiskCache* disk_cache)
       : context_(context),
-        requester_(requester),
+        reader_(reader),
         cache_(cache),
         blocks_(blocks),
         disk_cache_(disk_cache) {}
@@ -48,6 +48,7 @@ class BlockFetcher {
     uint64_t first_block_index = 0;
     uint64_t end_block_index = 0;
     DataVersion tag;
+    DataVersion version;
     uint64_t fetch_id = 0;
   };
   struct Request {
@@ -61,8 +62,7 @@ class BlockFetcher {
     uint64_t add_block(const Inode& inode, const DataVersion& tag, uint64_t block_index);
   };
 
-  using BlockData = absl::btree_map<Key, std::string>;  // Without the blocks that were not read.
-  using ReplyHandler = std::function<void(Result<BlockData>)>;
+  using ReplyHandler = BlockReader::ReplyHandler;
 
   [[nodiscard]] bool is_in_flight(InodeId inode_id, uint64_t block_index) const;
   void send_request(Request request);
@@ -72,7 +72,7 @@ class BlockFetcher {
   void insert_blocks(const Request& request, BlockData& data);
 
   SessionContext& context_;
-  ShardRequester& requester_;
+  BlockReader& reader_;
   ObjectCache& cache_;
   BlockCache& blocks_;
   disk_cache::DiskCache* disk_cache_;  // May be null.

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "server/locks/lock_service.h"
+#include "server/participant/block_format.h"
 #include "server/participant/file_data.h"
 #include "server/participant/lease_service.h"
 #include "server/participant/part_applier.h"
@@ -178,7 +179,7 @@ class ShardParticipant final : public Participant {
 
   // `paths` is null for a credential that may act as root.
   [[nodiscard]] proto::PeerReply read_blocks(const proto::RelayedRequest& relayed,
-                                             const PathCheck* paths) const {
+                                             const PathCheck* paths) {
     const SessionId session_id = relayed.request().session_id();
     const proto::ReadBlocksRequest& request = relayed.request().read_blocks();
     const CredentialRights rights(relayed.credential());
@@ -188,6 +189,7 @@ class ShardParticipant final : public Participant {
     uint64_t total_bytes = 0;
     int denied_count = 0;
     for (const proto::BlockRange& range : request.ranges()) {
+      const int first_index = blocks.blocks_size();
       if (!is_readable(tables_.leases.get_mode(session_id, {range.inode_id(), kStatusPosition}))) {
         blocks.add_unleased_inode_ids(range.inode_id());
       } else if (!tables_.objects.read_inode(range.inode_id(), record)) {
@@ -201,6 +203,9 @@ class ShardParticipant final : public Participant {
                      read_file_blocks(tables_.blocks, record, range, blocks, total_bytes);
                  !result) {
         return make_shard_request_failure(result.error());
+      } else {
+        apply_block_format(context_, request.format(), range.inode_id(), record.status(),
+                           first_index, blocks);
       }
     }
     if (denied_count != 0 && denied_count == request.ranges_size()) {
