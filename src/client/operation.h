@@ -146,8 +146,11 @@ class Operation {
 
   // Lets get_attributes, get_access_attributes and look_up_entry leave the lease on a status to a
   // client that is changing the object, in this attempt. Such a status is that of an
-  // instant during the operation, which can precede the state that the other calls see.
+  // instant during the operation, which can precede the state that the other calls see. Likewise,
+  // list_entries may then visit a snapshot from after the listing's call for the first position.
   virtual void set_status_lease_optional(bool /*is_optional*/) {}
+  // Whether the latest list_entries has visited a snapshot, which must not be cached.
+  [[nodiscard]] virtual bool has_listed_snapshot() const { return false; }
 
   // Sees every change that returned before the operation started. For a hot object that takes a
   // round trip.

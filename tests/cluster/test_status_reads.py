@@ -35,3 +35,20 @@ def test_a_stat_sees_a_store_to_a_mapping(directories):
             mapping[0] = value
             assert (reader / "file").stat().st_mtime_ns > time_ns
         assert (reader / "file").read_bytes()[0] == 4
+
+
+def test_a_listing_is_exact_and_leaves_the_writer_its_directory(shared_cluster, directories):
+    writer, reader = directories
+    assert not os.listdir(reader)
+    request_counts = [get_request_count(shared_cluster, index) for index in range(2)]
+    expected_sizes = {}
+    for index in range(1000):
+        expected_sizes[str(index)] = (writer / str(index)).write_bytes(bytes(index))
+        if index % 250 == 249:
+            # With a constant modification time, the kernel would keep using a cached listing.
+            os.utime(writer, ns=(1, 1))
+            sizes = {path.name: path.stat().st_size for path in reader.iterdir()}
+            assert sizes == expected_sizes
+
+    assert get_request_count(shared_cluster, 0) - request_counts[0] < 20
+    assert get_request_count(shared_cluster, 1) - request_counts[1] < 100

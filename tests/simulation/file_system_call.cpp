@@ -18,19 +18,21 @@ Result<void> store_attributes(const Result<client::InodeView>& result, CallOutco
 Result<void> dispatch_call(client::Operation& operation, const FileSystemCall& call,
                            CallOutcome& outcome) {
   // A mount needs the lease for some calls. The choice draws no random number.
-  operation.set_status_lease_optional(call.inode_id % 4 != 0);
+  operation.set_status_lease_optional(call.inode_id % 4 != 0 && !call.needs_lease);
   switch (call.kind) {
     case CallKind::kGetAttributes:
       return store_attributes(operation.get_attributes(call.inode_id), outcome);
     case CallKind::kLookUp:
       return store_attributes(operation.look_up_entry(call.inode_id, call.name), outcome);
     case CallKind::kList:
-      return operation.list_entries(
-          call.inode_id, call.offset, [&](const client::EntryView& entry) {
-            outcome.entries.push_back(
-                {entry.position, std::string(entry.name), entry.child_id, entry.child_type});
-            return true;
-          });
+      return operation
+          .list_entries(call.inode_id, call.offset,
+                        [&](const client::EntryView& entry) {
+                          outcome.entries.push_back({entry.position, std::string(entry.name),
+                                                     entry.child_id, entry.child_type});
+                          return true;
+                        })
+          .map([&] { outcome.is_status_leased = !operation.has_listed_snapshot(); });
     case CallKind::kRead:
       return operation.read_data(call.inode_id, call.offset, call.size_bytes)
           .map([&](std::string data) { outcome.data = std::move(data); });

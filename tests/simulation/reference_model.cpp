@@ -103,20 +103,41 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
 
 Result<void> ReferenceModel::check_listing(const FileSystemCall& call,
                                            const CallOutcome& outcome) const {
-  CallOutcome expected;
-  for (const auto& [name, child_id] : objects_.at(call.inode_id).entries) {
-    if (const uint64_t position = get_entry_position(name); position >= call.offset) {
-      expected.entries.push_back({position, name, child_id, objects_.at(child_id).access.type()});
+  const Object& directory = objects_.at(call.inode_id);
+  std::map<std::string, InodeId> entries = directory.entries;
+  for (auto change = directory.entry_changes.rbegin();;) {
+    std::vector<ListedEntry> expected = list_entries(entries, call.offset);
+    // A listing may stop early, but not before its first entry.
+    expected.resize(std::min(expected.size(), std::max<size_t>(outcome.entries.size(), 1)));
+    if (outcome.entries == expected) {
+      return {};
+    }
+    // A snapshot may precede whole mutations that followed the start of the operation.
+    if (outcome.is_status_leased || change == directory.entry_changes.rend() ||
+        change->event_index < outcome.start_index) {
+      return make_violation(
+          "expected a prefix of {}",
+          describe_call(call, {.entries = list_entries(directory.entries, call.offset)}));
+    }
+    PROBE("simulation.listing_precedes_mutation");
+    for (const size_t event_index = change->event_index;
+         change != directory.entry_changes.rend() && change->event_index == event_index; ++change) {
+      entries[change->name] = change->previous_child_id;
     }
   }
-  std::ranges::sort(expected.entries);
-  // A listing may stop early, but not before its first entry.
-  const size_t entry_count =
-      std::min(expected.entries.size(), std::max<size_t>(outcome.entries.size(), 1));
-  if (!std::ranges::equal(outcome.entries, std::span(expected.entries).first(entry_count))) {
-    return make_violation("expected a prefix of {}", describe_call(call, expected));
+}
+
+std::vector<ListedEntry> ReferenceModel::list_entries(const std::map<std::string, InodeId>& entries,
+                                                      uint64_t first_position) const {
+  std::vector<ListedEntry> listing;
+  for (const auto& [name, child_id] : entries) {
+    if (const uint64_t position = get_entry_position(name);
+        position >= first_position && child_id != 0) {
+      listing.push_back({position, name, child_id, objects_.at(child_id).access.type()});
+    }
   }
-  return {};
+  std::ranges::sort(listing);
+  return listing;
 }
 
 Result<void> ReferenceModel::check_data(const FileSystemCall& call,

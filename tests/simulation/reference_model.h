@@ -54,11 +54,17 @@ class ReferenceModel {
  private:
   using ErrorSet = std::set<std::errc>;
 
+  struct EntryChange {
+    size_t event_index = 0;
+    std::string name;
+    InodeId previous_child_id = 0;
+  };
   // Orphans are kept for ever.
   struct Object {
     proto::Access access;
     StatusHistory status_history;
     std::map<std::string, InodeId> entries;
+    std::vector<EntryChange> entry_changes;
     std::string content;
     uint64_t written_bytes = 0;  // The part of `content` that is not a hole.
 
@@ -93,6 +99,9 @@ class ReferenceModel {
   Result<void> check_attributes(const FileSystemCall& call, const CallOutcome& outcome);
   [[nodiscard]] Result<void> check_listing(const FileSystemCall& call,
                                            const CallOutcome& outcome) const;
+  // Returns those from `first_position` on, ascending. An absent name has child id 0.
+  [[nodiscard]] std::vector<ListedEntry> list_entries(const std::map<std::string, InodeId>& entries,
+                                                      uint64_t first_position) const;
   [[nodiscard]] Result<void> check_data(const FileSystemCall& call,
                                         const CallOutcome& outcome) const;
   // Returns 0 for an absent name.

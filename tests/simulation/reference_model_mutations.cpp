@@ -188,7 +188,8 @@ void ReferenceModel::count_entry(Object& parent, Object& child, int entry_count)
 
 void ReferenceModel::add_entry(InodeId parent_id, const std::string& name, InodeId child_id) {
   Object& parent = objects_.at(parent_id);
-  parent.entries[name] = child_id;
+  parent.entry_changes.push_back(
+      {position_.event_index, name, std::exchange(parent.entries[name], child_id)});
   Object& child = objects_.at(child_id);
   child.access.add_parent_ids(parent_id);
   std::sort(child.access.mutable_parent_ids()->begin(), child.access.mutable_parent_ids()->end());
@@ -197,6 +198,7 @@ void ReferenceModel::add_entry(InodeId parent_id, const std::string& name, Inode
 
 void ReferenceModel::remove_entry(InodeId parent_id, const std::string& name) {
   Object& parent = objects_.at(parent_id);
+  parent.entry_changes.push_back({position_.event_index, name, parent.entries.at(name)});
   Object& child = objects_.at(parent.entries.extract(name).mapped());
   auto& parent_ids = *child.access.mutable_parent_ids();
   parent_ids.erase(std::find(parent_ids.begin(), parent_ids.end(), parent_id));

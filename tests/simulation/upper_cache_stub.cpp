@@ -40,7 +40,7 @@ void UpperCacheStub::observe_call(SessionId session_id, const CallEvent& event, 
                    {.error = outcome.error, .inode_id = outcome.inode_id}},
                   make_key_range(call.inode_id, get_entry_position(call.name)),
                   expiry_time});
-  } else if (call.kind == CallKind::kList) {
+  } else if (call.kind == CallKind::kList && outcome.is_status_leased) {
     store_answer(
         {session_id, event, make_object_range(call.inode_id, kFirstEntryPosition), expiry_time});
   } else if (call.kind == CallKind::kRead) {

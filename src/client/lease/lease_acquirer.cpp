@@ -62,11 +62,7 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
       outcomes.push_back(std::move(outcome));
       continue;
     }
-    PrefetchPlanner::Plan plan;
-    if (!needs.was_denied && get_shard_id(needs.first_miss.inode_id) == shard_id &&
-        !snapshots_.contains(needs.first_miss.inode_id)) {
-      plan = planner_.plan_request(needs.first_miss);
-    }
+    PrefetchPlanner::Plan plan = plan_request(shard_id, needs);
     proto::AcquireRequest request = build_request(shard_id, needs, plan.extent);
     request.set_priority(priority);
     if (plan.prefetch) {
@@ -102,6 +98,23 @@ void LeaseAcquirer::send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
   request.set_priority(UINT64_MAX);  // Behind every operation.
   *request.mutable_prefetch() = std::move(prefetch);
   send_request(shard_id, std::move(request), {}, std::move(on_done));
+}
+
+StatusSnapshots::RequestSender LeaseAcquirer::make_request_sender() {
+  return [this](ShardId shard_id, proto::AcquireRequest request, GrantHandler on_grant) {
+    return send_request(shard_id, std::move(request), std::move(on_grant));
+  };
+}
+
+PrefetchPlanner::Plan LeaseAcquirer::plan_request(ShardId shard_id, const LeaseNeeds& needs) {
+  const LeaseMiss& miss = needs.first_miss;
+  if (needs.was_denied || get_shard_id(miss.inode_id) != shard_id ||
+      (miss.mode == proto::LEASE_MODE_SHARED &&
+       listings_.prefetch_listed_files(miss.directory_id, {miss.inode_id, miss.position})) ||
+      snapshots_.contains(miss.inode_id)) {
+    return {};
+  }
+  return planner_.plan_request(miss);
 }
 
 SharedOutcome LeaseAcquirer::find_request(ShardId shard_id, const LeaseNeeds& needs,
@@ -202,9 +215,10 @@ void LeaseAcquirer::widen_request(const LeaseMiss& miss, Extent extent,
     return;
   }
   const KeyRange remainder = make_object_range(miss.inode_id, gap.begin.position);
-  *(is_entry_miss && extent == Extent::kRequireEntries ? request.add_required()
-                                                       : request.add_desired()) =
-      make_lease(remainder, miss.mode);
+  // A writer that lacks only the status leaves the names that a reader holds.
+  *(miss.position >= kFirstEntryPosition && extent == Extent::kRequireEntries
+        ? request.add_required()
+        : request.add_desired()) = make_lease(remainder, miss.mode);
 }
 
 SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireRequest message,
@@ -318,6 +332,11 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
     }
     context_.clock.record_change_time(snapshot.status().change_time_ns());
     snapshots_.install_status(snapshot, reply.generation(), request.send_time);
+    if (const Inode* inode = cache_.find_inode(inode_id);
+        inode != nullptr && inode->is_directory() &&
+        snapshot.source() == proto::StatusSnapshot::SOURCE_BARRIER) {
+      listings_.record_writer(inode_id);
+    }
     const KeyRange entries = make_object_range(inode_id, kFirstEntryPosition);
     if (find_first_gap(request.required, entries, proto::LEASE_MODE_SHARED) != entries &&
         snapshots_.count_leased_name(inode_id)) {
@@ -331,6 +350,7 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
 
 void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
   snapshots_.erase_statuses(barrier.range);
+  listings_.expire_snapshots(barrier.range);
   for (Request& request : requests_) {
     // An eviction outdates no grant that is read after the evicted state was committed.
     if (request.shard_id != get_shard_id(barrier.range.begin.inode_id) ||

@@ -11,6 +11,7 @@
 
 #include "client/cache/object_cache.h"
 #include "client/lease/lease_needs.h"
+#include "client/lease/listing_snapshots.h"
 #include "client/lease/status_snapshots.h"
 #include "client/link/shard_requester.h"
 #include "client/prefetch/prefetch_planner.h"
@@ -39,10 +40,8 @@ class LeaseAcquirer {
         cache_(cache),
         prefetcher_(context, cache, std::bind_front(&LeaseAcquirer::send_prefetch, this)),
         planner_(context, cache, prefetcher_),
-        snapshots_(context.runtime, cache,
-                   [this](ShardId shard_id, proto::AcquireRequest request, GrantHandler on_grant) {
-                     return send_request(shard_id, std::move(request), std::move(on_grant));
-                   }) {}
+        snapshots_(context.runtime, cache, make_request_sender()),
+        listings_(context, cache, make_request_sender()) {}
 
   // Requests what is missing, unless it is already requested. Returns the requests to wait for.
   std::vector<SharedOutcome> acquire_leases(const LeaseNeeds& needs, uint64_t priority);
@@ -63,6 +62,7 @@ class LeaseAcquirer {
   [[nodiscard]] Sequence get_released_sequence(const KeyRange& range) const;
   void record_recall(InodeId inode_id) { planner_.record_recall(inode_id); }
   [[nodiscard]] StatusSnapshots& get_snapshots() { return snapshots_; }
+  [[nodiscard]] ListingSnapshots& get_listings() { return listings_; }
   [[nodiscard]] TreePrefetcher& get_prefetcher() { return prefetcher_; }
 
  private:
@@ -83,6 +83,9 @@ class LeaseAcquirer {
     std::optional<LeaseNeedList> exact_needs;  // Set if it requires nothing else.
   };
 
+  StatusSnapshots::RequestSender make_request_sender();
+  // Starts a prefetch, or returns what the request to the shard should add.
+  PrefetchPlanner::Plan plan_request(ShardId shard_id, const LeaseNeeds& needs);
   [[nodiscard]] SharedOutcome find_request(ShardId shard_id, const LeaseNeeds& needs,
                                            uint64_t priority) const;
   [[nodiscard]] proto::AcquireRequest build_request(ShardId shard_id, const LeaseNeeds& needs,
@@ -105,6 +108,7 @@ class LeaseAcquirer {
   TreePrefetcher prefetcher_;
   PrefetchPlanner planner_;
   StatusSnapshots snapshots_;
+  ListingSnapshots listings_;
   std::list<Request> requests_;
   // By each object that they require, then by number.
   absl::btree_map<std::pair<InodeId, uint64_t>, const Request*> requests_by_object_;

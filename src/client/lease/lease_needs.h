@@ -35,6 +35,7 @@ struct LeaseMiss {
   InodeId directory_id = 0;  // The object's directory, the object itself for an entry, or 0.
   LeaseMode mode = proto::LEASE_MODE_NONE;
   bool is_adding_entry = false;  // Such operations change no existing file.
+  uint64_t position = 0;         // Of the first needed key.
 };
 
 // The leases that one attempt used or lacked.

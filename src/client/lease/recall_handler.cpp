@@ -66,8 +66,9 @@ void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall
          .recall = recall,
          .deferral_deadline = session_.context.runtime.get_time() + kMaxDeferralDuration});
     if (PendingRecall& added = recalls_.back(); recall.has_speculation()) {
-      added.declined_ranges =
-          session_.activity.decline_active_ranges(added.recall, added.unshared_directory_ids);
+      added.declined_ranges = session_.activity.decline_active_ranges(
+          added.recall, std::bind_front(&RecallHandler::is_file_open, this),
+          added.unshared_directory_ids);
       session_.acquirer.get_prefetcher().record_speculative_recall(added.recall);
     } else if (recall.waiter_session_id() != 0 &&
                recall.waiter_session_id() != session_.context.session_id) {
@@ -161,14 +162,17 @@ void RecallHandler::recall_held_space(ShardId shard_id) {
   }
 }
 
+bool RecallHandler::is_file_open(InodeId inode_id) const {
+  return session_.upper_cache != nullptr && session_.upper_cache->is_file_open(inode_id);
+}
+
 // Each barrier commits the object, so a reader gets the lease once no change lies between two of
 // its requests. A closed object that no other session has seen yet is probably finished.
 bool RecallHandler::should_keep_status(const Inode& inode, const proto::Recall& recall) const {
   const Key status_key{inode.inode_id, kStatusPosition};
   return inode.last_change_sequence > session_.pipeline.get_committed_sequence() &&
          is_recalled(recall, status_key) && is_exclusive(session_.cache.get_mode(status_key)) &&
-         (!is_recalled(recall, {inode.inode_id, kAccessPosition}) ||
-          (session_.upper_cache != nullptr && session_.upper_cache->is_file_open(inode.inode_id)));
+         (!is_recalled(recall, {inode.inode_id, kAccessPosition}) || is_file_open(inode.inode_id));
 }
 
 void RecallHandler::keep_changing_statuses(PendingRecall& pending) {

@@ -68,6 +68,7 @@ class RecallHandler {
   void record_required_recall(PendingRecall& pending);
   [[nodiscard]] bool is_ready(RecallIterator pending) const;
   void write_back_upper_cache(RecallIterator pending);
+  [[nodiscard]] bool is_file_open(InodeId inode_id) const;
   [[nodiscard]] bool should_keep_status(const Inode& inode, const proto::Recall& recall) const;
   void keep_changing_statuses(PendingRecall& pending);
   void stop_using_leases(RecallIterator pending);

@@ -16,6 +16,13 @@ bool is_in_flight(const SharedOutcome& request) { return request && !request->is
 
 }  // namespace
 
+proto::AcquireRequest make_status_read_request(InodeId inode_id) {
+  proto::AcquireRequest request;
+  *request.add_required() = make_lease(make_attribute_range(inode_id), proto::LEASE_MODE_SHARED);
+  request.add_status_read_ids(inode_id);
+  return request;
+}
+
 const proto::Status* StatusSnapshots::find_status(InodeId inode_id, TimePoint start_time,
                                                   const StatusOptions& options) {
   const auto element = snapshots_.find(inode_id);
@@ -44,9 +51,7 @@ const proto::Status* StatusSnapshots::find_status(InodeId inode_id, TimePoint st
 }
 
 SharedOutcome StatusSnapshots::request_status(InodeId inode_id) {
-  proto::AcquireRequest request;
-  *request.add_required() = make_lease(make_attribute_range(inode_id), proto::LEASE_MODE_SHARED);
-  request.add_status_read_ids(inode_id);
+  proto::AcquireRequest request = make_status_read_request(inode_id);
   request.set_priority(UINT64_MAX);
   return send_request_(get_shard_id(inode_id), std::move(request), {});
 }

@@ -23,6 +23,8 @@ struct StatusOptions {
   bool is_lease_optional = false;
 };
 
+[[nodiscard]] proto::AcquireRequest make_status_read_request(InodeId inode_id);
+
 // The statuses that the session reads without a lease: those of hot objects, and of objects that
 // another session is changing. A snapshot is kept only while its access key is leased. It is
 // current only for the operations that started before its request was sent.

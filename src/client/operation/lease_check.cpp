@@ -164,6 +164,7 @@ void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
   }
   if (needs_.first_miss.inode_id == 0) {
     miss.mode = need.mode;
+    miss.position = need.range.begin.position;
     if (const Inode* inode = session_.cache.find_inode(miss.inode_id);
         inode != nullptr && miss.directory_id == 0) {
       miss.directory_id = inode->get_parent_id();

@@ -55,6 +55,7 @@ class OperationAttempt final : public Operation {
   void set_status_lease_optional(bool is_optional) override {
     is_status_lease_optional_ = is_optional;
   }
+  [[nodiscard]] bool has_listed_snapshot() const override { return has_listed_snapshot_; }
   Result<InodeView> get_attributes(InodeId inode_id) override;
   Result<InodeView> get_access_attributes(InodeId inode_id) override;
   Result<const proto::Access*> get_access(InodeId inode_id) override;
@@ -122,6 +123,8 @@ class OperationAttempt final : public Operation {
   Result<Inode*> get_regular_file(InodeId inode_id);
   Result<InodeView> read_attributes(LeaseCheck& check, InodeId inode_id, InodeId directory_id,
                                     bool needs_current_status);
+  // Returns null if the listing, which continues at `first_key`, must acquire the lease.
+  Result<const ListingSnapshot*> wait_for_listing_snapshot(const LeaseCheck& check, Key first_key);
   // Requires the leases for changing the name. Returns its target as soon as that is known, so
   // that the call can fail without them or name further leases.
   Result<EntryTarget> prepare_entry_change(LeaseCheck& check, InodeId parent_id,
@@ -141,6 +144,7 @@ class OperationAttempt final : public Operation {
   bool is_waiting_ = false;
   bool has_mutated_ = false;
   bool is_status_lease_optional_ = false;
+  bool has_listed_snapshot_ = false;
 };
 
 // Fails with EFBIG if the range ends after kMaxFileBytes.

@@ -27,6 +27,28 @@ Result<void> check_prefetch_size(std::span<const DataRange> ranges, uint64_t lim
   return {};
 }
 
+// `end_position` is that of the next entry, or lies in a later bucket than the last visited one.
+void visit_listed_entries(const EntryTable& entries, uint64_t first_position, uint64_t end_position,
+                          const Operation::EntryVisitor& visitor) {
+  // Each entry is visited once the position of its successor is known.
+  std::optional<EntryView> previous;
+  const auto visit_previous = [&](uint64_t next_position) {
+    previous->is_last_in_bucket =
+        previous->position / kListingBucketSize < next_position / kListingBucketSize;
+    return visitor(*std::exchange(previous, std::nullopt));
+  };
+  entries.visit_entries(first_position, [&](const EntryTable::Entry& entry) {
+    if (entry.position >= end_position || (previous && !visit_previous(entry.position))) {
+      return false;
+    }
+    previous = {entry.name, entry.target.child_id, entry.target.child_type, entry.position};
+    return true;
+  });
+  if (previous) {
+    visit_previous(end_position);
+  }
+}
+
 }  // namespace
 
 uint64_t InodeView::get_link_count() const {
@@ -114,6 +136,28 @@ Result<InodeView> OperationAttempt::look_up_entry(InodeId parent_id, std::string
   return read_attributes(check, child_id, parent_id, /*needs_current_status=*/false);
 }
 
+Result<const ListingSnapshot*> OperationAttempt::wait_for_listing_snapshot(const LeaseCheck& check,
+                                                                           Key first_key) {
+  LeaseNeeds& needs = state_.lease_needs;
+  if (!is_status_lease_optional_ || needs.was_denied) {
+    return nullptr;
+  }
+  ListingSnapshots& listings = session_->acquirer.get_listings();
+  const TimePoint start_time = needs.start_time.value_or(check.get_start_time());
+  if (const ListingSnapshot* snapshot =
+          listings.find_snapshot(first_key.inode_id, first_key.position, start_time)) {
+    return snapshot;
+  }
+  SharedOutcome request = listings.request_snapshot(first_key.inode_id, first_key.position);
+  if (request == nullptr) {
+    return nullptr;
+  }
+  needs.start_time = start_time;
+  state_.requests.push_back(std::move(request));
+  depends_on_other_clients_ = true;
+  return wait_for_retry();
+}
+
 Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first_position,
                                             const EntryVisitor& visitor) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
@@ -125,19 +169,25 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
       readable_end = range.end;
     }
   });
-  readable_end.position -= readable_end.position % kListingBucketSize;
+  const uint64_t first_entry_position = remainder.begin.position;
+  const uint64_t end_position =
+      readable_end == remainder.end
+          ? UINT64_MAX
+          : readable_end.position - (readable_end.position % kListingBucketSize);
   Inode* const cached = session_->cache.find_inode(directory_id);
-  const auto is_listable = [&](const EntryTable::Entry& entry) {
-    return Key{directory_id, entry.position} < readable_end;
-  };
-  bool has_listable_entry = false;
+  bool is_leased = end_position == UINT64_MAX;
   if (cached != nullptr) {
-    cached->entries.visit_entries(remainder.begin.position, [&](const EntryTable::Entry& entry) {
-      has_listable_entry = is_listable(entry);
+    cached->entries.visit_entries(first_entry_position, [&](const EntryTable::Entry& entry) {
+      is_leased = entry.position < end_position;
       return false;
     });
   }
-  if (!has_listable_entry) {
+  const ListingSnapshot* snapshot = nullptr;
+  if (!is_leased) {
+    ASSIGN_OR_RETURN(snapshot, wait_for_listing_snapshot(check, remainder.begin));
+  }
+  has_listed_snapshot_ = snapshot != nullptr;
+  if (end_position == UINT64_MAX || (!is_leased && snapshot == nullptr)) {
     check.require_entries(directory_id, remainder);
   }
   check.require_committed(remainder);
@@ -151,24 +201,15 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
                : tl::unexpected(directory.error());
   }
   session_->activity.record_read(*cached);
-  session_->acquirer.get_prefetcher().record_listing(*cached, remainder.begin.position);
-  // Each entry is visited once the position of its successor is known.
-  std::optional<EntryView> previous;
-  const auto visit_previous = [&](uint64_t next_position) {
-    previous->is_last_in_bucket =
-        previous->position / kListingBucketSize < next_position / kListingBucketSize;
-    return visitor(*std::exchange(previous, std::nullopt));
-  };
-  cached->entries.visit_entries(remainder.begin.position, [&](const EntryTable::Entry& entry) {
-    if (!is_listable(entry) || (previous && !visit_previous(entry.position))) {
-      return false;
-    }
-    previous = {entry.name, entry.target.child_id, entry.target.child_type, entry.position};
-    return true;
-  });
-  if (previous) {
-    visit_previous(UINT64_MAX);
+  if (snapshot != nullptr) {
+    visit_listed_entries(snapshot->entries, first_entry_position, snapshot->end_position, visitor);
+    return {};
   }
+  if (first_entry_position == kFirstEntryPosition) {
+    session_->acquirer.get_listings().expire_snapshots(remainder);
+  }
+  session_->acquirer.get_prefetcher().record_listing(*cached, first_entry_position);
+  visit_listed_entries(cached->entries, first_entry_position, end_position, visitor);
   return {};
 }
 

@@ -239,8 +239,10 @@ void ActivityTracker::end_sharing(InodeId directory_id,
 }
 
 std::vector<KeyRange> ActivityTracker::decline_active_ranges(
-    proto::Recall& recall, std::vector<InodeId>& unshared_directory_ids) {
+    proto::Recall& recall, absl::FunctionRef<bool(InodeId)> is_file_open,
+    std::vector<InodeId>& unshared_directory_ids) {
   ActiveSubtrees subtrees(*this, recall.speculation(), context_.runtime.get_time());
+  const bool follows_listing = recall.speculation().follows_listing();
   std::vector<KeyRange> declined_ranges;
   google::protobuf::RepeatedPtrField<proto::Lease> accepted_limits;
   for (const proto::Lease& limit : recall.limits()) {
@@ -254,7 +256,10 @@ std::vector<KeyRange> ActivityTracker::decline_active_ranges(
     bool is_previous_declined = false;
     cache_.visit_inodes(range, [&](const Inode& inode) {
       // A destroyed object has no parent, and its release would wait for a flush.
-      const bool is_declined = inode.is_destroyed || subtrees.contains_object(inode, limit.mode());
+      const bool is_declined =
+          inode.is_destroyed ||
+          (follows_listing ? !inode.is_directory() && is_file_open(inode.inode_id)
+                           : subtrees.contains_object(inode, limit.mode()));
       if (is_declined) {
         const KeyRange object = make_object_range(inode.inode_id);
         // The unused ids between two declined objects stay too, which keeps the lease one range.
@@ -263,7 +268,7 @@ std::vector<KeyRange> ActivityTracker::decline_active_ranges(
           declined_ranges.push_back({.begin = std::max(object.begin, range.begin)});
         }
         accepted_begin = declined_ranges.back().end = std::min(object.end, range.end);
-      } else if (inode.is_directory()) {
+      } else if (inode.is_directory() && !follows_listing) {
         end_sharing(inode.inode_id, unshared_directory_ids);
       }
       is_previous_declined = is_declined;

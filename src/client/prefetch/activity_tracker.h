@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <vector>
 
@@ -28,8 +29,10 @@ class ActivityTracker {
 
   // Removes the keys of active subtrees from the limits of a speculative recall, and returns them.
   // Appends the other directories of the recall that were shared, and thereby no longer are.
+  // If the recall follows a listing, it removes only the open files.
   [[nodiscard]] std::vector<KeyRange> decline_active_ranges(
-      proto::Recall& recall, std::vector<InodeId>& unshared_directory_ids);
+      proto::Recall& recall, absl::FunctionRef<bool(InodeId)> is_file_open,
+      std::vector<InodeId>& unshared_directory_ids);
   // Returns the recalled directories in whose subdirectories the session has recently made changes.
   // A cut office that held one of them edge-backed would block the paths to this work.
   [[nodiscard]] std::vector<InodeId> list_shared_directories(const proto::Recall& recall) const;

@@ -162,6 +162,7 @@ void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
     revalidated_files_.erase(inode_id);
     substituted_ids_.erase(inode_id);
     hidden_listing_ids_.erase(inode_id);
+    snapshot_listing_ids_.erase(inode_id);
     client_->drop_references(inode_id, 1);
   } else if (KernelInode* inode = inodes_.find_inode(inode_id); inode && inode_id != kRootInodeId) {
     // A reply that is not applied yet can instantiate the inode again, with attributes from before

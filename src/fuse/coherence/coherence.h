@@ -149,9 +149,8 @@ class Coherence final : public client::UpperCache {
   // Returns the attributes for one entry of a READDIRPLUS, if it should have any.
   std::optional<EntryReply> make_listed_entry(const Request& request, client::Operation& operation,
                                               InodeId directory_id, const client::EntryView& entry);
-  // Must succeed before the entries of a listing are read, in the same attempt.
-  Result<void> prepare_listing(Request& request, InodeId directory_id);
-  void record_listing(const Request& request, InodeId directory_id);
+  // Returns whether the kernel may complete its cached listing, which it uses only from then on.
+  [[nodiscard]] bool record_listing(const Request& request, InodeId directory_id, bool is_snapshot);
   void release_orphan(InodeId inode_id) override;
   void record_removal(const Request& request, InodeId parent_id, std::string_view name);
   void record_rename(const Request& request, InodeId source_parent_id, std::string_view source_name,
@@ -381,7 +380,7 @@ class Coherence final : public client::UpperCache {
   void apply_committed_size(uint64_t poll_sequence, InodeId inode_id, const proto::Status& status);
 
   // names.cpp
-  void drop_hidden_listing(InodeId directory_id);
+  void drop_stale_listing(InodeId directory_id);
   void record_entry_change(const Request& request, InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
   bool claim_restart(Request& request, const std::string& registers);
@@ -523,9 +522,10 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
   std::multimap<InodeId, RecalledName> recalled_names_;      // By the inode that they named.
-  absl::flat_hash_set<InodeId> substituted_ids_;     // The inodes that have had a placeholder.
-  absl::flat_hash_set<InodeId> hidden_listing_ids_;  // Listed by an unknown thread.
-  absl::btree_multiset<InodeId> stale_listing_ids_;  // One for each running drop_hidden_listing.
+  absl::flat_hash_set<InodeId> substituted_ids_;       // The inodes that have had a placeholder.
+  absl::flat_hash_set<InodeId> hidden_listing_ids_;    // Listed by an unknown thread.
+  absl::flat_hash_set<InodeId> snapshot_listing_ids_;  // Last listed without a lease.
+  absl::btree_multiset<InodeId> stale_listing_ids_;    // One for each running drop_stale_listing.
   // The tasks for the next job of run_after_directory_lock, in each directory that has a job.
   std::map<InodeId, std::vector<Task>> lock_queues_;
   absl::flat_hash_map<InodeId, RecentFills> recent_fills_;

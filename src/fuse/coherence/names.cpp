@@ -132,14 +132,14 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
                                                        InodeId directory_id,
                                                        const client::EntryView& entry) {
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
-  if (!child || entry.child_id == root_id_ ||
+  if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
       inodes_.has_other_parent(entry.child_id, directory_id) || would_resize(*child)) {
     return std::nullopt;
   }
   return make_entry(request, directory_id, entry.name, child);
 }
 
-void Coherence::record_listing(const Request& request, InodeId directory_id) {
+bool Coherence::record_listing(const Request& request, InodeId directory_id, bool is_snapshot) {
   if (KernelInode* directory = inodes_.find_inode(directory_id)) {
     directory->has_listing = true;
   }
@@ -147,14 +147,18 @@ void Coherence::record_listing(const Request& request, InodeId directory_id) {
     hidden_listing_ids_.insert(directory_id);
   }
   record_reply(request, directory_id, 0);
+  if (is_snapshot) {
+    PROBE("fuse.snapshot_listed");
+    snapshot_listing_ids_.insert(directory_id);
+  } else if (snapshot_listing_ids_.erase(directory_id) != 0) {
+    drop_stale_listing(directory_id);
+  }
+  return !is_snapshot && !stale_listing_ids_.contains(directory_id);
 }
 
-// No invalidation can wait for an unknown thread, which may cache its entries afterwards. It holds
-// the lock of the directory until then, so the listing is dropped again after that lock.
-void Coherence::drop_hidden_listing(InodeId directory_id) {
-  if (hidden_listing_ids_.erase(directory_id) == 0) {
-    return;
-  }
+// A thread holds the lock of the directory until it has cached the entries of its reply. So this
+// also drops those of an unknown thread, for which no invalidation can wait.
+void Coherence::drop_stale_listing(InodeId directory_id) {
   stale_listing_ids_.insert(directory_id);
   const Task drop_listing = [this, directory_id] {
     invalidate_inodes({{.inode_id = directory_id, .drops_listing = true}}, {},
@@ -163,20 +167,6 @@ void Coherence::drop_hidden_listing(InodeId directory_id) {
                       });
   };
   run_after_directory_lock(directory_id, {drop_listing});
-}
-
-// The kernel uses a cached listing only after a reply has marked its end.
-Result<void> Coherence::prepare_listing(Request& request, InodeId directory_id) {
-  if (!stale_listing_ids_.contains(directory_id) ||
-      std::exchange(request.has_dropped_listing, true)) {
-    return {};
-  }
-  hold_request(request);
-  invalidate_inodes({{.inode_id = directory_id, .drops_listing = true}}, {},
-                    [this, held = request.shared_from_this()](const std::vector<InodeId>&) {
-                      resume_request_(held, {});
-                    });
-  return tl::unexpected(Error{kPostponed});
 }
 
 // The kernel checks a cached listing only at offset 0, and only if it is complete. An earlier

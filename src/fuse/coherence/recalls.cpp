@@ -252,8 +252,8 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       if (std::exchange(inode.has_attributes, false) || drops_listing) {
         notifications.push_back({inode_id, drops_listing});
       }
-      if (drops_listing) {
-        drop_hidden_listing(inode_id);
+      if (drops_listing && hidden_listing_ids_.erase(inode_id) != 0) {
+        drop_stale_listing(inode_id);
       }
       // For chmod, chown, utimensat and the sticky bit, the kernel uses its cached owner even after
       // the attributes were invalidated. An expired name makes the path walk refresh it.

@@ -61,7 +61,6 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool has_passed_fence = false;
   bool has_claimed_restart = false;
   std::optional<bool> is_last_name;  // Of this LOOKUP, in the paths of its call.
-  bool has_dropped_listing = false;
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
   bool follows_refresh = false;  // The kernel may then ignore the attributes in its reply.

@@ -49,9 +49,14 @@ class ListingBuilder {
     return true;
   }
 
+  // An empty reply ends the listing and completes the kernel's cache. One that is shorter than an
+  // entry only ends the listing.
   void send_reply() {
-    get_adapter(request_.handle).get_coherence().record_listing(request_, directory_id_);
-    fuse_reply_buf(request_.handle, buffer_.data(), used_bytes_);
+    Coherence& coherence = get_adapter(request_.handle).get_coherence();
+    const bool is_cacheable =
+        coherence.record_listing(request_, directory_id_, operation_.has_listed_snapshot());
+    fuse_reply_buf(request_.handle, buffer_.data(),
+                   used_bytes_ == 0 && !is_cacheable ? 1 : used_bytes_);
   }
 
  private:
@@ -100,7 +105,7 @@ void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_byte
         if (position == 0 && adapter.get_coherence().has_uncertain_access(directory_id)) {
           RETURN_IF_ERROR(recheck_access(request, operation, directory_id, R_OK));
         }
-        RETURN_IF_ERROR(adapter.get_coherence().prepare_listing(request, directory_id));
+        operation.set_status_lease_optional(true);
         ListingBuilder builder(request, operation, directory_id, size_bytes, HasAttributes);
         RETURN_IF_ERROR(add_dot_entries(builder, operation, directory_id, position));
         RETURN_IF_ERROR(operation.list_entries(

@@ -477,6 +477,10 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
   }
   draft.move_objects(grant);
   waiter.status_reads.add_snapshots(tables_.objects, waiter.paths.get(), waiter.request, grant);
+  if (waiter.request.has_listing_read()) {
+    waiter.status_reads.add_listing(tables_, session_id, CredentialRights(waiter.credential),
+                                    waiter.request.listing_read(), grant);
+  }
   hot_objects_.add_snapshots(session_id, waiter.request, grant);
   hot_objects_.upgrade_absent_names(session_id, CredentialRights(waiter.credential), grant);
   return reply;

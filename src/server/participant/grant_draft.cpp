@@ -101,10 +101,7 @@ Key GrantDraft::add_entries(LoadedObject& loaded, const KeyRange& range, uint64_
       prefix_end = record.key;
       return false;
     }
-    proto::Entry& entry = *loaded.object->add_entries();
-    entry.set_name(record.name.data(), record.name.size());
-    entry.set_child_id(record.child_id);
-    entry.set_child_type(record.child_type);
+    record.write_message(*loaded.object->add_entries());
     size_bytes_ += kEncodedEntryBytes + record.name.size();
     previous_key = record.key;
     ++entry_count;

@@ -60,7 +60,9 @@ Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
   for (const proto::Lease& lease : request.desired()) {
     if (inputs_.tables.inode_ids.is_allocated(lease.begin_inode_id()) &&
         is_optional_object_reachable(lease.begin_inode_id())) {
-      add_desired_range(get_range(lease), lease.mode());
+      add_desired_range(
+          get_range(lease), lease.mode(),
+          inputs_.ignores_holders && request.prefetch().speculation().follows_listing());
     }
   }
   if (!request.prefetch().root_inode_ids().empty()) {
@@ -102,7 +104,7 @@ Result<void> GrantPlanner::add_required_range(const proto::AcquireRequest& reque
   return {};
 }
 
-void GrantPlanner::add_desired_range(const KeyRange& range, LeaseMode mode) {
+void GrantPlanner::add_desired_range(const KeyRange& range, LeaseMode mode, bool ignores_holders) {
   if (get_remaining_count(inputs_.record_limit) == 0) {
     return;
   }
@@ -110,13 +112,14 @@ void GrantPlanner::add_desired_range(const KeyRange& range, LeaseMode mode) {
   mode = limit_optional_mode(range.begin.inode_id, object, mode);
   const ObjectParts parts(range.begin.inode_id);
   const bool includes_entries =
-      may_list(object) &&
-      (object == nullptr || object->status().entry_count() <= kMaxDesiredEntryCount);
+      may_list(object) && (object == nullptr || is_single_entry_key(range) ||
+                           object->status().entry_count() <= kMaxDesiredEntryCount);
   for (const KeyRange& part :
        {parts.access, parts.status, includes_entries ? parts.entries : KeyRange{}}) {
     const KeyRange overlap{std::max(part.begin, range.begin), std::min(part.end, range.end)};
     const uint64_t remaining_count = get_remaining_count(inputs_.record_limit);
-    if (!overlap.is_empty() && remaining_count > 0 && is_available(overlap, mode, false)) {
+    if (!overlap.is_empty() && remaining_count > 0 &&
+        is_available(overlap, mode, ignores_holders)) {
       draft_.add_range(overlap, mode, remaining_count - 1);
     }
   }

@@ -30,6 +30,12 @@ struct EntryRecord {
   std::string_view name;  // Points into the record's key.
   InodeId child_id = 0;
   proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
+
+  void write_message(proto::Entry& entry) const {
+    entry.set_name(name.data(), name.size());
+    entry.set_child_id(child_id);
+    entry.set_child_type(child_type);
+  }
 };
 
 // `key` is the directory and the position of `name`.

@@ -1,12 +1,17 @@
 #include "server/participant/status_reads.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
+#include "base/units.h"
 #include "model/key.h"
 
 namespace epochfs::server {
 namespace {
+
+constexpr uint64_t kMaxListingBytes = kMiB;
+constexpr uint64_t kListedEntryBytes = 32;  // Without the name.
 
 // Returns whether `request` required exactly `old_range` in shared mode.
 bool replace_required_range(proto::AcquireRequest& request, const KeyRange& old_range,
@@ -70,6 +75,41 @@ void StatusReads::add_snapshots(const ShardObjectStore& objects, const PathCheck
       add_snapshot(inode_id, proto::StatusSnapshot::SOURCE_COMMITTED);
     }
   }
+}
+
+void StatusReads::add_listing(const ShardTables& tables, SessionId session_id,
+                              CredentialRights rights, const proto::ListingRead& read,
+                              proto::AcquireReply& grant) const {
+  const InodeId directory_id = read.directory_id();
+  const auto directory = std::ranges::find(grant.objects(), directory_id, &proto::Object::inode_id);
+  if (directory == grant.objects().end() || !directory->has_access() ||
+      !rights.may_read(directory->access()) || tables.hot_objects.contains(directory_id)) {
+    return;
+  }
+  if (tables.leases.get_mode(session_id, {directory_id, kStatusPosition}) !=
+          proto::LEASE_MODE_SHARED &&
+      std::ranges::count(barriers_, directory_id, &Barrier::inode_id) == 0) {
+    return;
+  }
+  PROBE("participant.listing_read");
+  proto::ListingPart& listing = *grant.mutable_listing();
+  listing.set_end_position(UINT64_MAX);
+  const uint64_t limit_bytes = std::clamp<uint64_t>(read.limit_bytes(), 1, kMaxListingBytes);
+  uint64_t size_bytes = 0;
+  Key previous_key;
+  const auto add_entry = [&](const EntryRecord& record) {
+    // Names with equal hashes share a key, so they stay together.
+    if (std::exchange(previous_key, record.key) != record.key && size_bytes >= limit_bytes) {
+      listing.set_end_position(record.key.position);
+      return false;
+    }
+    record.write_message(*listing.add_entries());
+    size_bytes += kListedEntryBytes + record.name.size();
+    return true;
+  };
+  tables.objects.visit_entries(
+      make_object_range(directory_id, std::max(read.first_position(), kFirstEntryPosition)),
+      add_entry);
 }
 
 }  // namespace epochfs::server

@@ -3,14 +3,15 @@
 #include <cstdint>
 #include <vector>
 
+#include "model/credential_rights.h"
 #include "model/identifiers.h"
 #include "proto/shard.pb.h"
 #include "server/participant/path_check.h"
-#include "server/participant/shard_object_store.h"
+#include "server/participant/shard_tables.h"
 
 namespace epochfs::server {
 
-// The statuses that one AcquireRequest reads without a lease.
+// The statuses and the listing that one AcquireRequest reads without a lease.
 //
 // A holder that keeps a recalled status answers with a barrier: its release follows the commit of
 // every change that it has made to the object so far. The stored status is then exact for each
@@ -31,6 +32,10 @@ class StatusReads {
   // `paths` is null for a credential that may act as root.
   void add_snapshots(const ShardObjectStore& objects, const PathCheck* paths,
                      const proto::AcquireRequest& request, proto::AcquireReply& grant) const;
+  // Answers `read` if `grant`, whose objects are complete, has the directory's current status. Each
+  // entry change needs that status exclusively, so the stored entries are then current too.
+  void add_listing(const ShardTables& tables, SessionId session_id, CredentialRights rights,
+                   const proto::ListingRead& read, proto::AcquireReply& grant) const;
 
  private:
   struct Barrier {

@@ -89,7 +89,7 @@ Result<Entries> fetch_entries(const DentryPointer& dentry, uint64_t offset) {
                          (has_attributes ? operations.readdirplus : operations.readdir)(
                              request, directory_id, capacity, static_cast<off_t>(offset), &info);
                        }));
-  if (reply.listed_entries.empty() && offset == get_end_offset(directory.listing.entries)) {
+  if (reply.data.empty() && offset == get_end_offset(directory.listing.entries)) {
     directory.listing.is_complete = true;  // fuse_readdir_cache_end.
   }
   for (const ListedEntry& entry : reply.listed_entries) {

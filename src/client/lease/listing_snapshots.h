@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "client/lease/status_snapshots.h"
+#include "client/session_context.h"
+
+namespace epochfs::client {
+
+// The entries of a directory with a position in [begin_position, end_position).
+struct ListingSnapshot {
+  EntryTable entries;
+  uint64_t begin_position = UINT64_MAX;
+  uint64_t end_position = UINT64_MAX;
+  uint64_t generation = 0;                    // Of the grant with its last part.
+  TimePoint request_time = TimePoint::min();  // Of its first part.
+};
+
+// Lists the directories that other sessions are changing, without a lease. Their writers keep the
+// absent names, and so continue to create files. Once a program uses a listed name, the leases on
+// the listed names and files are requested in bulk.
+//
+// A snapshot includes every change that had returned when the listing started at the first
+// position.
+class ListingSnapshots {
+ public:
+  ListingSnapshots(SessionContext& context, const ObjectCache& cache,
+                   StatusSnapshots::RequestSender send_request)
+      : context_(context),
+        cache_(cache),
+        send_request_(std::move(send_request)),
+        timer_(context.runtime) {}
+
+  // Reports that another session has kept the status of the directory, because it is changing it.
+  void record_writer(InodeId directory_id);
+  // Reports that a listing of the entries in `range` may have started under a lease, here or in the
+  // upper cache. No earlier snapshot can continue it.
+  void expire_snapshots(const KeyRange& range);
+
+  // Returns null unless a snapshot has an entry from `position` on, or the end of the directory.
+  // `start_time` is that of the operation.
+  const ListingSnapshot* find_snapshot(InodeId directory_id, uint64_t position,
+                                       TimePoint start_time);
+  // Returns the request to wait for, or null if the listing should acquire the lease.
+  SharedOutcome request_snapshot(InodeId directory_id, uint64_t position);
+
+  // If `missing_key` belongs to a name or file in the directory's snapshot, it requests the shared
+  // leases on the others and returns true.
+  bool prefetch_listed_files(InodeId directory_id, Key missing_key);
+
+ private:
+  struct Directory {
+    ListingSnapshot snapshot;
+    TimePoint min_request_time;  // Of a snapshot that continues a listing.
+    TimePoint writer_time;       // Of the latest record_writer.
+    TimePoint use_time;
+    SharedOutcome snapshot_request;
+    std::vector<SharedOutcome> prefetch_requests;
+    uint64_t prefetch_position = 0;  // Where the next prefetch starts.
+  };
+
+  void install_snapshot(InodeId directory_id, uint64_t position, TimePoint request_time,
+                        const proto::AcquireReply& reply);
+  // The file `skipped_id` is left to the request of the operation.
+  void send_prefetch(InodeId directory_id, Directory& directory, InodeId skipped_id);
+  [[nodiscard]] uint64_t get_limit_bytes() const;
+  void erase_idle_directories();
+
+  SessionContext& context_;
+  const ObjectCache& cache_;
+  StatusSnapshots::RequestSender send_request_;
+  absl::btree_map<InodeId, Directory> directories_;
+  Timer timer_;
+};
+
+}  // namespace epochfs::client
