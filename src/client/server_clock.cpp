@@ -51,6 +51,7 @@ int64_t ServerClock::take_timestamp(TimePoint now) {
     time_ns = std::max(time_ns, min_timestamp_ns_);
   }
   min_timestamp_ns_ = time_ns + 1;
+  last_timestamp_ns_ = time_ns;
   return time_ns;
 }
 

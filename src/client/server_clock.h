@@ -31,6 +31,8 @@ class ServerClock {
   [[nodiscard]] int64_t estimate_time_ns(TimePoint now) const;
   // Returns the shortest round trip of any sample, or zero before the first.
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.value_or(Duration{}); }
+  // The latest result of take_timestamp, or 0.
+  [[nodiscard]] int64_t get_last_timestamp() const { return last_timestamp_ns_; }
 
  private:
   // Bounds on the servers' wall clock minus the local monotonic clock, which counts a suspend.
@@ -44,6 +46,7 @@ class ServerClock {
   std::optional<OffsetBounds> bounds_;
   std::optional<Duration> min_round_trip_;
   int64_t min_timestamp_ns_ = 0;
+  int64_t last_timestamp_ns_ = 0;
 };
 
 }  // namespace epochfs::client

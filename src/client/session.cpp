@@ -42,6 +42,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       usage(context),
       locks(context, requester, acquirer, cache, environment.references,
             environment.run_after_pending_unlocks),
+      sharing(context, cache, [this] { sweeper.schedule_step(); }),
+      sweeper(context, pipeline, cache, sharing, relinquisher, environment.upper_cache),
       references(environment.references) {
   link->set_handlers({
       .on_notification =
@@ -51,6 +53,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               return;
             }
             if (notification.has_recall()) {
+              sharing.record_recall(notification.recall());
               recalls.receive_recall(notification.shard_id(), notification.recall());
             } else if (notification.has_space_recall()) {
               grants.receive_recall(notification.shard_id(), notification.space_recall());

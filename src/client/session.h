@@ -15,6 +15,8 @@
 #include "client/lease/lease_acquirer.h"
 #include "client/lease/lease_relinquisher.h"
 #include "client/lease/recall_handler.h"
+#include "client/lease/shared_object_sweeper.h"
+#include "client/lease/sharing_tracker.h"
 #include "client/lease/space_grants.h"
 #include "client/link/session_lease.h"
 #include "client/link/session_opener.h"
@@ -80,6 +82,8 @@ struct Session {
   MemoryGovernor memory;
   UsageCache usage;
   LockTable locks;
+  SharingTracker sharing;
+  SharedObjectSweeper sweeper;
   const ReferenceTable& references;
 };
 

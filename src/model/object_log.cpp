@@ -21,6 +21,7 @@ void ObjectLog::append_change(proto::ObjectChange& change) {
   }
   net_change_.set_allocated_status(change.release_status());
   net_change_.set_is_unreferenced(change.is_unreferenced());
+  net_change_.set_ends_edge_backing(net_change_.ends_edge_backing() || change.ends_edge_backing());
   for (proto::EntryChange& entry : *change.mutable_entries()) {
     append_entry_change(entry);
   }

@@ -7,6 +7,8 @@
 namespace epochfs::scenario {
 namespace {
 
+// After these files the holder has an edge-backed lease on the directory.
+constexpr uint64_t kWarmUpFileCount = 8;
 constexpr uint32_t kDefaultWaiterCount = 200;
 constexpr uint64_t kDefaultOperationCount = 100'000;
 constexpr std::string_view kChangedContent = "changed";
@@ -103,8 +105,9 @@ class HotRecall {
   Result<void> create_files(const std::filesystem::path& mount_point) const {
     const std::filesystem::path directory =
         mount_point / fmt::format("{}{}/0", context_.directory_prefix, kDirectoryName);
-    // The first file acquires an edge-backed lease on the directory.
-    RETURN_IF_ERROR(create_file(directory / "first"));
+    for (uint64_t index = 0; index < kWarmUpFileCount; ++index) {
+      RETURN_IF_ERROR(create_file(directory / fmt::format("warm-up-{}", index)));
+    }
     RETURN_IF_ERROR(send_command(mount_point, "flush"));
     for (uint64_t index = 0; index < file_count_; ++index) {
       RETURN_IF_ERROR(create_file(directory / get_file_name(index)));
@@ -120,7 +123,7 @@ class HotRecall {
     ASSIGN_OR_RETURN(const InodeId inode_id, look_up_file(client, index));
     RETURN_IF_ERROR(has_writers_ ? client.write_data(inode_id, kChangedContent) : Result<void>());
     figures_->latencies.add_sample(wait.get_seconds());
-    RETURN_IF_ERROR(client.verify_entry_count(directory_id_, file_count_ + 1));
+    RETURN_IF_ERROR(client.verify_entry_count(directory_id_, file_count_ + kWarmUpFileCount));
     waiters_.finish_phase();
     return {};
   }

@@ -98,12 +98,12 @@ TEST(Isolation, OfAHolderDoesNotMakeAWaitingWriterIdle) {
   ASSERT_OK(writer.write_file("/source/file", 0, "content"));
   cluster.cut_site(0);
   int relinquish_count = 0;
-  cluster.get_network().set_message_filter(
-      [&](const auto&, const auto&, const proto::Message& message) {
-        const proto::ShardRequest& request = message.shard_request();
-        relinquish_count += request.has_relinquish() && request.shard_id() == 1 ? 1 : 0;
-        return true;
-      });
+  cluster.get_network().set_message_filter([&](const auto&, const auto&,
+                                               const proto::Message& message) {
+    const proto::ShardRequest& request = message.shard_request();
+    relinquish_count += !request.relinquish().limits().empty() && request.shard_id() == 1 ? 1 : 0;
+    return true;
+  });
   cluster.get_world().schedule_task(10s, [&] { cluster.heal_all_cuts(); });
   ASSERT_OK(writer.rename_path("/source/file", "/target/file"));
   EXPECT_EQ(relinquish_count, 0);

@@ -221,6 +221,34 @@ TEST_F(OfficeCut, AnEarlierFileInASharedParentDelaysNoPathWalk) {
   EXPECT_EQ(other_.read_file("/builds/other/main.c"), "source");
 }
 
+TEST_F(OfficeCut, ATreeThatIsFilledRightAfterItsMkdirSurvivesACut) {
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_OK(other_.create_directory(fmt::format("/builds/other-{}", index)));
+    own_id_ = builder_.create_directory(fmt::format("/builds/own-{}", index)).value();
+  }
+  cluster_.cut_site(0);
+  EXPECT_TRUE(save_own_file("output"));
+  other_.set_timeout(2 * kLease);
+  ASSERT_OK(other_.create_directory("/builds/later"));
+  heal_after_expiry();
+  EXPECT_THAT(other_.list_directory("/builds/own-4").value(), ElementsAre("output"));
+}
+
+TEST_F(OfficeCut, WhatWasJustPublishedInASharedDirectoryBlocksNoOtherOffice) {
+  ASSERT_OK(builder_.write_file("/builds/own/first", 0, "result"));
+  ASSERT_OK(builder_.rename_path("/builds/own/first", "/builds/result"));
+  ASSERT_OK(builder_.create_object("/builds/latest",
+                                   {.type = proto::FILE_TYPE_SYMLINK, .symlink_target = "result"}));
+  cluster_.cut_site(0);
+  // The edges must not save a change that the other office's write would invalidate.
+  builder_.set_timeout(1s);
+  EXPECT_THAT(builder_.write_file("/builds/result", 0, "lost"), FailsWith(std::errc::timed_out));
+  other_.set_timeout(2 * kLease);
+  EXPECT_EQ(other_.read_file("/builds/result"), "result");
+  ASSERT_OK(other_.unlink_file("/builds/latest"));
+  heal_after_expiry();
+}
+
 TEST_F(OfficeCut, AListingByAnotherOfficeLeavesTheWriterItsEdges) {
   ASSERT_OK(builder_.create_directory("/builds/own/objects"));
   ASSERT_OK(builder_.create_file("/builds/own/objects/main.o"));
@@ -274,8 +302,13 @@ TEST_F(OfficeCut, TakingOverAFinishedTreeCostsNoRoundTripPerFile) {
 }
 
 TEST_F(OfficeCut, AnEmptySubdirectoryOfAnotherOfficeDoesNotShareItsParent) {
+  cluster_.run_for(40s);  // The conflict on /builds expires.
   ASSERT_OK(other_.create_directory("/builds/other/tree"));
   ASSERT_OK(other_.create_directory("/builds/other/tree/empty"));
+  // The directory is shared for these, because the other office has changed its entries last.
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_OK(builder_.create_file(fmt::format("/builds/other/tree/{}", index)));
+  }
   ASSERT_OK(builder_.create_file("/builds/other/tree/first"));
   ASSERT_OK(builder_.create_file("/builds/other/tree/second"));
   EXPECT_GT(builder_.get_status().accepted_sequence, builder_.get_status().committed_sequence + 1);

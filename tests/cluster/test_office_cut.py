@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import itertools
 import os
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -86,6 +87,75 @@ def test_a_file_in_a_shared_parent_blocks_no_sibling_tree(start_cluster):
             assert content.result(TIMEOUT_SECONDS) == "source"
         finally:
             cluster.heal()
+
+
+def test_a_cut_right_after_a_mkdir_in_a_shared_parent_loses_nothing(start_cluster):
+    cluster = start_cluster(sites=2, rtt="20ms", lease=f"{LEASE_SECONDS}s")
+    builds, other_builds = (mount / "builds" for mount in cluster.mounts)
+    (other_builds / "job-1").mkdir(parents=True)
+    (builds / "job-0").mkdir()
+
+    with ThreadPoolExecutor() as pool:
+        cluster.partition("site-0")
+        try:
+            write = pool.submit((builds / "job-0" / "output").write_text, "content")
+            pool.submit((other_builds / "job-2").mkdir).result(TIMEOUT_SECONDS)
+        finally:
+            cluster.heal()
+        write.result(TIMEOUT_SECONDS)
+
+    cluster.flush(0)
+    assert (other_builds / "job-0" / "output").read_text() == "content"
+    cluster.check_file_system(1)
+
+
+def test_builds_with_a_shared_ccache_directory_continue_beside_a_cut(start_cluster, tmp_path):
+    cluster = start_cluster(sites=2, mounts=4, rtt="4ms", lease=f"{LEASE_SECONDS}s")
+    (cluster.mounts[0] / "ccache").mkdir()
+    output_counts = [0] * len(cluster.mounts)
+    stop_event = threading.Event()
+
+    def run_build(mount_index):
+        tree = cluster.mounts[mount_index] / f"tree-{mount_index}"
+        tree.mkdir()
+        environment = {
+            "PATH": os.environ["PATH"],
+            "CCACHE_DIR": str(tree.parent / "ccache"),
+            "CCACHE_TEMPDIR": str(tmp_path),
+        }
+        while not stop_event.is_set():
+            name = f"source_{mount_index}_{output_counts[mount_index]}"
+            (tree / f"{name}.c").write_text(f"int {name};")
+            command = ["ccache", "gcc", "-c", f"{name}.c"]
+            subprocess.run(command, cwd=tree, env=environment, check=True)
+            output_counts[mount_index] += 1
+
+    def wait_for_outputs(site_index, output_count):
+        expected_count = max(output_counts[site_index::2]) + output_count
+        wait_until(lambda: min(output_counts[site_index::2]) >= expected_count)
+
+    with ThreadPoolExecutor(len(cluster.mounts)) as pool:
+        builds = [pool.submit(run_build, index) for index in range(len(cluster.mounts))]
+        try:
+            # A file that is created under its final name is edge-backed until it is idle or read.
+            for digit in "0123456789abcdef":
+                wait_until((cluster.mounts[1] / "ccache" / digit / "CACHEDIR.TAG").exists)
+            wait_for_outputs(site_index=0, output_count=8)
+            cluster.partition("site-0")
+            # These use every first-level directory and about half of the 256 others.
+            wait_for_outputs(site_index=1, output_count=40)
+            cluster.heal()
+            wait_for_outputs(site_index=0, output_count=2)
+        finally:
+            cluster.heal()
+            stop_event.set()
+            for build in builds:
+                build.result(TIMEOUT_SECONDS)
+
+    for mount_index, output_count in enumerate(output_counts):
+        cluster.flush(mount_index)
+        assert len(list(cluster.mounts[1].glob(f"tree-{mount_index}/*.o"))) == output_count
+    cluster.check_file_system(1)
 
 
 def test_a_committed_append_succeeds_although_its_lock_was_lost_meanwhile(start_cluster):

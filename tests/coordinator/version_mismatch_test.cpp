@@ -35,6 +35,9 @@ TEST_P(VersionMismatch, DiscardsItsEpochAndTheSuccessorsAndIsReported) {
   const InodeId file_id = reader.create_file("/file", "old").value();
   TestClient& writer = add_writer(cluster, "/d", {.client = {.home_shard_id = GetParam()}});
   ASSERT_OK(writer.create_file("/d/earlier", "content"));
+  for (int index = 0; index < 4; ++index) {  // After these the file is not shared.
+    ASSERT_OK(writer.write_file("/file", 0, "old"));
+  }
   cluster.run_for(1s);  // Seals the epoch.
   const Sequence earlier_sequence = writer.get_status().accepted_sequence;
   plant_version_mismatch(cluster, earlier_sequence + 1, file_id);

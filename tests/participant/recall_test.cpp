@@ -227,21 +227,6 @@ TEST_F(Recall, RevocationIsIgnoredOnceARecoveryHasValidatedAPart) {
   EXPECT_FALSE(*reader);
 }
 
-TEST_F(Recall, OnlyRepeatedRecentConflictsOfWritersLowerEdgeBackedLeases) {
-  const auto acquire_root = [&](SessionId session_id) {
-    return find_mode(shard.acquire_range(session_id, kRoot, kEdgeBacked).leases(), kRoot.begin);
-  };
-  EXPECT_EQ(acquire_root(kHolder), kEdgeBacked);
-  for (int round = 0; round < 5; ++round) {
-    shard.acquire_range(kFirst, kRoot, kShared);
-    EXPECT_EQ(acquire_root(kHolder), kEdgeBacked);
-  }
-  EXPECT_EQ(acquire_root(kFirst), kEdgeBacked);
-  EXPECT_EQ(acquire_root(kHolder), kExclusive);
-  shard.run_for(seconds(60));
-  EXPECT_EQ(acquire_root(kHolder), kEdgeBacked);
-}
-
 TEST_F(Recall, MalformedAndStaleRangesFail) {
   const auto get_error_number = [&](const KeyRange& range, LeaseMode mode) {
     return shard.send_acquire(kFirst, range, mode)->value().failure().error_number();

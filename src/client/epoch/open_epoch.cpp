@@ -30,6 +30,7 @@ void encode_contents(const PendingChange& change, const BlockCache& blocks,
     *message.mutable_punched_blocks() = change.punched_blocks;
   }
   message.set_is_unreferenced(inode.is_destroyed);
+  message.set_ends_edge_backing(change.ends_edge_backing);
   for (const auto& [name, pending] : change.entries) {
     proto::EntryChange& entry = *message.add_entries();
     entry.set_name(name);

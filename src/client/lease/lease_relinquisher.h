@@ -36,6 +36,8 @@ class LeaseRelinquisher {
   // changes stop, so that other sessions' path walks need no recall and do not wait for a cut
   // office.
   void record_shared_directory_change(InodeId directory_id);
+  // Returns the number of requests, and runs `on_reply` for each.
+  size_t send_limits(const std::vector<proto::Lease>& limits, const Task& on_reply = [] {});
 
  private:
   void downgrade_shared_directories();
@@ -43,8 +45,6 @@ class LeaseRelinquisher {
   void relinquish_vacant_ranges();
   void schedule_release(InodeId inode_id);
   void relinquish_released_objects();
-  // Returns the number of requests, and runs `on_reply` for each.
-  size_t send_limits(const std::vector<proto::Lease>& limits, const Task& on_reply = [] {});
 
   SessionContext& context_;
   ShardRequester& requester_;

@@ -72,9 +72,9 @@ void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
     return;
   }
   const LeaseMiss miss{inode_id, directory_id};
-  require_exclusive({inode_id, kStatusPosition}, true, miss);
+  require_exclusive({inode_id, kStatusPosition}, miss);
   if (is_access_changed) {
-    require_exclusive({inode_id, kAccessPosition}, true, miss);
+    require_exclusive({inode_id, kAccessPosition}, miss);
   } else {
     require_access(inode_id, directory_id);
   }
@@ -94,8 +94,8 @@ void LeaseCheck::require_write_back(InodeId inode_id, bool is_access_changed) {
   const LeaseMode access_mode = session_.cache.get_mode({inode_id, kAccessPosition});
   if (!is_exclusive(session_.cache.get_mode({inode_id, kStatusPosition})) ||
       !(is_access_changed ? is_exclusive(access_mode) : is_readable(access_mode))) {
-    require_exclusive({inode_id, kStatusPosition}, true, {inode_id});
-    require_exclusive({inode_id, kAccessPosition}, true, {inode_id});
+    require_exclusive({inode_id, kStatusPosition}, {inode_id});
+    require_exclusive({inode_id, kAccessPosition}, {inode_id});
     return;
   }
   skips_missing_leases_ = true;
@@ -111,32 +111,25 @@ void LeaseCheck::require_time_change(InodeId inode_id) {
     require_object_change(inode_id, /*is_access_changed=*/false);
     return;
   }
-  const bool is_merged = require_mergeable_status(inode_id, true, {inode_id});
+  const bool is_merged = require_mergeable_status(inode_id, {inode_id});
   require_access(inode_id);
   if (!is_merged) {
     require_pins(file->get_parent_id());
   }
 }
 
-void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name,
-                                      const EntryChangeOptions& options) {
+void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding) {
   const LeaseMiss miss{
-      .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = options.is_adding};
-  // The session's own directories, and a series of changes, should not cost a round trip each.
-  const bool prefers_edge_backing =
-      !is_hot(directory_id) &&
-      (options.prefers_edge_backing || session_.allocator.is_own_id(directory_id) ||
-       is_last_writer(directory_id));
-  require_exclusive({directory_id, name.position}, prefers_edge_backing, miss);
-  require_mergeable_status(directory_id, prefers_edge_backing, miss);
+      .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = is_adding};
+  require_exclusive({directory_id, name.position}, miss);
+  require_mergeable_status(directory_id, miss);
   require_pins(directory_id);
 }
 
-bool LeaseCheck::require_mergeable_status(InodeId inode_id, bool prefers_edge_backing,
-                                          const LeaseMiss& miss) {
+bool LeaseCheck::require_mergeable_status(InodeId inode_id, const LeaseMiss& miss) {
   const bool is_merged = is_hot(inode_id);
   changes_hot_object_ = changes_hot_object_ || is_merged;
-  LeaseNeed status = make_exclusive_need({inode_id, kStatusPosition}, prefers_edge_backing);
+  LeaseNeed status = make_exclusive_need({inode_id, kStatusPosition}, miss.directory_id);
   status.is_held = status.is_held || is_merged;
   status.is_mergeable = true;
   require_mode(status, miss);
@@ -178,13 +171,22 @@ void LeaseCheck::require_shared(const KeyRange& range, const LeaseMiss& miss) {
       {range, proto::LEASE_MODE_SHARED, is_readable(session_.cache.get_weakest_mode(range))}, miss);
 }
 
-void LeaseCheck::require_exclusive(Key key, bool prefers_edge_backing, const LeaseMiss& miss) {
-  require_mode(make_exclusive_need(key, prefers_edge_backing), miss);
+void LeaseCheck::require_exclusive(Key key, const LeaseMiss& miss) {
+  require_mode(make_exclusive_need(key, miss.directory_id), miss);
 }
 
-LeaseNeed LeaseCheck::make_exclusive_need(Key key, bool prefers_edge_backing) {
+LeaseNeed LeaseCheck::make_exclusive_need(Key key, InodeId directory_id) {
   const LeaseMode held_mode = session_.cache.get_mode(key);
-  prefers_edge_backing = prefers_edge_backing && session_.pipeline.has_edges();
+  if (held_mode != proto::LEASE_MODE_EDGE_BACKED && session_.pipeline.has_edges()) {
+    const Inode* inode = session_.cache.find_inode(key.inode_id);
+    if (inode != nullptr) {
+      session_.sharing.prepare_change(*inode, start_time_);
+    }
+    const InodeId known_id = inode != nullptr && inode->has_access ? key.inode_id : directory_id;
+    changes_shared_object_ = changes_shared_object_ || is_hot(key.inode_id) ||
+                             session_.sharing.is_shared(known_id, start_time_);
+  }
+  const bool prefers_edge_backing = session_.pipeline.has_edges() && !changes_shared_object_;
   // Waiting once for an edge-backed lease costs the round trip that every save would cost without.
   const bool is_held =
       held_mode == proto::LEASE_MODE_EDGE_BACKED ||
@@ -212,12 +214,6 @@ void LeaseCheck::require_pins(InodeId directory_id) {
           is_satisfied_ && !skips_missing_leases_ ? cache.find_inode(directory_id) : nullptr) {
     directory->pin_generation = cache.get_pin_generation();
   }
-}
-
-bool LeaseCheck::is_last_writer(InodeId inode_id) const {
-  const Inode* inode = session_.cache.find_inode(inode_id);
-  return inode != nullptr && inode->has_status &&
-         inode->status.version().session_id() == session_.context.session_id;
 }
 
 bool LeaseCheck::is_hot(InodeId inode_id) const {

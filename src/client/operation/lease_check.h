@@ -35,14 +35,8 @@ class LeaseCheck {
   // For the write-back of pages, which arrives one page at a time and has no caller to inform.
   void skip_commit_wait() { skips_commit_wait_ = true; }
 
-  struct EntryChangeOptions {
-    bool is_adding = false;
-    // One change in another session's directory need not block other offices after an expiry.
-    bool prefers_edge_backing = true;
-  };
   // For a change to one name. It pins the directory and its ancestors.
-  void require_entry_change(InodeId directory_id, const EntryName& name,
-                            const EntryChangeOptions& options);
+  void require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding);
 
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] bool is_satisfied() const { return is_satisfied_; }
@@ -59,13 +53,12 @@ class LeaseCheck {
  private:
   void require_mode(const LeaseNeed& need, LeaseMiss miss);
   void require_shared(const KeyRange& range, const LeaseMiss& miss);
-  void require_exclusive(Key key, bool prefers_edge_backing, const LeaseMiss& miss);
-  LeaseNeed make_exclusive_need(Key key, bool prefers_edge_backing);
+  void require_exclusive(Key key, const LeaseMiss& miss);
+  LeaseNeed make_exclusive_need(Key key, InodeId directory_id);
   // Returns whether the object is hot.
-  bool require_mergeable_status(InodeId inode_id, bool prefers_edge_backing, const LeaseMiss& miss);
+  bool require_mergeable_status(InodeId inode_id, const LeaseMiss& miss);
   void require_pins(InodeId directory_id);
   [[nodiscard]] bool is_hot(InodeId inode_id) const;
-  [[nodiscard]] bool is_last_writer(InodeId inode_id) const;
   [[nodiscard]] bool should_request_backing(InodeId inode_id) const;
 
   Session& session_;
@@ -76,6 +69,7 @@ class LeaseCheck {
   bool skips_missing_leases_ = false;
   bool skips_commit_wait_ = false;
   bool is_edge_backed_ = true;
+  bool changes_shared_object_ = false;  // No further lease then needs edge backing.
   bool changes_hot_object_ = false;
 };
 

@@ -69,6 +69,29 @@ void Mutation::add_link(Inode& parent, const EntryName& name, Inode& child) {
   std::rotate(std::upper_bound(parent_ids.begin(), parent_ids.end() - 1, parent.inode_id),
               parent_ids.end() - 1, parent_ids.end());
   change_entry(parent, name, child, true);
+  if (pending_changes_ && should_end_edge_backing(child)) {
+    end_edge_backing(child);
+  }
+}
+
+// Other offices may need whatever appears in a shared directory. Only a file that is being written
+// keeps its edge backing there.
+bool Mutation::should_end_edge_backing(const Inode& child) const {
+  const bool is_new = child.creation_sequence == epoch_.get_accepted_sequence();
+  if (child.is_directory()) {
+    return is_new && session_.sharing.is_shared(child.inode_id, start_time_);
+  }
+  return child.access.type() != proto::FILE_TYPE_REGULAR || (!is_new && !child.page_reservation);
+}
+
+// A separate request could be lost in a cut that follows the commit.
+void Mutation::end_edge_backing(Inode& inode) {
+  const KeyRange range = make_object_range(inode.inode_id);
+  epoch_.record_change(inode).ends_edge_backing = true;
+  session_.cache.limit_leases(range, proto::LEASE_MODE_EXCLUSIVE);
+  session_.acquirer.add_barrier({.range = range,
+                                 .limit = proto::LEASE_MODE_EXCLUSIVE,
+                                 .sequence = epoch_.get_accepted_sequence()});
 }
 
 void Mutation::remove_link(Inode& parent, const EntryName& name, Inode& child) {
@@ -117,6 +140,10 @@ void Mutation::report_change(Inode& inode) {
     record_changed_keys(make_key_range(inode.inode_id, kStatusPosition));
   }
   session_.activity.record_change(inode, start_time_);
+  // The number of edge-backed writes to a file says nothing about its directory.
+  if (inode.is_directory() || pending_changes_) {
+    session_.sharing.record_change(inode, epoch_.get_accepted_sequence());
+  }
   if (inode.last_change_sequence == 0) {
     session_.acquirer.get_prefetcher().record_first_change();
   }

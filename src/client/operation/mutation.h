@@ -52,6 +52,8 @@ class Mutation {
 
  private:
   // Tells the components that adapt to the workload. Call it before the epoch records the change.
+  [[nodiscard]] bool should_end_edge_backing(const Inode& child) const;
+  void end_edge_backing(Inode& inode);
   void report_change(Inode& inode);
   void record_changed_keys(const KeyRange& range);
   void change_entry(Inode& parent, const EntryName& name, Inode& child, bool is_added);

@@ -122,11 +122,10 @@ void inherit_group(const proto::Access& parent, proto::Access& child) {
 
 }  // namespace
 
-Result<EntryTarget> OperationAttempt::prepare_entry_change(
-    LeaseCheck& check, InodeId parent_id, const EntryName& name,
-    const LeaseCheck::EntryChangeOptions& options) {
+Result<EntryTarget> OperationAttempt::prepare_entry_change(LeaseCheck& check, InodeId parent_id,
+                                                           const EntryName& name, bool is_adding) {
   RETURN_IF_ERROR(validate_name(name.name));
-  check.require_entry_change(parent_id, name, options);
+  check.require_entry_change(parent_id, name, is_adding);
   return read_entry(check, parent_id, name);
 }
 
@@ -161,11 +160,8 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
   }
 
   const EntryName entry_name = make_entry_name(name);
-  ASSIGN_OR_RETURN(
-      const EntryTarget existing,
-      prepare_entry_change(
-          check, parent_id, entry_name,
-          {.is_adding = true, .prefers_edge_backing = options.type != proto::FILE_TYPE_DIRECTORY}));
+  ASSIGN_OR_RETURN(const EntryTarget existing, prepare_entry_change(check, parent_id, entry_name,
+                                                                    /*is_adding=*/true));
   if (existing.child_id != 0) {
     return make_exists_error(name);
   }
@@ -193,7 +189,7 @@ Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent
   const EntryName entry_name = make_entry_name(name);
   check.require_object_change(inode_id, true);
   ASSIGN_OR_RETURN(const EntryTarget existing,
-                   prepare_entry_change(check, parent_id, entry_name, {.is_adding = true}));
+                   prepare_entry_change(check, parent_id, entry_name, /*is_adding=*/true));
   if (existing.child_id != 0) {
     return make_exists_error(name);
   }
@@ -232,9 +228,8 @@ Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view 
                                             bool is_directory_expected) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
   const EntryName entry_name = make_entry_name(name);
-  ASSIGN_OR_RETURN(const EntryTarget target,
-                   prepare_entry_change(check, parent_id, entry_name,
-                                        {.prefers_edge_backing = !is_directory_expected}));
+  ASSIGN_OR_RETURN(const EntryTarget target, prepare_entry_change(check, parent_id, entry_name,
+                                                                  /*is_adding=*/false));
   if (target.child_id == 0) {
     return make_absent_error(name);
   }
@@ -260,8 +255,8 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
   const EntryName source_entry = make_entry_name(source_name);
   const EntryName target_entry = make_entry_name(target_name);
-  check.require_entry_change(source_parent_id, source_entry, {});
-  check.require_entry_change(target_parent_id, target_entry, {.is_adding = true});
+  check.require_entry_change(source_parent_id, source_entry, /*is_adding=*/false);
+  check.require_entry_change(target_parent_id, target_entry, /*is_adding=*/true);
   ASSIGN_OR_RETURN(const EntryTarget source, read_entry(check, source_parent_id, source_entry));
   ASSIGN_OR_RETURN(const EntryTarget target, read_entry(check, target_parent_id, target_entry));
   const bool is_exchange = mode == RenameMode::kExchange;

@@ -128,8 +128,7 @@ class OperationAttempt final : public Operation {
   // Requires the leases for changing the name. Returns its target as soon as that is known, so
   // that the call can fail without them or name further leases.
   Result<EntryTarget> prepare_entry_change(LeaseCheck& check, InodeId parent_id,
-                                           const EntryName& name,
-                                           const LeaseCheck::EntryChangeOptions& options);
+                                           const EntryName& name, bool is_adding);
   Result<EntryTarget> read_entry(const LeaseCheck& check, InodeId parent_id, const EntryName& name);
   Result<void> remove_entry(InodeId parent_id, std::string_view name, bool is_directory_expected);
 

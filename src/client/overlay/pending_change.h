@@ -22,6 +22,7 @@ struct PendingChange {
   Inode* inode = nullptr;  // Null if the epoch both created and destroyed it.
   bool is_creation = false;
   bool is_access_changed = false;
+  bool ends_edge_backing = false;
   uint64_t counted_access_bytes = 0;  // Included in the size of the epoch.
   SessionId expected_session_id = 0;
   Sequence expected_sequence = 0;

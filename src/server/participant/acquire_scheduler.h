@@ -57,7 +57,6 @@ class AcquireScheduler {
   void record_part(SessionId session_id, const proto::ChangeSet& part) {
     changes_.record_part(session_id, part);
     for (const proto::ObjectChange& change : part.objects()) {
-      contention_.record_change(change.inode_id(), session_id);
       hot_objects_.record_change(session_id, change);
     }
   }

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kHistoryTimeout = std::chrono::seconds(30);
 // Reading a tree that one session wrote, and then writing it again, takes two conflicts.
 constexpr int kContendedConflictCount = 3;
-// Saving a document takes fewer changes, and writing a log or a large file takes more.
-constexpr uint64_t kSoleWriterChangeCount = 16;
 constexpr size_t kManyHolderCount = 8;
 // Two writers make an object hot if they alternate this often, each within the timeout. One that
 // takes over the other's finished work does not.
@@ -49,22 +47,7 @@ void ContentionTracker::remove_subtree_writer(InodeId directory_id, SessionId wr
 bool ContentionTracker::is_shared(InodeId inode_id, SessionId session_id, TimePoint now) const {
   const auto history = histories_.find(inode_id);
   return history != histories_.end() &&
-         (is_contended(history->second, now) ||
-          history->second.subtree_writers.count_others(session_id, now - kHistoryTimeout) != 0);
-}
-
-void ContentionTracker::record_change(InodeId inode_id, SessionId writer_id) {
-  if (const auto element = histories_.find(inode_id); element != histories_.end()) {
-    History& history = element->second;
-    history.change_count = history.last_changer_id == writer_id ? history.change_count + 1 : 1;
-    history.last_changer_id = writer_id;
-  }
-}
-
-bool ContentionTracker::is_sole_writer(InodeId inode_id, SessionId session_id) const {
-  const auto history = histories_.find(inode_id);
-  return history != histories_.end() && history->second.last_changer_id == session_id &&
-         history->second.change_count >= kSoleWriterChangeCount;
+         history->second.subtree_writers.count_others(session_id, now - kHistoryTimeout) != 0;
 }
 
 bool ContentionTracker::is_contended(const History& history, TimePoint now) {

@@ -24,14 +24,9 @@ class ContentionTracker {
   // Reports that `writer_id` has recently made changes in a subdirectory of `directory_id`.
   void record_subtree_writer(InodeId directory_id, SessionId writer_id, TimePoint now);
   void remove_subtree_writer(InodeId directory_id, SessionId writer_id);
-  // Whether other sessions are likely to need the object soon, because it is contended or they
-  // write beneath it. A lease of `session_id` on it must then not outlast an office cut.
+  // Whether other sessions write beneath the directory. A lease of `session_id` on it must then not
+  // outlast an office cut.
   [[nodiscard]] bool is_shared(InodeId inode_id, SessionId session_id, TimePoint now) const;
-
-  // Reports that a change of `writer_id` to the object has committed.
-  void record_change(InodeId inode_id, SessionId writer_id);
-  // Whether `session_id` has made all of a long series of latest changes to a recalled object.
-  [[nodiscard]] bool is_sole_writer(InodeId inode_id, SessionId session_id) const;
 
   // Reports that `writer_id` makes a mergeable change to an object whose status
   // `holder_count` other sessions hold.
@@ -60,8 +55,6 @@ class ContentionTracker {
     TimePoint last_conflict_time;
     SessionId last_waiter_id = 0;
     int conflict_count = 0;
-    SessionId last_changer_id = 0;
-    uint64_t change_count = 0;  // The consecutive commits of that session.
     RecentWriters merging_writers;
     int alternation_count = 0;  // The consecutive quick changes of the latest of those.
     RecentWriters subtree_writers;

@@ -288,11 +288,6 @@ LeaseMode GrantPlanner::limit_edge_backing(InodeId inode_id, const proto::Object
   if (mode != proto::LEASE_MODE_EDGE_BACKED) {
     return mode;
   }
-  // Otherwise one session that polls a file would cost its writer a round trip for each write.
-  if (object != nullptr && object->access().type() == proto::FILE_TYPE_REGULAR &&
-      inputs_.contention.is_sole_writer(inode_id, inputs_.session_id)) {
-    return mode;
-  }
   const bool is_lowered = (object == nullptr && inputs_.rights.is_restricted()) ||
                           inputs_.contention.is_shared(inode_id, inputs_.session_id, inputs_.now);
   return is_lowered ? proto::LEASE_MODE_EXCLUSIVE : mode;

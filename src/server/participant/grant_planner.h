@@ -77,7 +77,7 @@ class GrantPlanner {
   [[nodiscard]] bool is_optional_object_reachable(InodeId inode_id) const;
   // Whether the credential may see all entries of `object`, which may be null.
   [[nodiscard]] bool may_list(const proto::Object* object) const;
-  // Lowers EDGE_BACKED on a contended object, and on an unused id for a restricted credential. That
+  // Lowers EDGE_BACKED on a shared directory, and on an unused id for a restricted credential. That
   // mode lets it create an object, which it may do only under its own fresh ids.
   [[nodiscard]] LeaseMode limit_edge_backing(InodeId inode_id, const proto::Object* object,
                                              LeaseMode mode) const;

@@ -52,6 +52,13 @@ class Slice {
         return false;
       }
       apply_attributes(first_sequence, change);
+      // The leases on the entries of an existing directory may be too many for one slice.
+      if (change.ends_edge_backing() && (!change.has_expected_version() ||
+                                         record_.access().type() != proto::FILE_TYPE_DIRECTORY)) {
+        PROBE("participant.edge_backing_ended");
+        tables_.leases.lower_lease(session_id, make_object_range(change.inode_id()),
+                                   proto::LEASE_MODE_EXCLUSIVE);
+      }
     }
     const bool is_finished = has_blocks(record_) ? apply_writes(change) : apply_entries(change);
     if (!is_finished || !change.is_unreferenced() ||
