@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <memory>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "config/stored_cluster_map.h"
 #include "server/host/server_host.h"
 #include "server/shard_metrics.h"
+#include "shared_cache/cache_service.h"
 #include "storage/disk_budget.h"
 
 namespace epochfs::cli {
@@ -20,10 +22,12 @@ namespace {
 
 constexpr Duration kHandoverTimeout = std::chrono::seconds(2);
 constexpr Duration kHandoverPollInterval = std::chrono::milliseconds(5);
+constexpr uint64_t kMaxDeltaBaseCount = 1U << 21U;  // Their index takes 92 MB.
 
 struct ServerOptions {
   DaemonOptions daemon;
   uint64_t cache_bytes = 1280 * kMiB;
+  uint64_t delta_cache_limit_bytes = 64 * kGiB;
 };
 
 void hand_over_leaderships(server::ServerHost& host) {
@@ -54,6 +58,20 @@ config::NodeIdentity make_identity(const config::ClusterConfig& config, ServerId
           .placement = fmt::format("{} servers, shard_count {}, replica_count {}",
                                    map.server_addresses_size(), map.shards_size(),
                                    map.shards(0).server_ids_size())};
+}
+
+// The cache takes an eighth of the reserve, and gives it up long before the disk is full.
+shared_cache::CacheServiceOptions fit_delta_cache_to_disk(const ServerOptions& options,
+                                                          const std::string& cluster_name,
+                                                          uint64_t reserve_bytes) {
+  const uint64_t capacity_bytes = std::min(options.delta_cache_limit_bytes, reserve_bytes / 8);
+  return {.disk = {.path = std::filesystem::absolute(options.daemon.data_directory / "delta-cache"),
+                   .identity = cluster_name,
+                   .capacity_bytes = capacity_bytes,
+                   .max_record_count = std::min(capacity_bytes / (2 * kKiB), kMaxDeltaBaseCount),
+                   .min_free_bytes = std::min(reserve_bytes, 4 * kGiB),
+                   .is_write_through = true},
+          .peer_role = proto::ROLE_SERVER};
 }
 
 Result<void> run_server(const ServerOptions& options) {
@@ -92,6 +110,13 @@ Result<void> run_server(const ServerOptions& options) {
                                      .get_disk_headroom_bytes = [&disk = *daemon.disk_monitor] {
                                        return disk.get_headroom_bytes();
                                      }});
+  net::ThreadedRuntime& cache_runtime =
+      daemon.network->create_runtime(shared_cache::kCacheServiceId);
+  std::optional<shared_cache::CacheService> delta_cache;
+  cache_runtime.run_serialized([&] {
+    delta_cache.emplace(cache_runtime, fit_delta_cache_to_disk(options, config.name,
+                                                               daemon.disk_bytes - capacity_bytes));
+  });
   const absl::Cleanup stop_threads = [&platform] { platform.stop_threads(); };
   RETURN_IF_ERROR(host.start_nodes());
   RETURN_IF_ERROR(daemon.network->start_listening());
@@ -114,6 +139,9 @@ void add_server_command(CLI::App& parent) {
   add_size_option(command, "--cache-size", options->cache_bytes,
                   "Memory for the caches and write buffers of all replicas")
       ->default_str("1280MiB");
+  add_size_option(command, "--delta-cache", options->delta_cache_limit_bytes,
+                  "Disk space for the bases of uploaded deltas, or 0 for none")
+      ->default_str("64GiB");
   set_command_action(command, [options] { return run_server(*options); });
 }
 

@@ -69,6 +69,8 @@ struct ClientStatus {
   PrefetchCounters prefetch;
   uint64_t wan_sent_bytes = 0;
   uint64_t wan_received_bytes = 0;
+  uint64_t wan_omitted_bytes = 0;  // File data that deltas kept off the link, before compression.
+  uint64_t decoding_error_count = 0;  // Encoded batches that had to be sent again.
 
   // Set once the servers have lost a state that this client had used. Every call then fails.
   std::optional<std::string> history_loss;

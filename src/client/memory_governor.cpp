@@ -54,7 +54,7 @@ void MemoryGovernor::evict_objects(const std::function<bool(InodeId)>& is_needed
     if (has_uncommitted_mutations) {
       PROBE("client.memory_pushout");
       pushout_sequence_ = accepted_sequence;
-      pipeline_.request_flush(accepted_sequence);
+      pipeline_.request_upload(accepted_sequence);
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "client/client.h"
 #include "client/link/shard_link.h"
@@ -18,6 +19,8 @@ struct ClientCounters {
   uint64_t home_shard_move_count = 0;
   uint64_t block_request_count = 0;
   PrefetchCounters prefetch;
+  uint64_t omitted_bytes = 0;
+  uint64_t decoding_error_count = 0;
   uint64_t ended_sent_bytes = 0;  // Of the sessions that have ended.
   uint64_t ended_received_bytes = 0;
 };
@@ -34,6 +37,7 @@ struct SessionContext {
   // attempt.
   Task retry_operations;
   uint64_t standing_credit_bytes = kMinStandingCreditBytes;  // As of the latest renewal.
+  std::string delta_secret{};                                // The same.
 
   // The shares of the memory limit. The remainder covers batches and replies in flight.
   [[nodiscard]] uint64_t get_metadata_limit_bytes() const { return options.memory_limit_bytes / 2; }

@@ -55,6 +55,8 @@ ClientStatus SessionLifeCycle::get_status() const {
   status.store_discard_count = store_discard_count_;
   status.prefetch = counters_.prefetch;
   status.prefetch.wait_duration = operations_.get_miss_duration();
+  status.wan_omitted_bytes = counters_.omitted_bytes;
+  status.decoding_error_count = counters_.decoding_error_count;
   status.wan_sent_bytes = counters_.ended_sent_bytes;
   status.wan_received_bytes = counters_.ended_received_bytes;
   status.history_loss = history_loss_;

@@ -57,6 +57,10 @@ void add_connection_metrics(const client::ClientStatus& status, MetricList& list
   list.add_metric("mount_edges", "Edges of the mount's site.", status.edge_count);
   list.add_metric("mount_connected_edges", "Edges that the mount is connected to.",
                   status.connected_edge_count);
+  list.add_metric("mount_wan_omitted_bytes_total", "File data that deltas kept off the link.",
+                  status.wan_omitted_bytes);
+  list.add_metric("mount_decoding_errors_total", "Encoded batches that had to be sent again.",
+                  status.decoding_error_count);
   list.add_metric("mount_wan_sent_bytes_total", "Bytes sent to the servers.",
                   status.wan_sent_bytes);
   list.add_metric("mount_wan_received_bytes_total", "Bytes received from the servers.",

@@ -116,6 +116,7 @@ def check_shared_objects(
     orphan_failures = list_orphan_failures(records, clock_error_ns)
     for phase in select_records(records, SharingPhase):
         check_generation.check_sharing_phase(phase, faults, orphan_failures, report)
+        report.evidence["phases of a mount that has sent deltas"] += phase.has_sent_deltas
 
 
 def check_streams(

@@ -131,6 +131,7 @@ class SharingPhase(Record):
     errors: list[str] = field(default_factory=list)
     recovery_report: str = ""
     fills_space: bool = False
+    has_sent_deltas: bool = False  # Since the mount started.
 
 
 @dataclass(frozen=True)

@@ -26,8 +26,17 @@ FILL_WRITE_BYTES = 32 * PAGE_BYTES
 FILL_FILE_BYTES = 8 * FILL_WRITE_BYTES
 # More pages than a refused write of FILL_WRITE_BYTES can leave free, each in a block of its own.
 SPARSE_OFFSETS = range(15 * PAGE_BYTES, 48 * 16 * PAGE_BYTES, 16 * PAGE_BYTES)
+UNIQUE_SECTOR_BYTES = 16
 GUARD_METHODS = ("chmod", "chown", "acl", "ancestor", "move", "link", "link_chmod")
 Slot = tuple[Node, str]
+
+
+def make_similar(data: bytes) -> bytes:
+    """Keeps only the start of each sector unique, so that mounts send the result as a delta."""
+    result = bytearray(Random(0).randbytes(len(data)))
+    for offset in range(0, len(data), SECTOR_BYTES):
+        result[offset : offset + UNIQUE_SECTOR_BYTES] = data[offset : offset + UNIQUE_SECTOR_BYTES]
+    return bytes(result)
 
 
 def mutate_randomly(stream: Stream, top_slots: list[Slot], random: Random) -> None:
@@ -62,7 +71,8 @@ def mutate_randomly(stream: Stream, top_slots: list[Slot], random: Random) -> No
         offset = random.choice(SECTOR_OFFSETS)
         is_large = offset % PAGE_BYTES == 0 and random.random() < 0.4
         size_bytes = PAGE_BYTES * random.randint(1, 20) if is_large else SECTOR_BYTES
-        stream.write_data(node, offset, random.randbytes(size_bytes))
+        data = random.randbytes(size_bytes)
+        stream.write_data(node, offset, make_similar(data) if is_large and data[0] % 2 else data)
 
 
 def cycle_secrets(stream: Stream, tree: Node, random: Random) -> Iterator[None]:

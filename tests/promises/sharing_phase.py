@@ -90,13 +90,18 @@ def wait_for_activity(activity: Activity, pid: int, name: str) -> str:
     return error
 
 
+def query_status_value(workload: Workload, section: str, name: str) -> int | None:
+    command = [str(workload.binary), "status", "--json", str(workload.root.parent)]
+    result = subprocess.run(command, capture_output=True, text=True)
+    value = json.loads(result.stdout)[section].get(name) if result.returncode == 0 else None
+    return None if value is None else int(value)
+
+
 def query_session_start_ns(workload: Workload) -> int:
     """Returns a lower bound on the start time of the mount's current or next session."""
     start_ns = time.time_ns()
-    command = [str(workload.binary), "status", "--json", str(workload.root.parent)]
-    result = subprocess.run(command, capture_output=True, text=True)
-    age_ms = json.loads(result.stdout)["session"].get("age_ms") if result.returncode == 0 else None
-    return 0 if age_ms is None else start_ns - (int(age_ms) + 1) * 10**6
+    age_ms = query_status_value(workload, "session", "age_ms")
+    return 0 if age_ms is None else start_ns - (age_ms + 1) * 10**6
 
 
 def start_process(function: ActivityFunction, activity: Activity) -> int:

@@ -97,7 +97,10 @@ class Writer:
             if errors and (error := capture_error(lambda: os.fstatvfs(root))):
                 errors.append(get_error_name(error))
             header = (start_ns, time.time_ns(), self._workload.mount_index, "", "".join(errors[:1]))
-            phase = SharingPhase(*header, kind, errors, report, self._workload.fills_space)
+            omitted_bytes = sharing_phase.query_status_value(self._workload, "wan", "omitted_bytes")
+            phase = SharingPhase(
+                *header, kind, errors, report, self._workload.fills_space, bool(omitted_bytes)
+            )
             self._history.append_record(phase)
         if self._may_have_write_back_errors:
             self._retry_maintenance()

@@ -202,6 +202,11 @@ void SimulatedCluster::add_server() {
           .leases = options_.lease_table_options,
           .replica = options_.replica_options});
   hosts_[address] = &servers_.back();
+  if (options_.delta_cache_bytes != 0) {
+    servers_.back().start_cache_service({{.path = get_cache_path(servers_.back().get_address()),
+                                          .capacity_bytes = options_.delta_cache_bytes},
+                                         proto::ROLE_SERVER});
+  }
 }
 
 void SimulatedCluster::add_edge(uint32_t site_index) {

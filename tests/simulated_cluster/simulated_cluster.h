@@ -46,6 +46,7 @@ struct SimulatedClusterOptions {
   raft::ReplicaOptions replica_options;  // Without the ids.
   edge::EdgeNodeOptions edge_options;
   uint64_t office_cache_bytes = 0;  // Per edge, on the real disk.
+  uint64_t delta_cache_bytes = 0;   // Per server, on the real disk.
   MemoryLogOptions log_options;
   LinkOptions lan_link;  // Within the datacenter and within a site.
   LinkOptions wan_link = {.latency = std::chrono::milliseconds(20),

@@ -7,15 +7,17 @@
 
 namespace epochfs::client {
 
-void BatchSender::send_batch(Sequence first_sequence, std::string change_set,
-                             ShardLink::ReplyHandler on_reply) {
+void BatchSender::send_batch(Sequence first_sequence, proto::CommitRequest request,
+                             uint64_t omitted_bytes, ShardLink::ReplyHandler on_reply) {
   Batch& batch = batches_[first_sequence];
-  batch = {.change_set = std::move(change_set), .on_reply = std::move(on_reply)};
-  if (used_standing_bytes_ + batch.change_set.size() > context_.standing_credit_bytes) {
-    request_credit(first_sequence, batch);
+  const uint64_t size_bytes = request.has_encoded_batch() ? request.encoded_batch().ByteSizeLong()
+                                                          : request.change_set().size();
+  batch = {.request = std::move(request), .on_reply = std::move(on_reply)};
+  if (used_standing_bytes_ + size_bytes > context_.standing_credit_bytes) {
+    request_credit(first_sequence, size_bytes, omitted_bytes, batch);
     return;
   }
-  batch.standing_bytes = batch.change_set.size();
+  batch.standing_bytes = size_bytes;
   used_standing_bytes_ += batch.standing_bytes;
   request_commit(first_sequence, batch);
 }
@@ -27,13 +29,15 @@ void BatchSender::abandon_batch(Sequence first_sequence) {
   }
 }
 
-void BatchSender::request_credit(Sequence first_sequence, Batch& batch) {
+void BatchSender::request_credit(Sequence first_sequence, uint64_t size_bytes,
+                                 uint64_t omitted_bytes, Batch& batch) {
   PROBE("client.credit_requested");
   proto::Message message;
   proto::CreditRequest& request = *message.mutable_credit_request();
   request.set_session_id(context_.session_id);
   request.set_first_sequence(first_sequence);
-  request.set_size_bytes(batch.change_set.size());
+  request.set_size_bytes(size_bytes);
+  request.set_omitted_bytes(omitted_bytes);
   batch.request_time = context_.runtime.get_time();
   batch.request_id = context_.link.send_request(
       std::move(message), Channel::kControl, [this, first_sequence, &batch](const proto::Message&) {
@@ -55,8 +59,8 @@ void BatchSender::send_receipt(Sequence first_sequence) {
 
 void BatchSender::request_commit(Sequence first_sequence, Batch& batch) {
   proto::Message message;
+  *message.mutable_commit_request() = std::move(batch.request);
   message.mutable_commit_request()->set_session_id(context_.session_id);
-  message.mutable_commit_request()->set_change_set(std::move(batch.change_set));
   batch.request_time = context_.runtime.get_time();
   batch.request_id = context_.link.send_request(
       std::move(message), Channel::kBulk, [this, first_sequence, &batch](proto::Message reply) {

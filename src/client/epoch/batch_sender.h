@@ -15,21 +15,22 @@ class BatchSender {
   explicit BatchSender(SessionContext& context) : context_(context) {}
 
   // `on_reply` receives the answer to the CommitRequest. It may destroy this object.
-  void send_batch(Sequence first_sequence, std::string change_set,
+  void send_batch(Sequence first_sequence, proto::CommitRequest request, uint64_t omitted_bytes,
                   ShardLink::ReplyHandler on_reply);
   // Drops the handler of the batch, if it has one. The coordinator may still commit it.
   void abandon_batch(Sequence first_sequence);
 
  private:
   struct Batch {
-    std::string change_set;  // Moved out when it is sent.
+    proto::CommitRequest request;  // Moved out when it is sent.
     ShardLink::ReplyHandler on_reply;
     uint64_t request_id = 0;  // Of the request for its credit, then of that for its commit.
     uint64_t standing_bytes = 0;
     TimePoint request_time;
   };
 
-  void request_credit(Sequence first_sequence, Batch& batch);
+  void request_credit(Sequence first_sequence, uint64_t size_bytes, uint64_t omitted_bytes,
+                      Batch& batch);
   void send_receipt(Sequence first_sequence);
   void request_commit(Sequence first_sequence, Batch& batch);
   void record_reply(const Batch& batch);

@@ -18,7 +18,8 @@ constexpr Duration kUnbackedEpochDuration = std::chrono::milliseconds(10);
 }  // namespace
 
 EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
-                             BlockCache& blocks, const proto::ClusterMap& cluster_map,
+                             BlockCache& blocks, shared_cache::CacheClient& office_cache,
+                             const proto::ClusterMap& cluster_map,
                              const std::vector<std::string>& edge_addresses,
                              std::function<void(const std::string& reason)> on_rejected)
     : context_(context),
@@ -26,7 +27,7 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
       cache_(cache),
       blocks_(blocks),
       open_epoch_(context.session_id),
-      reintegrator_(context, backlog_,
+      reintegrator_(context, backlog_, office_cache,
                     {.on_committed = [this](Sequence sequence) { handle_commit(sequence); },
                      .on_rejected = std::move(on_rejected)}),
       edges_(context, backlog_, edge_addresses,
@@ -174,12 +175,18 @@ void EpochPipeline::start_save_timer() {
   });
 }
 
-bool EpochPipeline::request_flush(Sequence sequence) {
+bool EpochPipeline::request_upload(Sequence sequence) {
   if (sequence > backlog_.get_sealed_sequence()) {
     seal_epoch();
   }
-  reintegrator_.request_flush(sequence);
+  reintegrator_.request_upload(sequence);
   return sequence <= get_committed_sequence();
+}
+
+bool EpochPipeline::request_flush(Sequence sequence) {
+  const bool is_committed = request_upload(sequence);
+  reintegrator_.request_flush(sequence);
+  return is_committed;
 }
 
 bool EpochPipeline::has_capacity() const {

@@ -20,7 +20,8 @@ namespace epochfs::client {
 class EpochPipeline {
  public:
   EpochPipeline(SessionContext& context, const SessionLease& lease, ObjectCache& cache,
-                BlockCache& blocks, const proto::ClusterMap& cluster_map,
+                BlockCache& blocks, shared_cache::CacheClient& office_cache,
+                const proto::ClusterMap& cluster_map,
                 const std::vector<std::string>& edge_addresses,
                 std::function<void(const std::string& reason)> on_rejected);
 
@@ -36,6 +37,8 @@ class EpochPipeline {
   // reached that state. The waiting operations are retried when they do.
   bool request_save(Sequence sequence);
   bool request_flush(Sequence sequence);
+  // A flush that may wait for the encoding of its batches, to spare the link.
+  bool request_upload(Sequence sequence);
   // Whether the backlog can take another mutation. If not, it is draining.
   [[nodiscard]] bool has_capacity() const;
   void seal_epoch();

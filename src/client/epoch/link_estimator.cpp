@@ -44,6 +44,13 @@ uint64_t LinkEstimator::get_limit_bytes() const {
                   static_cast<uint64_t>(bytes_per_second_ * kMaxUploadDuration.count()));
 }
 
+Duration LinkEstimator::get_transfer_duration(uint64_t size_bytes) const {
+  if (probe_state_ != ProbeState::kFinished) {
+    return {};
+  }
+  return std::chrono::duration_cast<Duration>(kMaxUploadDuration * size_bytes / get_limit_bytes());
+}
+
 void LinkEstimator::start_probe() {
   if (probe_state_ == ProbeState::kNotStarted) {
     probe_state_ = ProbeState::kRunning;

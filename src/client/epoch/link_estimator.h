@@ -17,6 +17,8 @@ class LinkEstimator {
 
   // The folded and compressed backlog that a recall may have to wait for.
   [[nodiscard]] uint64_t get_limit_bytes() const;
+  // 0 until the probe has finished.
+  [[nodiscard]] Duration get_transfer_duration(uint64_t size_bytes) const;
 
   // Measures the link with padding, because a batch could upload a temporary file. Only the first
   // call has an effect.

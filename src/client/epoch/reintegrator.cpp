@@ -23,6 +23,8 @@ constexpr uint64_t kPreferredBatchBytes = 2 * kMiB;
 constexpr uint64_t kMaxInFlightBytes = 64 * kMiB;
 // When the oldest epoch is due, those with at least this fraction of its age go with it.
 constexpr int kFoldAgeDivisor = 3;
+// The estimate of a batch counts the epochs that only the link compresses at their full size.
+constexpr int kTransferEstimateDivisor = 4;
 
 // Whether held epochs must be sent, so that writers do not reach `limit_bytes`. The newest quarter
 // can always fold.
@@ -32,11 +34,12 @@ bool is_near_limit(uint64_t held_bytes, uint64_t in_flight_bytes, uint64_t limit
 
 }  // namespace
 
-Reintegrator::Reintegrator(SessionContext& context, Backlog& backlog, Handlers handlers)
+Reintegrator::Reintegrator(SessionContext& context, Backlog& backlog,
+                           shared_cache::CacheClient& office_cache, Handlers handlers)
     : context_(context),
       backlog_(backlog),
       handlers_(std::move(handlers)),
-      sender_(context),
+      sender_(context, office_cache),
       link_estimator_(context,
                       [this] {
                         send_due_batches();
@@ -45,6 +48,11 @@ Reintegrator::Reintegrator(SessionContext& context, Backlog& backlog, Handlers h
       fold_timer_(context.runtime) {}
 
 void Reintegrator::request_flush(Sequence sequence) {
+  sender_.expedite_batches(sequence);
+  request_upload(sequence);
+}
+
+void Reintegrator::request_upload(Sequence sequence) {
   if (sequence > flush_sequence_) {
     flush_sequence_ = sequence;
     send_due_batches();
@@ -152,6 +160,7 @@ void Reintegrator::send_batch(Sequence first_sequence, std::string change_set) {
   link_estimator_.record_batch(batch->size_bytes);
   sender_.send_batch(
       first_sequence, std::move(change_set),
+      link_estimator_.get_transfer_duration(batch->upload_bytes) / kTransferEstimateDivisor,
       [this, batch = *batch](const proto::Message& reply) { receive_reply(batch, reply); });
 }
 
@@ -160,7 +169,7 @@ void Reintegrator::receive_reply(const Batch& batch, const proto::Message& reply
       std::min(reply.commit_reply().committed_sequence(), backlog_.get_sealed_sequence());
   while (!batches_.empty() && batches_.front().last_sequence <= committed_sequence) {
     const Batch& committed = batches_.front();
-    sender_.abandon_batch(committed.first_sequence);
+    sender_.finish_committed_batch(committed.first_sequence);
     in_flight_bytes_ -= committed.selection.folded_bytes;
     in_flight_upload_bytes_ -= committed.upload_bytes;
     link_estimator_.record_commit(committed.size_bytes, committed.send_time);

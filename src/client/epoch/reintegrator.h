@@ -7,9 +7,9 @@
 #include <string>
 
 #include "base/lifetime.h"
+#include "client/delta/delta_sender.h"
 #include "client/epoch/backlog.h"
 #include "client/epoch/batch_selection.h"
-#include "client/epoch/batch_sender.h"
 #include "client/epoch/link_estimator.h"
 #include "client/session_context.h"
 #include "runtime/timer.h"
@@ -27,9 +27,12 @@ class Reintegrator {
     std::function<void(const std::string& reason)> on_rejected;
   };
 
-  Reintegrator(SessionContext& context, Backlog& backlog, Handlers handlers);
+  Reintegrator(SessionContext& context, Backlog& backlog, shared_cache::CacheClient& office_cache,
+               Handlers handlers);
 
   // Makes the epochs up to `sequence` due, including those that are sealed later.
+  void request_upload(Sequence sequence);
+  // The same for epochs that a call or another session waits for, which no encoding may delay.
   void request_flush(Sequence sequence);
   // Call it when the backlog has grown.
   void send_due_batches();
@@ -59,7 +62,7 @@ class Reintegrator {
   SessionContext& context_;
   Backlog& backlog_;
   Handlers handlers_;
-  BatchSender sender_;
+  DeltaSender sender_;
   LinkEstimator link_estimator_;
   std::deque<Batch> batches_;     // In flight, oldest first.
   uint64_t in_flight_bytes_ = 0;  // After folding.

@@ -85,6 +85,7 @@ void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_
       context_.clock.record_sample(request_time, reply.session_state().server_time_ns());
     }
     context_.standing_credit_bytes = reply.session_state().standing_credit_bytes();
+    context_.delta_secret = reply.session_state().delta_secret();
     const TimePoint next_time = request_time + get_renewal_interval(lease_duration_);
     timer_.start_once(std::max(next_time - context_.runtime.get_time(), Duration::zero()),
                       [this] { renew_session(); });

@@ -298,7 +298,7 @@ Result<void> OperationAttempt::save_mutations() {
 }
 
 Result<void> OperationAttempt::flush_mutations() {
-  RETURN_IF_ERROR(wait_for_sequence(&EpochPipeline::request_flush, conditions_.commits));
+  RETURN_IF_ERROR(wait_for_sequence(&EpochPipeline::request_upload, conditions_.commits));
   if (session_ != nullptr) {
     session_->usage.expire_report();
   }

@@ -54,6 +54,8 @@ void ActiveSession::renew_lease(const Requester& requester) {
     proto::Message reply = make_state_reply(session_.record.state());
     reply.mutable_session_state()->set_standing_credit_bytes(
         session_.flow_control.credits.get_standing_credit_bytes());
+    reply.mutable_session_state()->set_delta_secret(
+        session_.deltas.get_client_secret(session_.record.credential()));
     reply.mutable_session_state()->set_server_time_ns(
         session_.leader.get_runtime().get_wall_time_ns());
     send_reply_after_commit(session_.leader, requester, std::move(reply));

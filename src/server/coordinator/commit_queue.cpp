@@ -35,7 +35,9 @@ CommitQueue::~CommitQueue() {
 }
 
 void CommitQueue::handle_request(proto::CommitRequest request, const Requester& requester) {
-  const Result<ChangeSetSummary> summary = summarize_change_set(request.change_set());
+  const std::string& change_set =
+      request.has_encoded_batch() ? request.encoded_batch().change_set() : request.change_set();
+  const Result<ChangeSetSummary> summary = summarize_change_set(change_set);
   if (!summary) {
     send_reply_after_commit(session_.leader, requester,
                             make_reply(tl::unexpected(summary.error())));
@@ -44,17 +46,32 @@ void CommitQueue::handle_request(proto::CommitRequest request, const Requester& 
   flow_control_.credits.record_arrival(session_.get_session_id(), summary->first_sequence);
   const BatchKey key{summary->first_sequence, requester.get_request_id()};
   if (!batches_.contains(key)) {
-    const uint64_t size_bytes = request.change_set().size() + kBatchOverheadBytes;
+    const uint64_t encoded_bytes = request.encoded_batch().ByteSizeLong();
+    if (encoded_bytes > kMaxChangeSetBytes ||
+        request.encoded_batch().chunks_size() * kMaxInlineDataBytes > change_set.size()) {
+      send_reply_after_commit(session_.leader, requester,
+                              make_decoding_reply("encoded_batch has too many bytes or chunks"));
+      return;
+    }
+    const uint64_t size_bytes =
+        std::max<uint64_t>(change_set.size(), encoded_bytes) + kBatchOverheadBytes;
     const bool is_next = is_ready(key.first) && !has_queued_ready_batch();
     if (!flow_control_.credits.can_queue_batch(size_bytes, is_next)) {
       drop_batch(key.first, requester);
       return;
     }
-    batches_[key] = {.change_set = std::move(*request.mutable_change_set()),
-                     .last_sequence = summary->last_sequence,
-                     .size_bytes = size_bytes,
-                     .record_count = summary->record_count};
+    Batch& batch = batches_[key] = {.last_sequence = summary->last_sequence,
+                                    .size_bytes = size_bytes,
+                                    .record_count = summary->record_count};
     queued_bytes_ += size_bytes;
+    if (request.has_encoded_batch()) {
+      batch.decoder =
+          std::make_unique<BatchDecoder>(session_.deltas, session_.record.credential(),
+                                         std::move(*request.mutable_encoded_batch()),
+                                         std::bind_front(&CommitQueue::finish_decoding, this, key));
+    } else {
+      batch.change_set = std::move(*request.mutable_change_set());
+    }
   }
   batches_[key].requesters.add_requester(requester);
   commit_ready_batches();
@@ -104,6 +121,18 @@ bool CommitQueue::is_ready(Sequence first_sequence) const {
   return first_sequence <= session_.get_committed_sequence() + 1;
 }
 
+void CommitQueue::finish_decoding(BatchKey key, Result<std::string> change_set) {
+  if (change_set) {
+    PROBE("coordinator.batch_decoded");
+    Batch& batch = batches_.at(key);
+    batch.change_set = *std::move(change_set);
+    batch.decoder.reset();
+  } else {
+    answer_batch(key, make_decoding_reply(change_set.error().message));
+  }
+  commit_ready_batches();
+}
+
 void CommitQueue::commit_ready_batches() {
   const SliceLimits& limits = session_.leader.get_participant_queue().get_limits();
   uint64_t immediate_bytes = 0;
@@ -112,9 +141,11 @@ void CommitQueue::commit_ready_batches() {
     const Batch& batch = batches_.begin()->second;
     if (batch.last_sequence <= session_.get_committed_sequence()) {
       PROBE("coordinator.duplicate_batch");
-      answer_batch(key, {});
+      answer_batch(key, make_reply({}));
     } else if (!is_ready(key.first)) {
       PROBE("coordinator.batch_out_of_order");
+      break;
+    } else if (batch.decoder != nullptr) {
       break;
     } else if (immediate_bytes + batch.size_bytes <= kMaxImmediateBytes) {
       immediate_bytes += batch.size_bytes;
@@ -178,15 +209,21 @@ void CommitQueue::finish_commit(const BatchKey& key, const Result<void>& result)
     spdlog::warn("rejected batch: session_id={} first_sequence={}: {}", session_.get_session_id(),
                  key.first, result.error().message);
   }
-  answer_batch(key, result);
+  answer_batch(key, make_reply(result));
   on_batch_finished_(result.has_value());
 }
 
-void CommitQueue::answer_batch(BatchKey key, const Result<void>& result) {
+void CommitQueue::answer_batch(BatchKey key, proto::Message reply) {
   Batch& batch = batches_.at(key);
   queued_bytes_ -= batch.size_bytes;
-  send_reply_after_commit(session_.leader, std::move(batch.requesters), make_reply(result));
+  send_reply_after_commit(session_.leader, std::move(batch.requesters), std::move(reply));
   batches_.erase(key);
+}
+
+proto::Message CommitQueue::make_decoding_reply(const std::string& error) const {
+  proto::Message reply = make_reply({});
+  reply.mutable_commit_reply()->set_decoding_error(error);
+  return reply;
 }
 
 proto::Message CommitQueue::make_reply(const Result<void>& result) const {

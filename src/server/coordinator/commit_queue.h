@@ -11,6 +11,7 @@
 #include "base/lifetime.h"
 #include "runtime/timer.h"
 #include "server/coordinator/batch_committer.h"
+#include "server/coordinator/delta_service.h"
 #include "server/coordinator/session_context.h"
 #include "server/requester.h"
 
@@ -49,6 +50,7 @@ class CommitQueue {
     Sequence last_sequence = 0;
     uint64_t size_bytes = 0;
     uint64_t record_count = 0;
+    std::unique_ptr<BatchDecoder> decoder;  // Set until `change_set` is restored.
     RequesterGroup requesters;
   };
   using BatchKey = std::pair<Sequence, uint64_t>;  // first_sequence and request_id.
@@ -61,12 +63,14 @@ class CommitQueue {
   [[nodiscard]] bool has_queued_ready_batch() const;
   void drop_batch(Sequence first_sequence, const Requester& requester);
   void request_dropped_batches();
+  void finish_decoding(BatchKey key, Result<std::string> change_set);
   void commit_ready_batches();
   void parse_in_background(const BatchKey& key);
   void commit_in_turn(const BatchKey& key);
   void start_commit(const BatchKey& key);
   void finish_commit(const BatchKey& key, const Result<void>& result);
-  void answer_batch(BatchKey key, const Result<void>& result);
+  void answer_batch(BatchKey key, proto::Message reply);
+  [[nodiscard]] proto::Message make_decoding_reply(const std::string& error) const;
   [[nodiscard]] proto::Message make_reply(const Result<void>& result) const;
 
   SessionContext& session_;

@@ -76,7 +76,8 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
                   .value_or(proto::CoordinatorRecord())),
       revocations_(context, [this] { expire_revoked_sessions(); }),
       edge_discarder_(context, revocations_.get_set()),
-      flow_control_(context, flow_control_options) {
+      flow_control_(context, flow_control_options),
+      deltas_(context, revocations_.get_set()) {
   std::vector<proto::SessionRecord> records;
   scan_message_records<proto::SessionRecord>(context.get_records(), RecordPrefix::kSession,
                                              [&](proto::SessionRecord record) {
@@ -87,7 +88,7 @@ Coordinator::Coordinator(LeaderContext& context, Participant& participant,
     if (record.state().lease_duration_ms() == 0) {
       // Format version 1 stored no duration. The session was opened with that of the cluster file.
       record.mutable_state()->set_lease_duration_ms(context.get_cluster_map().lease_duration_ms());
-      SessionContext{context, participant, flow_control_, revocations_.get_set(), record}
+      SessionContext{context, participant, flow_control_, deltas_, revocations_.get_set(), record}
           .store_record();
     }
     add_session(std::move(record)).extend_first_timeout();
@@ -149,6 +150,7 @@ void Coordinator::add_session_counts(proto::ShardReport& report) const {
 void Coordinator::handle_map_change() {
   edge_discarder_.resume_discards();
   revocations_.handle_map_change();
+  deltas_.handle_map_change();
 }
 
 Result<void> Coordinator::dispatch_message(proto::Message message,
@@ -204,7 +206,7 @@ Result<void> Coordinator::open_session(const proto::OpenSessionRequest& request,
   record_.set_last_session_number(record_.last_session_number() + 1);
   context_.get_records().put_record(encode_record_key(RecordPrefix::kCoordinator),
                                     serialize_message(record_));
-  SessionContext session{context_, participant_, flow_control_, revocations_.get_set()};
+  SessionContext session{context_, participant_, flow_control_, deltas_, revocations_.get_set()};
   proto::SessionState& state = *session.record.mutable_state();
   state.set_session_id(make_id(context_.get_shard_id(), record_.last_session_number()));
   state.set_phase(proto::SESSION_PHASE_ACTIVE);
@@ -302,7 +304,7 @@ void Coordinator::expire_revoked_sessions() {
 CoordinatedSession& Coordinator::add_session(proto::SessionRecord record) {
   const SessionId session_id = record.state().session_id();
   sessions_.try_emplace(session_id,
-                        SessionContext{context_, participant_, flow_control_,
+                        SessionContext{context_, participant_, flow_control_, deltas_,
                                        revocations_.get_set(), std::move(record)},
                         [this, session_id] { replace_session_with_outcome(session_id); });
   return sessions_.at(session_id);

@@ -6,6 +6,7 @@
 
 #include "proto/coordinator_records.pb.h"
 #include "server/coordinator/coordinated_session.h"
+#include "server/coordinator/delta_service.h"
 #include "server/coordinator/edge_discarder.h"
 #include "server/coordinator/evicted_epoch_query.h"
 #include "server/coordinator/flow_control.h"
@@ -61,6 +62,7 @@ class Coordinator {
   RevocationList revocations_;
   EdgeDiscarder edge_discarder_;
   FlowControl flow_control_;
+  DeltaService deltas_;
   std::map<SessionId, CoordinatedSession> sessions_;
   std::map<uint64_t, StatusQuery> status_queries_;
   std::map<uint64_t, EvictedEpochQuery> epoch_queries_;

@@ -47,7 +47,9 @@ void CreditIssuer::handle_request(const proto::CreditRequest& request, const Req
   const auto [element, is_new] =
       session.requests.try_emplace({request.first_sequence(), requester.get_request_id()});
   request_count_ += is_new ? 1 : 0;
-  element->second.size_bytes = std::min(request.size_bytes(), kMaxChangeSetBytes);
+  const uint64_t size_bytes = std::min(request.size_bytes(), kMaxChangeSetBytes);
+  element->second.size_bytes = size_bytes;
+  element->second.link_bytes = size_bytes - std::min(request.omitted_bytes(), size_bytes);
   element->second.requesters.add_requester(requester);
   schedule_update();
 }
@@ -167,7 +169,7 @@ CreditIssuer::Session* CreditIssuer::select_session() {
   for (Session* session : candidates) {
     if (is_recalled(*session) ||
         (!full_links.contains(session->link) &&
-         session->link->has_capacity(session->requests.begin()->second.size_bytes,
+         session->link->has_capacity(session->requests.begin()->second.link_bytes,
                                      get_standing_credit_bytes()))) {
       return session;
     }
@@ -181,8 +183,9 @@ void CreditIssuer::issue_credit(Session& session) {
   const auto element = session.requests.extract(session.requests.begin());
   const Request& request = element.mapped();
   --request_count_;
-  session.credits.emplace(element.key().first, Credit{request.size_bytes, get_time()});
-  session.link->add_batch(request.size_bytes, get_time());
+  session.credits.emplace(element.key().first,
+                          Credit{request.size_bytes, request.link_bytes, get_time()});
+  session.link->add_batch(request.link_bytes, get_time());
   session.last_issue_number = ++issue_count_;
   credited_bytes_ += request.size_bytes;
   proto::Message reply;
@@ -195,9 +198,8 @@ void CreditIssuer::issue_credit(Session& session) {
 
 void CreditIssuer::remove_credit(Session& session,
                                  std::multimap<Sequence, Credit>::iterator credit) {
-  const uint64_t size_bytes = credit->second.size_bytes;
-  session.link->remove_batch(size_bytes, get_time());
-  credited_bytes_ -= size_bytes;
+  session.link->remove_batch(credit->second.link_bytes, get_time());
+  credited_bytes_ -= credit->second.size_bytes;
   session.credits.erase(credit);
 }
 

@@ -54,10 +54,12 @@ class CreditIssuer {
  private:
   struct Request {
     uint64_t size_bytes = 0;
+    uint64_t link_bytes = 0;
     RequesterGroup requesters;
   };
   struct Credit {
     uint64_t size_bytes = 0;
+    uint64_t link_bytes = 0;
     TimePoint issue_time;
   };
   struct Session {

@@ -10,6 +10,7 @@
 
 namespace epochfs::server {
 
+class DeltaService;
 struct FlowControl;
 
 // What the components of one session share.
@@ -17,6 +18,7 @@ struct SessionContext {
   LeaderContext& leader;
   Participant& home_participant;
   FlowControl& flow_control;
+  DeltaService& deltas;
   const RevocationSet& revocations;
   proto::SessionRecord record;
 

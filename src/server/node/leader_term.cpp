@@ -248,6 +248,8 @@ proto::PeerReply LeaderTerm::execute_peer_request(const proto::PeerRequest& requ
     *reply.mutable_shard_report() = make_report();
   } else if (request.has_ping()) {
     history_.handle_ping(request.ping());
+  } else if (request.has_delta_secret()) {
+    reply.set_delta_secret(DeltaService::derive_cluster_secret(*this));
   } else if (request.has_allowance() && space_pool_ != nullptr) {
     reply = space_pool_->handle_request(request.allowance());
   } else {

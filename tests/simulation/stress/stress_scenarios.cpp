@@ -14,7 +14,7 @@ struct StressScenario {
   Result<void> (*run)(StressRun&);
 };
 
-constexpr std::array<StressScenario, 9> kScenarios = {{
+constexpr std::array<StressScenario, 10> kScenarios = {{
     {"scattered_writes", run_scattered_writes},
     {"long_batch", run_long_batch},
     {"many_leases", run_many_leases},
@@ -24,6 +24,7 @@ constexpr std::array<StressScenario, 9> kScenarios = {{
     {"unequal_capacities", run_unequal_capacities},
     {"deleted_directories", run_deleted_directories},
     {"large_batch", run_large_batch},
+    {"repeated_uploads", run_repeated_uploads},
 }};
 
 }  // namespace

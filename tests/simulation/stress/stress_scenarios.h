@@ -29,5 +29,8 @@ Result<void> run_cluster_restore(StressRun& run);
 Result<void> run_unequal_capacities(StressRun& run);
 // Removed directories are freed although the upper cache of another client has references to them.
 Result<void> run_deleted_directories(StressRun& run);
+// Similar files arrive whole although the caches of their bases are small, damaged, stalled or
+// down.
+Result<void> run_repeated_uploads(StressRun& run);
 
 }  // namespace epochfs

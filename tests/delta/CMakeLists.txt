@@ -1,0 +1,1 @@
+epochfs_add_test(delta epochfs_simulated_cluster)
