@@ -82,11 +82,11 @@ The shard could repair that by sharing the best estimate among a site's sessions
 - **A fixed timeout for a save.** A temporary file of 56 MiB was still uploaded while a save went to the
   datacenter after 150 ms. It no longer is, since the timeout counts only time without progress.
 
-## Not done
+## One merge for the seal and the fold
 
-`OpenEpoch` and `ObjectLog` still merge changes separately. One class can keep the entries, the
-truncation, the punches and the written ranges for both. The seal would fill the ranges from the block
-cache, and the fold by copying each epoch's writes over them in order.
+`ContentChange` keeps the entries, the truncation, the punches and the written ranges for both
+`OpenEpoch` and `ObjectLog`. The seal fills the ranges from the block cache, and the fold by copying each
+epoch's writes over one block in order.
 
 ## Three edges per session: reverted
 

@@ -1,1 +1,2 @@
-epochfs_add_library(model epochfs_base epochfs_proto absl::btree absl::flat_hash_map PkgConfig::xxhash)
+epochfs_add_library(model epochfs_base epochfs_proto absl::btree absl::flat_hash_map
+                    absl::function_ref absl::inlined_vector PkgConfig::xxhash)

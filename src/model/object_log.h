@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "model/block_set.h"
+#include "model/content_change.h"
 #include "proto/model.pb.h"
 
 namespace epochfs {
@@ -22,15 +22,12 @@ class ObjectLog {
   [[nodiscard]] proto::ObjectChange take_net_change();
 
  private:
-  void append_entry_change(proto::EntryChange& change);
-  void append_truncation(uint64_t offset);
-  void append_punch(const BlockRun& run);
-  void append_write(uint64_t offset, std::string data);
+  void read_data(uint64_t block_index, const ByteRange& range, std::string& data);
 
-  proto::ObjectChange net_change_;  // Without entries, punches and writes.
-  std::vector<BlockRun> punched_runs_;
-  absl::btree_map<std::string, proto::EntryChange> entries_;
-  absl::btree_map<uint64_t, std::string> writes_;  // By offset.
+  proto::ObjectChange net_change_;  // Without `content_`.
+  ContentChange content_;
+  absl::btree_map<uint64_t, std::vector<proto::DataWrite>> writes_;  // By block, oldest first.
+  std::string block_;  // The result of the writes that read_data last took from `writes_`.
 };
 
 }  // namespace epochfs

@@ -23,29 +23,15 @@ void encode_contents(const PendingChange& change, const BlockCache& blocks,
                      proto::ObjectChange& message) {
   const Inode& inode = *change.inode;
   message.set_inode_id(inode.inode_id);
-  if (!change.is_creation) {
-    if (change.truncation_offset) {
-      message.set_truncation_offset(*change.truncation_offset);
-    }
-    *message.mutable_punched_blocks() = change.punched_blocks;
-  }
   message.set_is_unreferenced(inode.is_destroyed);
   message.set_ends_edge_backing(change.ends_edge_backing);
-  for (const auto& [name, pending] : change.entries) {
-    proto::EntryChange& entry = *message.add_entries();
-    entry.set_name(name);
-    entry.set_expected_child_id(pending.expected_child_id);
-    entry.set_child_id(pending.target.child_id);
-    entry.set_child_type(pending.target.child_type);
-  }
-  for (const auto& [block_index, ranges] : change.written_ranges) {
-    const std::string_view block = blocks.get_data(inode, block_index);
-    for (const ByteRange& range : ranges) {
-      proto::DataWrite& write = *message.add_writes();
-      write.set_offset((block_index * kBlockBytes) + range.begin);
-      write.mutable_data()->assign(block.substr(range.begin, range.end - range.begin));
-    }
-  }
+  change.content.encode_change(
+      change.is_creation,
+      [&](uint64_t block_index, const ByteRange& range, std::string& data) {
+        data.assign(
+            blocks.get_data(inode, block_index).substr(range.begin, range.end - range.begin));
+      },
+      message);
 }
 
 // Returns `status`, or `buffer` with a copy of the fields that exist in `format_version`.
@@ -122,57 +108,25 @@ void OpenEpoch::record_access_change(Inode& inode) {
 
 void OpenEpoch::record_entry_change(Inode& directory, std::string_view name,
                                     InodeId previous_child_id, const EntryTarget& target) {
-  auto& entries = record_change(directory).entries;
-  const auto [entry, is_first] = entries.try_emplace(absl::string_view(name.data(), name.size()),
-                                                     PendingEntryChange{previous_child_id});
-  if (is_first) {
-    size_bytes_ += kEntryChangeBytes + name.size();
-  }
-  entry->second.target = target;
-  if (target.child_id == entry->second.expected_child_id) {
-    size_bytes_ -= kEntryChangeBytes + name.size();
-    entries.erase(entry);
-  }
+  const int added_count = record_change(directory).content.record_entry_change(
+      name, previous_child_id, target.child_id, target.child_type);
+  size_bytes_ += added_count * (kEntryChangeBytes + name.size());
 }
 
 void OpenEpoch::record_truncation(Inode& inode, uint64_t size_bytes) {
-  PendingChange& change = record_change(inode);
-  change.truncation_offset = std::min(size_bytes, change.truncation_offset.value_or(size_bytes));
-  auto& blocks = change.written_ranges;
-  const uint64_t length_bytes = size_bytes % kBlockBytes;
-  auto first_removed = blocks.lower_bound(size_bytes / kBlockBytes);
-  if (first_removed != blocks.end() && first_removed->first == size_bytes / kBlockBytes &&
-      first_removed->second.front().begin < length_bytes) {
-    auto& ranges = first_removed->second;
-    ranges.erase(std::ranges::lower_bound(ranges, length_bytes, {}, &ByteRange::begin),
-                 ranges.end());
-    ranges.back().end = std::min(ranges.back().end, length_bytes);
-    ++first_removed;
-  }
-  blocks.erase(first_removed, blocks.end());
+  record_change(inode).content.record_truncation(size_bytes);
 }
 
 void OpenEpoch::record_punch(Inode& inode, const BlockRun& run) {
-  PendingChange& change = record_change(inode);
-  insert_blocks(change.punched_blocks, run);
-  auto& ranges = change.written_ranges;
-  ranges.erase(ranges.lower_bound(run.begin), ranges.lower_bound(run.end));
+  record_change(inode).content.record_punch(run);
   size_bytes_ += sizeof(run);
 }
 
 void OpenEpoch::record_write(Inode& inode, uint64_t block_index, ByteRange range) {
-  auto& ranges = record_change(inode).written_ranges[block_index];
+  const auto [added_bytes, is_new_range] =
+      record_change(inode).content.record_write(block_index, range);
   // The whole block stays in memory until the seal, so the bytes before the range count too.
-  size_bytes_ += range.end - std::min(range.end, ranges.empty() ? 0 : ranges.back().end);
-  const auto first = std::ranges::lower_bound(ranges, range.begin, {}, &ByteRange::end);
-  const auto end = std::ranges::upper_bound(first, ranges.end(), range.end, {}, &ByteRange::begin);
-  if (first == end) {
-    size_bytes_ += kWriteBytes;
-    ranges.insert(first, range);
-  } else {
-    *first = {std::min(first->begin, range.begin), std::max(std::prev(end)->end, range.end)};
-    ranges.erase(std::next(first), end);
-  }
+  size_bytes_ += added_bytes + (is_new_range ? kWriteBytes : 0);
 }
 
 void OpenEpoch::record_destruction(Inode& inode) {

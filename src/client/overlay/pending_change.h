@@ -1,21 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
-
 #include <cstdint>
-#include <optional>
-#include <string>
 
 #include "client/overlay/inode.h"
-#include "model/file_allocation.h"
+#include "model/content_change.h"
 
 namespace epochfs::client {
-
-struct PendingEntryChange {
-  InodeId expected_child_id = 0;
-  EntryTarget target;  // Has another child.
-};
 
 // What the open epoch has changed in one object. Its new attributes and data are in the cache.
 struct PendingChange {
@@ -26,12 +16,7 @@ struct PendingChange {
   uint64_t counted_access_bytes = 0;  // Included in the size of the epoch.
   SessionId expected_session_id = 0;
   Sequence expected_sequence = 0;
-  absl::btree_map<std::string, PendingEntryChange> entries;  // By name.
-  std::optional<uint64_t> truncation_offset;
-  BlockSet punched_blocks;
-  // By block index. The ranges of a block are relative to it, ascending, and neither overlap nor
-  // adjoin. There is at least one.
-  absl::btree_map<uint64_t, absl::InlinedVector<ByteRange, 1>> written_ranges;
+  ContentChange content;
 };
 
 }  // namespace epochfs::client
