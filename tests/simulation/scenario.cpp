@@ -183,6 +183,7 @@ Scenario draw_scenario(uint64_t seed) {
     actions.insert(actions.end(), actions.size() / 2, ActionKind::kUseCacheEntry);
   }
   scenario.cluster.office_cache_bytes = draw_one_of<uint64_t>(random, {0, 100 * kKiB, kGiB, kGiB});
+  scenario.cluster.delta_cache_bytes = scenario.cluster.office_cache_bytes;
   return scenario;
 }
 
