@@ -73,22 +73,23 @@ def test_rename_between_shards_is_never_seen_half_done(start_cluster):
 
 
 def test_short_lived_file_sends_no_data_over_the_wan(start_cluster):
-    # Exceeds any plausible protocol overhead, and does not compress.
-    content = random.Random(1).randbytes(256 * 2**10)
+    # Exceeds any plausible protocol overhead. Each content is new, and does not compress.
+    size_bytes = 256 * 2**10
+    generator = random.Random(1)
     cluster = start_cluster(mounts=1)
     directory = cluster.mounts[0] / "directory"
     directory.mkdir()
-    (directory / "first").write_bytes(content)
+    (directory / "first").write_bytes(generator.randbytes(size_bytes))
     wait_until(lambda: cluster.get_status(0)["edges"]["is_attached"])
 
     def measure_uploaded_bytes(is_deleted):
         cluster.flush(0)
         bytes_before = cluster.get_uploaded_bytes()
-        (directory / "file").write_bytes(content)
+        (directory / "file").write_bytes(generator.randbytes(size_bytes))
         if is_deleted:
             (directory / "file").unlink()
         cluster.flush(0)
         return cluster.get_uploaded_bytes() - bytes_before
 
-    assert measure_uploaded_bytes(is_deleted=True) < len(content) / 16
-    assert measure_uploaded_bytes(is_deleted=False) > len(content)
+    assert measure_uploaded_bytes(is_deleted=True) < size_bytes / 16
+    assert measure_uploaded_bytes(is_deleted=False) > size_bytes

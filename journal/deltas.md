@@ -1,0 +1,52 @@
+# Deltas on the uplink
+
+## Problem
+
+Twenty machines behind 100 Mbit/s built 2.7 times slower than on an unlimited link, because each uploaded
+all its outputs ([office-builds](office-builds.md)). Outputs with debug information contain their directory, so
+exact digests find little. [docs/performance.md](../docs/performance.md#repeated-uploads) has today's figures.
+
+## Where the encoding lives
+
+| Option | Outcome |
+|---|---|
+| Stored chunks and references | Not built. It needs new records, receipts, a cluster-wide barrier for garbage collection, and space that a deletion no longer frees. A collection bug loses data. |
+| On the link, against the committed file that a base came from | Not built. `git clean` deletes an executable moments after its upload, just when the other machines need it. |
+| **On the link, against caches in the office and on the servers** | No stored format changes, and any failure costs only a second upload. A base needs no depth limit. |
+
+Stored references would add what this design cannot give: the servers still validate, replicate and store
+every restored byte, so a build that crosses the link in 2 MB costs them as much as the first one. They
+would also make a copy free after the caches have dropped its source, or if the office has only read it.
+
+## Choosing the codec and the bases
+
+An offline program encoded three Catch2 checkouts with their debug builds, one after the other, each in
+another directory. Each has 156 MB, or 36.4 MB with zstd 3 per chunk. Each row changes one thing. The
+byte counts are deterministic, and the CPU times are single runs.
+
+| MB sent | First build | 3 commits away | 27 commits further | CPU of the last one's deltas, s |
+|---|---|---|---|---|
+| **As built** | 26.5 | 1.45 | 4.35 | 1.1 |
+| zstd 3 with the bases as prefix and long-distance matching | 26.6 | 3.25 | 8.10 | 1.1 |
+| One base instead of four | 31.3 | 1.58 | 5.59 | 0.9 |
+| Also the last chunk with the same file name and offset | 26.5 | 1.40 | 3.83 | 1.2 |
+| No acceleration in data without matches | 26.5 | 1.42 | 4.13 | 1.5 |
+| The same with features of 32 bytes; of 64 bytes | 27.9; 28.4 | 1.51; 1.54 | 5.02; 5.14 | 1.4; 1.3 |
+| Features of 32 bytes, and no delta unless the bases cover 30% of them | 29.2 | 3.60 | 7.55 | 1.0 |
+
+- The executable is most of each delta, and it is linked last, so the final flush waits for it. Its
+  offsets shift every few bytes. That is why bytewise corrections halve the result of zstd.
+- Names were dropped. `ar` and git write under temporary names, and features also find an archive's
+  members among the objects: the first build's archives take 0.6 MB instead of 7.4.
+- I expected bases with few common features to be useless. They are the executable's: with shifted offsets
+  few substrings survive, and the delta is still small.
+
+## Smaller decisions
+
+| Question | Choice |
+|---|---|
+| How a batch omits a chunk | It has zeros there, which the link's compression removes. The coordinator then sees the true size before it decodes, and its limits on memory apply unchanged. |
+| A missing base | The whole batch is sent again, and all its chunks become bases. A list of the missing ones would save bytes only after the loss of a server or an eviction. |
+| When others may use a base | After its batch is committed. Earlier they would name bases that the servers lack. |
+| A batch that somebody waits for | The first goes at once as it is, and each further one when the link could take it. Sending all at once would lose their deltas at every recall. Such a batch adds no bases. |
+| Who may use a base | The servers decide by the session's credential. The office cache cannot, so its keys derive from a secret. |
