@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -27,7 +25,7 @@ struct Chunk {
     size_t size_bytes = 0;
   };
 
-  absl::InlinedVector<Piece, 1> pieces;
+  std::vector<Piece> pieces;
   size_t size_bytes = 0;
 };
 
