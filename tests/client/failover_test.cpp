@@ -1,4 +1,5 @@
 #include <array>
+#include <set>
 
 #include "client/client_fixture.h"
 #include "client/link/shard_link.h"
@@ -52,6 +53,36 @@ TEST(Failover, ABatchIsSentOnceAlthoughItsConnectionStalls) {
   EXPECT_THAT(writer.flush_mutations(), Succeeds());
 
   cluster.get_network().set_hooks({});
+  EXPECT_EQ(sent_count, 1);
+}
+
+TEST(Failover, ABatchIsSentOnceAlthoughTheControlConnectionTimesOut) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  int sent_count = 0;
+  bool has_batch_stalled = false;
+  std::set<uint64_t> control_connection_ids;
+  cluster.get_network().set_hooks(
+      {.on_send =
+           [&](const Transmission& sent) {
+             sent_count += sent.message.has_commit_request() ? 1 : 0;
+           },
+       .draw_fault =
+           [&](const Transmission& sent) {
+             const bool is_stalled =
+                 sent.message.has_renew_session()
+                     ? control_connection_ids.insert(sent.connection_id).second &&
+                           control_connection_ids.size() == 1
+                     : sent.message.has_commit_request() && !std::exchange(has_batch_stalled, true);
+             return is_stalled ? DeliveryFault{.delay = 12s, .delays_keepalives = true}
+                               : DeliveryFault();
+           }});
+
+  EXPECT_THAT(writer.create_file("/d/f"), Succeeds());
+  EXPECT_THAT(writer.flush_mutations(), Succeeds());
+
+  cluster.get_network().set_hooks({});
+  EXPECT_EQ(control_connection_ids.size(), 2);
   EXPECT_EQ(sent_count, 1);
 }
 

@@ -153,11 +153,46 @@ void ShardLink::connect_to_candidate() {
 
 void ShardLink::open_lanes(size_t lane_count) {
   while (lanes_.size() < lane_count) {
-    lanes_.push_back({connect_to_server(search_.get_candidate_id(), /*is_bulk=*/!lanes_.empty())});
-    lanes_.back().connection->set_handlers({
-        .on_message = [this](proto::Message message) { receive_message(std::move(message)); },
-        .on_closed = [this](const Error& error) { handle_failure(error.message, std::nullopt); },
-    });
+    lanes_.push_back(open_lane(/*is_bulk=*/!lanes_.empty()));
+  }
+}
+
+ShardLink::Lane ShardLink::open_lane(bool is_bulk) {
+  Lane lane{connect_to_server(search_.get_candidate_id(), is_bulk)};
+  lane.connection->set_handlers({
+      .on_message = [this](proto::Message message) { receive_message(std::move(message)); },
+      .on_closed =
+          [this, is_bulk](const Error& error) {
+            if (!is_bulk && !is_control_replaced_ && has_bulk_transfers()) {
+              replace_control_connection();
+            } else {
+              handle_failure(error.message, std::nullopt);
+            }
+          },
+  });
+  return lane;
+}
+
+bool ShardLink::has_bulk_transfers() const {
+  return std::any_of(lanes_.begin() + 1, lanes_.end(),
+                     [](const Lane& lane) { return lane.outstanding_bytes != 0; });
+}
+
+void ShardLink::replace_control_connection() {
+  PROBE("client.control_connection_replaced");
+  is_control_replaced_ = true;
+  closed_sent_bytes_ += lanes_.front().connection->get_sent_bytes();
+  closed_received_bytes_ += lanes_.front().connection->get_received_bytes();
+  lanes_.front() = open_lane(/*is_bulk=*/false);
+  send_history_check(*lanes_.front().connection);
+  for (auto& [request_id, request] : requests_) {
+    if (request.lane_index == 0) {
+      request.lane_index.reset();
+      transmit_request(request);
+    }
+  }
+  if (handlers_.on_reconnecting) {
+    handlers_.on_reconnecting();
   }
 }
 
@@ -253,6 +288,7 @@ void ShardLink::receive_message(proto::Message message) {
 }
 
 void ShardLink::confirm_leader() {
+  is_control_replaced_ = false;
   probe_connections_.clear();
   probe_target_id_ = last_leader_id_ = search_.get_candidate_id();
   if (std::exchange(is_leader_confirmed_, true)) {

@@ -34,6 +34,9 @@ struct ShardLinkOptions {
 
 // Sends idempotent requests to the leader of one shard. On any failure it reconnects, to another
 // member if needed, and repeats the unanswered requests. A callback may destroy the link.
+//
+// A saturated link can make the control connection time out. While bulk requests are in flight, the
+// link therefore first replaces only that connection.
 class ShardLink {
  public:
   using ReplyHandler = std::function<void(proto::Message)>;
@@ -96,6 +99,9 @@ class ShardLink {
 
   void connect_to_candidate();
   void open_lanes(size_t lane_count);
+  [[nodiscard]] Lane open_lane(bool is_bulk);
+  [[nodiscard]] bool has_bulk_transfers() const;
+  void replace_control_connection();
   [[nodiscard]] std::unique_ptr<Connection> connect_to_server(ServerId server_id, bool is_bulk);
   void send_history_check(Connection& connection);
   void record_history_position(const proto::HistoryPosition& position);
@@ -122,6 +128,7 @@ class ShardLink {
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_id_ = 1;
   bool is_leader_confirmed_ = false;
+  bool is_control_replaced_ = false;  // And the leader has sent nothing since.
   std::string connection_error_;
   std::vector<ServerId> awaited_ids_;  // Of the latest NotLeader since the leader last answered.
   uint64_t closed_sent_bytes_ = 0;
