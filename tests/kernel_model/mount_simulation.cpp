@@ -36,6 +36,7 @@ SimulatedClusterOptions draw_cluster_options(uint64_t seed, SeededRandom& random
       .lease_duration = draw_one_of<Duration>(random, {8s, 20s}),
       .capacity_bytes = draw_one_of<uint64_t>(random, {0, 0, 0, 0, 0, 512 * kKiB})};
   options.wan_link.latency = draw_one_of<Duration>(random, {100us, 100us, 2ms, 20ms});
+  options.office_cache_bytes = seed % 2 == 0 ? kGiB : 0;
   options.wan_link.jitter = options.wan_link.latency / 10;
   return options;
 }
