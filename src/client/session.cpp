@@ -77,7 +77,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
             on_newer_map(map);
           },
   });
-  office_cache.set_node_addresses(opened.edge_addresses);
+  office_cache.set_node_addresses(
+      list_edge_addresses(opened.cluster_map, context.options.site_name));
   lease.renew_session();
   allocator.request_ids();
 }

@@ -57,7 +57,7 @@ Result<void> read_nodes(const ConfigTable& table, proto::ClusterMap& map) {
   std::set<std::string> site_names;
   ASSIGN_OR_RETURN(const std::vector<ConfigTable> site_tables, table.get_tables("site"));
   for (const ConfigTable& site_table : site_tables) {
-    RETURN_IF_ERROR(site_table.check_keys({"name", "edges"}));
+    RETURN_IF_ERROR(site_table.check_keys({"name", "edges", "edge_replica_count"}));
     proto::Site& site = *map.add_sites();
     ASSIGN_OR_RETURN(*site.mutable_name(), read_name(site_table));
     if (!site_names.insert(site.name()).second) {
@@ -66,6 +66,9 @@ Result<void> read_nodes(const ConfigTable& table, proto::ClusterMap& map) {
     ASSIGN_OR_RETURN(const std::vector<std::string> edges,
                      read_addresses(site_table, "edges", 0, kMaxEdgesPerSite, used_addresses));
     site.mutable_edge_addresses()->Assign(edges.begin(), edges.end());
+    ASSIGN_OR_RETURN(const uint64_t edge_replica_count,
+                     site_table.get_integer("edge_replica_count", 0, kMaxEdgesPerSite, 0));
+    site.set_edge_replica_count(edge_replica_count);
   }
   return {};
 }

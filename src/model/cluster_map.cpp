@@ -1,5 +1,7 @@
 #include "model/cluster_map.h"
 
+#include <xxhash.h>
+
 #include <cctype>
 #include <charconv>
 #include <set>
@@ -121,6 +123,29 @@ std::vector<std::string> list_edge_addresses(const proto::ClusterMap& map,
              : std::vector(site->edge_addresses().begin(), site->edge_addresses().end());
 }
 
+size_t count_edge_replicas(const proto::ClusterMap& map, std::string_view site_name) {
+  const proto::Site* site = find_site(map, site_name);
+  if (site == nullptr) {
+    return 0;
+  }
+  // A server of format version 1 accepts only the whole list.
+  const size_t edge_count = site->edge_addresses_size();
+  return site->edge_replica_count() == 0 || !has_format_version(map, 2)
+             ? edge_count
+             : std::min<size_t>(edge_count, site->edge_replica_count());
+}
+
+std::vector<std::string> select_session_edges(const proto::ClusterMap& map,
+                                              std::string_view site_name, SessionId session_id) {
+  std::vector<std::string> addresses = list_edge_addresses(map, site_name);
+  while (addresses.size() > count_edge_replicas(map, site_name)) {
+    addresses.erase(std::ranges::min_element(addresses, {}, [&](const std::string& address) {
+      return XXH64(address.data(), address.size(), session_id);  // Rendezvous hashing.
+    }));
+  }
+  return addresses;
+}
+
 std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map) {
   std::set<std::string> addresses;
   for (const proto::Site& site : map.sites()) {
@@ -150,6 +175,8 @@ proto::ClusterMap apply_cluster_file(proto::ClusterMap map, const proto::Cluster
       *sites.Add() = file_site;
     } else if (!site->is_administered()) {
       *site = file_site;
+    } else {
+      site->set_edge_replica_count(file_site.edge_replica_count());
     }
   }
   return map;

@@ -68,6 +68,13 @@ inline constexpr uint32_t kLatestFormatVersion = 2;
 // Empty if there is no such site.
 [[nodiscard]] std::vector<std::string> list_edge_addresses(const proto::ClusterMap& map,
                                                            std::string_view site_name);
+// How many edges of the site each session must use.
+[[nodiscard]] size_t count_edge_replicas(const proto::ClusterMap& map, std::string_view site_name);
+// The edges that a session uses, in the site's order. Adding or removing an edge changes the result
+// only for the sessions that use that edge.
+[[nodiscard]] std::vector<std::string> select_session_edges(const proto::ClusterMap& map,
+                                                            std::string_view site_name,
+                                                            SessionId session_id);
 [[nodiscard]] std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map);
 
 // Whether both stem from cluster files with the same placement.

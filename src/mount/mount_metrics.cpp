@@ -54,7 +54,7 @@ void add_connection_metrics(const client::ClientStatus& status, MetricList& list
   list.add_metric("mount_history_lost",
                   "1 once the servers have lost a state that the mount had used, otherwise 0.",
                   status.history_loss.has_value());
-  list.add_metric("mount_edges", "Edges of the mount's site.", status.edge_count);
+  list.add_metric("mount_edges", "Edges that the mount's session uses.", status.edge_count);
   list.add_metric("mount_connected_edges", "Edges that the mount is connected to.",
                   status.connected_edge_count);
   list.add_metric("mount_wan_omitted_bytes_total", "File data that deltas kept off the link.",

@@ -129,6 +129,7 @@ TEST(ClusterConfig, ErrorNamesFileLineKeyAndValue) {
       {valid + "[[site]]\nname = 'a'\nlease = '5s'", R"(:5: site[0].lease = "5s": unknown key)"},
       {valid + "[[site]]\nname = 'a'\n[[site]]\nname = 'a'", "another site has this name"},
       {valid + "[[site]]\nname = 'a'\nedges = ['host1:1']", R"("host1:1" is listed twice)"},
+      {valid + "[[site]]\nname = 'a'\nedge_replica_count = 10", "site[0].edge_replica_count = 10"},
       {valid + "[[site]]\nname = 'a b'", R"(site[0].name = "a b": expected 1 to 63)"},
       {valid + "lease = 5s", "cluster.toml:3:10: not valid TOML"},
       {valid + "lease = 5s\ncapacity = 0", R"(the line is "lease = 5s")"},

@@ -67,6 +67,56 @@ TEST_F(EdgeChange, LiveSessionMovesToNewEdgesWithoutLosingSavedEpochs) {
   EXPECT_EQ(reader.read_file("/d/after"), "content");
 }
 
+TEST(EdgeSelection, SessionsSpreadOverAllEdgesAndAreRecoveredFromTheirThree) {
+  constexpr uint32_t kEdgeCount = 6;
+  constexpr uint64_t kClientCount = 24;
+  SimulatedCluster cluster({.edge_count = kEdgeCount, .edge_replica_count = 3});
+  std::string content(16 * kKiB, '\0');
+  std::ranges::generate(
+      content, [&] { return static_cast<char>(cluster.get_world().get_random().draw_number()); });
+  for (uint64_t index = 0; index < kClientCount; ++index) {
+    TestClient& client =
+        cluster.add_client({.client = {.fold_duration = 1h, .exclusive_idle_timeout = 1h}});
+    ASSERT_TRUE(client.create_directory(fmt::format("/{}", index)));
+    ASSERT_TRUE(client.flush_mutations());
+  }
+  cluster.run_for(2s);
+  for (uint64_t index = 0; index < kClientCount; ++index) {
+    TestClient& client = cluster.get_clients()[index];
+    ASSERT_TRUE(client.create_file(fmt::format("/{}/file", index), content));
+    ASSERT_TRUE(client.save_mutations());
+    ASSERT_GT(client.get_status().saved_sequence, client.get_status().committed_sequence);
+    EXPECT_EQ(client.get_status().edge_count, 3);
+  }
+  cluster.run_for(50ms);
+  for (uint32_t index = 0; index < kEdgeCount; ++index) {
+    const uint64_t file_count =
+        cluster.get_edge(0, index).get_edge_node().get_stored_bytes() / content.size();
+    EXPECT_GE(file_count, kClientCount / 4);
+    EXPECT_LE(file_count, kClientCount * 3 / 4);
+  }
+  for (TestClient& client : cluster.get_clients()) {
+    client.crash_client();
+  }
+  TestClient& reader = cluster.add_client();
+  for (uint64_t index = 0; index < kClientCount; ++index) {
+    EXPECT_TRUE(reader.read_file(fmt::format("/{}/file", index)) == content);
+  }
+}
+
+TEST(EdgeSelection, ASessionUsesAllEdgesByDefaultAndUntilEveryServerIsUpgraded) {
+  const proto::ClusterMap default_map = SimulatedCluster({.edge_count = 5}).get_cluster_map();
+  EXPECT_EQ(select_session_edges(default_map, "site-0", 1).size(), 5);
+  proto::ClusterMap file_map = default_map;
+  file_map.mutable_sites(0)->set_edge_replica_count(3);
+  proto::ClusterMap map = default_map;
+  map.mutable_sites(0)->set_is_administered(true);
+  map = apply_cluster_file(map, file_map);
+  EXPECT_EQ(select_session_edges(map, "site-0", 1).size(), 3);
+  map.set_format_version(0);
+  EXPECT_EQ(select_session_edges(map, "site-0", 1).size(), 5);
+}
+
 TEST(SiteChange, AddedEdgesDoNotSaveMutationsMadeUnderOrdinaryLeases) {
   SimulatedCluster cluster({.edge_count = 0, .spare_edge_count = 1});
   TestClient& client = cluster.add_client({.client = {.fold_duration = 1h}});

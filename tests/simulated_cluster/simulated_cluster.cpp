@@ -35,6 +35,7 @@ proto::ClusterMap make_cluster_map(const SimulatedClusterOptions& options) {
   for (uint32_t site_index = 0; site_index < options.site_count; ++site_index) {
     proto::Site& site = *map.add_sites();
     site.set_name(fmt::format("site-{}", site_index));
+    site.set_edge_replica_count(options.edge_replica_count);
     for (uint32_t edge_index = 0; edge_index < options.edge_count; ++edge_index) {
       site.add_edge_addresses(get_edge_address(site_index, edge_index));
     }

@@ -27,6 +27,7 @@ struct SimulatedClusterOptions {
   uint32_t replica_count = 5;
   uint32_t site_count = 1;
   uint32_t edge_count = 3;  // Per site. May be 0.
+  uint32_t edge_replica_count = 0;
   // These run, but the bootstrap map does not list them. They have the next ids and indexes.
   uint32_t spare_server_count = 0;
   uint32_t spare_edge_count = 0;  // Per site.

@@ -184,6 +184,10 @@ Scenario draw_scenario(uint64_t seed) {
   }
   scenario.cluster.office_cache_bytes = draw_one_of<uint64_t>(random, {0, 100 * kKiB, kGiB, kGiB});
   scenario.cluster.delta_cache_bytes = scenario.cluster.office_cache_bytes;
+  if (scenario.cluster.edge_count != 0 && random.draw_chance(50)) {
+    // The smallest count that tolerates as many lost disks as all the initial edges do.
+    scenario.cluster.edge_replica_count = (scenario.cluster.edge_count - 1) | 1U;
+  }
   return scenario;
 }
 

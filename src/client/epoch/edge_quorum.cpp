@@ -29,17 +29,18 @@ EdgeQuorum::EdgeQuorum(SessionContext& context, const Backlog& backlog,
       handlers_(std::move(handlers)),
       detach_timer_(context.runtime),
       minority_timer_(context.runtime) {
-  site_addresses_ = addresses;
+  assigned_addresses_ = addresses;
   connect_to_edges();
 }
 
 void EdgeQuorum::follow_cluster_map(const proto::ClusterMap& cluster_map) {
-  site_addresses_ = list_edge_addresses(cluster_map, context_.options.site_name);
+  assigned_addresses_ =
+      select_session_edges(cluster_map, context_.options.site_name, context_.session_id);
   update_attachment();
 }
 
 void EdgeQuorum::connect_to_edges() {
-  addresses_ = site_addresses_;
+  addresses_ = assigned_addresses_;
   streams_.clear();
   for (const std::string& address : addresses_) {
     streams_.push_back(std::make_unique<EdgeStream>(context_, backlog_, address, [this] {
@@ -91,7 +92,7 @@ size_t EdgeQuorum::get_connected_edge_count() const {
 }
 
 void EdgeQuorum::update_attachment() {
-  const bool is_outdated = addresses_ != site_addresses_;
+  const bool is_outdated = addresses_ != assigned_addresses_;
   if (is_outdated && state_ == State::kDetached) {
     // No stream is calling: this state is never left outdated.
     PROBE("client.edges_changed");

@@ -10,7 +10,7 @@
 
 namespace epochfs::client {
 
-// Streams the backlog to the site's edges, and keeps the coordinator informed of whether the
+// Streams the backlog to the session's edges, and keeps the coordinator informed of whether the
 // session's recovery must read them.
 class EdgeQuorum {
  public:
@@ -23,8 +23,8 @@ class EdgeQuorum {
   EdgeQuorum(SessionContext& context, const Backlog& backlog,
              const std::vector<std::string>& addresses, Handlers handlers);
 
-  // Moves to the edges that `cluster_map` lists for the site: it has what the present ones may have
-  // saved committed, detaches from them, and attaches to the new ones.
+  // Moves to the edges that `cluster_map` assigns to the session: it has what the present ones may
+  // have saved committed, detaches from them, and attaches to the new ones.
   void follow_cluster_map(const proto::ClusterMap& cluster_map);
 
   // Sends the epochs up to `last_sequence`. Call it when the backlog has changed.
@@ -65,8 +65,8 @@ class EdgeQuorum {
   const Backlog& backlog_;
   Handlers handlers_;
   std::vector<std::unique_ptr<EdgeStream>> streams_;
-  std::vector<std::string> addresses_;       // Of `streams_`.
-  std::vector<std::string> site_addresses_;  // By the latest cluster map.
+  std::vector<std::string> addresses_;           // Of `streams_`.
+  std::vector<std::string> assigned_addresses_;  // By the latest cluster map.
   State state_ = State::kDetached;
   Sequence released_sequence_ = 0;
   Sequence drain_sequence_ = 0;

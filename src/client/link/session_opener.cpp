@@ -75,7 +75,6 @@ Result<void> SessionOpener::adopt_cluster_map(const proto::ClusterMap& cluster_m
     return make_error(std::errc::invalid_argument, "the cluster has no site named {:?}",
                       options_.site_name);
   }
-  session_.edge_addresses = list_edge_addresses(cluster_map, options_.site_name);
   return {};
 }
 
@@ -107,7 +106,6 @@ void SessionOpener::open_session(ShardId shard_id) {
   session_.link = std::make_unique<ShardLink>(runtime_, std::move(link_options));
   session_.link->set_handlers({.on_newer_map = [this](const proto::ClusterMap& cluster_map) {
     session_.cluster_map = cluster_map;
-    session_.edge_addresses = list_edge_addresses(cluster_map, options_.site_name);
   }});
   session_.request_time = runtime_.get_time();
 
@@ -130,6 +128,8 @@ void SessionOpener::handle_open_reply(const proto::Message& reply) {
     return;
   }
   session_.session_id = state.session_id();
+  session_.edge_addresses =
+      select_session_edges(session_.cluster_map, options_.site_name, state.session_id());
   session_.credential = state.credential();
   session_.lease_duration = std::chrono::milliseconds(state.lease_duration_ms());
   session_.server_time_ns = state.server_time_ns();

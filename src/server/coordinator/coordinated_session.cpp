@@ -121,9 +121,13 @@ proto::Message CoordinatedSession::set_edge_attachment(
   }
   if (request.is_attached()) {
     const proto::ClusterMap& map = session_.leader.get_cluster_map();
-    if (request.edge_addresses().empty() ||
-        !std::ranges::equal(request.edge_addresses(),
-                            list_edge_addresses(map, record.site_name()))) {
+    // A mount of 0.1.0 uses all edges, whatever the replica count.
+    std::vector<std::string> addresses = list_edge_addresses(map, record.site_name());
+    std::erase_if(addresses, [&](const std::string& address) {
+      return std::ranges::count(request.edge_addresses(), address) == 0;
+    });
+    if (addresses.empty() || addresses.size() < count_edge_replicas(map, record.site_name()) ||
+        !std::ranges::equal(request.edge_addresses(), addresses)) {
       PROBE("coordinator.stale_edges_refused");
       proto::Message reply;
       *reply.mutable_cluster_map() = map;
