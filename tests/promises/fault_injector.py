@@ -191,11 +191,14 @@ class FaultInjector:
         self._signal_node(name, signal.SIGCONT)
 
     def _corrupt_disk(self, name: str) -> None:
-        """Inverts one byte in each of up to three logs and tables."""
+        """Inverts one byte in each of up to three logs and tables, and three cache segments."""
         random = Random(self._random.random())
         paths = sorted((self._cluster.directory / "data" / name).rglob("*"))
-        paths = [p for p in paths if p.suffix in (".segment", ".sst") and p.stat().st_size > 0]
-        for path in random.sample(paths, min(3, len(paths))):
+        damaged_paths = []
+        for suffixes in [(".segment", ".sst"), (".data",)]:
+            candidates = [p for p in paths if p.suffix in suffixes and p.stat().st_size > 0]
+            damaged_paths += random.sample(candidates, min(3, len(candidates)))
+        for path in damaged_paths:
             with path.open("r+b", buffering=0) as file:
                 # The end of a segment is preallocated and zero.
                 offset = random.randrange(len(file.read().rstrip(b"\0")) or 1)

@@ -7,6 +7,7 @@ import traceback
 from pathlib import Path
 
 from harness import EPOCHFS, Cluster, run_epochfs, wait_until
+from metrics_support import scrape_node
 
 from promises.checker import FULL_FILE_SYSTEM_EVIDENCE, REQUIRED_EVIDENCE, check_history
 from promises.fault_injector import FaultInjector
@@ -49,10 +50,12 @@ def run_local_check(
     try:
         restrict_mount(cluster, f"mount-{topology.mount_count}")
         failures = record_history(cluster, topology, workloads, duration_seconds)
+        office_bytes = 0 if failures else sum_office_cache_bytes(cluster)
         failures = failures or audit_cluster(cluster, supervisor, workloads[0])
     finally:
         cluster.down()
     report = check_history(read_history(directory / "history"))
+    print(f"the mounts have read {office_bytes} bytes from office caches since their last start")
     report.require_evidence(REQUIRED_EVIDENCE + FULL_FILE_SYSTEM_EVIDENCE * bool(capacity))
     for message in failures + supervisor.list_crash_messages():
         report.add_violation("the cluster recovers, and fsck is clean", message)
@@ -60,6 +63,12 @@ def run_local_check(
         shutil.rmtree(directory / "data")
         shutil.rmtree(directory / "old-data")
     return report
+
+
+def sum_office_cache_bytes(cluster: Cluster) -> int:
+    names = [name for name in cluster.list_running_nodes() if name.startswith("mount-")]
+    series = "epochfs_office_cache_read_bytes_total"
+    return sum(int(scrape_node(cluster, name).get(series, 0)) for name in names)
 
 
 def restrict_mount(cluster: Cluster, name: str) -> None:
@@ -102,8 +111,11 @@ def record_history(
 
 
 def audit_cluster(cluster: Cluster, supervisor: Supervisor, workload: Workload) -> list[str]:
-    """Reads from the servers' disks, through a mount with an empty cache. Returns the defects."""
+    """Reads from the servers' disks, with empty caches. Returns the defects."""
     cluster.down()
+    for name in ("disk-cache", "office-cache"):
+        for path in list(cluster.directory.glob(f"data/*/{name}")):
+            shutil.rmtree(path)
     supervisor.start_nodes()
     audit_tree(workload, HistoryFile(cluster.directory / "history" / "audit.jsonl"))
     restart_count = -1
