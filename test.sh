@@ -38,7 +38,7 @@ build_sanitized() {
 # Only the programs that start threads are built; the simulator has one thread.
 build_debug() {
   configure_build build-debug -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
-    -DCMAKE_BUILD_TYPE=Debug -DEPOCHFS_SANITIZERS=thread &&
+    -DCMAKE_BUILD_TYPE=Debug -DEPOCHFS_SANITIZERS=thread -DCMAKE_CXX_FLAGS=-Wthread-safety &&
     cmake --build build-debug --parallel "$job_count" --target epochfs "${threaded_tests[@]/%/_test}"
 }
 

@@ -3,7 +3,8 @@
 
 A variant is `disk`, `floor[:ARGUMENTS]` with the arguments of fuse_floor, or `epochfs[:OPTIONS]`
 with mount options. `read-only[:OPTIONS]` is the same, except that a build reads its sources through
-a second mount without OPEN requests. All variants are mounted at once, and take turns at each job.
+a second mount without OPEN requests. `mounted:PATH[,READ_ONLY_PATH]` uses an empty directory of
+a running cluster, whose servers and edges can be elsewhere. The variants take turns at each job.
 """
 
 import argparse
@@ -18,9 +19,11 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 
 from comparison import REPOSITORY, SOURCE_ARCHIVE, SOURCE_NAME, run_command
+from source_tree import SourceTree
 
 # With tinyconfig, these directories need few of the other sources.
 BUILD_TARGETS = ["kernel/", "mm/", "fs/", "lib/"]
@@ -29,6 +32,8 @@ SOURCE_PATTERNS = [
     *("fs", "init", "io_uring", "kernel", "lib", "mm"),
 ]
 COPY_THREAD_COUNT = 32
+COPIED_SUBTREE = "include"
+TABLE_HEADER = "| Job | Variant | Seconds | Daemon CPU, s | Requests |\n|---|---|---|---|---|"
 
 
 @dataclass
@@ -65,6 +70,10 @@ class Variant:
         print(f"| {job_name} | {self.name} | {seconds:.2f} | {cpu_seconds:.2f} | {requests} |")
 
 
+def read_daemon_pid(epochfs: Path, root: Path) -> int:
+    return int(json.loads(run_command(epochfs, "status", root, "--json"))["daemon_pid"])
+
+
 def start_variant(stack: ExitStack, name: str, directory: Path, build_directory: Path) -> Variant:
     kind, _, settings = name.partition(":")
     directory.mkdir()
@@ -79,9 +88,13 @@ def start_variant(stack: ExitStack, name: str, directory: Path, build_directory:
         if floor.stdout is None or floor.stdout.readline() != b"mounted\n":
             sys.exit(f"{command} did not mount")
         return Variant(name, directory, (floor.pid,))
-    if kind not in ("epochfs", "read-only"):
-        sys.exit(f"variant {name!r} is not disk, floor, epochfs or read-only")
     epochfs = build_directory / "epochfs"
+    if kind == "mounted":
+        roots = [Path(path) for path in settings.split(",")]
+        pids = tuple(read_daemon_pid(epochfs, root) for root in roots)
+        return Variant(name, roots[0], pids, epochfs, *roots[1:])
+    if kind not in ("epochfs", "read-only"):
+        sys.exit(f"variant {name!r} is not disk, floor, epochfs, read-only or mounted")
     options = ["-o", settings] if settings else []
     run_command(epochfs, "cluster", "up", directory, "--mounts", 1, *options)
     stack.callback(run_command, epochfs, "cluster", "down", directory)
@@ -96,7 +109,7 @@ def start_variant(stack: ExitStack, name: str, directory: Path, build_directory:
     options += ["-o", "ro,open_requests=off", "--metrics", "none"]
     run_command(epochfs, "mount", root, "--state-directory", root.with_suffix(".state"), *options)
     stack.callback(run_command, "umount", root)
-    reader_pid = json.loads(run_command(epochfs, "status", root, "--json"))["daemon_pid"]
+    reader_pid = read_daemon_pid(epochfs, root)
     return Variant(name, directory / "mnt" / "0", (daemon_pid, reader_pid), epochfs, root)
 
 
@@ -113,6 +126,23 @@ def copy_tree_concurrently(source: Path, destination: Path) -> None:
         future.result()
 
 
+def extract_sources(directory: Path, patterns: list[str]) -> None:
+    run_command("tar", "-xf", SOURCE_ARCHIVE, "-Ixz -T0", "-C", directory, "--wildcards", *patterns)
+
+
+def compare_copies(variants: list[Variant], directory: Path, repeat_count: int) -> None:
+    extract_sources(directory, [f"{SOURCE_NAME}/{COPIED_SUBTREE}"])
+    source = SourceTree(directory / SOURCE_NAME / COPIED_SUBTREE, directory)
+    commands: dict[str, list[object]] = {
+        "tar x": ["tar", "-xf", source.archive, "-C"],
+        "git clone": ["git", "clone", "--no-local", source.repository],
+        "cp -a": ["cp", "-a", source.path],
+    }
+    print(f"file_count={len(source.file_names)}\n{TABLE_HEADER}")
+    for _, job_name, variant in product(range(repeat_count), commands, variants):
+        variant.time_command(job_name, *commands[job_name], tempfile.mkdtemp(dir=variant.root))
+
+
 def compare_builds(variants: list[Variant], directory: Path, options: argparse.Namespace) -> None:
     def get_make_command(variant: Variant) -> list[object]:
         sources = (variant.read_only_root or variant.root) / SOURCE_NAME
@@ -126,18 +156,19 @@ def compare_builds(variants: list[Variant], directory: Path, options: argparse.N
             run_command(*get_make_command(variant), target)
 
     patterns = [f"{SOURCE_NAME}/{pattern}" for pattern in SOURCE_PATTERNS]
-    run_command("tar", "-xf", SOURCE_ARCHIVE, "-C", directory, "--wildcards", *patterns)
+    extract_sources(directory, [] if options.full else patterns)
+    targets = [] if options.full else BUILD_TARGETS
     with ThreadPoolExecutor() as pool:
         list(pool.map(prepare_build, variants))
 
-    print("| Job | Variant | Seconds | Daemon CPU, s | Requests |\n|---|---|---|---|---|")
+    print(TABLE_HEADER)
     for _ in range(options.repeats):
         for variant in variants:
-            trees = [variant.root / "output" / target for target in BUILD_TARGETS]
+            trees = [variant.root / "output" / target for target in targets or ["."]]
             run_command("mkdir", "-p", *trees)
             run_command("find", *trees, "-name", "*.o", "-delete")
-            variant.time_command("build", *get_make_command(variant), *BUILD_TARGETS)
-            variant.time_command("no-op build", *get_make_command(variant), *BUILD_TARGETS)
+            variant.time_command("build", *get_make_command(variant), *targets)
+            variant.time_command("no-op build", *get_make_command(variant), *targets)
     for variant in variants:
         run_command("find", variant.root, "-size", "+1G")
     time.sleep(options.idle_seconds)
@@ -147,12 +178,13 @@ def compare_builds(variants: list[Variant], directory: Path, options: argparse.N
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("job", choices=["build", "mutations"])
+    parser.add_argument("job", choices=["build", "copy", "mutations"])
     parser.add_argument("variants", nargs="+")
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY / "build")
     parser.add_argument("--directory", type=Path, help="on the disk to use")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=16)
+    parser.add_argument("--full", action="store_true", help="build all of tinyconfig")
     parser.add_argument("--idle-seconds", type=float, default=25)
     parser.add_argument("--operations", type=int, default=1000, help="per thread and mutation")
     options = parser.parse_args()
@@ -166,6 +198,9 @@ def main() -> None:
         ]
         if options.job == "build":
             compare_builds(variants, directory, options)
+            return
+        if options.job == "copy":
+            compare_copies(variants, directory, options.repeats)
             return
         for variant in variants * options.repeats:
             program = build_directory / "mutation_benchmark"

@@ -1,10 +1,10 @@
 // Mounts an in-memory file system on the request loop of epochfs. Its times are the floor that FUSE
 // sets for epochfs.
 
+#include <absl/synchronization/mutex.h>
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
-#include <atomic>
 #include <map>
 
 #include "fuse/transport/fuse_channel.h"
@@ -18,16 +18,15 @@ Result<void> serve_mount(const std::string& mount_path, OpenStrategy open_strate
                          fuse::FuseChannelOptions options) {
   const mount::EventWaiter waiter;
   MemoryFileSystem file_system(open_strategy);
-  std::atomic_flag is_locked;
+  absl::Mutex mutex;
   const auto run_serialized = [&](absl::FunctionRef<void()> function) {
-    while (is_locked.test() || is_locked.test_and_set()) {
-    }
+    const absl::MutexLock lock(&mutex);
     function();
-    is_locked.clear();
   };
   ASSIGN_OR_RETURN(const std::unique_ptr<fuse::FuseChannel> channel,
                    fuse::FuseChannel::create(run_serialized, MemoryFileSystem::make_operations(),
                                              std::move(options)));
+  channel->use_delegations(file_system.get_delegations());
   RETURN_IF_ERROR(channel->mount_at(mount_path, &file_system));
   fmt::print("mounted\n");
   std::fflush(stdout);

@@ -135,6 +135,7 @@ class Client {
   // How long an UpperCache may keep an answer that it receives now.
   [[nodiscard]] virtual Duration get_remaining_lease_duration() const = 0;
   // Increases whenever epochs are discarded. Descriptors opened before that must fail with EIO.
+  // Thread-safe.
   [[nodiscard]] virtual uint64_t get_discard_count() const = 0;
   // Returns the discarded epochs, if any, and accepts mutations again.
   virtual std::optional<DiscardedEpochs> acknowledge_discarded_epochs() = 0;

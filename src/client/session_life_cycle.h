@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <atomic>
 
 #include <cstdint>
 #include <functional>
@@ -85,7 +86,7 @@ class SessionLifeCycle {
   std::optional<std::string> end_reason_;  // Set once this client closes the session.
   bool is_epoch_rejected_ = false;
   std::optional<DiscardedEpochs> discarded_;
-  uint64_t discard_count_ = 0;
+  std::atomic<uint64_t> discard_count_ = 0;
   uint64_t store_discard_count_ = 0;
   absl::btree_set<uint64_t> lost_lock_handles_;
   std::function<void(Result<void>)> on_shut_down_;

@@ -230,6 +230,7 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
     sync_relay_ = std::move(*relay);
     spdlog::warn("sync(2) is observed through a relay, and syncfs(2) returns without saving");
   }
+  channel_->use_delegations(adapter_->get_delegations());
   RETURN_IF_ERROR(
       channel_->mount_at(mount_path, adapter_.get(), adapter_->get_coherence().get_root_id()));
   ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(mount_path));

@@ -1,6 +1,7 @@
 #include "net/background_pool.h"
 
 #include "base/thread_name.h"
+#include "base/thread_scheduling.h"
 
 namespace epochfs::net {
 namespace {
@@ -32,6 +33,7 @@ void BackgroundPool::join_threads() {
 
 void BackgroundPool::run_jobs() {
   set_thread_name(name_);
+  reset_thread_scheduling();
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;

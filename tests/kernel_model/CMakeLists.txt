@@ -2,7 +2,8 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "_(main|test)\\.cpp$")
 add_library(epochfs_kernel_model OBJECT ${sources})
-target_link_libraries(epochfs_kernel_model PUBLIC epochfs_fuse epochfs_simulated_cluster)
+# libstdc++ comes first, or mold would load a replaced file for an instantiation of std::string.
+target_link_libraries(epochfs_kernel_model PUBLIC stdc++ epochfs_fuse epochfs_simulated_cluster)
 epochfs_precompile_headers(epochfs_kernel_model "${sources}")
 
 add_executable(simulate_mounts simulate_mounts_main.cpp)

@@ -168,6 +168,12 @@ class Coherence final : public client::UpperCache {
   Result<void> restart_truncating_open(Request& request, InodeId inode_id);
   OpenMode open_file(pid_t thread_id, InodeId inode_id, int flags);
   void close_file(InodeId inode_id, const OpenMode& mode);
+  // Whether open_file would only count a read-only handle, until the next use of the KernelInode.
+  [[nodiscard]] bool may_delegate_opens(InodeId inode_id);
+  // The threads for which open_file does more. A restarted call looks up its file again.
+  [[nodiscard]] std::vector<pid_t> list_restarted_threads() const;
+  // Replaces open_file for a handle of OpenDelegations.
+  OpenMode adopt_handle(InodeId inode_id);
   // Runs `task`, which answers a RELEASE, once the kernel may evict the inode.
   void run_after_lookups(InodeId inode_id, const Task& task);
   // Must succeed between get_attributes and the reply to a GETATTR without a file handle.

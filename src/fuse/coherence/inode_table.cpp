@@ -21,7 +21,13 @@ InodeTable::InodeTable(uint64_t max_name_count)
   add_lookup(kRootInodeId, /*is_directory=*/true);
 }
 
-KernelInode* InodeTable::find_inode(InodeId inode_id) { return inodes_.find_value(inode_id); }
+KernelInode* InodeTable::find_inode(InodeId inode_id) {
+  KernelInode* inode = inodes_.find_value(inode_id);
+  if (inode != nullptr && std::exchange(inode->is_delegated, false)) {
+    on_revoked_(inode_id);
+  }
+  return inode;
+}
 
 KernelInode& InodeTable::add_lookup(InodeId inode_id, bool is_directory) {
   KernelInode* inode = find_inode(inode_id);

@@ -5,9 +5,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "client/overlay/overlay_map.h"
@@ -56,6 +58,7 @@ struct KernelInode {
   bool has_pages = false;          // It may have pages that no invalidation in progress covers.
   bool has_refused_pages = false;  // The client could not reserve some of its pages.
   bool has_recalled_name = false;
+  bool is_delegated = false;  // See OpenDelegations. Cleared by InodeTable::find_inode.
 };
 
 // See client::OverlayMap.
@@ -80,6 +83,11 @@ class InodeTable {
   // Returns nullptr if the kernel does not know the inode. Valid until the inode is forgotten, or
   // until pack_idle_inodes.
   [[nodiscard]] KernelInode* find_inode(InodeId inode_id);
+  // `on_revoked` runs before find_inode returns a delegated file, and may call find_inode itself.
+  void set_revocation_handler(std::function<void(InodeId)> on_revoked) {
+    on_revoked_ = std::move(on_revoked);
+  }
+  void revoke_delegation(InodeId inode_id) { std::ignore = find_inode(inode_id); }
   // The inode is new to the kernel if the result has a `lookup_count` of 1.
   KernelInode& add_lookup(InodeId inode_id, bool is_directory);
   // Returns whether the kernel has forgotten the inode. It never forgets the root.
@@ -144,6 +152,7 @@ class InodeTable {
   void sweep_directories();
 
   uint64_t max_name_count_;
+  std::function<void(InodeId)> on_revoked_;
   client::OverlayMap<KernelInode, KernelInodeCodec> inodes_;
   NameTable names_;
   absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;

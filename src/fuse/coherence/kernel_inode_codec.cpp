@@ -13,7 +13,7 @@ void visit_scalar_fields(KernelInode& inode, auto visitor) {
          recent_open_count, orphan_report_count, is_directory, is_reported, is_size_confirmed,
          has_shrunk, are_permissions_confirmed, has_attributes, has_long_timeout,
          has_extending_write, has_refreshed_size, has_listing, has_pages, has_refused_pages,
-         has_recalled_name] = inode;
+         has_recalled_name, is_delegated] = inode;
   auto& [size_bytes, mode, user_id, group_id] = reported;
   visitor(size_bytes, mode, user_id, group_id, lookup_count, change_count, invalidation_id,
           reported_time_ns, min_size_bytes, access_sequence, acl_sequence, unapplied_size_bytes,
@@ -21,7 +21,7 @@ void visit_scalar_fields(KernelInode& inode, auto visitor) {
           mappable_count, recent_open_count, orphan_report_count, is_directory, is_reported,
           is_size_confirmed, has_shrunk, are_permissions_confirmed, has_attributes,
           has_long_timeout, has_extending_write, has_refreshed_size, has_listing, has_pages,
-          has_refused_pages, has_recalled_name);
+          has_refused_pages, has_recalled_name, is_delegated);
 }
 
 }  // namespace

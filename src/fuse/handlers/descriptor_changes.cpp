@@ -35,12 +35,18 @@ void continue_request(FuseAdapter& adapter, const FuseRequestPointer& request,
   }
 }
 
+const ProcessChecks& get_checks_with_all_handles(FuseAdapter& adapter, InodeId inode_id) {
+  adapter.get_coherence().get_inodes().revoke_delegation(inode_id);
+  return adapter.get_process_checks();
+}
+
 }  // namespace
 
 Result<void> require_flush_for_truncation(FuseRequest& request, InodeId inode_id) {
   FuseAdapter& adapter = get_adapter(request.handle);
   if (request.is_replayed || !adapter.get_options().is_close_durable ||
-      !adapter.get_process_checks().has_opened_without_flush(request.thread_id, inode_id)) {
+      !get_checks_with_all_handles(adapter, inode_id)
+           .has_opened_without_flush(request.thread_id, inode_id)) {
     return {};
   }
   const CallTarget target = read_call_target(request.caller.get_thread_id());
@@ -57,7 +63,7 @@ Result<void> save_descriptor_change(FuseRequest& request, const client::InodeVie
                                     const FuseRequest::Body& reply) {
   FuseAdapter& adapter = get_adapter(request.handle);
   if (!adapter.get_options().is_close_durable ||
-      !adapter.get_process_checks().may_close_without_flush(inode) ||
+      !get_checks_with_all_handles(adapter, inode.inode_id).may_close_without_flush(inode) ||
       read_call_target(request.caller.get_thread_id()) == CallTarget::kPath) {
     return {};
   }

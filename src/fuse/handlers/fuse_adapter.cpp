@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/thread_status.h"
 
@@ -15,7 +16,13 @@ FuseAdapter::FuseAdapter(net::ThreadedRuntime& runtime, const FuseChannel& chann
       save_replier_(runtime, options.may_poll),
       channel_(channel),
       options_(options),
-      coherence_(runtime, kernel, options.coherence) {
+      coherence_(runtime, kernel, options.coherence),
+      delegations_([this](DelegatedHandle& handle) {
+        handle.file_handle = ++last_file_handle_;
+        handle.discard_count = client_->get_discard_count();
+      }) {
+  coherence_.get_inodes().set_revocation_handler(
+      std::bind_front(&FuseAdapter::adopt_delegated_handles, this));
   if (!options.coherence.has_open_requests) {
     open_files_.try_emplace(0);  // The kernel uses this handle for every descriptor.
   }
@@ -98,6 +105,7 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
   const int access_mode = info.flags & O_ACCMODE;
   const KernelInode* inode = coherence_.get_inodes().find_inode(inode_id);
   const OpenFile file{
+      .inode_id = inode_id,
       .discard_count = client_->get_discard_count(),
       .saved_change_count = inode == nullptr ? 0 : inode->change_count,
       .mode = coherence_.open_file(fuse_req_ctx(handle)->pid, inode_id, info.flags)};
@@ -110,16 +118,61 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
                            !file.mode.is_restartable ||
                            client_->is_lock_target({inode_id, proto::LOCK_FAMILY_FCNTL});
   info.noflush = needs_flush ? 0 : 1;
+  add_open_file(fuse_req_ctx(handle)->pid, info, file);
+}
+
+void FuseAdapter::add_open_file(pid_t thread_id, const fuse_file_info& info, const OpenFile& file) {
   open_files_.emplace(info.fh, file);
-  process_checks_->add_handle(handle, inode_id, info);
+  process_checks_->add_handle(thread_id, file.inode_id, info);
   if (options_.page_expiry != nullptr) {
-    options_.page_expiry->add_handle(inode_id, file.mode.is_mappable
-                                                   ? PageExpiry::Pass::kMappableFiles
-                                                   : PageExpiry::Pass::kCleanFiles);
+    options_.page_expiry->add_handle(file.inode_id, file.mode.is_mappable
+                                                        ? PageExpiry::Pass::kMappableFiles
+                                                        : PageExpiry::Pass::kCleanFiles);
   }
 }
 
+// For PageExpiry, the delegation itself counts as a handle.
+void FuseAdapter::delegate_opens(InodeId inode_id) {
+  if (!coherence_.may_delegate_opens(inode_id) ||
+      client_->is_lock_target({inode_id, proto::LOCK_FAMILY_FCNTL})) {
+    return;
+  }
+  PROBE("fuse.opens_delegated");
+  coherence_.get_inodes().find_inode(inode_id)->is_delegated = true;
+  if (options_.page_expiry != nullptr) {
+    options_.page_expiry->add_handle(inode_id, PageExpiry::Pass::kCleanFiles);
+  }
+  if (const std::optional<InodeId> evicted_id =
+          delegations_.delegate_file(inode_id, coherence_.list_restarted_threads())) {
+    coherence_.get_inodes().revoke_delegation(*evicted_id);
+  }
+}
+
+void FuseAdapter::adopt_delegated_handles(InodeId inode_id) {
+  for (const DelegatedHandle& handle : delegations_.revoke_file(inode_id)) {
+    PROBE("fuse.delegated_handle_adopted");
+    add_open_file(handle.thread_id, {.flags = O_RDONLY, .noflush = 1, .fh = handle.file_handle},
+                  {.inode_id = inode_id,
+                   .discard_count = handle.discard_count,
+                   .saved_change_count = coherence_.get_inodes().find_inode(inode_id)->change_count,
+                   .mode = coherence_.adopt_handle(inode_id)});
+  }
+  if (options_.page_expiry != nullptr) {
+    options_.page_expiry->remove_handle(inode_id);
+  }
+}
+
+bool FuseAdapter::has_open_files() {
+  if (open_files_.empty()) {
+    for (const InodeId inode_id : delegations_.list_files()) {
+      coherence_.get_inodes().revoke_delegation(inode_id);
+    }
+  }
+  return !open_files_.empty();
+}
+
 void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
+  coherence_.get_inodes().revoke_delegation(inode_id);
   client_->unlock_file_handle(inode_id, file_handle);
   process_checks_->remove_handle(file_handle);
   if (const auto node = open_files_.extract(file_handle)) {
@@ -151,6 +204,12 @@ void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
 }
 
 Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {
+  // The request may take a lock, after which each new handle of the file needs FLUSH.
+  if (const std::optional<InodeId> inode_id = open_files_.contains(file_handle)
+                                                  ? open_files_.at(file_handle).inode_id
+                                                  : delegations_.find_file(file_handle)) {
+    coherence_.get_inodes().revoke_delegation(*inode_id);
+  }
   const auto file = open_files_.find(file_handle);
   if (file == open_files_.end()) {
     return make_error(std::errc::bad_file_descriptor, "file_handle={} is not open", file_handle);

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -27,6 +28,7 @@ struct FuseAdapterOptions {
 };
 
 struct OpenFile {
+  InodeId inode_id = 0;
   uint64_t discard_count = 0;       // Client::get_discard_count() when it was opened.
   uint64_t saved_change_count = 0;  // KernelInode::change_count when it was opened or saved.
   OpenMode mode;
@@ -53,6 +55,7 @@ class FuseAdapter {
   [[nodiscard]] Coherence& get_coherence() { return coherence_; }
   [[nodiscard]] WriteBackQueue& get_write_back_queue() { return *write_back_queue_; }
   [[nodiscard]] ProcessChecks& get_process_checks() { return *process_checks_; }
+  [[nodiscard]] OpenDelegations& get_delegations() { return delegations_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
   [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body,
@@ -69,6 +72,8 @@ class FuseAdapter {
   // Fills `info` for the reply to an OPEN or CREATE.
   void open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info);
   void close_file(InodeId inode_id, uint64_t file_handle);
+  // Delegates the file if its state allows that. No pointer to its KernelInode may be in use.
+  void delegate_opens(InodeId inode_id);
   // Must precede the reply to a READ.
   void record_read(InodeId inode_id);
   // Until its FORGET, the watchdog invalidates the inode if this daemon is paused past its lease.
@@ -76,13 +81,16 @@ class FuseAdapter {
   void register_with_watchdog(InodeId inode_id, PageExpiry::Pass pass) const;
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
   // Always true on a mount without OPEN requests.
-  [[nodiscard]] bool has_open_files() const { return !open_files_.empty(); }
+  [[nodiscard]] bool has_open_files();
   // Fails with EIO if epochs were discarded since the file was opened, or if its lock was lost.
   [[nodiscard]] Result<OpenFile*> find_open_file(uint64_t file_handle);
   // Makes the next close of each writable descriptor of the inode save.
   void record_change(InodeId inode_id);
 
  private:
+  void add_open_file(pid_t thread_id, const fuse_file_info& info, const OpenFile& file);
+  void adopt_delegated_handles(InodeId inode_id);
+
   Runtime& runtime_;
   SaveReplier save_replier_;
   const FuseChannel& channel_;
@@ -92,8 +100,9 @@ class FuseAdapter {
   std::unique_ptr<ProcessChecks> process_checks_;
   std::unique_ptr<RequestRunner> runner_;
   std::unique_ptr<WriteBackQueue> write_back_queue_;
-  absl::flat_hash_map<uint64_t, OpenFile> open_files_;
-  uint64_t last_file_handle_ = 0;
+  absl::node_hash_map<uint64_t, OpenFile> open_files_;
+  std::atomic<uint64_t> last_file_handle_ = 0;
+  OpenDelegations delegations_;
 };
 
 }  // namespace epochfs::fuse

@@ -37,11 +37,19 @@ Result<client::InodeView> truncate_file(const FuseRequest& request, client::Oper
 // Most opens need no lease, because the kernel has just checked valid attributes.
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_info) {
   FuseAdapter& adapter = get_adapter(handle);
+  // The file may have been delegated while this request waited for the lock.
+  if (const std::optional<uint64_t> file_handle = adapter.get_delegations().try_to_open(
+          inode_id, fuse_req_ctx(handle)->pid, raw_info->flags)) {
+    const fuse_file_info info{.keep_cache = 1, .noflush = 1, .fh = *file_handle};
+    fuse_reply_open(handle, &info);
+    return;
+  }
   if (!ProcessChecks::needs_open_check(raw_info->flags) &&
       !adapter.get_coherence().has_uncertain_access(inode_id) &&
       !adapter.get_coherence().has_revalidation(inode_id)) {
     adapter.open_file(handle, inode_id, *raw_info);
     fuse_reply_open(handle, raw_info);
+    adapter.delegate_opens(inode_id);
     return;
   }
   adapter.run_request(
@@ -135,6 +143,7 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
   FuseAdapter& adapter = get_adapter(handle);
   adapter.close_file(inode_id, info->fh);
   adapter.get_coherence().run_after_lookups(inode_id, [handle] { fuse_reply_err(handle, 0); });
+  adapter.delegate_opens(inode_id);
 }
 
 // The kernel has already written back the mapped pages of this file. A store to another file is no

@@ -10,12 +10,12 @@
 
 namespace epochfs::fuse {
 
-void ProcessChecks::add_handle(fuse_req_t request, InodeId inode_id, const fuse_file_info& info) {
+void ProcessChecks::add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info) {
   handles_.add_handle(info.fh, {.inode_id = inode_id,
                                 .use = get_file_use(info.flags),
                                 .has_flush = info.noflush == 0,
                                 .is_read_write = (info.flags & O_ACCMODE) == O_RDWR,
-                                .opener_thread_id = fuse_req_ctx(request)->pid});
+                                .opener_thread_id = thread_id});
 }
 
 void ProcessChecks::remove_handle(uint64_t file_handle) {

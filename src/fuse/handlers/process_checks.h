@@ -20,8 +20,8 @@ class ProcessChecks {
   ProcessChecks(Runtime& runtime, client::Client& client)
       : client_(client), execution_locks_(runtime, client, handles_) {}
 
-  // `info` is the reply to the OPEN or CREATE `request`.
-  void add_handle(fuse_req_t request, InodeId inode_id, const fuse_file_info& info);
+  // `info` is the reply to the OPEN or CREATE of `thread_id`.
+  void add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info);
   void remove_handle(uint64_t file_handle);
   void handle_new_session() { execution_locks_.restore_locks(); }
 

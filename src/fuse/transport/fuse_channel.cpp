@@ -12,8 +12,10 @@
 
 #include "base/cpu_count.h"
 #include "base/thread_name.h"
+#include "base/thread_scheduling.h"
 #include "fuse/transport/kernel_protocol.h"
 #include "fuse/transport/notifications.h"
+#include "system/cpu_load.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -32,6 +34,17 @@ constexpr uint32_t kMinDelegateWorkerCount = 6;
 constexpr Duration kShortPollDuration = std::chrono::microseconds(50);
 // With fewer CPUs, a polling thread takes the time of its callers.
 constexpr uint32_t kMinBusyPollCpuCount = 4;
+// Each request wakes all of CpuWorkers under one lock of the kernel.
+constexpr size_t kMaxCpuWorkerCount = 32;
+// The memory limit covers only the buffers of the polling workers. The others keep this much.
+constexpr size_t kMaxRetainedBufferBytes = 64 * kKiB;
+
+// Returns once `phase` is even or has changed.
+void wait_for_phase_end(const std::atomic<uint64_t>& phase) {
+  for (const uint64_t value = phase; value % 2 == 1 && phase == value;) {
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+  }
+}
 
 ssize_t read_message(int descriptor, void* buffer, size_t size_bytes, void* /*context*/) {
   return read(descriptor, buffer, size_bytes);
@@ -87,6 +100,9 @@ FuseChannel::~FuseChannel() {
       worker.thread.join();
     }
   }
+  if (cpu_workers_) {
+    cpu_workers_->join_threads();
+  }
   wait_for_replies();  // `reply_writers_` outlives the connection, for which an execve may wait.
   if (session_ != nullptr) {
     fuse_session_unmount(session_);
@@ -114,8 +130,10 @@ Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_
     reply_writers_ = std::make_unique<ReplyWriters>(std::bind_front(write_reply, descriptor),
                                                     options_.busy_poll_duration);
   }
-  for (uint32_t index = 0; Worker & worker : workers_) {
-    worker.index = index++;
+  create_cpu_workers();
+  for (uint32_t index = 0; index < options_.max_worker_count; ++index) {
+    Worker& worker = workers_[index];
+    worker.index = index;
     worker.thread = std::thread([this, &worker] { run_worker(worker); });
   }
   activate_worker();
@@ -124,10 +142,7 @@ Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_
 
 void FuseChannel::wait_for_replies() const {
   for (const Worker& worker : workers_) {
-    const uint64_t phase = worker.reply_phase;
-    while (phase % 2 == 1 && worker.reply_phase == phase) {
-      std::this_thread::sleep_for(std::chrono::microseconds(20));
-    }
+    wait_for_phase_end(worker.reply_phase);
   }
   if (reply_writers_) {
     reply_writers_->wait_for_replies();
@@ -143,25 +158,33 @@ void FuseChannel::wait_for_queued_requests() const {
 }
 
 std::string FuseChannel::read_cached_data(fuse_ino_t inode_id, const ByteRange& range) const {
-  std::unique_lock lock(retrieval_mutex_);
   const uint64_t retrieval_id = ++last_retrieval_id_;
-  lock.unlock();
   if (send_retrieve_notification(fuse_session_fd(session_), retrieval_id, inode_id, range)) {
     wait_for_queued_requests();
   }
-  lock.lock();
+  const MutexLock lock(retrieval_mutex_);
   auto entry = retrieved_data_.extract(retrieval_id);
   return entry ? std::move(entry.mapped()) : std::string();
 }
 
 std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
   std::map<std::string, uint64_t> counts;
-  for (uint32_t opcode = 0; opcode < request_counts_.size(); ++opcode) {
-    if (request_counts_[opcode] != 0) {
-      counts[get_opcode_name(opcode)] += request_counts_[opcode];
+  for (const Worker& worker : workers_) {
+    for (uint32_t opcode = 0; opcode < worker.request_counts.size(); ++opcode) {
+      if (const uint64_t count = worker.request_counts[opcode]; count != 0) {
+        counts[get_opcode_name(opcode)] += count;
+      }
     }
   }
   return counts;
+}
+
+uint64_t FuseChannel::get_delegated_request_count() const {
+  uint64_t count = 0;
+  for (const Worker& worker : workers_) {
+    count += worker.delegated_request_count;
+  }
+  return count;
 }
 
 void* FuseChannel::get_handler_context(fuse_req_t handle) {
@@ -170,38 +193,66 @@ void* FuseChannel::get_handler_context(fuse_req_t handle) {
 
 bool FuseChannel::must_clear_set_id_bits() { return DispatchScope::has_clear_set_id_flag(); }
 
+void FuseChannel::create_cpu_workers() {
+  const std::vector<int> cpu_indexes = list_allowed_cpus();
+  CpuWorkers::Handlers handlers{.serve_request = std::bind_front(&FuseChannel::serve_on_cpu, this),
+                                .measure_load = [] { return 0.0; },
+                                .on_deactivated = [this] { activate_worker(); }};
+  if (cpu_indexes.size() <= kMaxCpuWorkerCount) {
+    workers_.resize(workers_.size() + cpu_indexes.size());
+    // A worker that preempts no thread would wait for too many others on an overloaded machine.
+    handlers.measure_load = [meter = system::LoadMeter(cpu_indexes)]() mutable {
+      return system::is_overloaded() ? 0.0 : meter.measure_load();
+    };
+  }
+  cpu_workers_ =
+      std::make_unique<CpuWorkers>(cpu_indexes, fuse_session_fd(session_), std::move(handlers));
+}
+
+CpuWorkers::Outcome FuseChannel::serve_on_cpu(size_t cpu_worker_index) {
+  Worker& worker = workers_[options_.max_worker_count + cpu_worker_index];
+  if (!serve_request(worker, /*must_activate_worker=*/false)) {
+    return CpuWorkers::Outcome::kNoRequest;
+  }
+  const bool is_awaited = is_awaited_request(worker.buffer.get());
+  if (get_request_size(worker.buffer.get()) > kMaxRetainedBufferBytes) {
+    worker.buffer.reset();
+  }
+  if (worker.replies.capacity() > kMaxRetainedBufferBytes) {
+    worker.replies.shrink_to_fit();
+  }
+  return is_awaited ? CpuWorkers::Outcome::kAwaitedRequest
+                    : CpuWorkers::Outcome::kBackgroundRequest;
+}
+
 // Idle workers wait here and not on the device, where each request would wake one of them.
 void FuseChannel::run_worker(Worker& worker) {
   set_thread_name("fuse-worker");
-
-  const auto buffer = std::make_unique_for_overwrite<char[]>(kRequestBufferBytes);
-  while (true) {
-    {
-      std::unique_lock lock(mutex_);
-      activation_.wait(lock, [this] { return is_stopping_ || pending_activation_count_ != 0; });
-      if (is_stopping_) {
-        return;
-      }
-      --pending_activation_count_;
-    }
-    serve_requests(worker, buffer.get());
+  while (wait_for_activation()) {
+    serve_requests(worker);
+    repeat_unconfirmed_writes(Duration::zero());
   }
 }
 
-void FuseChannel::serve_requests(Worker& worker, char* buffer) {
+bool FuseChannel::wait_for_activation() {
+  const MutexLock lock(mutex_);
+  while (!is_stopping_ && pending_activation_count_ == 0) {
+    activation_.wait(mutex_);
+  }
+  pending_activation_count_ = 0;
+  return !is_stopping_;
+}
+
+void FuseChannel::serve_requests(Worker& worker) {
   uint32_t consecutive_count = 0;
   auto request_time = std::chrono::steady_clock::now();
   auto repetition_time = request_time;
   while (!is_stopping_) {
-    const bool has_request =
-        serve_request(worker, buffer, ++consecutive_count % kBacklogRequestCount == 0);
-    if (!has_request && errno != EAGAIN && errno != EINTR && errno != ENOENT) {
-      stop_workers();
-      if (options_.on_unmounted) {
-        options_.on_unmounted();
-      }
+    cpu_workers_->review_load();
+    if (cpu_workers_->is_active() && try_to_deactivate_worker()) {
       return;
     }
+    const bool has_request = serve_request(worker, ++consecutive_count % kBacklogRequestCount == 0);
     const auto now = std::chrono::steady_clock::now();
     if (now - repetition_time >= kWriteConfirmationTimeout) {
       repetition_time = now;
@@ -228,7 +279,6 @@ bool FuseChannel::wait_for_request(Duration idle_duration) {
   }
   const bool is_request_expected = options_.is_request_expected();
   if (!(is_request_expected && has_recent_backlog()) && try_to_deactivate_worker()) {
-    repeat_unconfirmed_writes(Duration::zero());
     return false;
   }
   if ((is_request_expected || idle_duration < options_.busy_poll_duration) &&
@@ -250,44 +300,62 @@ void FuseChannel::repeat_unconfirmed_writes(Duration min_age) {
 }
 
 // close(2) does not wait for the RELEASE that removes a lock, so a lock request must not pass it.
-bool FuseChannel::serve_request(Worker& worker, char* buffer, bool must_activate_worker) {
+bool FuseChannel::serve_request(Worker& worker, bool must_activate_worker) {
+  if (!worker.buffer) {
+    worker.buffer = std::make_unique_for_overwrite<char[]>(kRequestBufferBytes);
+  }
+  char* const buffer = worker.buffer.get();
   ++worker.read_phase;
-  const bool has_request = read(fuse_session_fd(session_), buffer, kRequestBufferBytes) > 0;
-  if (has_request && must_activate_worker) {
+  if (read(fuse_session_fd(session_), buffer, kRequestBufferBytes) <= 0) {
+    ++worker.read_phase;
+    if (errno != EAGAIN && errno != EINTR && errno != ENOENT) {
+      stop_workers();
+      if (options_.on_unmounted) {
+        options_.on_unmounted();
+      }
+    }
+    return false;
+  }
+  if (must_activate_worker) {
     activate_worker();
   }
-  const bool must_wait = has_request && is_lock_request(buffer);
-  if (has_request && !must_wait) {
-    dispatch_request(worker, buffer);
-  }
-  ++worker.read_phase;
-  if (must_wait) {
+  DispatchScope scope(fuse_session_fd(session_), buffer, worker.replies);
+  if (is_lock_request(buffer)) {
+    ++worker.read_phase;
     wait_for_earlier_requests();
-    dispatch_request(worker, buffer);
+    dispatch_request(worker, scope);
+  } else {
+    dispatch_request(worker, scope);
+    ++worker.read_phase;
   }
-  return has_request;
+  scope.write_replies(worker.index ? reply_writers_.get() : nullptr);
+  ++worker.reply_phase;
+  return true;
 }
 
 void FuseChannel::wait_for_earlier_requests() const {
   for (const Worker& worker : workers_) {
-    const uint64_t phase = worker.read_phase;
-    while (phase % 2 == 1 && worker.read_phase == phase) {
-      std::this_thread::yield();
-    }
+    wait_for_phase_end(worker.read_phase);
   }
 }
 
-void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
+void FuseChannel::dispatch_request(Worker& worker, DispatchScope& scope) {
+  char* const buffer = worker.buffer.get();
+  ++worker.reply_phase;
   if (const auto reply = parse_retrieve_reply(buffer)) {
-    const std::lock_guard lock(retrieval_mutex_);
+    const MutexLock lock(retrieval_mutex_);
     retrieved_data_.emplace(*reply);
     return;
   }
-  DispatchScope scope(fuse_session_fd(session_), buffer, worker.replies);
   const fuse_buf request{.size = scope.translate_request(root_id_), .mem = buffer};
+  ++worker.request_counts[std::min<size_t>(scope.get_opcode(), worker.request_counts.size() - 1)];
+  if (delegations_ != nullptr && !is_refusing_ && scope.try_to_answer(*delegations_)) {
+    ++worker.delegated_request_count;
+    return;
+  }
+  ++worker.reply_phase;  // It holds no reply while it waits for the lock.
   const auto run_handler = [&] {
     ++worker.reply_phase;
-    ++request_counts_[std::min<size_t>(scope.get_opcode(), request_counts_.size() - 1)];
     has_direct_mappings_ |= offers_direct_mappings(buffer);
     if (is_refusing_) {
       scope.refuse_request();
@@ -295,10 +363,12 @@ void FuseChannel::dispatch_request(Worker& worker, char* buffer) {
       fuse_session_process_buf(session_, &request);
     }
   };
-  delegate_.run_function(worker.index,
-                         [&] { scope.collect_replies([&] { serializer_(run_handler); }); });
-  scope.write_replies(reply_writers_.get());
-  ++worker.reply_phase;
+  const auto run_locked = [&] { scope.collect_replies([&] { serializer_(run_handler); }); };
+  if (worker.index) {
+    delegate_.run_function(*worker.index, run_locked);
+  } else {
+    run_locked();
+  }
 }
 
 bool FuseChannel::has_recent_backlog() const {
@@ -309,8 +379,8 @@ bool FuseChannel::has_recent_backlog() const {
 void FuseChannel::activate_worker() {
   backlog_time_.store(std::chrono::steady_clock::now(), std::memory_order_relaxed);
   {
-    const std::lock_guard lock(mutex_);
-    if (active_worker_count_ == workers_.size() || pending_activation_count_ != 0) {
+    const MutexLock lock(mutex_);
+    if (active_worker_count_ == options_.max_worker_count || pending_activation_count_ != 0) {
       return;
     }
     ++active_worker_count_;
@@ -320,8 +390,8 @@ void FuseChannel::activate_worker() {
 }
 
 bool FuseChannel::try_to_deactivate_worker() {
-  const std::lock_guard lock(mutex_);
-  if (active_worker_count_ - pending_activation_count_ == 1) {
+  const MutexLock lock(mutex_);
+  if (active_worker_count_ - pending_activation_count_ == 1 && !cpu_workers_->is_active()) {
     return false;
   }
   --active_worker_count_;
@@ -330,10 +400,13 @@ bool FuseChannel::try_to_deactivate_worker() {
 
 void FuseChannel::stop_workers() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   activation_.notify_all();
+  if (cpu_workers_) {
+    cpu_workers_->request_stop();
+  }
   eventfd_write(stop_event_.get(), 1);
 }
 

@@ -9,21 +9,26 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/mutex.h"
 #include "base/poll_guard.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "fuse/transport/cpu_workers.h"
 #include "fuse/transport/dispatch_delegate.h"
 #include "fuse/transport/libfuse.h"
+#include "fuse/transport/open_delegations.h"
 #include "fuse/transport/reply_writers.h"
 #include "model/file_allocation.h"
 
 namespace epochfs::fuse {
+
+class DispatchScope;
 
 // The defaults suit the CPUs on which this process may run.
 [[nodiscard]] uint32_t get_default_worker_count();
@@ -43,11 +48,12 @@ struct FuseChannelOptions {
   std::function<void()> on_unmounted;  // Optional. Runs on a worker thread.
 };
 
-// A libfuse session and the threads that serve it.
+// A libfuse session and the threads that serve it: polling workers while CPUs are idle, and
+// CpuWorkers while they are busy.
 //
 // Handlers run under one lock. The system calls that read a request and
-// write its reply run outside that lock. SYNCFS and DESTROY, for which libfuse has no asynchronous
-// handlers, are dispatched as FSYNCDIR of the root.
+// write its reply run outside that lock, as do the requests of OpenDelegations. SYNCFS and DESTROY,
+// for which libfuse has no asynchronous handlers, are dispatched as FSYNCDIR of the root.
 class FuseChannel {
  public:
   // Runs its argument under the lock that protects the handlers, like
@@ -60,6 +66,8 @@ class FuseChannel {
   // Aborts the connection and unmounts. Every request must have been answered.
   ~FuseChannel();
 
+  // Optional, before mount_at. `delegations` must outlive the workers.
+  void use_delegations(OpenDelegations& delegations) { delegations_ = &delegations; }
   // Mounts and starts serving. Handlers obtain `handler_context` from get_handler_context,
   // and receive `root_id` in place of FUSE_ROOT_ID.
   [[nodiscard]] Result<void> mount_at(const std::string& mount_path, void* handler_context,
@@ -79,8 +87,10 @@ class FuseChannel {
   // Whether the kernel allows shared mappings of direct handles. Requires the lock.
   [[nodiscard]] bool has_direct_mappings() const { return has_direct_mappings_; }
 
-  // Returns the number of requests so far, by opcode name. Requires the lock.
+  // Returns the number of requests so far, by opcode name.
   [[nodiscard]] std::map<std::string, uint64_t> get_request_counts() const;
+  // Returns how many of them OpenDelegations has answered.
+  [[nodiscard]] uint64_t get_delegated_request_count() const;
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
   [[nodiscard]] const std::string& get_mount_path() const { return mount_path_; }
@@ -91,9 +101,12 @@ class FuseChannel {
 
  private:
   struct alignas(64) Worker {
-    uint32_t index = 0;
+    std::optional<uint32_t> index;  // Of a polling worker.
+    std::unique_ptr<char[]> buffer;
     std::string replies;
-    std::thread thread;
+    std::thread thread;                                      // Unless CpuWorkers owns it.
+    std::array<std::atomic<uint64_t>, 64> request_counts{};  // By opcode.
+    std::atomic<uint64_t> delegated_request_count = 0;
     std::atomic<uint64_t> reply_phase = 0;  // Odd while it may hold unwritten replies.
     // Odd while it may have read a RELEASE that it has not dispatched.
     std::atomic<uint64_t> read_phase = 0;
@@ -101,14 +114,18 @@ class FuseChannel {
 
   FuseChannel(Serializer serializer, FuseChannelOptions options);
 
+  void create_cpu_workers();
+  [[nodiscard]] CpuWorkers::Outcome serve_on_cpu(size_t cpu_worker_index);
   void run_worker(Worker& worker);
+  // Returns false if the channel is stopping.
+  [[nodiscard]] bool wait_for_activation();
   // Returns when another worker is active and this one is idle, or when the channel stops.
-  void serve_requests(Worker& worker, char* buffer);
-  // Reads and dispatches one request. Returns false, with errno set, if the read fails.
-  [[nodiscard]] bool serve_request(Worker& worker, char* buffer, bool must_activate_worker);
+  void serve_requests(Worker& worker);
+  // Reads and dispatches one request. Returns false if there was none.
+  [[nodiscard]] bool serve_request(Worker& worker, bool must_activate_worker);
   void repeat_unconfirmed_writes(Duration min_age);
   void wait_for_earlier_requests() const;
-  void dispatch_request(Worker& worker, char* buffer);
+  void dispatch_request(Worker& worker, DispatchScope& scope);
   // Follows a read that found no request. Returns false if the worker has been deactivated.
   [[nodiscard]] bool wait_for_request(Duration idle_duration);
   [[nodiscard]] bool has_recent_backlog() const;
@@ -122,25 +139,26 @@ class FuseChannel {
   std::string mount_path_;
   void* handler_context_ = nullptr;
   fuse_ino_t root_id_ = FUSE_ROOT_ID;
-  bool is_refusing_ = false;
+  OpenDelegations* delegations_ = nullptr;
+  std::atomic<bool> is_refusing_ = false;
   bool has_direct_mappings_ = false;
-  std::array<uint64_t, 64> request_counts_{};  // By opcode.
   FileDescriptor stop_event_;
-  std::deque<Worker> workers_;
+  std::deque<Worker> workers_;  // The polling ones, and then those of `cpu_workers_`.
+  std::unique_ptr<CpuWorkers> cpu_workers_;
   DispatchDelegate delegate_;
   std::unique_ptr<ReplyWriters> reply_writers_;  // Optional.
 
-  std::mutex mutex_;
-  std::condition_variable activation_;
+  Mutex mutex_;
+  std::condition_variable_any activation_;
   std::atomic<uint32_t> active_worker_count_ = 0;  // Includes pending activations.
-  uint32_t pending_activation_count_ = 0;
+  uint32_t pending_activation_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<std::chrono::steady_clock::time_point> backlog_time_;
   PollGuard poll_guard_;
   std::atomic<bool> is_stopping_ = false;
 
-  mutable std::mutex retrieval_mutex_;
-  mutable uint64_t last_retrieval_id_ = 0;
-  mutable std::map<uint64_t, std::string> retrieved_data_;
+  mutable Mutex retrieval_mutex_;
+  mutable std::atomic<uint64_t> last_retrieval_id_ = 0;
+  mutable std::map<uint64_t, std::string> retrieved_data_ ABSL_GUARDED_BY(retrieval_mutex_);
 };
 
 }  // namespace epochfs::fuse

@@ -15,6 +15,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/thread_name.h"
+#include "base/thread_scheduling.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/path_arguments.h"
 #include "fuse/transport/cached_attributes.h"
@@ -58,7 +59,7 @@ KernelNotifier::KernelNotifier(net::ThreadedRuntime& runtime, const FuseChannel&
 
 void KernelNotifier::stop_threads() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_stopping_.exchange(true)) {
       return;
     }
@@ -262,7 +263,7 @@ void KernelNotifier::wait_for_threads(const std::vector<pid_t>& thread_ids) cons
 }
 
 void KernelNotifier::submit_job(Job job) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   jobs_.push_back(std::move(job));
   if (jobs_.size() <= idle_thread_count_) {
     job_added_.notify_one();
@@ -282,9 +283,12 @@ void KernelNotifier::start_thread() {
 
 void KernelNotifier::run_jobs() {
   set_thread_name("fuse-invalidate");
-  std::unique_lock lock(mutex_);
+  reset_thread_scheduling();
+  const MutexLock lock(mutex_);
   while (true) {
-    job_added_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    job_added_.wait(mutex_, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return is_stopping_ || !jobs_.empty();
+    });
     if (is_stopping_) {
       return;
     }
@@ -292,9 +296,9 @@ void KernelNotifier::run_jobs() {
     jobs_.pop_front();
     ++started_job_count_;
     --idle_thread_count_;
-    lock.unlock();
+    mutex_.unlock();
     Task completion = job();
-    lock.lock();
+    mutex_.lock();
     ++idle_thread_count_;
     if (completion) {
       completions_.push_back(std::move(completion));
@@ -306,13 +310,19 @@ void KernelNotifier::run_jobs() {
 // Also grows the pool, because a queued job may be what the blocked ones are waiting for.
 void KernelNotifier::run_completions() {
   set_thread_name("fuse-notify");
-  std::unique_lock lock(mutex_);
-  const auto has_completions = [this] { return is_stopping_ || !completions_.empty(); };
-  const auto has_backlog = [this] { return jobs_.size() > idle_thread_count_; };
+  const MutexLock lock(mutex_);
+  const auto has_completions = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return is_stopping_ || !completions_.empty();
+  };
+  const auto has_backlog = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return jobs_.size() > idle_thread_count_;
+  };
   while (true) {
-    state_changed_.wait(lock, [&] { return has_completions() || has_backlog(); });
+    state_changed_.wait(mutex_, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return has_completions() || has_backlog();
+    });
     const uint64_t started_job_count = started_job_count_;
-    if (!state_changed_.wait_for(lock, kBlockedPoolTimeout, has_completions)) {
+    if (!state_changed_.wait_for(mutex_, kBlockedPoolTimeout, has_completions)) {
       if (started_job_count == started_job_count_ && idle_thread_count_ == 0) {
         start_thread();
       }
@@ -322,13 +332,13 @@ void KernelNotifier::run_completions() {
       return;
     }
     std::vector<Task> completions = std::exchange(completions_, {});
-    lock.unlock();
+    mutex_.unlock();
     runtime_.run_serialized([&] {
       for (const Task& on_done : std::exchange(completions, {})) {
         on_done();
       }
     });
-    lock.lock();
+    mutex_.lock();
   }
 }
 

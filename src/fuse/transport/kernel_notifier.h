@@ -3,10 +3,10 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "fuse/coherence/kernel.h"
 #include "fuse/transport/fuse_channel.h"
 #include "net/threaded_runtime.h"
@@ -54,7 +54,7 @@ class KernelNotifier final : public Kernel {
 
   void submit_job(Job job);
   // Requires `mutex_`.
-  void start_thread();
+  void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run_jobs();
   void run_completions();
   void wait_for_threads(const std::vector<pid_t>& thread_ids) const;
@@ -63,13 +63,13 @@ class KernelNotifier final : public Kernel {
   net::ThreadedRuntime& runtime_;
   const FuseChannel& channel_;
 
-  std::mutex mutex_;
-  std::condition_variable job_added_;
-  std::condition_variable state_changed_;
-  std::deque<Job> jobs_;
-  std::vector<Task> completions_;
-  size_t idle_thread_count_ = 0;
-  uint64_t started_job_count_ = 0;
+  Mutex mutex_;
+  std::condition_variable_any job_added_;
+  std::condition_variable_any state_changed_;
+  std::deque<Job> jobs_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Task> completions_ ABSL_GUARDED_BY(mutex_);
+  size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t started_job_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<bool> is_stopping_ = false;
   std::vector<std::thread> job_threads_;
   std::thread completion_thread_;

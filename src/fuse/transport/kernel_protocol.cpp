@@ -89,6 +89,13 @@ void negotiate_capabilities(void* /*context*/, fuse_conn_info* connection) {
   connection->max_background = kMaxBackgroundRequestCount;
 }
 
+size_t get_request_size(const char* request) { return load_struct<fuse_in_header>(request).len; }
+
+bool is_awaited_request(const char* request) {
+  const uint32_t opcode = load_struct<fuse_in_header>(request).opcode;
+  return opcode != FUSE_RELEASE && opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET;
+}
+
 bool is_lock_request(const char* request) {
   const uint32_t opcode = load_struct<fuse_in_header>(request).opcode;
   return opcode == FUSE_GETLK || opcode == FUSE_SETLK || opcode == FUSE_SETLKW;
@@ -127,8 +134,7 @@ void DispatchScope::collect_replies(absl::FunctionRef<void()> function) {
 
 void DispatchScope::write_replies(ReplyWriters* reply_writers) {
   const auto request = load_struct<fuse_in_header>(buffer_);
-  // Nobody waits for a RELEASE.
-  const bool may_pass_reply = reply_writers != nullptr && request.opcode != FUSE_RELEASE;
+  const bool may_pass_reply = reply_writers != nullptr && is_awaited_request(buffer_);
   for (std::string_view replies = replies_; !replies.empty();) {
     const auto header = load_struct<fuse_out_header>(&replies.front());
     if (may_pass_reply && header.unique == request.unique) {
@@ -162,6 +168,27 @@ size_t DispatchScope::translate_request(uint64_t root_id) {
 }
 
 uint32_t DispatchScope::get_opcode() const { return load_struct<fuse_in_header>(buffer_).opcode; }
+
+bool DispatchScope::try_to_answer(OpenDelegations& delegations) {
+  const auto request = load_struct<fuse_in_header>(buffer_);
+  struct {
+    fuse_out_header header;
+    fuse_open_out file;
+  } reply{{.unique = request.unique}, {.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH}};
+  if (request.opcode == FUSE_OPEN) {
+    const std::optional<uint64_t> file_handle =
+        delegations.try_to_open(request.nodeid, static_cast<pid_t>(request.pid),
+                                static_cast<int>(load_arguments<fuse_open_in>(buffer_).flags));
+    reply.file.fh = file_handle.value_or(0);
+    reply.header.len = file_handle ? sizeof(reply) : 0;
+  } else if (request.opcode == FUSE_RELEASE &&
+             delegations.try_to_release(request.nodeid,
+                                        load_arguments<fuse_release_in>(buffer_).fh)) {
+    reply.header.len = sizeof(reply.header);
+  }
+  replies_.append(reinterpret_cast<const char*>(&reply), reply.header.len);
+  return reply.header.len != 0;
+}
 
 void DispatchScope::refuse_request() {
   const auto header = load_struct<fuse_in_header>(buffer_);

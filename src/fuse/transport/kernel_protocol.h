@@ -13,6 +13,7 @@
 
 #include "base/units.h"
 #include "fuse/transport/libfuse.h"
+#include "fuse/transport/open_delegations.h"
 #include "fuse/transport/reply_writers.h"
 
 // The parts of the FUSE wire protocol that libfuse 3.14 does not expose.
@@ -25,6 +26,9 @@ inline constexpr size_t kRequestBufferBytes = kMiB + 4 * kKiB;
 // The default INIT handler.
 void negotiate_capabilities(void* context, fuse_conn_info* connection);
 
+[[nodiscard]] size_t get_request_size(const char* request);
+// False for RELEASE and FORGET.
+[[nodiscard]] bool is_awaited_request(const char* request);
 // Whether `request` is a GETLK, SETLK or SETLKW.
 [[nodiscard]] bool is_lock_request(const char* request);
 // Returns the id and the data of a NOTIFY_REPLY, and nothing for another request.
@@ -56,6 +60,8 @@ class DispatchScope {
   // of the request.
   size_t translate_request(uint64_t root_id);
   [[nodiscard]] uint32_t get_opcode() const;
+  // Buffers the reply and returns true if the request is an OPEN or RELEASE that needs no handler.
+  [[nodiscard]] bool try_to_answer(OpenDelegations& delegations);
   // Fails the request with ENOTCONN, unless it takes no reply.
   void refuse_request();
 

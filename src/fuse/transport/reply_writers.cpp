@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/thread_name.h"
+#include "base/thread_scheduling.h"
 #include "fuse/transport/thread_state.h"
 
 namespace epochfs::fuse {
@@ -37,32 +38,13 @@ bool should_locate_caller(uint32_t miss_count) {
          miss_count % kMaxLocationInterval == 0;
 }
 
-// The pthread functions would take a lock that a preempted writer can hold.
-bool set_policy(pid_t thread_id, int policy) {
-  const sched_param parameters{};
-  return sched_setscheduler(thread_id, policy, &parameters) == 0;
-}
-
-void pin_thread(pid_t thread_id, int cpu_index) {
-  cpu_set_t cpus;
-  CPU_ZERO(&cpus);
-  CPU_SET(cpu_index, &cpus);
-  sched_setaffinity(thread_id, sizeof(cpus), &cpus);
-}
-
-cpu_set_t get_allowed_cpus() {
-  cpu_set_t cpus;
-  CPU_ZERO(&cpus);
-  sched_getaffinity(0, sizeof(cpus), &cpus);
-  return cpus;
-}
-
 }  // namespace
 
 bool ReplyWriters::is_supported() {
   bool is_permitted = false;
   std::thread([&] {
-    is_permitted = set_policy(gettid(), SCHED_IDLE) && set_policy(gettid(), SCHED_OTHER);
+    is_permitted =
+        set_thread_policy(gettid(), SCHED_IDLE) && set_thread_policy(gettid(), SCHED_OTHER);
   }).join();
   return is_permitted;
 }
@@ -70,7 +52,7 @@ bool ReplyWriters::is_supported() {
 ReplyWriters::ReplyWriters(WriteFunction write_reply, Duration poll_duration)
     : write_reply_(std::move(write_reply)),
       poll_duration_(poll_duration),
-      allowed_cpus_(get_allowed_cpus()),
+      allowed_cpus_(list_allowed_cpus()),
       writers_(std::min(get_nprocs_conf(), CPU_SETSIZE)),
       locator_([this] { run_locator(); }) {}
 
@@ -81,7 +63,7 @@ ReplyWriters::~ReplyWriters() {
   locator_.join();
   for (Writer& writer : writers_) {
     if (const pid_t thread_id = writer.thread_id; thread_id != 0) {
-      set_policy(thread_id, SCHED_OTHER);
+      set_thread_policy(thread_id, SCHED_OTHER);
     }
     writer.state = State::kPolling;
     writer.state.notify_one();
@@ -143,7 +125,7 @@ void ReplyWriters::wait_for_replies() {
       return writer.state == State::kWriting && writer.write_count == write_count;
     };
     while (is_writing()) {
-      set_policy(writer.thread_id, SCHED_OTHER);
+      set_thread_policy(writer.thread_id, SCHED_OTHER);
       pin_thread(writer.thread_id, sched_getcpu());
       writer.must_configure = true;
       std::this_thread::sleep_for(kPreemptionGap);
@@ -193,7 +175,8 @@ void ReplyWriters::run_locator() {
       continue;
     }
     const std::optional<int> cpu_index = read_thread_cpu_index(thread_id);
-    if (cpu_index && *cpu_index < std::ssize(writers_) && CPU_ISSET(*cpu_index, &allowed_cpus_)) {
+    if (cpu_index && *cpu_index < std::ssize(writers_) &&
+        std::ranges::binary_search(allowed_cpus_, *cpu_index)) {
       get_slot(thread_id).cpu_index = *cpu_index;
       activate_writer(*cpu_index);
     }
@@ -236,7 +219,7 @@ void ReplyWriters::poll_for_replies(Writer& writer, int cpu_index) {
          !is_stopping_) {
     if (writer.must_configure && writer.must_configure.exchange(false)) {
       pin_thread(writer.thread_id, cpu_index);
-      set_policy(writer.thread_id, SCHED_IDLE);
+      set_thread_policy(writer.thread_id, SCHED_IDLE);
     }
     const bool has_reply = change_state(writer, State::kOffered, State::kWriting);
     if (has_reply) {

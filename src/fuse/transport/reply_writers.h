@@ -13,6 +13,7 @@
 #include <string>
 #include <string_view>
 #include <thread>
+#include <vector>
 
 #include "base/units.h"
 
@@ -87,7 +88,7 @@ class ReplyWriters {
 
   WriteFunction write_reply_;
   Duration poll_duration_;
-  cpu_set_t allowed_cpus_;
+  std::vector<int> allowed_cpus_;
   std::deque<Writer> writers_;  // By CPU.
   // Bit N stands for the writers whose index has the remainder N, and is set after each claim.
   std::atomic<uint64_t> unconfirmed_mask_ = 0;
