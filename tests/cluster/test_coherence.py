@@ -1,5 +1,6 @@
 """Kernel caches never hide another mount's changes, and recalls never deadlock."""
 
+import ctypes
 import errno
 import mmap
 import os
@@ -190,6 +191,23 @@ def test_moved_directory_in_use_is_found_beside_other_renames(directories, renam
             stack.callback(os.close, descriptor)
             (mover / f"old/{index}").rename(mover / f"new/{index}")
             assert (observer / f"new/{index}").stat().st_ino == os.fstat(descriptor).st_ino
+            assert os.stat("..", dir_fd=descriptor).st_ino == (observer / "new").stat().st_ino
+
+
+def test_parent_is_current_after_each_of_several_equal_stat_calls(directories):
+    """The calls have equal registers, so the daemon cannot tell them from a restart."""
+    mover, observer = directories
+    path, status = (ctypes.create_string_buffer(4096) for _ in range(2))
+    (mover / "new").mkdir()
+    with ExitStack() as stack:
+        start_renamers(stack, observer, 3)
+        for index in range(4):
+            (mover / f"old/{index}").mkdir(parents=True)
+            descriptor = os.open(observer / f"old/{index}", os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            (mover / f"old/{index}").rename(mover / f"new/{index}")
+            path.value = bytes(observer / f"new/{index}")
+            assert ctypes.CDLL(None).statx(0, path, 0, 0xFFF, status, 0) == 0
             assert os.stat("..", dir_fd=descriptor).st_ino == (observer / "new").stat().st_ino
 
 

@@ -167,6 +167,8 @@ void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
   }
   PROBE("fuse.directory_moved");
   raise_move_fence(parent_id);
+  // A stat can return before the move, and ".." must not lead to the old parent afterwards.
+  raise_move_fence(directory_id);
   moving_directory_ids_.insert(directory_id);
   kernel_.look_up_path(std::move(*path), [=, this](InodeId found_id, const Task& close_path) {
     close_path();
@@ -175,6 +177,7 @@ void Coherence::move_directory(InodeId parent_id, InodeId directory_id) {
     }
     moving_directory_ids_.erase(moving_directory_ids_.find(directory_id));
     lower_move_fence(parent_id);
+    lower_move_fence(directory_id);
     for (const Task& on_moved : std::exchange(move_callbacks_, {})) {
       on_moved();
     }
