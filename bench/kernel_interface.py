@@ -10,7 +10,6 @@ a running cluster, whose servers and edges can be elsewhere. The variants take t
 import argparse
 import json
 import os
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -31,7 +30,6 @@ SOURCE_PATTERNS = [
     *("Makefile", "Kbuild", "*Kconfig*", "arch/x86", "include", "scripts", "tools", "usr"),
     *("fs", "init", "io_uring", "kernel", "lib", "mm"),
 ]
-COPY_THREAD_COUNT = 32
 COPIED_SUBTREE = "include"
 TABLE_HEADER = "| Job | Variant | Seconds | Daemon CPU, s | Requests |\n|---|---|---|---|---|"
 
@@ -113,19 +111,6 @@ def start_variant(stack: ExitStack, name: str, directory: Path, build_directory:
     return Variant(name, directory / "mnt" / "0", (daemon_pid, reader_pid), epochfs, root)
 
 
-def copy_tree_concurrently(source: Path, destination: Path) -> None:
-    with ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
-        futures = []
-        shutil.copytree(
-            source,
-            destination,
-            symlinks=True,
-            copy_function=lambda *paths: futures.append(pool.submit(shutil.copy2, *paths)),
-        )
-    for future in futures:
-        future.result()
-
-
 def extract_sources(directory: Path, patterns: list[str]) -> None:
     run_command("tar", "-xf", SOURCE_ARCHIVE, "-Ixz -T0", "-C", directory, "--wildcards", *patterns)
 
@@ -149,7 +134,6 @@ def compare_builds(variants: list[Variant], directory: Path, options: argparse.N
         return ["make", "-C", sources, f"O={variant.root / 'output'}", f"-j{options.jobs}"]
 
     def prepare_build(variant: Variant) -> None:
-        copy_tree_concurrently(directory / SOURCE_NAME, variant.root / SOURCE_NAME)
         if variant.read_only_root:
             run_command(variant.epochfs, "warmup", variant.read_only_root)
         for target in ("tinyconfig", "prepare"):
@@ -158,6 +142,9 @@ def compare_builds(variants: list[Variant], directory: Path, options: argparse.N
     patterns = [f"{SOURCE_NAME}/{pattern}" for pattern in SOURCE_PATTERNS]
     extract_sources(directory, [] if options.full else patterns)
     targets = [] if options.full else BUILD_TARGETS
+    source = SourceTree(directory / SOURCE_NAME, directory)
+    for variant in variants:
+        source.copy_concurrently(variant.root / SOURCE_NAME)
     with ThreadPoolExecutor() as pool:
         list(pool.map(prepare_build, variants))
 
