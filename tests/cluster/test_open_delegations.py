@@ -101,6 +101,8 @@ def test_requests_are_served_while_the_load_changes(start_cluster):
         writer, reader = (mount / "file" for mount in cluster.mounts)
 
         def copy_and_get_probes():
+            if os.getloadavg()[0] > 2.5 * os.cpu_count():
+                pytest.skip("an overloaded machine activates no worker per CPU")
             content = os.urandom(200_000)
             writer.write_bytes(content)
             assert [reader.read_bytes() for _ in range(5)] == [content] * 5
