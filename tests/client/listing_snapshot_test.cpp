@@ -78,18 +78,22 @@ class ListingBesideWriter : public testing::Test {
     return add_reader({.credential = credential});
   }
 
-  void expect_bulk_leases(TestClient& client) {
-    create_files(1000);
-    Listing listing = open_directory(client);
-    const uint64_t request_count = writer.get_status().lease_request_count;
-    const Duration start_time = cluster.get_world().get_elapsed_time();
-    for (const std::string& name : listing.read_to_end()) {
+  void read_sizes(TestClient& client, const std::vector<std::string>& listed_names) {
+    for (const std::string& name : listed_names) {
       const auto read_size = [&](Operation& operation) {
         return operation.look_up_entry(directory_id, name).map(&InodeView::get_size_bytes);
       };
       ASSERT_EQ(client.run_attempt(read_size), 1);
       create_files(1);
     }
+  }
+
+  void expect_bulk_leases(TestClient& client) {
+    create_files(1000);
+    Listing listing = open_directory(client);
+    const uint64_t request_count = writer.get_status().lease_request_count;
+    const Duration start_time = cluster.get_world().get_elapsed_time();
+    read_sizes(client, listing.read_to_end());
     EXPECT_EQ(listing.names.size(), 1002);
     EXPECT_LT(cluster.get_world().get_elapsed_time() - start_time, 6 * kRoundTrip);
     EXPECT_EQ(writer.get_status().lease_request_count, request_count);
@@ -118,6 +122,30 @@ TEST_F(ListingBesideWriter, LeasesTheListedFilesInBulk) { expect_bulk_leases(rea
 
 TEST_F(ListingBesideWriter, LeasesTheListedFilesInBulkForARestrictedCredential) {
   expect_bulk_leases(add_restricted_reader());
+}
+
+TEST_F(ListingBesideWriter, LeasesTheListedFilesInBulkAfterTheWriterHasRecalledTheListing) {
+  create_files(1000);
+  const std::vector<std::string> listed_names = reader.list_directory("/d").value();
+  open_directory(reader);
+  const Duration start_time = cluster.get_world().get_elapsed_time();
+  read_sizes(reader, listed_names);
+  EXPECT_LT(cluster.get_world().get_elapsed_time() - start_time, 6 * kRoundTrip);
+}
+
+TEST_F(ListingBesideWriter, NeedsNoStatusReadAfterARecallByTheWriter) {
+  create_files(1);
+  ASSERT_OK(reader.list_directory("/d"));
+  create_files(1);
+  const uint64_t request_count = reader.get_status().lease_request_count;
+  ASSERT_OK(reader.run_attempt([&](Operation& operation) {
+    operation.set_status_lease_optional(true);
+    return operation.get_access_attributes(directory_id).map([](const InodeView&) {});
+  }));
+  Listing listing{reader, directory_id};
+  EXPECT_THAT(listing.read_to_end(), UnorderedElementsAreArray(names));
+  EXPECT_TRUE(listing.is_snapshot);
+  EXPECT_EQ(reader.get_status().lease_request_count, request_count + 1);
 }
 
 TEST_F(ListingBesideWriter, SeesChangesToPrefetchedFiles) {

@@ -1,4 +1,5 @@
 #include "client/client_fixture.h"
+#include "runtime/timer.h"
 
 namespace epochfs::client {
 namespace {
@@ -90,6 +91,60 @@ TEST_F(StatusRead, SeesTheSavedChangesOfACrashedWriter) {
   writer.crash_client();
 
   EXPECT_EQ(read_status(log_id), (ObservedStatus{.size_bytes = 1, .is_leased = true}));
+}
+
+// The writer appends every millisecond while it holds the lease.
+class FollowedFile : public StatusRead {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(writer.write_file("/d/log", 0, make_content(kMiB)));
+    read_offset = reader.read_file("/d/log").value().size();
+    append_timer.start_periodic(1ms, [this] {
+      if (append == nullptr || append->has_value()) {
+        ++append_count;
+        append = writer.start_attempt([this](Operation& operation) {
+          return operation.write_data(log_id, 0, std::string(500, 'x'), {.is_append = true});
+        });
+      }
+    });
+  }
+
+  // Returns whether it has read anything. A call of the program takes 1 ms.
+  bool read_next_block() {
+    const size_t size_bytes = reader
+                                  .run_attempt([this](Operation& operation) {
+                                    return operation.read_data(log_id, read_offset, 64 * kKiB);
+                                  })
+                                  .value()
+                                  .size();
+    read_offset += size_bytes;
+    cluster.run_for(1ms);
+    return size_bytes != 0;
+  }
+
+  Timer append_timer{writer.get_process()};
+  std::shared_ptr<std::optional<Result<uint64_t>>> append;
+  uint64_t append_count = 0;
+  uint64_t read_offset = 0;
+};
+
+TEST_F(FollowedFile, EachPollRecallsTheWriterOnce) {
+  for (int round = 0; round < 5; ++round) {
+    cluster.run_for(1s);
+    const uint64_t recall_count = writer.get_status().recall_count;
+    while (read_next_block()) {
+      ASSERT_EQ(writer.get_status().recall_count, recall_count + 1);
+    }
+    EXPECT_EQ(read_offset, kMiB + (500 * (append_count - 1)));
+  }
+}
+
+TEST_F(FollowedFile, ContinuousPollingDoesNotStopTheWriter) {
+  const Duration end_time = cluster.get_world().get_elapsed_time() + 2s;
+  while (cluster.get_world().get_elapsed_time() < end_time) {
+    read_next_block();
+  }
+  EXPECT_GE(append_count, 10);
 }
 
 TEST_F(StatusRead, ListingsAndReadsLeaveTheWriterEdgeBacked) {

@@ -57,6 +57,7 @@ TEST_P(MountSimulation, GivesOnlyRightAnswers) {
                                  "fuse.page_reservation_refused",
                                  "fuse.request_interrupted",
                                  "fuse.reservation_lost",
+                                 "fuse.snapshot_listed",
                                  "fuse.system_call_restart",
                                  "fuse.truncation_raises_size",
                                  "kernel.attributes_ignored",

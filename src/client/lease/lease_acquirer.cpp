@@ -83,6 +83,16 @@ SharedOutcome LeaseAcquirer::acquire_fresh_ids(ShardId shard_id, uint32_t id_cou
   return send_request(shard_id, std::move(request), std::move(on_grant));
 }
 
+std::optional<TimePoint> LeaseAcquirer::find_request_time(Key key, LeaseMode limit) const {
+  for (auto element = requests_by_object_.lower_bound({key.inode_id, 0});
+       element != requests_by_object_.end() && element->first.first == key.inode_id; ++element) {
+    if (element->second->required.get_value(key) > limit) {
+      return element->second->send_time;
+    }
+  }
+  return std::nullopt;
+}
+
 bool LeaseAcquirer::has_mutation_request() const {
   return std::ranges::any_of(requests_, [](const Request& request) {
     LeaseMode max_mode = proto::LEASE_MODE_NONE;

@@ -50,6 +50,8 @@ class LeaseAcquirer {
 
   // Whether an unanswered request requires a mode above SHARED, as only a mutation does.
   [[nodiscard]] bool has_mutation_request() const;
+  // Returns when the first unanswered request that requires `key` above `limit` was sent.
+  [[nodiscard]] std::optional<TimePoint> find_request_time(Key key, LeaseMode limit) const;
 
   // Returns the leases of the grants that were installed since the previous call.
   [[nodiscard]] std::vector<RangeMap<LeaseMode>> take_new_grants() {

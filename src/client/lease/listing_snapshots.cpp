@@ -48,6 +48,11 @@ void ListingSnapshots::record_writer(InodeId directory_id) {
   }
 }
 
+void ListingSnapshots::record_leased_listing(InodeId directory_id) {
+  leased_listing_times_.get_or_add_value(directory_id) = context_.runtime.get_time();
+  expire_snapshots(make_object_range(directory_id));
+}
+
 void ListingSnapshots::expire_snapshots(const KeyRange& range) {
   for (auto element = directories_.lower_bound(range.begin.inode_id);
        element != directories_.end() && Key{element->first, kFirstEntryPosition} < range.end;
@@ -135,12 +140,18 @@ void ListingSnapshots::install_snapshot(InodeId directory_id, uint64_t position,
 
 bool ListingSnapshots::prefetch_listed_files(InodeId directory_id, Key missing_key) {
   const auto element = directories_.find(directory_id);
-  if (element == directories_.end() ||
-      !is_listed_name_or_file(element->second.snapshot.entries, missing_key)) {
+  if (element == directories_.end()) {
     return false;
   }
   Directory& directory = element->second;
-  directory.use_time = context_.runtime.get_time();
+  const TimePoint now = context_.runtime.get_time();
+  if (!is_listed_name_or_file(directory.snapshot.entries, missing_key)) {
+    const TimePoint* listing_time = leased_listing_times_.find_value(directory_id);
+    return listing_time != nullptr &&
+           *listing_time > std::max(directory.snapshot.request_time, now - kIdleTimeout) &&
+           request_snapshot(directory_id, kFirstEntryPosition) != nullptr;
+  }
+  directory.use_time = now;
   if (std::ranges::all_of(directory.prefetch_requests, &RequestOutcome::is_finished)) {
     send_prefetch(directory_id, directory, missing_key.inode_id);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/lease/status_snapshots.h"
+#include "client/prefetch/history.h"
 #include "client/session_context.h"
 
 namespace epochfs::client {
@@ -33,12 +34,15 @@ class ListingSnapshots {
       : context_(context),
         cache_(cache),
         send_request_(std::move(send_request)),
+        leased_listing_times_(context.options),
         timer_(context.runtime) {}
 
   // Reports that another session has kept the status of the directory, because it is changing it.
   void record_writer(InodeId directory_id);
-  // Reports that a listing of the entries in `range` may have started under a lease, here or in the
-  // upper cache. No earlier snapshot can continue it.
+  // Reports that a listing has started under a lease. No earlier snapshot can continue it.
+  void record_leased_listing(InodeId directory_id);
+  // Reports the loss of the leases in `range`, under which the upper cache may have started
+  // listings.
   void expire_snapshots(const KeyRange& range);
 
   // Returns null unless a snapshot has an entry from `position` on, or the end of the directory.
@@ -49,7 +53,7 @@ class ListingSnapshots {
   SharedOutcome request_snapshot(InodeId directory_id, uint64_t position);
 
   // If `missing_key` belongs to a name or file in the directory's snapshot, it requests the shared
-  // leases on the others and returns true.
+  // leases on the others and returns true. After a leased listing, it first requests a snapshot.
   bool prefetch_listed_files(InodeId directory_id, Key missing_key);
 
  private:
@@ -74,6 +78,7 @@ class ListingSnapshots {
   const ObjectCache& cache_;
   StatusSnapshots::RequestSender send_request_;
   absl::btree_map<InodeId, Directory> directories_;
+  ListingTimes leased_listing_times_;
   Timer timer_;
 };
 

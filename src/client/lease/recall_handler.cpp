@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kMaxDeferralDuration = std::chrono::seconds(1);
 constexpr Duration kDeferralCheckInterval = std::chrono::milliseconds(100);
+// A writer that recalls a directory within this time of its last change is making a series of them.
+constexpr Duration kChangeSeriesTimeout = std::chrono::seconds(1);
 
 // The limits of each recall are ascending and disjoint.
 bool are_overlapping(const proto::Recall& first, const proto::Recall& second) {
@@ -61,10 +63,9 @@ void RecallHandler::receive_recall(ShardId shard_id, const proto::Recall& recall
   });
   if (known == recalls_.end()) {
     ++session_.context.counters.recall_count;
-    recalls_.push_back(
-        {.shard_id = shard_id,
-         .recall = recall,
-         .deferral_deadline = session_.context.runtime.get_time() + kMaxDeferralDuration});
+    recalls_.push_back({.shard_id = shard_id,
+                        .recall = recall,
+                        .arrival_time = session_.context.runtime.get_time()});
     if (PendingRecall& added = recalls_.back(); recall.has_speculation()) {
       added.declined_ranges = session_.activity.decline_active_ranges(
           added.recall, std::bind_front(&RecallHandler::is_file_open, this),
@@ -97,22 +98,51 @@ void RecallHandler::record_required_recall(PendingRecall& pending) {
 }
 
 void RecallHandler::start_ready_recalls() {
+  Duration check_delay = Duration::max();
   for (auto pending = recalls_.begin(); pending != recalls_.end(); ++pending) {
     if (pending->is_started) {
       continue;
     }
-    if (is_ready(pending)) {
+    if (const Duration delay = get_recall_delay(*pending); delay > Duration::zero()) {
+      PROBE("client.recall_delayed");
+      check_delay = std::min(check_delay, delay);
+    } else if (is_ready(pending)) {
       pending->is_started = true;
       write_back_upper_cache(pending);
-    } else if (!deferral_timer_.is_pending()) {
+    } else {
       PROBE("client.recall_deferred");
-      deferral_timer_.start_once(kDeferralCheckInterval, [this] { start_ready_recalls(); });
+      check_delay = std::min(check_delay, kDeferralCheckInterval);
     }
+  }
+  if (check_delay != Duration::max()) {
+    deferral_timer_.start_once(check_delay, [this] { start_ready_recalls(); });
   }
 }
 
+Duration RecallHandler::get_recall_delay(const PendingRecall& pending) const {
+  const TimePoint now = session_.context.runtime.get_time();
+  TimePoint end_time = now;
+  for (const proto::Lease& limit : pending.recall.limits()) {
+    const KeyRange range = get_range(limit);
+    // A grant and its recall can take different connections between two shards. The wait is short,
+    // because after an eviction the request waits for the recall instead.
+    if (const auto request_time = session_.acquirer.find_request_time(range.begin, limit.mode());
+        request_time && session_.cache.get_mode(range.begin) <= limit.mode()) {
+      end_time = std::max(
+          end_time, pending.arrival_time + get_idle_timeout(pending.arrival_time - *request_time));
+    }
+    // A mutation of the file would wait for this recall.
+    if (const TimePoint read_end_time = active_reads_.get_end_time(range);
+        read_end_time > end_time && !is_readable(limit.mode()) &&
+        !session_.acquirer.has_mutation_request()) {
+      end_time = read_end_time;
+    }
+  }
+  return std::min(end_time, pending.arrival_time + kMaxDeferralDuration) - now;
+}
+
 bool RecallHandler::is_ready(RecallIterator pending) const {
-  if (session_.context.runtime.get_time() < pending->deferral_deadline &&
+  if (session_.context.runtime.get_time() < pending->arrival_time + kMaxDeferralDuration &&
       session_.should_defer(pending->shard_id, pending->recall)) {
     return false;
   }
@@ -188,6 +218,26 @@ void RecallHandler::keep_changing_statuses(PendingRecall& pending) {
   pending.flush_sequence = std::max(pending.flush_sequence, pending.barrier_sequence);
 }
 
+std::optional<proto::StatusSnapshot> RecallHandler::find_changing_directory(
+    const proto::Recall& recall, const proto::Lease& limit) const {
+  const Inode* inode = limit.begin_position() == kStatusPosition && !is_readable(limit.mode())
+                           ? session_.cache.find_inode(limit.begin_inode_id())
+                           : nullptr;
+  const SessionContext& context = session_.context;
+  if (inode == nullptr || !inode->has_access || !inode->is_directory() || !inode->has_status ||
+      inode->is_hot || inode->status.version().session_id() != recall.waiter_session_id() ||
+      recall.waiter_session_id() == context.session_id ||
+      inode->status.change_time_ns() < context.clock.estimate_time_ns(context.runtime.get_time()) -
+                                           kChangeSeriesTimeout.count()) {
+    return std::nullopt;
+  }
+  proto::StatusSnapshot snapshot;
+  snapshot.set_inode_id(inode->inode_id);
+  *snapshot.mutable_status() = inode->status;
+  snapshot.set_source(proto::StatusSnapshot::SOURCE_COMMITTED);
+  return snapshot;
+}
+
 void RecallHandler::stop_using_leases(RecallIterator pending) {
   pending->write_back_ranges.clear();
   pending->published_ranges = list_nonexclusive_ranges(pending->recall);
@@ -201,8 +251,16 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
     if (sequence > session_.pipeline.get_backlog().get_sealed_sequence()) {
       session_.pipeline.seal_epoch();
     }
+    const std::optional<proto::StatusSnapshot> directory = find_changing_directory(recall, limit);
     session_.cache.limit_leases(range, limit.mode());
     session_.acquirer.add_barrier({range, limit.mode(), recall.generation(), sequence});
+    if (directory) {
+      // Path walks use the outdated status, and a listing does not take the lease again.
+      PROBE("client.directory_returned_to_writer");
+      session_.acquirer.get_snapshots().install_status(*directory, /*generation=*/0,
+                                                       TimePoint::min());
+      session_.acquirer.get_listings().record_writer(directory->inode_id());
+    }
     if (!is_readable(limit.mode())) {
       dropped_ranges.push_back(range);
     }

@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "base/lifetime.h"
+#include "client/lease/active_reads.h"
 #include "client/lease/lease_acquirer.h"
 #include "client/lease/lease_relinquisher.h"
 #include "client/prefetch/activity_tracker.h"
@@ -45,6 +47,7 @@ class RecallHandler {
   void start_ready_recalls();
   // Whether a recall of the object is waiting for the write-back of the upper cache.
   [[nodiscard]] bool is_writing_back(InodeId inode_id) const;
+  [[nodiscard]] ActiveReads& get_active_reads() { return active_reads_; }
 
  private:
   struct PendingRecall {
@@ -56,7 +59,7 @@ class RecallHandler {
     std::vector<InodeId> unshared_directory_ids;
     std::vector<KeyRange> write_back_ranges;  // While the upper cache writes them back.
     std::vector<KeyRange> published_ranges;   // Other sessions may read them after the release.
-    TimePoint deferral_deadline;
+    TimePoint arrival_time;
     bool is_started = false;
     bool is_invalidated = false;
     Sequence flush_sequence = 0;
@@ -66,11 +69,18 @@ class RecallHandler {
 
   // Tells the components that adapt to other sessions which objects those need.
   void record_required_recall(PendingRecall& pending);
+  // Returns how long the recall should still wait for a grant that it has overtaken, or for
+  // ActiveReads.
+  [[nodiscard]] Duration get_recall_delay(const PendingRecall& pending) const;
   [[nodiscard]] bool is_ready(RecallIterator pending) const;
   void write_back_upper_cache(RecallIterator pending);
   [[nodiscard]] bool is_file_open(InodeId inode_id) const;
   [[nodiscard]] bool should_keep_status(const Inode& inode, const proto::Recall& recall) const;
   void keep_changing_statuses(PendingRecall& pending);
+  // Returns the status that `limit` takes, if it is of a directory that the waiter has just
+  // changed.
+  [[nodiscard]] std::optional<proto::StatusSnapshot> find_changing_directory(
+      const proto::Recall& recall, const proto::Lease& limit) const;
   void stop_using_leases(RecallIterator pending);
   [[nodiscard]] Sequence get_flush_sequence(const KeyRange& range) const;
   void release_after_mutations(RecallIterator pending);
@@ -78,6 +88,7 @@ class RecallHandler {
 
   Dependencies session_;
   std::list<PendingRecall> recalls_;  // In order of arrival.
+  ActiveReads active_reads_;
   Timer deferral_timer_;
   Lifetime lifetime_;
 };

@@ -121,6 +121,8 @@ class OperationAttempt final : public Operation {
   Result<Inode*> get_inode(InodeId inode_id);
   Result<Inode*> get_directory(InodeId inode_id);
   Result<Inode*> get_regular_file(InodeId inode_id);
+  // Reports the file to ActiveReads if the operation has just waited for a lease.
+  void start_active_read(const LeaseCheck& check, InodeId inode_id);
   Result<InodeView> read_attributes(LeaseCheck& check, InodeId inode_id, InodeId directory_id,
                                     bool needs_current_status);
   // Returns null if the listing, which continues at `first_key`, must acquire the lease.

@@ -70,6 +70,14 @@ uint64_t InodeView::get_size_bytes() const {
   }
 }
 
+void OperationAttempt::start_active_read(const LeaseCheck& check, InodeId inode_id) {
+  const std::optional<TimePoint> miss_time = state_.lease_needs.start_time;
+  if (miss_time && state_.block_round_count == 0) {
+    const TimePoint now = check.get_start_time();
+    session_->recalls.get_active_reads().start_read(inode_id, now - *miss_time, now);
+  }
+}
+
 Result<InodeView> OperationAttempt::read_attributes(LeaseCheck& check, InodeId inode_id,
                                                     InodeId directory_id,
                                                     bool needs_current_status) {
@@ -78,9 +86,13 @@ Result<InodeView> OperationAttempt::read_attributes(LeaseCheck& check, InodeId i
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_inode(inode_id));
   session_->activity.record_read(*inode);
-  return snapshot == nullptr
-             ? make_view(*inode)
-             : InodeView{inode_id, &inode->access, snapshot, /*is_status_leased=*/false};
+  if (snapshot != nullptr) {
+    return InodeView{inode_id, &inode->access, snapshot, /*is_status_leased=*/false};
+  }
+  if (!is_status_lease_optional_ && !inode->is_directory()) {
+    start_active_read(check, inode_id);
+  }
+  return make_view(*inode);
 }
 
 Result<InodeView> OperationAttempt::get_attributes(InodeId inode_id) {
@@ -206,7 +218,7 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
     return {};
   }
   if (first_entry_position == kFirstEntryPosition) {
-    session_->acquirer.get_listings().expire_snapshots(remainder);
+    session_->acquirer.get_listings().record_leased_listing(directory_id);
   }
   session_->acquirer.get_prefetcher().record_listing(*cached, first_entry_position);
   visit_listed_entries(cached->entries, first_entry_position, end_position, visitor);
@@ -224,6 +236,7 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
     return make_error(std::errc::permission_denied, "the credential may not read inode_id={}",
                       inode_id);
   }
+  start_active_read(check, inode_id);
   const uint64_t file_bytes = inode->status.size_bytes();
   if (offset >= file_bytes || size_bytes == 0) {
     return std::string();
@@ -236,7 +249,9 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
   const uint64_t end_offset = offset + size_bytes;
   const bool is_first_round = state_.block_round_count == 0;
   const BlockRun run{offset / kBlockBytes, get_block_count(end_offset)};
-  if (auto loaded = wait_for_blocks(*inode, {&run, 1}); !loaded) {
+  Result<void> loaded = wait_for_blocks(*inode, {&run, 1});
+  session_->recalls.get_active_reads().continue_read(inode_id, !loaded, check.get_start_time());
+  if (!loaded) {
     if (is_first_round && !session_->blocks.has_blocks(*inode, run)) {
       session_->read_ahead.record_miss(*inode, offset, size_bytes);
     }

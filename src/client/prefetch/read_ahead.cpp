@@ -43,6 +43,13 @@ std::string_view get_stem(std::string_view name) { return name.substr(0, name.fi
 }  // namespace
 
 void ReadAhead::record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes) {
+  // A program that follows a growing file will read all that was appended.
+  if (const SequentialRun* run = runs_.find_value(inode.inode_id);
+      run != nullptr && run->is_at_end && offset <= run->end_offset &&
+      run->end_offset < offset + size_bytes) {
+    PROBE("client.appended_data_prefetched");
+    fetch_within_file(inode, offset + size_bytes, kMaxMissBytes);
+  }
   if (offset != 0) {
     return;
   }
@@ -79,6 +86,7 @@ void ReadAhead::record_read(Inode& inode, uint64_t offset, uint64_t size_bytes) 
   }
   SequentialRun& run = runs_.get_or_add_value(inode.inode_id);
   const uint64_t previous_offset = run.end_offset;
+  run.is_at_end = std::max(previous_offset, offset + size_bytes) == inode.status.size_bytes();
   if (offset > previous_offset + kReorderBytes || offset + kReorderBytes < previous_offset) {
     run.end_offset = offset + size_bytes;
     run.size_bytes = 0;

@@ -37,6 +37,7 @@ class ReadAhead {
   struct SequentialRun {
     uint64_t end_offset = 0;
     uint64_t size_bytes = 0;
+    bool is_at_end = false;  // Of the file, as of the latest read.
   };
   struct StemHistory {
     InodeId last_directory_id = 0;
