@@ -31,8 +31,13 @@ SessionId get_last_writer_id(const Inode& inode) {
 
 void SharingTracker::prepare_change(const Inode& inode, TimePoint now) {
   const SessionId writer_id = get_last_writer_id(inode);
-  const bool has_new_writer = writer_id != 0 && writer_id != context_.session_id &&
-                              inode.status.change_time_ns() > known_change_time_ns_;
+  const bool has_other_writer = writer_id != 0 && writer_id != context_.session_id;
+  // Even without a new conflict, the changes before and after that writer's are not one run.
+  if (const auto run = runs_.find(inode.inode_id); run != runs_.end() && has_other_writer) {
+    run->second.change_count = 0;
+  }
+  const bool has_new_writer =
+      has_other_writer && inode.status.change_time_ns() > known_change_time_ns_;
   // The cached status of a hot object lacks the changes of the other writers.
   if ((has_new_writer || inode.is_hot) && !is_conflict_ongoing(now)) {
     record_conflict(inode.inode_id, now);
