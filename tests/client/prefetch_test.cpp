@@ -266,6 +266,49 @@ TEST(Prefetch, SavingTwoFilesDoesNotReclaimATreeFromItsReader) {
   EXPECT_GT(reader.get_status().cached_object_count, object_count - 50);
 }
 
+TEST(Prefetch, OccasionalEditsLeaveAReaderMostOfItsTree) {
+  SimulatedCluster cluster;
+  TestClient& reader = cluster.add_client();
+  const std::vector<std::string> paths = create_tree(reader, "/tree", {.depth = 4});
+  cluster.run_for(35s);
+  TestClient& editor = cluster.add_client();
+
+  for (size_t index = 0; index < 20; ++index) {
+    ASSERT_OK(editor.write_file(paths[index * 5003 % paths.size()], 0, "changed"));
+    cluster.run_for(2s);
+  }
+
+  EXPECT_GT(reader.get_status().cached_object_count, paths.size() / 2);
+}
+
+TEST(Prefetch, SiblingsBeyondTheCacheAreFetchedAboutOnceInEachOrder) {
+  constexpr int kDirectoryCount = 300;
+  constexpr int kFileCount = 60;
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/tree");
+  std::vector<std::string> names;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    names.push_back(std::to_string(index));
+    create_tree(writer, "/tree/" + names.back(), {.depth = 0, .file_count = kFileCount});
+  }
+  ASSERT_OK(writer.shut_down());
+  const auto visit_siblings = [&](bool removes_paths) {
+    TestClient& client = cluster.add_client({.client = {.memory_limit_bytes = 768 * kKiB}});
+    for (const std::string& name : names) {
+      TreeWalker(cluster, client).walk_tree("/tree/" + name, removes_paths);
+    }
+    EXPECT_LT(count_waited_round_trips(client), kDirectoryCount / 3);
+    EXPECT_LT(client.get_status().prefetch.object_count, kDirectoryCount * kFileCount * 3 / 2);
+    ASSERT_OK(client.shut_down());
+  };
+
+  visit_siblings(/*removes_paths=*/false);
+  std::ranges::sort(names);
+  visit_siblings(/*removes_paths=*/false);
+  std::ranges::sort(names, {}, get_entry_position);
+  visit_siblings(/*removes_paths=*/true);
+}
+
 TEST(Prefetch, ReplacingFilesAboveAnotherClientsFinishedEditsCostsNoRoundTripPerFile) {
   SimulatedCluster cluster;
   TestClient& writer = cluster.add_client();

@@ -7,8 +7,6 @@
 namespace epochfs::client {
 namespace {
 
-// Longer than a program takes to use a full prefetch, or the next one would start small again.
-constexpr Duration kHistoryTimeout = std::chrono::seconds(60);
 constexpr Duration kListingTimeout = std::chrono::seconds(5);
 // The children with misses that make a directory traversed. More are needed for an ancestor that
 // the program has not listed, because independent paths may share it.
@@ -16,7 +14,6 @@ constexpr size_t kChildCount = 2;
 constexpr size_t kUnlistedAncestorChildCount = 3;
 // Saving a few files in an editor must not take a tree from its readers.
 constexpr uint32_t kReclaimMissCount = 3;
-constexpr Duration kBurstTimeout = std::chrono::seconds(1);
 constexpr int kMaxAncestorCount = 64;
 
 }  // namespace
@@ -28,10 +25,10 @@ std::optional<MissScope> MissTracker::record_miss(InodeId directory_id, InodeId 
   for (int depth = 0; directory_id != 0 && depth < kMaxAncestorCount; ++depth) {
     const Inode* directory = cache_.find_inode(directory_id);
     History& history = histories_.get_or_add_value(directory_id);
-    if (history.misses.has_expired(now, kHistoryTimeout)) {
+    if (history.misses.has_expired(now, kScopeTimeout)) {
       history = {};
     }
-    const uint32_t miss_count = history.misses.record_miss(context_, kHistoryTimeout);
+    const uint32_t miss_count = history.misses.record_miss(context_, count_timeout_);
     if (!history.is_traversed && child_id != 0 &&
         std::ranges::find(history.child_ids, child_id) == history.child_ids.end()) {
       history.child_ids.push_back(child_id);

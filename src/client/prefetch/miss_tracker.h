@@ -12,6 +12,12 @@
 
 namespace epochfs::client {
 
+// Longer than a program takes to use a full prefetch, or the next one would start small again.
+inline constexpr Duration kScopeTimeout = std::chrono::seconds(60);
+// Misses at longer intervals, such as those of an editor, cost less than taking a tree from the
+// sessions that read it.
+inline constexpr Duration kBurstTimeout = std::chrono::seconds(1);
+
 // Where recent cache misses suggest that the next ones will be. A directory is traversed once there
 // are misses under several of its children.
 struct MissScope {
@@ -26,9 +32,13 @@ struct MissScope {
 class MissTracker {
  public:
   // Without `options.prefetches_trees` a scope is always the directory of the miss.
+  // Its miss count restarts after `count_timeout` without a miss.
   MissTracker(const SessionContext& context, const ObjectCache& cache,
-              const ListingTimes& listing_times)
-      : context_(context), cache_(cache), listing_times_(listing_times) {}
+              const ListingTimes& listing_times, Duration count_timeout)
+      : context_(context),
+        cache_(cache),
+        listing_times_(listing_times),
+        count_timeout_(count_timeout) {}
 
   // `child_id` is 0 for a miss on the directory's own entries. Returns nothing if neither the
   // directory nor an ancestor is traversed.
@@ -57,6 +67,7 @@ class MissTracker {
   const SessionContext& context_;
   const ObjectCache& cache_;
   const ListingTimes& listing_times_;
+  Duration count_timeout_;
   HistoryMap<InodeId, History> histories_{context_.options};
   HistoryMap<InodeId, Loss> losses_{context_.options};
 };

@@ -11,10 +11,11 @@
 namespace epochfs::client {
 namespace {
 
-// The window doubles with each miss in the scope.
+// The window doubles with each miss in the scope, and grows by a multiple of the used objects.
 constexpr uint64_t kBaseReadWindow = 256;
 constexpr uint64_t kBaseWriteWindow = 128;
 constexpr uint32_t kMaxDoublingCount = 20;
+constexpr uint64_t kWindowGrowthPerUse = 8;
 // The window of a round that covers only the directory of a miss.
 constexpr uint64_t kLocalWindow = 1024;
 constexpr size_t kMaxLocalRoundCount = 32;
@@ -28,6 +29,9 @@ constexpr uint64_t kEstimatedSubtreeObjectCount = 16;
 // A larger reply would occupy the shard and the client for more than a round trip.
 constexpr uint64_t kMaxRequestRecordCount = 32768;
 constexpr uint64_t kRecordsPerObject = 2;
+// Concurrent requests overlap the work of the shard, the holder and this client. They delay the
+// nearest objects, so only a reclaim uses them.
+constexpr size_t kMaxReclaimRequestCount = 3;
 // A parsed object takes about 500 bytes, so a reply takes an eighth of the metadata limit.
 constexpr uint64_t kLimitBytesPerReplyObject = 4 * kKiB;
 // A round waits this long for the replies of the previous one, and then omits their shards.
@@ -36,18 +40,9 @@ constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
 constexpr int kMaxFollowUpRoundCount = 24;
 // A holder that declined may hand its subtree over after the next misses.
 constexpr uint32_t kImmediateRetryCount = 3;
-constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
 bool is_directory(const EntryTarget& target) {
   return target.child_type == proto::FILE_TYPE_DIRECTORY;
-}
-
-// Calls `visitor` for the cached directory and its cached ancestors, until it returns false.
-void visit_ancestors(const ObjectCache& cache, InodeId directory_id, auto visitor) {
-  for (Inode* directory = cache.find_inode(directory_id);
-       directory != nullptr && visitor(*directory);
-       directory = cache.find_inode(directory->get_parent_id())) {
-  }
 }
 
 }  // namespace
@@ -57,6 +52,10 @@ void PrefetchStream::record_miss(const LeaseMiss& miss, uint64_t window_limit) {
       miss.directory_id, miss.inode_id == miss.directory_id ? 0 : miss.inode_id);
   if (!scope) {
     return;
+  }
+  if (!scope_ || scope_->directory_id != scope->directory_id ||
+      session_.context.runtime.get_time() - last_event_time_ > kScopeTimeout) {
+    scope_start_use_count_ = use_count_;
   }
   scope_ = scope;
   last_miss_ = miss;
@@ -74,7 +73,7 @@ void PrefetchStream::record_miss(const LeaseMiss& miss, uint64_t window_limit) {
 
 void PrefetchStream::follow_cursor() {
   const TimePoint now = session_.context.runtime.get_time();
-  if (!scope_ || now - last_event_time_ > kIdleTimeout) {
+  if (!scope_ || now - last_event_time_ > kScopeTimeout) {
     next_round_use_count_ = UINT64_MAX;
     return;
   }
@@ -110,7 +109,6 @@ void PrefetchStream::schedule_round() {
 void PrefetchStream::run_round() {
   is_round_scheduled_ = is_round_due_ = false;
   --remaining_round_count_;
-  const TimePoint now = session_.context.runtime.get_time();
   const uint64_t window = get_window();
   next_round_use_count_ = use_count_ + 1 + (window / kRefillDivisor);
   earned_visit_count_ +=
@@ -119,22 +117,34 @@ void PrefetchStream::run_round() {
   RoundPlan plan = plan_round(scope_->directory_id, window, earned_visit_count_);
   earned_visit_count_ -= std::min(earned_visit_count_, plan.visit_count);
   const uint64_t free_count = window - std::min(window, plan.ready_object_count);
-  for (auto& [shard_id, shard] : plan.shards) {
-    if (request_times_.try_emplace(shard_id, now).second) {
+  for (const auto& [shard_id, shard] : plan.shards) {
+    if (!request_times_.contains(shard_id)) {
       const uint64_t share =
           free_count * shard.estimated_object_count / plan.estimated_object_count;
-      proto::Prefetch prefetch =
-          make_prefetch(shard.roots, std::max(shard.estimated_object_count, share));
-      session_.sender(
-          shard_id, std::move(prefetch),
-          [this, shard_id = shard_id, roots = std::move(shard.roots)](uint64_t object_count) {
-            earned_visit_count_ += kVisitsPerObject * object_count;
-            finish_request(shard_id, roots);
-          });
+      send_requests(shard_id, shard.roots, std::max(shard.estimated_object_count, share));
     }
   }
   if (std::exchange(has_missed_, false) && !plan.refused_roots.empty()) {
     send_probe(std::move(plan.refused_roots));
+  }
+}
+
+void PrefetchStream::send_requests(ShardId shard_id, std::span<const EntryTarget> roots,
+                                   uint64_t object_count) {
+  const uint64_t request_count = std::clamp<uint64_t>(
+      kRecordsPerObject * std::min(object_count, scope_->reclaimed_object_count) /
+          kMaxRequestRecordCount,
+      1, std::min(kMaxReclaimRequestCount, roots.size()));
+  for (uint64_t remaining_count = request_count; remaining_count > 0; --remaining_count) {
+    const std::span part = roots.first(roots.size() / remaining_count);
+    roots = roots.subspan(part.size());
+    request_times_.emplace(shard_id, session_.context.runtime.get_time());
+    session_.sender(shard_id, make_prefetch(part, object_count / request_count),
+                    [this, shard_id,
+                     sent_roots = std::vector(part.begin(), part.end())](uint64_t received_count) {
+                      earned_visit_count_ += kVisitsPerObject * received_count;
+                      finish_request(shard_id, sent_roots);
+                    });
   }
 }
 
@@ -191,6 +201,7 @@ PrefetchStream::RoundPlan PrefetchStream::plan_round(InodeId scope_id, uint64_t 
   const WalkOptions options{.directory_id = directory_id,
                             .scope_id = scope_id,
                             .cursor = is_large ? &cursor_ : nullptr,
+                            .ancestor_cursors = &session_.ancestor_cursors,
                             .max_visit_count = max_visit_count};
   RoundPlan plan;
   const auto visit_target = [&](const EntryTarget& target) {
@@ -256,7 +267,7 @@ proto::Prefetch PrefetchStream::make_prefetch(std::span<const EntryTarget> roots
 }
 
 void PrefetchStream::finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots) {
-  request_times_.erase(shard_id);
+  request_times_.erase(request_times_.find(shard_id));
   // The roots after the last granted one may only have exceeded the limits of the reply.
   const auto last_granted = std::find_if(roots.rbegin(), roots.rend(),
                                          [&](const EntryTarget& root) { return is_leased(root); });
@@ -277,7 +288,9 @@ void PrefetchStream::finish_request(ShardId shard_id, const std::vector<EntryTar
 uint64_t PrefetchStream::get_window() const {
   const uint32_t doubling_count = std::min(scope_->miss_count, kMaxDoublingCount);
   const uint64_t base_window = is_exclusive(last_miss_.mode) ? kBaseWriteWindow : kBaseReadWindow;
-  return std::min(window_limit_, (base_window << doubling_count) + scope_->reclaimed_object_count);
+  return std::min(window_limit_, (base_window << doubling_count) +
+                                     (kWindowGrowthPerUse * (use_count_ - scope_start_use_count_)) +
+                                     scope_->reclaimed_object_count);
 }
 
 bool PrefetchStream::is_leased(const EntryTarget& target) const {

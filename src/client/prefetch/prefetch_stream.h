@@ -13,14 +13,14 @@
 #include "client/cache/object_cache.h"
 #include "client/lease/lease_needs.h"
 #include "client/prefetch/miss_tracker.h"
-#include "client/prefetch/walk_cursor.h"
+#include "client/prefetch/tree_walk.h"
 #include "client/session_context.h"
 #include "proto/shard.pb.h"
 
 namespace epochfs::client {
 
 // Keeps a window of unused objects ahead of the cursor leased, within the scope of the recent
-// misses. The window grows with those misses.
+// misses. The window grows with those misses and with each object that is used.
 //
 // A round walks the cache outward from the cursor, and asks each shard for the subtrees that are
 // missing there. Their replies reveal children on other shards, so rounds repeat until the window
@@ -35,13 +35,16 @@ class PrefetchStream {
     SessionContext& context;
     ObjectCache& cache;
     const WalkCursor& cursor;
+    const AncestorCursors& ancestor_cursors;
     const ListingTimes& listing_times;
     const Sender& sender;
   };
 
-  explicit PrefetchStream(const Dependencies& dependencies)
+  // See MissTracker for `count_timeout`.
+  PrefetchStream(const Dependencies& dependencies, Duration count_timeout)
       : session_(dependencies),
-        misses_(dependencies.context, dependencies.cache, dependencies.listing_times) {}
+        misses_(dependencies.context, dependencies.cache, dependencies.listing_times,
+                count_timeout) {}
 
   // `window_limit` counts objects.
   void record_miss(const LeaseMiss& miss, uint64_t window_limit);
@@ -77,6 +80,7 @@ class PrefetchStream {
   [[nodiscard]] RoundPlan plan_round(InodeId scope_id, uint64_t window, uint64_t max_visit_count);
   [[nodiscard]] proto::Prefetch make_prefetch(std::span<const EntryTarget> roots,
                                               uint64_t object_count) const;
+  void send_requests(ShardId shard_id, std::span<const EntryTarget> roots, uint64_t object_count);
   void finish_request(ShardId shard_id, const std::vector<EntryTarget>& roots);
   void send_probe(std::vector<EntryTarget> refused_roots);
 
@@ -94,6 +98,7 @@ class PrefetchStream {
   TimePoint last_event_time_;
 
   uint64_t use_count_ = 0;
+  uint64_t scope_start_use_count_ = 0;
   uint64_t round_use_count_ = 0;  // At the latest round.
   uint64_t next_round_use_count_ = UINT64_MAX;
   uint64_t earned_visit_count_ = 0;
@@ -102,7 +107,7 @@ class PrefetchStream {
   bool has_missed_ = false;  // Since the latest round.
   bool is_round_due_ = false;
   bool is_round_scheduled_ = false;
-  absl::btree_map<ShardId, TimePoint> request_times_;          // Of the requests in flight.
+  absl::btree_multimap<ShardId, TimePoint> request_times_;     // Of the requests in flight.
   absl::flat_hash_map<InodeId, size_t> local_request_counts_;  // In flight, by directory.
   // How often a shard has not granted a root, mostly because its holder declined the recall.
   HistoryMap<InodeId, uint32_t> refusal_counts_{session_.context.options};

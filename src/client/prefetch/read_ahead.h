@@ -23,7 +23,7 @@ class ReadAhead {
         pipeline_(pipeline),
         cache_(cache),
         fetcher_(fetcher),
-        misses_(context, cache, listing_times) {}
+        misses_(context, cache, listing_times, kScopeTimeout) {}
 
   // Reports a read that had to wait.
   void record_miss(Inode& inode, uint64_t offset, uint64_t size_bytes);

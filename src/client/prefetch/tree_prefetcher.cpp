@@ -29,7 +29,24 @@ void TreePrefetcher::record_miss(const LeaseMiss& miss) {
       cursor_.move_to_child(miss.directory_id, {entry->position, entry->name}, miss.inode_id);
     }
   }
+  move_ancestor_cursors(miss.directory_id);
   (is_exclusive(miss.mode) ? writes_ : reads_).record_miss(miss, adapt_window_limit());
+}
+
+void TreePrefetcher::move_ancestor_cursors(InodeId directory_id) {
+  InodeId child_id = 0;
+  visit_ancestors(cache_, directory_id, [&](const Inode& directory) {
+    if (child_id != 0) {
+      WalkCursor& cursor = ancestor_cursors_.get_or_add_value(directory.inode_id);
+      if (cursor.get_entry().target.child_id != child_id) {
+        if (const std::optional<EntryTable::Entry> entry = directory.entries.find_child(child_id)) {
+          cursor.move_to_child(directory.inode_id, {entry->position, entry->name}, child_id);
+        }
+      }
+    }
+    child_id = directory.inode_id;
+    return true;
+  });
 }
 
 void TreePrefetcher::record_lookup(InodeId directory_id, const EntryName& name, InodeId child_id) {

@@ -19,8 +19,10 @@ class TreePrefetcher {
       : context_(context),
         cache_(cache),
         sender_(std::move(sender)),
-        reads_({context, cache, cursor_, listing_times_, sender_}),
-        writes_({context, cache, cursor_, listing_times_, sender_}) {}
+        reads_({context, cache, cursor_, ancestor_cursors_, listing_times_, sender_},
+               kScopeTimeout),
+        writes_({context, cache, cursor_, ancestor_cursors_, listing_times_, sender_},
+                kBurstTimeout) {}
 
   void record_miss(const LeaseMiss& miss);
   // Reports a name that exists, before its object is read.
@@ -34,6 +36,7 @@ class TreePrefetcher {
   [[nodiscard]] const ListingTimes& get_listing_times() const { return listing_times_; }
 
  private:
+  void move_ancestor_cursors(InodeId directory_id);
   // Lowers the limit on the windows while more objects are evicted unused than are used.
   uint64_t adapt_window_limit();
 
@@ -41,6 +44,7 @@ class TreePrefetcher {
   ObjectCache& cache_;
   PrefetchStream::Sender sender_;
   WalkCursor cursor_;
+  AncestorCursors ancestor_cursors_{context_.options};
   ListingTimes listing_times_{context_.options};
   PrefetchStream reads_;
   PrefetchStream writes_;

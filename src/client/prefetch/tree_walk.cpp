@@ -21,14 +21,13 @@ bool visit_cyclically(const EntryTable& entries, uint64_t first_position,
   return is_continued;
 }
 
-bool visit_from_cursor(const EntryTable& entries, const WalkCursor& cursor,
-                       EntryTable::Visitor visitor) {
-  const Entry first = cursor.get_entry();
-  if (cursor.get_order() == VisitOrder::kPosition) {
+bool visit_in_order(const EntryTable& entries, const Entry& first, VisitOrder order,
+                    EntryTable::Visitor visitor) {
+  if (order == VisitOrder::kPosition) {
     return entries.visit_entries(first.position, visitor);
   }
-  const auto is_later = [is_by_name = cursor.get_order() == VisitOrder::kName](const Entry& left,
-                                                                               const Entry& right) {
+  const auto is_later = [is_by_name = order == VisitOrder::kName](const Entry& left,
+                                                                  const Entry& right) {
     return is_by_name ? left.name > right.name : left.target.child_id > right.target.child_id;
   };
   // The visitor usually stops long before the end, so a heap is cheaper than sorting.
@@ -69,11 +68,24 @@ class OutwardWalk {
   bool visit_top_entries(const Inode& top) {
     const auto visit = [this](const Entry& entry) { return visit_entry(entry); };
     if (finished_id_ == 0 && options_.cursor != nullptr) {
-      return visit_from_cursor(top.entries, *options_.cursor, visit);
+      return visit_in_order(top.entries, options_.cursor->get_entry(), options_.cursor->get_order(),
+                            visit);
     }
     const std::optional<Entry> finished =
         finished_id_ == 0 ? std::nullopt : top.entries.find_child(finished_id_);
-    return visit_cyclically(top.entries, finished ? finished->position : 0, visit);
+    const WalkCursor* cursor = finished && options_.ancestor_cursors != nullptr
+                                   ? options_.ancestor_cursors->find_value(top.inode_id)
+                                   : nullptr;
+    if (cursor == nullptr) {
+      return visit_cyclically(top.entries, finished ? finished->position : 0, visit);
+    }
+    // Distant siblings would otherwise use up the window before the contents of the next one.
+    const auto visit_subtree = [this](const Entry& entry) {
+      return visit_entry(entry) && visit_descendants();
+    };
+    return cursor->get_order() == VisitOrder::kPosition
+               ? visit_cyclically(top.entries, finished->position, visit_subtree)
+               : visit_in_order(top.entries, *finished, cursor->get_order(), visit_subtree);
   }
 
   bool visit_descendants() {
@@ -114,6 +126,14 @@ class OutwardWalk {
 };
 
 }  // namespace
+
+void visit_ancestors(const ObjectCache& cache, InodeId directory_id,
+                     absl::FunctionRef<bool(const Inode&)> visitor) {
+  for (Inode* directory = cache.find_inode(directory_id);
+       directory != nullptr && visitor(*directory);
+       directory = cache.find_inode(directory->get_parent_id())) {
+  }
+}
 
 void walk_outward(const ObjectCache& cache, const WalkOptions& options,
                   absl::FunctionRef<WalkAction(const EntryTable::Entry&)> visitor) {
