@@ -20,13 +20,13 @@ constexpr uint64_t kFileStepBytes = 2 * kMiB;
 constexpr uint64_t kReorderBytes = 2 * kMiB;
 
 // Across files. The amount per miss doubles with each miss in the scope.
-constexpr uint64_t kBaseMissBytes = 64 * kKiB;
+constexpr uint64_t kBaseMissBytes = 256 * kKiB;
 constexpr uint64_t kMaxMissBytes = 4 * kMiB;
 constexpr uint32_t kMaxDoublingCount = 20;
 constexpr uint64_t kFilePrefixBytes = 512 * kKiB;
 
 // Misses on one stem in this many directories fetch its files throughout the scope.
-constexpr uint32_t kStemDirectoryCount = 3;
+constexpr uint32_t kStemDirectoryCount = 2;
 constexpr uint64_t kBaseStemBytes = 256 * kKiB;
 
 // A scan reads at least this fraction of the recently prefetched bytes.
