@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "client/client_fixture.h"
 
 namespace epochfs::client {
@@ -44,6 +45,26 @@ TEST_F(BacklogTest, ATemporaryFileAboveTheBatchLimitIsNotUploaded) {
   ASSERT_OK(writer_.unlink_file("/d/temporary"));
   EXPECT_LT(flush_and_count_uploaded_bytes(), kMiB);
   EXPECT_EQ(cluster_.add_client().read_file("/d/output"), "content");
+}
+
+TEST(RecalledBacklog, IsCommittedInGrowingBatches) {
+  constexpr int kEpochCount = 24;
+  constexpr int kEpochMutationCount = 1024;
+  SimulatedCluster cluster;
+  TestClientOptions options;
+  options.client.fold_duration = 10min;
+  options.client.epoch_mutation_count = kEpochMutationCount;
+  TestClient& writer = add_writer(cluster, "/d", options);
+  for (int index = 0; index < kEpochCount * kEpochMutationCount; ++index) {
+    ASSERT_OK(writer.create_file("/d/" + std::to_string(index)));
+  }
+  const uint64_t initial_count = get_probe_counter("coordinator.batch_awaits_turn");
+
+  ASSERT_OK(cluster.add_client().get_attributes("/d/0"));
+
+  const uint64_t batch_count = get_probe_counter("coordinator.batch_awaits_turn") - initial_count;
+  EXPECT_GT(batch_count, 1);
+  EXPECT_LT(batch_count, kEpochCount / 3);
 }
 
 // `ar` and `ranlib` each write a temporary file and copy it over the archive.

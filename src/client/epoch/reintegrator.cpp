@@ -48,6 +48,7 @@ Reintegrator::Reintegrator(SessionContext& context, Backlog& backlog,
       fold_timer_(context.runtime) {}
 
 void Reintegrator::request_flush(Sequence sequence) {
+  awaited_sequence_ = std::max(awaited_sequence_, sequence);
   sender_.expedite_batches(sequence);
   request_upload(sequence);
 }
@@ -91,12 +92,21 @@ uint64_t Reintegrator::get_max_batch_bytes() const {
   return std::min(kMaxBatchBytes, context_.get_backlog_limit_bytes() / 4);
 }
 
+// Each batch rewrites most pages of a large directory that it changes. The batches of a flush
+// therefore double, while the shard is busy with the earlier ones.
 BatchLimits Reintegrator::get_batch_limits(Sequence due_sequence) const {
-  return {.max_bytes = get_max_batch_bytes(),
-          .preferred_bytes = std::min({kPreferredBatchBytes, get_max_batch_bytes() / 4,
-                                       link_estimator_.get_limit_bytes() / 8}),
-          .preferred_last_sequence = std::min(
-              due_sequence, backlog_.get_sent_sequence() + context_.options.epoch_mutation_count)};
+  const Sequence sent_sequence = backlog_.get_sent_sequence();
+  Sequence last_sequence = sent_sequence + context_.options.epoch_mutation_count;
+  uint64_t size_bytes = link_estimator_.get_limit_bytes() / 8;
+  if (awaited_sequence_ > last_sequence) {
+    last_sequence = std::clamp((2 * sent_sequence) - backlog_.get_committed_sequence(),
+                               last_sequence, awaited_sequence_);
+    size_bytes = std::max(size_bytes, in_flight_bytes_);
+  }
+  return {
+      .max_bytes = get_max_batch_bytes(),
+      .preferred_bytes = std::min({kPreferredBatchBytes, get_max_batch_bytes() / 4, size_bytes}),
+      .preferred_last_sequence = std::min(due_sequence, last_sequence)};
 }
 
 bool Reintegrator::can_send_batch() const {

@@ -68,6 +68,7 @@ class Reintegrator {
   uint64_t in_flight_bytes_ = 0;  // After folding.
   uint64_t in_flight_upload_bytes_ = 0;
   Sequence flush_sequence_ = 0;
+  Sequence awaited_sequence_ = 0;  // The highest argument of request_flush.
   // After a rejection these epochs go one by one, so that the valid ones among them commit.
   Sequence last_unfolded_sequence_ = 0;
   bool is_stopped_ = false;
