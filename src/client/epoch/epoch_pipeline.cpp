@@ -184,9 +184,11 @@ bool EpochPipeline::request_upload(Sequence sequence) {
 }
 
 bool EpochPipeline::request_flush(Sequence sequence) {
-  const bool is_committed = request_upload(sequence);
+  if (sequence > backlog_.get_sealed_sequence()) {
+    seal_epoch();
+  }
   reintegrator_.request_flush(sequence);
-  return is_committed;
+  return sequence <= get_committed_sequence();
 }
 
 bool EpochPipeline::has_capacity() const {
