@@ -10,13 +10,19 @@ from posix_support import add_mount, needs_root
 
 @contextmanager
 def run_cluster(directory, **options):
-    """Stops the cluster afterwards, keeps only its logs, and fails if a node crashed."""
+    """Stops the cluster afterwards, keeps only its logs, and fails if a node crashed.
+
+    After a fault that the test has not followed with fsck, it runs fsck first.
+    """
     cluster = Cluster(directory, **options)
     if cluster.mounts and not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("mounts need read and write access to /dev/fuse")
     cluster.up()
     try:
         yield cluster
+        if cluster.has_unchecked_fault and cluster.mounts:
+            cluster.end_faults()
+            cluster.check_file_system(0)
     finally:
         cluster.down()
         shutil.rmtree(directory / "data")

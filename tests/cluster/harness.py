@@ -68,6 +68,7 @@ class Cluster:
         self.mounts = [
             directory / "mnt" / str(i) for i in range(int(str(options.get("mounts", 2))))
         ]
+        self.has_unchecked_fault = False
         self._arguments = [
             argument
             for name, value in options.items()
@@ -82,6 +83,7 @@ class Cluster:
         run_epochfs("cluster", "down", self.directory)
 
     def partition(self, *names: str) -> None:
+        self.has_unchecked_fault = True
         run_epochfs("cluster", "partition", self.directory, *names)
 
     def heal(self) -> None:
@@ -92,6 +94,13 @@ class Cluster:
 
     def check_file_system(self, mount_index: int) -> None:
         run_epochfs("fsck", self.mounts[mount_index])
+        self.has_unchecked_fault = False
+
+    def end_faults(self) -> None:
+        self.heal()
+        for name in self.list_running_nodes():
+            self.signal_node(name, signal.SIGCONT)
+        self.up()
 
     def run_admin(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
         config = f"--config={self.directory / 'cluster.toml'}"
@@ -115,10 +124,12 @@ class Cluster:
         return int((self.directory / "run" / f"{name}.pid").read_text())
 
     def signal_node(self, name: str, signal_number: int) -> None:
+        self.has_unchecked_fault = True
         os.kill(self.get_pid(name), signal_number)
 
     def kill_node(self, name: str, signal_number: int = signal.SIGKILL) -> None:
         """Returns once the process has exited."""
+        self.has_unchecked_fault = True
         with open(os.pidfd_open(self.get_pid(name))) as process:
             signal.pidfd_send_signal(process.fileno(), signal_number)
             if not select.select([process], [], [], TIMEOUT_SECONDS)[0]:
