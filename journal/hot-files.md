@@ -109,9 +109,7 @@ A link or unlink of a hot file also ends its hot state. These need the first opt
 4. Let the history checker take the order of such calls from the servers.
 
 Each such call would still recall the mounts that have just looked up the name, so it takes two round
-trips unless lookups of a contended name are not leased. The rules that decline edge backing are
-unchanged, and so are the remaining cases in [office-cut.md](office-cut.md): with a shared ccache
-directory, a cut of 28 s stalled the other office for 25 to 28 s.
+trips unless lookups of a contended name are not leased.
 
 Arbitration inside an office would turn the round trips above into LAN ones only for objects that no other
 office uses. The entries of a company-wide ccache directory are not such objects; with one directory per

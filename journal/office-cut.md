@@ -122,17 +122,56 @@ Both slower rows keep a cut office from blocking a directory that others only re
 these changes. Edge backing would remove the wait, but a cut would then block every path beneath that
 directory, which may be the root.
 
+## Shared trees
+
+With a common ccache directory the other office still stalled for the whole cut. Most of its 256 leaf
+directories had one writer so far, and each `stats` file and `stats.lock` link belonged to its creator. No rule
+about single objects can tell those from private trees beneath `/builds`.
+
+| Option | Assessment |
+|---|---|
+| Give up edge backing a second after the last change | Not built. Some directories are always within that second, and the other office reaches one after a few compilations. |
+| A directory inherits the shared state of its parent until it has had N changes | Not built. Every new tree beneath `/builds` would pay N round trips, and N must exceed several ccache visits of 7 to 14 changes. |
+| N grows with the number of objects on which the session has recently met other writers | Chosen. That number is 1 for `/builds` and many for ccache. Only the client knows the ancestors, which lie on several shards. |
+
+This rule replaced three from the sections above: contended objects, the 16 commits of a sole writer, and the
+single `mkdir`. The report of a writer beneath a directory stays, because no client can observe that.
+
+A separate request to give up a new link or a renamed file would leave it edge-backed for about two round trips,
+in which some job nearly always is. The flag therefore travels in the change. A sweep lowers what the session
+acquired before its first conflicts.
+
+Real mounts at 40 ms with a lease of 20 s, 8 vCPUs, clang `-O1`, three runs of 741505c and of fc365a8. The two
+ccache clusters ran at the same time, and the other rows alternately. The builds differ in other commits too.
+
+| | Before | After |
+|---|---|---|
+| Six mounts with a cold ccache directory, cut of 60 s: longest gap between two outputs of a mount in the other office | 33–61 s | 24–27 s |
+| Outputs of such a mount in 78 s | 11–20 | 44–55 |
+| A new tree of 400 files, in a root that another mount has changed | 0.7–1.5 s | 0.9–1.7 s |
+| `rm -rf` of another mount's 1,200 new files | 1.2–1.3 s | 1.2 s |
+| One `mkdir` in each of 24 directories of an idle mount | 5.6–5.8 s | 1.7–1.9 s |
+
+The sessions expire after 25 s. No build failed. In one separate run, a ccache hit on 16 mounts rose from 23 to 32
+round trips, because changes that were edge-backed now wait for their commit.
+
+`tests/client/shared_tree_test.cpp` repeats the calls of a ccache miss in the simulator. Three versions failed:
+
+- Recalls that arrived between two changes counted as one conflict and marked only the first directory. A mount
+  that had filled the cache alone kept the others.
+- Changes beneath a directory count for its run, so one busy subtree made `/builds` private again at once. Two
+  conflicts on a directory itself now outweigh any run.
+- Another writer's change that was too old to be a new conflict did not end the run, which reached 64 over several
+  visits in 1 of 24 seeds.
+
 ## What remains
 
-- A directory that only the cut office has changed so far is edge-backed, and so is each file that it
-  created. A shared ccache directory has many of both. With six mounts and a cut of 45 s nothing was lost,
-  but the other office stalled for 26 to 49 s, as before (23 to 46 s). Its subdirectories cannot be told
-  from private trees beneath `/builds` until a second session uses them.
-- Those builds made 73 outputs against 97 before, in one run. Each contended change now waits for its
-  commit after its lease.
-- Two sessions that change one directory's entries make it shared only at their third conflict. Counting
-  the first would make the removal of a flat directory that another mount has just filled cost a round
-  trip per file.
+- A directory that only the cut office has changed, 64 times, is private even within a ccache directory. So is all
+  that a mount wrote before it saw three conflicts, if it has been idle since.
+- A file that is created under its final name, such as `CACHEDIR.TAG`, is edge-backed until the sweep or a reader
+  takes it. So is a shared object that a prefetch for a private tree has included.
+- A directory that another session changed before this one's last conflict counts as private, unless that session
+  still writes beneath it.
 - The write-back of a shared mapping of a contended file can still be discarded, with the epochs after it.
   None of those is saved. Making it pending would cost a round trip per page and would not avoid `EIO`:
   repeated in the next session, the page would overwrite what other offices have written since.
