@@ -23,6 +23,7 @@ from pathlib import Path
 
 from comparison import REPOSITORY, SOURCE_ARCHIVE, SOURCE_NAME, run_command
 from source_tree import SourceTree
+from tree_workloads import SMALL_SUBTREE
 
 # With tinyconfig, these directories need few of the other sources.
 BUILD_TARGETS = ["kernel/", "mm/", "fs/", "lib/"]
@@ -30,7 +31,6 @@ SOURCE_PATTERNS = [
     *("Makefile", "Kbuild", "*Kconfig*", "arch/x86", "include", "scripts", "tools", "usr"),
     *("fs", "init", "io_uring", "kernel", "lib", "mm"),
 ]
-COPIED_SUBTREE = "include"
 TABLE_HEADER = "| Job | Variant | Seconds | Daemon CPU, s | Requests |\n|---|---|---|---|---|"
 
 
@@ -116,8 +116,8 @@ def extract_sources(directory: Path, patterns: list[str]) -> None:
 
 
 def compare_copies(variants: list[Variant], directory: Path, repeat_count: int) -> None:
-    extract_sources(directory, [f"{SOURCE_NAME}/{COPIED_SUBTREE}"])
-    source = SourceTree(directory / SOURCE_NAME / COPIED_SUBTREE, directory)
+    extract_sources(directory, [f"{SOURCE_NAME}/{SMALL_SUBTREE}"])
+    source = SourceTree(directory / SOURCE_NAME / SMALL_SUBTREE, directory)
     commands: dict[str, list[object]] = {
         "tar x": ["tar", "-xf", source.archive, "-C"],
         "git clone": ["git", "clone", "--no-local", source.repository],
