@@ -119,6 +119,19 @@ TEST_F(BacklogTest, EdgesStoreLargeEpochsCompressedAndRecoveryRestoresThem) {
   EXPECT_TRUE(cluster_.add_client().read_file("/d/file") == content);
 }
 
+TEST_F(BacklogTest, ASaveSendsItsEpochsCompressed) {
+  uint64_t written_bytes = 0;
+  for (const uint64_t size_bytes : {16 * kKiB, 300 * kKiB, kMiB + (200 * kKiB)}) {
+    create_large_file(fmt::format("/d/{}", size_bytes), make_compressible_content(size_bytes));
+    ASSERT_OK(writer_.save_mutations());
+    cluster_.run_for(50ms);
+    written_bytes += size_bytes;
+    EXPECT_LT(cluster_.get_edge(0, 0).get_edge_node().get_stored_bytes(), written_bytes / 3);
+  }
+  writer_.crash_client();
+  EXPECT_TRUE(cluster_.add_client().read_file("/d/16384") == make_compressible_content(16 * kKiB));
+}
+
 TEST_F(BacklogTest, StalledCompressionDelaysNeitherASaveNorTheStreamToTheEdges) {
   const std::string content = make_compressible_content(kMiB);
   writer_.get_process().stall_background_work(1h);

@@ -11,11 +11,15 @@ namespace epochfs::client {
 namespace {
 
 constexpr int kCompressionLevel = 1;
-constexpr uint64_t kMinCompressedEpochBytes = 32 * kKiB;
+constexpr uint64_t kMinCompressedEpochBytes = 2 * kKiB;
+// Up to this size, the compression takes about as long as waking another thread on busy CPUs.
+constexpr uint64_t kMaxInlineEpochBytes = 128 * kKiB;
 // Also bounds the epochs that a save finds unsent.
 constexpr size_t kMaxJobCount = 4;
 // The longest that the edges wait for one job.
 constexpr Duration kJobTimeout = std::chrono::milliseconds(20);
+// The longest that a save waits for all jobs.
+constexpr Duration kSaveTimeout = std::chrono::milliseconds(8);
 
 }  // namespace
 
@@ -24,12 +28,16 @@ void EpochCompressor::compress_newest_epoch() {
   if (epoch.size_bytes < kMinCompressedEpochBytes || epoch.is_pending) {
     return;
   }
+  if (epoch.size_bytes <= kMaxInlineEpochBytes) {
+    replace_epoch(epoch.first_sequence, compress_data(*epoch.change_set, kCompressionLevel));
+    return;
+  }
   if (job_count_ == kMaxJobCount) {
     release_epochs();
     return;
   }
   if (awaited_sequences_.empty()) {
-    start_timer();
+    start_timer(timer_, kJobTimeout);
   }
   ++job_count_;
   awaited_sequences_.insert(epoch.first_sequence);
@@ -41,24 +49,34 @@ void EpochCompressor::compress_newest_epoch() {
       }));
 }
 
+void EpochCompressor::replace_epoch(Sequence first_sequence, std::optional<std::string> frame) {
+  if (frame) {
+    PROBE("client.epoch_compressed");
+    backlog_.replace_change_set(first_sequence, *std::move(frame));
+  }
+}
+
 void EpochCompressor::finish_job(Sequence first_sequence, std::optional<std::string> result) {
   --job_count_;
-  if (result) {
-    PROBE("client.epoch_compressed");
-    backlog_.replace_change_set(first_sequence, *std::move(result));
-  }
+  replace_epoch(first_sequence, std::move(result));
   const bool is_oldest = first_sequence == get_ready_sequence() + 1;
   awaited_sequences_.erase(first_sequence);
   if (awaited_sequences_.empty()) {
-    timer_.cancel();
+    release_epochs();
   } else if (is_oldest) {
-    start_timer();
+    start_timer(timer_, kJobTimeout);
   }
   on_ready_();
 }
 
-void EpochCompressor::start_timer() {
-  timer_.start_once(kJobTimeout, [this] {
+void EpochCompressor::start_save_timeout() {
+  if (!awaited_sequences_.empty() && !save_timer_.is_pending()) {
+    start_timer(save_timer_, kSaveTimeout);
+  }
+}
+
+void EpochCompressor::start_timer(Timer& timer, Duration timeout) {
+  timer.start_once(timeout, [this] {
     release_epochs();
     on_ready_();
   });
@@ -67,6 +85,7 @@ void EpochCompressor::start_timer() {
 void EpochCompressor::release_epochs() {
   awaited_sequences_.clear();
   timer_.cancel();
+  save_timer_.cancel();
 }
 
 }  // namespace epochfs::client

@@ -108,9 +108,6 @@ void EpochPipeline::end_mutation() {
 void EpochPipeline::seal_epoch() {
   if (!open_epoch_.is_empty()) {
     append_open_epoch();
-    if (has_edges() && format_version_ >= kCompressedEpochFormatVersion) {
-      compressor_.compress_newest_epoch();
-    }
     edges_.send_epochs(compressor_.get_ready_sequence());
   }
 }
@@ -129,6 +126,9 @@ void EpochPipeline::append_open_epoch() {
     reintegrator_.request_flush(epoch.last_sequence);
   }
   reintegrator_.send_due_batches();
+  if (has_edges() && format_version_ >= kCompressedEpochFormatVersion) {
+    compressor_.compress_newest_epoch();
+  }
 }
 
 bool EpochPipeline::request_save(Sequence sequence) {
@@ -143,8 +143,8 @@ bool EpochPipeline::request_save(Sequence sequence) {
     if (sequence > backlog_.get_sealed_sequence()) {
       append_open_epoch();
     }
-    compressor_.release_epochs();
-    edges_.send_epochs_to_majority(backlog_.get_sealed_sequence());
+    compressor_.start_save_timeout();
+    edges_.send_epochs_to_majority(compressor_.get_ready_sequence());
   }
   requested_save_sequence_ = std::max(requested_save_sequence_, sequence);
   if (!save_timer_.is_pending()) {
