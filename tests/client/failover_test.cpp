@@ -72,18 +72,24 @@ TEST(Failover, ABatchIsSentOnceAlthoughTheControlConnectionTimesOut) {
              const bool is_stalled =
                  sent.message.has_renew_session()
                      ? control_connection_ids.insert(sent.connection_id).second &&
-                           control_connection_ids.size() == 1
+                           control_connection_ids.size() <= 2
                      : sent.message.has_commit_request() && !std::exchange(has_batch_stalled, true);
              return is_stalled ? DeliveryFault{.delay = 12s, .delays_keepalives = true}
                                : DeliveryFault();
            }});
 
-  EXPECT_THAT(writer.create_file("/d/f"), Succeeds());
+  // The later batches are the progress that justifies the second replacement.
+  constexpr int kBatchCount = 10;
+  for (int index = 0; index < kBatchCount; ++index) {
+    EXPECT_THAT(writer.create_file(fmt::format("/d/{}", index)), Succeeds());
+    writer.start_attempt([](Operation& operation) { return operation.flush_mutations(); });
+    cluster.run_for(1s);
+  }
   EXPECT_THAT(writer.flush_mutations(), Succeeds());
 
   cluster.get_network().set_hooks({});
-  EXPECT_EQ(control_connection_ids.size(), 2);
-  EXPECT_EQ(sent_count, 1);
+  EXPECT_EQ(control_connection_ids.size(), 3);
+  EXPECT_EQ(sent_count, kBatchCount);
 }
 
 // The link probe is such a request. A bulk connection has no history check of its own.

@@ -163,7 +163,8 @@ ShardLink::Lane ShardLink::open_lane(bool is_bulk) {
       .on_message = [this](proto::Message message) { receive_message(std::move(message)); },
       .on_closed =
           [this, is_bulk](const Error& error) {
-            if (!is_bulk && !is_control_replaced_ && has_bulk_transfers()) {
+            if (!is_bulk && has_bulk_transfers() &&
+                bulk_bytes_at_replacement_ != count_bulk_bytes()) {
               replace_control_connection();
             } else {
               handle_failure(error.message, std::nullopt);
@@ -178,9 +179,17 @@ bool ShardLink::has_bulk_transfers() const {
                      [](const Lane& lane) { return lane.outstanding_bytes != 0; });
 }
 
+uint64_t ShardLink::count_bulk_bytes() const {
+  return std::accumulate(lanes_.begin() + 1, lanes_.end(), uint64_t{0},
+                         [](uint64_t size_bytes, const Lane& lane) {
+                           return size_bytes + lane.connection->get_sent_bytes() +
+                                  lane.connection->get_received_bytes();
+                         });
+}
+
 void ShardLink::replace_control_connection() {
   PROBE("client.control_connection_replaced");
-  is_control_replaced_ = true;
+  bulk_bytes_at_replacement_ = count_bulk_bytes();
   closed_sent_bytes_ += lanes_.front().connection->get_sent_bytes();
   closed_received_bytes_ += lanes_.front().connection->get_received_bytes();
   lanes_.front() = open_lane(/*is_bulk=*/false);
@@ -288,7 +297,7 @@ void ShardLink::receive_message(proto::Message message) {
 }
 
 void ShardLink::confirm_leader() {
-  is_control_replaced_ = false;
+  bulk_bytes_at_replacement_.reset();
   probe_connections_.clear();
   probe_target_id_ = last_leader_id_ = search_.get_candidate_id();
   if (std::exchange(is_leader_confirmed_, true)) {

@@ -36,7 +36,7 @@ struct ShardLinkOptions {
 // member if needed, and repeats the unanswered requests. A callback may destroy the link.
 //
 // A saturated link can make the control connection time out. While bulk requests are in flight, the
-// link therefore first replaces only that connection.
+// link therefore replaces only that connection, and again as long as the bulk connections progress.
 class ShardLink {
  public:
   using ReplyHandler = std::function<void(proto::Message)>;
@@ -101,6 +101,8 @@ class ShardLink {
   void open_lanes(size_t lane_count);
   [[nodiscard]] Lane open_lane(bool is_bulk);
   [[nodiscard]] bool has_bulk_transfers() const;
+  // The traffic of the bulk connections in both directions, with keepalives.
+  [[nodiscard]] uint64_t count_bulk_bytes() const;
   void replace_control_connection();
   [[nodiscard]] std::unique_ptr<Connection> connect_to_server(ServerId server_id, bool is_bulk);
   void send_history_check(Connection& connection);
@@ -128,7 +130,8 @@ class ShardLink {
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_id_ = 1;
   bool is_leader_confirmed_ = false;
-  bool is_control_replaced_ = false;  // And the leader has sent nothing since.
+  // count_bulk_bytes() when the control connection was replaced, until the leader sends a message.
+  std::optional<uint64_t> bulk_bytes_at_replacement_;
   std::string connection_error_;
   std::vector<ServerId> awaited_ids_;  // Of the latest NotLeader since the leader last answered.
   uint64_t closed_sent_bytes_ = 0;
