@@ -236,9 +236,7 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
                                           PrefetchStream::Completion on_done) {
   const uint64_t number = ++context_.counters.lease_request_count;
   const Sequence committed_sequence = pipeline_.get_committed_sequence();
-  std::erase_if(uncommitted_barriers_, [&](const LeaseBarrier& barrier) {
-    return barrier.sequence <= committed_sequence;
-  });
+  erase_committed_barriers();
   const auto request = requests_.insert(requests_.end(), {.number = number,
                                                           .shard_id = shard_id,
                                                           .priority = message.priority(),
@@ -359,6 +357,7 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
 }
 
 void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
+  erase_committed_barriers();
   snapshots_.erase_statuses(barrier.range);
   listings_.expire_snapshots(barrier.range);
   for (Request& request : requests_) {
@@ -373,17 +372,34 @@ void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
     request.barriers.push_back(barrier);
   }
   if (barrier.sequence > pipeline_.get_committed_sequence()) {
-    uncommitted_barriers_.push_back(barrier);
+    add_uncommitted_barrier(barrier);
+  }
+}
+
+void LeaseAcquirer::add_uncommitted_barrier(const LeaseBarrier& barrier) {
+  uncommitted_barriers_.push_back(barrier);
+  released_sequences_.update_runs(barrier.range, [&](const KeyRange&, Sequence& sequence) {
+    sequence = std::max(sequence, barrier.sequence);
+  });
+}
+
+void LeaseAcquirer::erase_committed_barriers() {
+  const Sequence committed_sequence = pipeline_.get_committed_sequence();
+  if (std::exchange(erased_sequence_, committed_sequence) == committed_sequence) {
+    return;
+  }
+  released_sequences_ = {};
+  for (const LeaseBarrier& barrier : std::exchange(uncommitted_barriers_, {})) {
+    if (barrier.sequence > committed_sequence) {
+      add_uncommitted_barrier(barrier);
+    }
   }
 }
 
 Sequence LeaseAcquirer::get_released_sequence(const KeyRange& range) const {
   Sequence sequence = 0;
-  for (const LeaseBarrier& barrier : uncommitted_barriers_) {
-    if (barrier.range.overlaps(range)) {
-      sequence = std::max(sequence, barrier.sequence);
-    }
-  }
+  released_sequences_.visit_runs(
+      range, [&](const KeyRange&, Sequence released) { sequence = std::max(sequence, released); });
   return sequence;
 }
 

@@ -99,6 +99,8 @@ class LeaseAcquirer {
   void send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
                      PrefetchStream::Completion on_done);
   void install_grant(const Request& request, proto::AcquireReply& reply);
+  void add_uncommitted_barrier(const LeaseBarrier& barrier);
+  void erase_committed_barriers();
   void erase_request(std::list<Request>::iterator request);
 
   void install_snapshots(const Request& request, const proto::AcquireReply& reply);
@@ -116,6 +118,8 @@ class LeaseAcquirer {
   absl::btree_map<std::pair<InodeId, uint64_t>, const Request*> requests_by_object_;
   std::vector<RangeMap<LeaseMode>> new_grants_;
   std::vector<LeaseBarrier> uncommitted_barriers_;
+  RangeMap<Sequence> released_sequences_;  // The highest sequence of those for each key.
+  Sequence erased_sequence_ = 0;           // The barriers up to here are erased.
 };
 
 }  // namespace epochfs::client
