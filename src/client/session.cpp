@@ -25,7 +25,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
                opened.edge_addresses, environment.on_epoch_rejected),
       requester(context, pipeline),
       pending_mutations(context, requester, environment.upper_cache),
-      acquirer(context, requester, pipeline, cache),
+      acquirer(context, requester, pipeline, cache, environment.disk_cache, office_cache),
       allocator(context, acquirer, cache),
       relinquisher(context, requester, pipeline, pending_mutations, cache, acquirer, allocator,
                    environment.references),

@@ -255,6 +255,7 @@ void SessionLifeCycle::handle_history_loss(const std::string& reason) {
 }
 
 void SessionLifeCycle::release_session(Sequence committed_sequence) {
+  session_->acquirer.get_working_set().store_records();
   session_->blocks.end_session(committed_sequence);
   verifier_.end_session(*session_->link, cluster_map_);
   record_lost_locks();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 #include <vector>
 
 #include "base/probe.h"
@@ -262,6 +263,10 @@ void BlockCache::end_session(Sequence committed_sequence) {
     } else {
       forget_change(inode_id);
     }
+  }
+  // A revalidated status arrives without its inline data.
+  for (const Block& block : std::views::reverse(blocks_)) {
+    copy_to_disk(block);
   }
 }
 

@@ -57,6 +57,9 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
       shard_ids.insert(get_shard_id(need.range.begin.inode_id));
     }
   }
+  if (!shard_ids.empty()) {
+    working_set_.record_miss(needs.first_miss);
+  }
   for (const ShardId shard_id : shard_ids) {
     if (SharedOutcome outcome = find_request(shard_id, needs, priority)) {
       outcomes.push_back(std::move(outcome));
@@ -105,9 +108,14 @@ bool LeaseAcquirer::has_mutation_request() const {
 void LeaseAcquirer::send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
                                   PrefetchStream::Completion on_done) {
   proto::AcquireRequest request;
-  request.set_priority(UINT64_MAX);  // Behind every operation.
   *request.mutable_prefetch() = std::move(prefetch);
-  send_request(shard_id, std::move(request), {}, std::move(on_done));
+  pages_.send_prefetch(shard_id, std::move(request), std::move(on_done));
+}
+
+void LeaseAcquirer::send_background_request(ShardId shard_id, proto::AcquireRequest request,
+                                            GrantDecoder decoder, GrantCompletion on_done) {
+  request.set_priority(UINT64_MAX);  // Behind every operation.
+  send_request(shard_id, std::move(request), {}, std::move(on_done), std::move(decoder));
 }
 
 StatusSnapshots::RequestSender LeaseAcquirer::make_request_sender() {
@@ -118,7 +126,7 @@ StatusSnapshots::RequestSender LeaseAcquirer::make_request_sender() {
 
 PrefetchPlanner::Plan LeaseAcquirer::plan_request(ShardId shard_id, const LeaseNeeds& needs) {
   const LeaseMiss& miss = needs.first_miss;
-  if (needs.was_denied || get_shard_id(miss.inode_id) != shard_id ||
+  if (needs.was_denied || working_set_.is_restoring() || get_shard_id(miss.inode_id) != shard_id ||
       (miss.mode == proto::LEASE_MODE_SHARED &&
        listings_.prefetch_listed_files(miss.directory_id, {miss.inode_id, miss.position})) ||
       snapshots_.contains(miss.inode_id)) {
@@ -232,8 +240,8 @@ void LeaseAcquirer::widen_request(const LeaseMiss& miss, Extent extent,
 }
 
 SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireRequest message,
-                                          GrantHandler on_grant,
-                                          PrefetchStream::Completion on_done) {
+                                          GrantHandler on_grant, GrantCompletion on_done,
+                                          GrantDecoder decoder) {
   const uint64_t number = ++context_.counters.lease_request_count;
   const Sequence committed_sequence = pipeline_.get_committed_sequence();
   erase_committed_barriers();
@@ -261,24 +269,40 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
       is_exclusive(message.prefetch().mode()) ||
       std::ranges::any_of(message.required(), is_exclusive, &proto::Lease::mode));
   *shard_request.mutable_acquire() = std::move(message);
+  // `grant` is null after a failure.
+  auto finish_request = [this, request, on_grant = std::move(on_grant),
+                         on_done = std::move(on_done)](proto::AcquireReply* grant) {
+    if (grant != nullptr) {
+      install_grant(*request, *grant);
+      if (on_grant) {
+        on_grant(*grant);
+      }
+    }
+    erase_request(request);
+    if (on_done) {
+      on_done(grant != nullptr ? static_cast<uint64_t>(grant->objects_size()) : 0);
+    }
+  };
   request->outcome = requester_.send_request(
       std::move(shard_request),
       {.shard_id = shard_id,
        .after_sequence = request->after_sequence,
        .channel = record_limit > kMaxControlRecordCount ? Channel::kBulk : Channel::kControl,
        .expected_reply_bytes = record_limit * kReplyBytesPerRecord},
-      [this, request, on_grant = std::move(on_grant),
-       on_done = std::move(on_done)](Result<proto::ShardReply> reply) {
-        if (reply) {
-          install_grant(*request, *reply->mutable_acquire());
-          if (on_grant) {
-            on_grant(reply->acquire());
-          }
+      [this, finish_request = std::move(finish_request),
+       decoder = std::move(decoder)](Result<proto::ShardReply> reply) {
+        if (!reply || !decoder) {
+          finish_request(reply ? reply->mutable_acquire() : nullptr);
+          return;
         }
-        erase_request(request);
-        if (on_done) {
-          on_done(reply ? static_cast<uint64_t>(reply->acquire().objects_size()) : 0);
-        }
+        decoder(std::move(*reply->mutable_acquire()), [this,
+                                                       finish_request](proto::AcquireReply grant) {
+          // In any other order, the cache would pack each page several times.
+          std::ranges::sort(grant.mutable_objects()->pointer_begin(),
+                            grant.mutable_objects()->pointer_end(), {}, &proto::Object::inode_id);
+          finish_request(&grant);
+          context_.retry_operations();
+        });
       });
   return request->outcome;
 }

@@ -10,11 +10,14 @@
 #include <vector>
 
 #include "client/cache/object_cache.h"
+#include "client/lease/grant_decoder.h"
 #include "client/lease/lease_needs.h"
 #include "client/lease/listing_snapshots.h"
+#include "client/lease/page_resolver.h"
 #include "client/lease/status_snapshots.h"
 #include "client/link/shard_requester.h"
 #include "client/prefetch/prefetch_planner.h"
+#include "client/working_set/working_set.h"
 #include "model/range_map.h"
 
 namespace epochfs::client {
@@ -33,13 +36,18 @@ class LeaseAcquirer {
   using GrantHandler = StatusSnapshots::GrantHandler;
 
   LeaseAcquirer(SessionContext& context, ShardRequester& requester, const EpochPipeline& pipeline,
-                ObjectCache& cache)
+                ObjectCache& cache, disk_cache::DiskCache* disk_cache,
+                shared_cache::CacheClient& office_cache)
       : context_(context),
         requester_(requester),
         pipeline_(pipeline),
         cache_(cache),
         prefetcher_(context, cache, std::bind_front(&LeaseAcquirer::send_prefetch, this)),
         planner_(context, cache, prefetcher_),
+        pages_(office_cache, context.options.site_name,
+               std::bind_front(&LeaseAcquirer::send_background_request, this)),
+        working_set_(context, cache, disk_cache,
+                     std::bind_front(&LeaseAcquirer::send_background_request, this)),
         snapshots_(context.runtime, cache, make_request_sender()),
         listings_(context, cache, make_request_sender()) {}
 
@@ -65,6 +73,7 @@ class LeaseAcquirer {
   void record_recall(InodeId inode_id) { planner_.record_recall(inode_id); }
   [[nodiscard]] StatusSnapshots& get_snapshots() { return snapshots_; }
   [[nodiscard]] ListingSnapshots& get_listings() { return listings_; }
+  [[nodiscard]] const WorkingSet& get_working_set() const { return working_set_; }
   [[nodiscard]] TreePrefetcher& get_prefetcher() { return prefetcher_; }
 
  private:
@@ -95,7 +104,10 @@ class LeaseAcquirer {
   void widen_request(const LeaseMiss& miss, PrefetchPlanner::Plan::Extent extent,
                      proto::AcquireRequest& request) const;
   SharedOutcome send_request(ShardId shard_id, proto::AcquireRequest message,
-                             GrantHandler on_grant = {}, PrefetchStream::Completion on_done = {});
+                             GrantHandler on_grant = {}, GrantCompletion on_done = {},
+                             GrantDecoder decoder = {});
+  void send_background_request(ShardId shard_id, proto::AcquireRequest request,
+                               GrantDecoder decoder, GrantCompletion on_done);
   void send_prefetch(ShardId shard_id, proto::Prefetch prefetch,
                      PrefetchStream::Completion on_done);
   void install_grant(const Request& request, proto::AcquireReply& reply);
@@ -111,6 +123,8 @@ class LeaseAcquirer {
   ObjectCache& cache_;
   TreePrefetcher prefetcher_;
   PrefetchPlanner planner_;
+  PageResolver pages_;
+  WorkingSet working_set_;
   StatusSnapshots snapshots_;
   ListingSnapshots listings_;
   std::list<Request> requests_;

@@ -100,8 +100,10 @@ void AcquireScheduler::admit_waiter(Waiters::iterator element) {
   const auto is_claimed = [&](const proto::Lease& lease) {
     return claims_.has_conflict(waiter.get_session_id(), get_range(lease), lease.mode());
   };
-  // A pass sends the recalls that operations wait for before it plans a speculative prefetch.
+  // A pass sends the recalls that operations wait for before it plans a speculative prefetch. It
+  // also bounds the work for the known objects of a whole office that reconnects.
   if (!waiter.request.prefetch().has_speculation() &&
+      !waiter.request.prefetch().has_known_objects() &&
       std::ranges::none_of(waiter.request.required(), is_claimed) && prepare_grant(waiter) &&
       serve_waiter(waiter, budget)) {
     erase_waiter(element);
@@ -483,6 +485,7 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
   }
   hot_objects_.add_snapshots(session_id, waiter.request, grant);
   hot_objects_.upgrade_absent_names(session_id, CredentialRights(waiter.credential), grant);
+  pages_.encode_grant(waiter.request, grant);
   return reply;
 }
 

@@ -17,6 +17,7 @@
 #include "server/participant/contention_tracker.h"
 #include "server/participant/grant_draft.h"
 #include "server/participant/hot_object_policy.h"
+#include "server/participant/page_encoder.h"
 #include "server/participant/path_check.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
@@ -158,6 +159,7 @@ class AcquireScheduler {
   ContentionTracker contention_;
   HotObjectPolicy hot_objects_;
   ChangeLog changes_;
+  PageEncoder pages_{context_};
   Waiters waiters_;
   uint64_t path_check_count_ = 0;
   WaiterClaims claims_;

@@ -32,7 +32,9 @@ const proto::Object* GrantDraft::load_object(InodeId inode_id) {
 
 void GrantDraft::add_range(KeyRange range, LeaseMode mode, uint64_t entry_limit) {
   LoadedObject& loaded = get_loaded_object(range.begin.inode_id);
-  if (loaded.object) {
+  if (loaded.is_omitted) {
+    ++record_count_;
+  } else if (loaded.object) {
     if (!std::exchange(loaded.is_added, true)) {
       ++record_count_;
       size_bytes_ += estimate_object_bytes(*loaded.object);
@@ -50,7 +52,15 @@ void GrantDraft::add_vacant_range(const KeyRange& range, LeaseMode mode) {
       range, [&](const KeyRange&, LeaseMode& current) { current = std::max(current, mode); });
 }
 
+void GrantDraft::add_known_object(InodeId inode_id, bool is_unchanged) {
+  is_unchanged_.push_back(is_unchanged);
+  if (is_unchanged) {
+    get_loaded_object(inode_id).is_omitted = true;
+  }
+}
+
 void GrantDraft::move_objects(proto::AcquireReply& reply) {
+  reply.mutable_is_unchanged()->Assign(is_unchanged_.begin(), is_unchanged_.end());
   for (auto& [inode_id, loaded] : objects_) {
     if (!loaded.is_added) {
       continue;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/units.h"
 #include "model/credential_rights.h"
@@ -35,6 +36,9 @@ class GrantDraft {
   // Adds `range`, which lies within one object. After `entry_limit` new entries, or beyond
   // kTargetBytes, the range ends before the next position that has an entry.
   void add_range(KeyRange range, LeaseMode mode, uint64_t entry_limit);
+  // Answers the next of the request's known objects. Of an unchanged one, add_range adds no
+  // records.
+  void add_known_object(InodeId inode_id, bool is_unchanged);
   // Adds a range that contains no record.
   void add_vacant_range(const KeyRange& range, LeaseMode mode);
 
@@ -53,6 +57,7 @@ class GrantDraft {
   struct LoadedObject {
     std::unique_ptr<proto::Object> object;  // Null if it does not exist.
     bool is_added = false;
+    bool is_omitted = false;
     bool are_entries_sorted = true;
   };
 
@@ -64,6 +69,7 @@ class GrantDraft {
   CredentialRights rights_;
   absl::btree_map<InodeId, LoadedObject> objects_;
   RangeMap<LeaseMode> modes_;
+  std::vector<bool> is_unchanged_;
   uint64_t record_count_ = 0;
   uint64_t size_bytes_ = 0;
   uint64_t loaded_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/known_objects.h"
 #include "model/limits.h"
 
 namespace epochfs::server {
@@ -65,6 +66,10 @@ Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
           inputs_.ignores_holders && request.prefetch().speculation().follows_listing());
     }
   }
+  if (request.prefetch().has_known_objects()) {
+    add_known_objects(request.prefetch());
+    add_gaps();
+  }
   if (!request.prefetch().root_inode_ids().empty()) {
     add_prefetch(request.prefetch());
     add_gaps();
@@ -121,6 +126,29 @@ void GrantPlanner::add_desired_range(const KeyRange& range, LeaseMode mode, bool
     if (!overlap.is_empty() && remaining_count > 0 &&
         is_available(overlap, mode, ignores_holders)) {
       draft_.add_range(overlap, mode, remaining_count - 1);
+    }
+  }
+}
+
+void GrantPlanner::add_known_objects(const proto::Prefetch& prefetch) {
+  const uint64_t record_limit = std::min<uint64_t>(inputs_.record_limit, prefetch.record_limit());
+  uint64_t examined_count = 0;
+  for (const KnownObject& known : decode_known_objects(prefetch.known_objects())) {
+    const uint64_t remaining_count = get_remaining_count(record_limit);
+    if (remaining_count == 0 || ++examined_count > record_limit) {
+      return;
+    }
+    const InodeId inode_id = known.inode_id;
+    const proto::Object* object =
+        inputs_.tables.inode_ids.is_allocated(inode_id) && is_optional_object_reachable(inode_id)
+            ? draft_.load_object(inode_id)
+            : nullptr;
+    // A lease would keep an orphan allocated.
+    const bool is_linked = object != nullptr && !object->access().parent_ids().empty();
+    draft_.add_known_object(inode_id,
+                            is_linked && make_known_object(inode_id, object->status()) == known);
+    if (is_linked) {
+      add_prefetched_object(prefetch, inode_id, *object, remaining_count - 1);
     }
   }
 }

@@ -56,6 +56,7 @@ class GrantPlanner {
 
   Result<void> add_required_range(const proto::AcquireRequest& request, const proto::Lease& lease);
   void add_desired_range(const KeyRange& range, LeaseMode mode, bool ignores_holders);
+  void add_known_objects(const proto::Prefetch& prefetch);
   void add_prefetch(const proto::Prefetch& prefetch);
   void visit_descendants(PrefetchWalk& walk);
   // Adds the object if it is available and fits, and schedules the visit of its children.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/known_objects.h"
 #include "model/limits.h"
 
 namespace epochfs::server {
@@ -168,6 +169,9 @@ PathQuery make_path_query(const proto::RelayedRequest& relayed) {
   query.optional_ids.insert(
       query.optional_ids.end(), root_ids.begin(),
       root_ids.begin() + std::min<int>(root_ids.size(), kMaxGrantRecordCount));
+  for (const KnownObject& object : decode_known_objects(acquire.prefetch().known_objects())) {
+    query.optional_ids.push_back(object.inode_id);
+  }
   for (const proto::BlockRange& range : relayed.request().read_blocks().ranges()) {
     query.required_ranges.push_back(make_key_range(range.inode_id(), kStatusPosition));
   }

@@ -48,6 +48,8 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
   RETURN_IF_ERROR(check_range_count("traversed_directory_ids",
                                     request.prefetch().speculation().traversed_directory_ids_size(),
                                     kMaxTraversedDirectoryCount));
+  RETURN_IF_ERROR(check_range_count(
+      "known_objects", request.prefetch().known_objects().inode_id_deltas_size(), kMaxRangeCount));
   for (const proto::Lease& lease : request.required()) {
     RETURN_IF_ERROR(check_requested_lease(lease));
     if (!inode_ids.is_allocated(lease.begin_inode_id())) {
@@ -59,7 +61,7 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
     RETURN_IF_ERROR(check_requested_lease(lease));
   }
   const LeaseMode prefetch_mode = request.prefetch().mode();
-  if (!request.prefetch().root_inode_ids().empty() &&
+  if ((!request.prefetch().root_inode_ids().empty() || request.prefetch().has_known_objects()) &&
       (!is_readable(prefetch_mode) || !proto::LeaseMode_IsValid(prefetch_mode))) {
     return make_error(kInvalid, "mode={} cannot be prefetched", static_cast<int>(prefetch_mode));
   }
