@@ -145,8 +145,9 @@ void GrantPlanner::add_known_objects(const proto::Prefetch& prefetch) {
             : nullptr;
     // A lease would keep an orphan allocated.
     const bool is_linked = object != nullptr && !object->access().parent_ids().empty();
-    draft_.add_known_object(inode_id,
-                            is_linked && make_known_object(inode_id, object->status()) == known);
+    // Only its record tells the client that an object is hot.
+    draft_.add_known_object(inode_id, is_linked && !inputs_.tables.hot_objects.contains(inode_id) &&
+                                          make_known_object(inode_id, object->status()) == known);
     if (is_linked) {
       add_prefetched_object(prefetch, inode_id, *object, remaining_count - 1);
     }
