@@ -50,3 +50,29 @@ byte counts are deterministic, and the CPU times are single runs.
 | When others may use a base | After its batch is committed. Earlier they would name bases that the servers lack. |
 | A batch that somebody waits for | The first goes at once as it is, and each further one when the link could take it. Sending all at once would lose their deltas at every recall. Such a batch adds no bases. |
 | Who may use a base | The servers decide by the session's credential. The office cache cannot, so its keys derive from a secret. |
+
+## On real mounts
+
+With deltas, a later build of the office uploads 2 to 3 MB instead of 58, and the link no longer matters. No run
+separates this from the folding of temporary files, which leaves at least the 36 MB above.
+
+- The five servers used 680 CPU seconds and wrote 82 GB for 60 builds with 8.7 GB of outputs: 78 s and 9.4 GB
+  per GB, with `-O1`. Their caches of bases held 0.7 GB. Stored references could avoid most of those writes, and 200
+  machines would need that or about ten times the servers.
+- For new incompressible data, the bases add about 7 CPU seconds and 0.8 GB of writes per GB on the servers,
+  and 9 s and 1 GB on the edges.
+- I expected the first builds to saturate the link, since all start together. They upload 7 MB on average,
+  because the fastest machines supply the bases. Equal machines would do worse. Encoding a batch only once the
+  link has room for it should help then, and was not built.
+- In one of four office runs, 6 batches of two mounts were not decoded and were sent again. The cause was
+  not recorded.
+- A copy of 400 MiB uploaded 350 MB on a local cluster with 17 GB of free disk, and 0.9 MB with 60 GB. The smaller
+  office cache probably evicted the bases for the blocks that the copy read.
+
+## Not done
+
+- **Copies of data that is no base.** A mount could remember the hashes of the blocks that it reads, and name
+  their file range as a base, which the coordinator would read under the session's lease.
+- **One copy in the office cache.** A written file is there both as blocks and as bases.
+- **A recall behind a batch that is already encoded** waits for its second upload if a base is missing, and up
+  to 2 s more if a server's cache stalls.

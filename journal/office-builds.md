@@ -28,7 +28,7 @@ One run per row. Seconds per build, of the median and the slowest machine.
 
 The link carries 12.5 MB/s, so 58 MB per build cannot take less than 93 s. The goal of 47 s allows 29 MB,
 and only if the upload is spread evenly. Reading a finished checkout downloads 38 MB, so folding the
-temporary files cannot be enough: the goal needs deltas against other builds.
+temporary files cannot be enough: the goal needs [deltas](deltas.md) against other builds.
 
 Each edge received 15.8 GB in the unlimited run, which is 263 MB per build.
 
