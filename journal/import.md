@@ -65,3 +65,12 @@ directory (1,400 files/s against 5,000), so only new directories are sampled. Tu
 purging, which is 8% of the profile, saved CPU but no time.
 
 One directory is still filled by one session, at about 50,000 files/s.
+
+## A wide destination directory
+
+2,000 subdirectories directly in the destination took 26 s, against 0.2 s with one session. The destination
+is created before the walk, so it counted as an existing directory and was not sampled. A list is now
+sampled whenever the target lacks more than 256 of its entries.
+
+That left 0.28 to 0.30 s against 0.17 to 0.19, for opening and closing nine idle sessions. A worker now
+opens its session with its first share: 0.15 to 0.17 s in both cases.
