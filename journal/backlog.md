@@ -92,4 +92,27 @@ epoch's writes over one block in order.
 
 941b477 made each session use three of its site's edges. A site with five edges then survived the loss of one
 disk instead of two, and the simulator's fault budget had to shrink to match. That trades a guarantee for
-capacity, so it is reverted. A replica count in the site's configuration would allow both.
+capacity, so it is reverted. `edge_replica_count` now lets a site choose, and its default is all edges.
+The simulator draws only counts that tolerate as many lost disks as before.
+
+## Compressing what a save sends
+
+Files below one epoch reached the edges uncompressed, because each `close` sends its epoch at once. A save
+now compresses up to 128 KiB itself, and waits up to 8 ms for a larger epoch. The first rows are from
+`bench/office_cache.py`.
+
+| | Before | With the office cache | And compressed saves | And deltas |
+|---|---|---|---|---|
+| 60 C++ objects: share received by the busiest edge | 100% | 105–108% | 31–34% | 41–43% |
+| Their median `close`, ms | 1.8–3.1 | 1.8–4.0 | 2.3–5.8 | 2.5–2.9, in later runs |
+| Linux's `fs`: share received | 101% | 112% | 41% | |
+
+| Smallest epoch that a save compresses | None | 32 KiB | 2 KiB, chosen |
+|---|---|---|---|
+| `tar x` of every fifth file of Linux, 279 MB: MB received by an edge | 247–253 | 158–159 | 99–100 |
+| Its time, s | 17.3–22.9 | 17.8–19.2 | 17.2–21.8 |
+
+The goal of a third is missed with three edges. An edge receives the log, a third of the office cache's
+blocks and a third of the delta bases, which is 5/3 of the compressed size. One copy that serves as both
+block and base would bring the objects to a third. These edges are on loopback, so the saved bytes shorten
+no `close` as they would on a LAN.

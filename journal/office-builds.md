@@ -42,8 +42,22 @@ Each edge received 15.8 GB in the unlimited run, which is 263 MB per build.
   reconnections. The rest are probably timeouts of the control connection, which keeps its 3 s to detect
   a lost server. The log does not say which connection closed.
 
+## Replacing only the control connection
+
+Twelve mounts of a local cluster without edges each copied 10 MB of random data. Their network namespace
+had `tbf rate 30mbit` with `pfifo limit 50` on its loopback device, and an MTU of 60,000. About 45% of the
+packets were dropped. Three simultaneous runs per row, on a busy machine.
+
+| After a timeout of the control connection | MB sent for 120 MB | Full reconnections | Seconds |
+|---|---|---|---|
+| Replace all connections | 175–187 | 16–19 | 42–46 |
+| Replace only that one, once | 154–182 | 7–17 | 39–43 |
+| **And again while the bulk connections send or receive** | 145–156 | 7–10 | 36–39 |
+
+I expected one attempt to suffice, but a handshake meets the same loss. Keeping the bulk connections
+without progress was not built: after a cut they would wait for TCP's backoff. The sent bytes include
+7 MB of link probes. The remaining reconnections still resend their batches.
+
 ## Open points
 
-- A timeout of the control connection should replace only that connection while the bulk connections
-  still receive bytes.
 - The unlimited link costs 1.44 times ext4, with every CPU busy.

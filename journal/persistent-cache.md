@@ -58,17 +58,11 @@ Of 3,000 simulation seeds, 89 read from the disk cache, 20 evict a segment and 1
 - A mount sends `data_version` in any format version. A shard of 0.1.0 rejects that batch, which can
   happen only if a mount is upgraded before the last server.
 
-## Office cache: a draft
+## Found in review
 
-The branch `office-cache` has code that was never compiled, tested or measured. It needs no ticket
-and no connection from an edge to a server:
+- A commit invalidated all fetches of its file. A read of 1 MiB beside committed appends was sent 86 times
+  in 100 commits, and did not finish. A fetch now has a tag, which is replaced like those of the blocks.
+- Renames grew an index file up to the cache's capacity, and a start loads that file whole.
+- A cache that could not be opened failed the mount.
 
-1. An edge stores values under their SHA-256, on a second runtime. A value is a salt and a block. The
-   shard derives the salt from a stored secret, the inode id and the data version, and reveals salts and
-   digests only to readers. Nobody else can confirm a guess, and nobody can forge a block.
-2. A mount asks the shard for digests, the edges for values, and the shard for the misses, which it
-   then stores on the edges. Prefetches of other mounts wait for that.
-3. A writer asks for the salt after its commit, and stores its blocks.
-
-It remains to build it, run its tests, enable it in random simulations, document it, and measure the
-second round trip of a cold office, the hashing on the shard, and `close` under cache traffic.
+[office-cache.md](office-cache.md) continues with the cache on the edges.
