@@ -174,6 +174,24 @@ TEST_F(CachedRecords, SurviveFourSessionsThatDoNotUseThem) {
   }
 }
 
+TEST_F(CachedRecords, ARevalidationContinuesAfterAFullReply) {
+  TestClient& predecessor = cluster.add_client(options);
+  create_tree(predecessor);
+  TestClient& reader = restart_client(predecessor);
+  TestClient& other = cluster.add_client();
+  constexpr int kGrownFileCount = 7000;
+  for (int index = kFileCount; index < kGrownFileCount; ++index) {
+    ASSERT_OK(other.create_file(get_path(0, index)));
+  }
+  ASSERT_OK(other.shut_down());
+  const uint64_t continuation_count = get_probe_counter("client.revalidation_continued");
+  ASSERT_OK(reader.list_directory("/"));
+
+  EXPECT_LT(read_tree(reader, 1), kKiB);
+  EXPECT_GT(get_probe_counter("client.revalidation_continued"), continuation_count);
+  EXPECT_EQ(reader.list_directory("/tree/0")->size(), kGrownFileCount);
+}
+
 TEST_F(CachedRecords, DamageIsAMiss) {
   options.client.memory_limit_bytes = 16 * kMiB;
   TestClient* client = &cluster.add_client(options);
