@@ -155,7 +155,7 @@ ccache clusters ran at the same time, and the other rows alternately. The builds
 The sessions expire after 25 s. No build failed. In one separate run, a ccache hit on 16 mounts rose from 23 to 32
 round trips, because changes that were edge-backed now wait for their commit.
 
-`tests/client/shared_tree_test.cpp` repeats the calls of a ccache miss in the simulator. Three versions failed:
+`tests/client/shared_tree_test.cpp` repeats the calls of a ccache miss in the simulator. Four versions failed:
 
 - Recalls that arrived between two changes counted as one conflict and marked only the first directory. A mount
   that had filled the cache alone kept the others.
@@ -163,13 +163,16 @@ round trips, because changes that were edge-backed now wait for their commit.
   conflicts on a directory itself now outweigh any run.
 - Another writer's change that was too old to be a new conflict did not end the run, which reached 64 over several
   visits in 1 of 24 seeds.
+- In 1 of 120 runs, a request in flight got a `stats` file edge-backed again after that commit. The client ignored the
+  grant, so the sweep did not find the lease. It now lowers such ranges too.
 
 ## What remains
 
 - A directory that only the cut office has changed, 64 times, is private even within a ccache directory. So is all
   that a mount wrote before it saw three conflicts, if it has been idle since.
 - A file that is created under its final name, such as `CACHEDIR.TAG`, is edge-backed until the sweep or a reader
-  takes it. So is a shared object that a prefetch for a private tree has included.
+  takes it. So is a shared object that a prefetch for a private tree has included, and for good one that
+  the cache has evicted meanwhile.
 - A directory that another session changed before this one's last conflict counts as private, unless that session
   still writes beneath it.
 - The write-back of a shared mapping of a contended file can still be discarded, with the epochs after it.

@@ -43,7 +43,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       locks(context, requester, acquirer, cache, environment.references,
             environment.run_after_pending_unlocks),
       sharing(context, cache, [this] { sweeper.schedule_step(); }),
-      sweeper(context, pipeline, cache, sharing, relinquisher, environment.upper_cache),
+      sweeper(context, pipeline, cache, sharing, acquirer, relinquisher, environment.upper_cache),
       references(environment.references),
       upper_cache(environment.upper_cache) {
   link->set_handlers({

@@ -184,7 +184,7 @@ TEST_P(SharedCcacheDirectory, AMountThatHasFilledItAloneGivesUpItsEdgeBacking) {
   EXPECT_GT(get_probe_counter("client.shared_object_swept"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SharedCcacheDirectory, testing::Range<uint64_t>(0, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedCcacheDirectory, testing::Values<uint64_t>(0, 1, 127));
 
 }  // namespace
 }  // namespace epochfs

@@ -335,13 +335,19 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
   }
   for (const LeaseBarrier& barrier : request.barriers) {
     if (request.precedes_barrier(reply.generation(), barrier)) {
-      granted.update_runs(barrier.range, [&](const KeyRange&, LeaseMode& mode) {
+      granted.update_runs(barrier.range, [&](const KeyRange& run, LeaseMode& mode) {
         if (mode > barrier.limit) {
           PROBE("client.grant_limited_by_barrier");
+          if (mode == proto::LEASE_MODE_EDGE_BACKED) {
+            ignored_ranges_.push_back(run);
+          }
           mode = barrier.limit;
         }
       });
     }
+  }
+  while (ignored_ranges_.size() > kMaxBarrierCount) {
+    ignored_ranges_.pop_front();
   }
   for (const proto::Object& object : reply.objects()) {
     context_.clock.record_change_time(object.status().change_time_ns());

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <list>
 #include <optional>
@@ -70,6 +71,11 @@ class LeaseAcquirer {
   void add_barrier(const LeaseBarrier& barrier);
   // The last mutation in `range` that was released but may not be committed, or 0.
   [[nodiscard]] Sequence get_released_sequence(const KeyRange& range) const;
+  // Returns recent ranges whose edge-backed grant a barrier limited. The shard may have made such a
+  // grant after the release, so it can hold the lease although the cache does not.
+  [[nodiscard]] std::deque<KeyRange> take_ignored_ranges() {
+    return std::exchange(ignored_ranges_, {});
+  }
   void record_recall(InodeId inode_id) { planner_.record_recall(inode_id); }
   [[nodiscard]] StatusSnapshots& get_snapshots() { return snapshots_; }
   [[nodiscard]] ListingSnapshots& get_listings() { return listings_; }
@@ -134,6 +140,7 @@ class LeaseAcquirer {
   std::vector<LeaseBarrier> uncommitted_barriers_;
   RangeMap<Sequence> released_sequences_;  // The highest sequence of those for each key.
   Sequence erased_sequence_ = 0;           // The barriers up to here are erased.
+  std::deque<KeyRange> ignored_ranges_;
 };
 
 }  // namespace epochfs::client

@@ -28,7 +28,15 @@ void SharedObjectSweeper::schedule_step() {
 
 void SharedObjectSweeper::run_step() {
   const TimePoint now = context_.runtime.get_time();
-  std::vector<proto::Lease> limits;
+  RangeMap<bool> lowered_keys;
+  for (const KeyRange& range : acquirer_.take_ignored_ranges()) {
+    cache_.get_leases().visit_runs(range, [&](const KeyRange& run, LeaseMode mode) {
+      if (mode != proto::LEASE_MODE_EDGE_BACKED) {
+        PROBE("client.ignored_grant_swept");
+        lowered_keys.assign_value(run, true);
+      }
+    });
+  }
   for (uint64_t visit_count = 0; visit_count < kStepVisitCount && next_key_ < kAllKeys.end;
        ++visit_count) {
     const auto [run, mode] = cache_.get_leases().get_run(next_key_);
@@ -40,9 +48,8 @@ void SharedObjectSweeper::run_step() {
         if (sharing_.is_shared(inode.inode_id, now) && is_idle(inode)) {
           PROBE("client.shared_object_swept");
           const KeyRange object = make_object_range(inode.inode_id);
-          limits.push_back(
-              make_lease({std::max(object.begin, range.begin), std::min(object.end, range.end)},
-                         proto::LEASE_MODE_SHARED));
+          lowered_keys.assign_value(
+              {std::max(object.begin, range.begin), std::min(object.end, range.end)}, true);
         }
       });
     }
@@ -51,6 +58,12 @@ void SharedObjectSweeper::run_step() {
   if (next_key_ >= kAllKeys.end) {
     next_key_ = {};
   }
+  std::vector<proto::Lease> limits;
+  lowered_keys.visit_runs(kAllKeys, [&](const KeyRange& run, bool is_lowered) {
+    if (is_lowered) {
+      limits.push_back(make_lease(run, proto::LEASE_MODE_SHARED));
+    }
+  });
   unanswered_request_count_ =
       relinquisher_.send_limits(limits, [this] { --unanswered_request_count_; });
 }

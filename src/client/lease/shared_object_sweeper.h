@@ -16,11 +16,13 @@ class SharedObjectSweeper {
  public:
   SharedObjectSweeper(SessionContext& context, const EpochPipeline& pipeline,
                       const ObjectCache& cache, const SharingTracker& sharing,
-                      LeaseRelinquisher& relinquisher, UpperCache* upper_cache)
+                      LeaseAcquirer& acquirer, LeaseRelinquisher& relinquisher,
+                      UpperCache* upper_cache)
       : context_(context),
         pipeline_(pipeline),
         cache_(cache),
         sharing_(sharing),
+        acquirer_(acquirer),
         relinquisher_(relinquisher),
         upper_cache_(upper_cache) {}
 
@@ -35,6 +37,7 @@ class SharedObjectSweeper {
   const EpochPipeline& pipeline_;
   const ObjectCache& cache_;
   const SharingTracker& sharing_;
+  LeaseAcquirer& acquirer_;
   LeaseRelinquisher& relinquisher_;
   UpperCache* upper_cache_;
   Key next_key_;
