@@ -80,7 +80,97 @@ With the merged request loop (clang -O1), and the output directory on an ordinar
 The output mount still receives 5,000 opens and each durable `close`. The epoll loop served the same requests
 with under 2 s of CPU time, so polling and the reply writers are the first suspects for the remaining gap.
 
+## One worker per CPU
+
+The device has one queue and does not say on which CPU a caller runs. FUSE over io_uring has a queue per CPU,
+but the kernel disables it by default, so it was not tried. The scheduler can do the same: each CPU has a
+pinned `SCHED_BATCH` worker, a request makes them all runnable without preempting anything, and the first to
+run is the one whose caller has just gone to sleep. RELEASE requests wait in the queue until then.
+
+From here on the servers and edges are on other machines, and programs are built with clang -O1 unless stated.
+The machine's speed varied by up to half between turns, so some tables divide the elapsed time, times 8 CPUs, by the
+build's user CPU time.
+
+### As the only mechanism
+
+Commit 374ec15, on the branch `fast-per-cpu`, deletes polling, the reply writers and the delegate. Workers that
+are woken in vain park, a locator activates those of callers, and a worker replies under `SCHED_IDLE` so that
+its caller stays on the CPU. I expected 12 µs per request on idle CPUs too. Single runs on the floor:
+
+| Thousand `chmod`/s on idle CPUs | 1 process | 4 | 16 |
+|---|---|---|---|
+| Polling and reply writers | 84 | 126 | 245 |
+| Workers per CPU | 35 | 53 | 166 |
+| The same without `SCHED_IDLE` | 10 | 65 | 150 |
+
+Each listener on an idle CPU costs the caller an interrupt, under the lock of the device. So both mechanisms
+stay, and the load of other processes selects one. Under `SCHED_OTHER` the pinned workers caused six times as many
+interrupts in a build, and gained nothing over polling.
+
+### Listeners on idle CPUs
+
+Even a saturated build has idle CPUs at times. With `poll`, waking their workers took 8% of all CPU time in spin
+locks, which cancelled the gain. `poll` hides such wake-ups, because it sleeps again if the request is gone. An
+edge-triggered epoll for `EPOLLOUT` returns from each, so a worker can count them and back off.
+
+| Floor, only the compiler commands of `mm/` | Elapsed time over user time | Daemon CPU, s (median) | Thousand interrupts between CPUs (median) |
+|---|---|---|---|
+| ext4 | 1.35, 1.31, 1.28 | | 1 |
+| Polling | 1.59, 1.57, 1.57 | 3.1 | 26 |
+| Per CPU, without a backoff | 1.49, 1.46, 1.46 | 1.5 | 20 |
+| 0.3 ms after 1 miss | 1.53, 1.53, 1.43 | 1.5 | 10 |
+| 1 ms after 3 | 1.41, 1.41, 1.42 | 1.2 | 7 |
+| **3 ms after 8** | 1.37, 1.36, 1.42 | 1.1 | 8 |
+
+In two further turns, 32 misses lost 4%, and 10 ms changed nothing. Neither did a load threshold of 30% in place of 60%.
+
+### Beside other programs
+
+Beside 12 busy loops on 4 CPUs, one process made 27,000 `chmod`/s against 8,000 with polling, so the fear that
+`SCHED_BATCH` costs a time slice per request was wrong there. On 32 CPUs with a load average of 115 from other
+sessions, it made 2,500, 4,800 and 16,000 against 22,000, 13,000 and 23,000. A time slice of 100 µs did not help, so
+the workers stay off above a load average of 2.5 per CPU. No build was measured on more than 8 CPUs. The limit of 32
+is an estimate from the cost of waking all workers under one lock.
+
 ## OPEN without the global lock
 
-Not built. OPEN reads `are_permissions_confirmed` and `revalidated_files_`, and changes `open_count`, which
-recalls and lookups read. Its gain is at most the distance to the floor, about 9%.
+OPEN reads `are_permissions_confirmed` and `revalidated_files_`, and changes `open_count`, which recalls and
+lookups read. A queue of opens that the next handler applies would race with a running handler, and one shared
+handle per file would break `flock`. So a handler delegates a file whose OPEN would only count, and
+`InodeTable::find_inode` revokes that and adopts the open handles. The handlers then see the same state as
+without delegations.
+
+One check read the table of handles without finding the inode first, so `O_RDONLY | O_TRUNC` kept a handle
+without FLUSH. Seed 88001562 of `simulate_mounts` found that before the merge.
+
+| `make -j8 kernel/` | Elapsed time over user time | Daemon CPU, s |
+|---|---|---|
+| ext4 | 1.62, 1.54, 1.53, 1.49 | |
+| Workers per CPU | 2.05, 1.94, 1.89, 1.89 | 5.6, 5.2, 4.9, 3.9 |
+| And delegations | 2.10, 1.83, 1.88, 1.84 | 5.3, 4.4, 4.8, 3.6 |
+
+READ, LOOKUP and GETATTR still take the lock. They are 4% of the requests of a build.
+
+## The whole build
+
+| `make -j8` of tinyconfig | Seconds | Daemon CPU, s (median) |
+|---|---|---|
+| ext4 | 32.0, 36.9, 35.9 | |
+| Floor | 40.5, 45.3, 44.0 | 19.9 |
+| Before both changes | 56.1, 54.6, 54.6 | 47.4 |
+| After them | 47.3, 51.1, 52.8 | 32.2 |
+| Sources on a mount without OPEN | 42.4, 48.1, 46.5 | 16.7 |
+
+That is 6% less time and a third less CPU time, far less than the compiler commands alone suggested.
+[docs/performance.md](../docs/performance.md) has the figures with -O2, which miss every goal. In a profile, 19% of the
+CPU time is idle, and the workers per CPU take 5%, of which 0.7 points are the code of epochfs. The build has over 1,000
+durable closes of about 5 ms each, during which a job's CPU idles. `fixdep` is a short process that opens every
+header again, and may often start on a CPU whose worker is backing off; that was not measured. The daemon also polled the
+threads of earlier replies up to 15,000 times per build, probably for the RELEASE of files that it had written.
+
+## Copying a tree
+
+`tar x` of 909 files takes 5.6 s under `strace`, of which 5.0 s are in `close`, so the other calls and their handlers
+hardly matter. A save takes 5.5 ms, against 3.6 ms for one TCP round trip and 0.25 ms for a sync. It waits for the
+slower of two edges, and all three copies pass one tunnel, which the roofline does not count. `busy_poll=0` made no
+difference: 8.6 and 6.4 s against 9.2 and 5.8 s. Nothing in the save path was changed.
