@@ -76,3 +76,7 @@ separates this from the folding of temporary files, which leaves at least the 36
 - **One copy in the office cache.** A written file is there both as blocks and as bases.
 - **A recall behind a batch that is already encoded** waits for its second upload if a base is missing, and up
   to 2 s more if a server's cache stalls.
+- **A recall behind many small files is slower, which it must not be.** In `epochfs bench hot-recall --clients 10`
+  (100,000 files of 256 bytes, `-O1`), the last waiter took 2.45, 2.93 and 2.50 s without deltas, and 2.82, 4.19
+  and 2.76 s with them, in alternating runs. It has not been profiled. These batches have no chunk, but wait for
+  an encoder to find that out. Counting large writes at the seal would let them bypass it.
