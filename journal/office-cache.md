@@ -42,6 +42,10 @@ the hints at the commit, and the reader asks for the keys while it waits.
 | `fs` in a cold office, s | 0.91–1.04 | 0.93–1.21 |
 | Median `close` of 4 KiB while another mount reads `fs`, less that of an idle office, ms | 0.14–0.21 | 0.06–0.23 |
 
+All of Linux, in single runs, cost 3.4 MB in the writer's office and 2.1 MB for a second reader, of 211.
+On edges with a disk limit of about 1 GB it cost 196 and 68 MB. Their caches stopped growing at 95 MB,
+probably at the limit of one record per 4 KiB of capacity.
+
 A cold office is about a tenth slower, with all nodes on the same CPUs.
 
 Of 4,000 simulation seeds, 532 had a hit, 411 a miss after a hint, and 51 waited for a claim. One promise
