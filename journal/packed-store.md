@@ -61,9 +61,30 @@ have the packed kernel table.
 | Peak resident size, MiB | 218, 230, 222 | 170, 189, 172 |
 
 One run with 1 million files took 244 s to create, 115 s to read and 21 s to delete. It evicted no
-object, downloaded 119 kB, peaked at 284 MiB and ended with 2 exclusive lease ranges. Its operations
-waited 96 s for misses, presumably on the disk cache. Two million files were not run, and would take far
-longer than the goal of 240 s on these CPUs.
+object, downloaded 119 kB, peaked at 284 MiB and ended with 2 exclusive lease ranges.
+
+## Two million files
+
+The reads had waited for the disk cache: each small file crossed to a background thread and back, and
+opened its segment. A record in the page cache is now read in place, with `RWF_NOWAIT`. With 200,000
+files and `memory_limit=150MiB`, alternating runs read in 18.4, 15.4 and 18.7 s before, and in 6.7, 5.6
+and 10.1 s after.
+
+Single runs on separate machines, with 8 vCPUs on the client:
+
+| Seconds | Create | Read | Delete |
+|---|---|---|---|
+| clang `-O1` | 576 | 64 | 37 |
+| 3c7574e, g++ `-O2` | 485 | 63 | 33 |
+
+- **Creation** waits for saves; half of the client's CPU time is idle. The LAN's round trip takes 1.86 ms
+  and a synchronous write 0.2 ms, so 16 processes need 257 s without any FUSE request. A file takes
+  3.9 ms, with 6.5 requests. How the other 1.8 ms divide between those and the loaded LAN was not measured.
+- **Reading** sends five requests per file, because the kernel's inodes were evicted at about 450,000 names.
+  In the first run's profile, writing replies takes 27% of the daemon's samples, the serialized
+  handlers 22%, and clock reads and futex calls 28%.
+  Unpacking and packing take 7.5%, and the disk cache's read 2%. The goal of 30 s needs
+  lookups and reads outside the lock, or a smaller budget per kernel name.
 
 ## What failed
 
@@ -85,17 +106,6 @@ depth-first copy reserves none, because a `mkdir` resets the detection. 256 is t
 prefetch recalls. Directories always take the next id, so their ids still follow their creation.
 
 ## What remains
-
-The added CPU time has not been profiled with packed files that have data.
-
-Pages are not stored on disk, so a new session fetches all records again. The steps:
-
-1. A page is self-contained, and equal rows give equal bytes, so its digest can name a record of the
-   disk cache. Write only committed rows, without the session's columns. `PackedPage` has no parser for
-   untrusted bytes yet.
-2. Store the leaves of large directories the same way, and a manifest of page indexes and digests.
-3. A new session sends a digest of `(inode_id, version)` for each page. The shard grants shared leases
-   without recalls, checks the paths as for a prefetch, and omits the records of matching pages.
 
 A recall or an idle downgrade decodes every row in its range to find the last change, while it holds the
 client. A maximum per page would avoid that. An invalidation of the kernel's caches unpacks every inode
