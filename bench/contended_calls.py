@@ -2,7 +2,6 @@
 """Measures the round trips of calls that all mounts make on one file or in one directory at once.
 
 Each name is looked up first, so that a measured call sends one FUSE request that needs the servers.
-The exception is a rename onto one name, for which the kernel looks up that name up to twice.
 """
 
 import argparse
@@ -40,12 +39,7 @@ def list_entry_calls(directory: Path, name: str) -> Calls:
 
 def list_link_calls(directory: Path, name: str) -> Calls:
     path = directory / name
-    return [
-        ("lookup", path.exists),
-        ("link", lambda: os.link(directory / "file", path)),
-        ("stat", (directory / "file").stat),
-        ("unlink", path.unlink),
-    ]
+    return [("lookup", path.exists), ("link", lambda: os.link(directory / "file", path))]
 
 
 def list_replace_calls(directory: Path, name: str) -> Calls:

@@ -15,11 +15,6 @@ ProbeRegistry& get_registry() {
   return registry;
 }
 
-EventObserver& get_event_observer() {
-  thread_local EventObserver observer;
-  return observer;
-}
-
 }  // namespace
 
 std::atomic<uint64_t>& get_probe_counter(const std::string& name) {
@@ -32,14 +27,6 @@ std::map<std::string, uint64_t> get_probe_counts() {
   ProbeRegistry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);
   return {registry.counters.begin(), registry.counters.end()};
-}
-
-void set_event_observer(EventObserver observer) { get_event_observer() = std::move(observer); }
-
-void report_event(std::string_view name, std::initializer_list<uint64_t> values) {
-  if (const EventObserver& observer = get_event_observer()) {
-    observer(name, values);
-  }
 }
 
 }  // namespace epochfs

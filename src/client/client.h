@@ -77,8 +77,6 @@ class UpperCache {
 
   // Whether a program has the file open, so that further changes are likely.
   [[nodiscard]] virtual bool is_file_open(InodeId /*inode_id*/) { return false; }
-  // Returns the keys of entries that may name the object.
-  [[nodiscard]] virtual std::vector<Key> list_name_keys(InodeId /*inode_id*/) { return {}; }
 
   // Should drop the references to an object without a name, unless a program uses it. Called every
   // few seconds while the servers keep such an object for this client.

@@ -32,8 +32,6 @@ struct InodeView {
   const proto::Status* status = nullptr;
   // False for a snapshot. No recall ends the validity of its status, so it must not be cached.
   bool is_status_leased = true;
-  uint64_t min_link_count = 0;  // For a caller that knows links which an outdated status lacks.
-  bool is_entry_leased = true;  // False for the lookup of a hot name, which must not be cached.
 
   [[nodiscard]] uint64_t get_link_count() const;
   // For a symlink, the length of its target.
@@ -46,9 +44,6 @@ struct PendingMutation {
   Sequence sequence = 0;
   std::optional<InodeView> inode;
   uint64_t write_offset = 0;
-  bool changes_hot_file = false;
-  // A rename ends the leases on its target and on the times of its file, without a recall.
-  bool has_hot_target = false;
 };
 
 // A listing treats the positions in buckets of this size, of which there are just under 2^31.
@@ -160,7 +155,7 @@ class Operation {
   // Sees every change that returned before the operation started. For a hot object that takes a
   // round trip.
   virtual Result<InodeView> get_attributes(InodeId inode_id) = 0;
-  // For a permission check or the size of a file. The times and counts in a status that is
+  // For a permission check or the size of a file. The times and entry counts in a status that is
   // not leased may be outdated, as in look_up_entry.
   virtual Result<InodeView> get_access_attributes(InodeId inode_id) = 0;
   // Unlike get_attributes, it does not conflict with another client's changes within a directory.

@@ -44,8 +44,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
             environment.run_after_pending_unlocks),
       sharing(context, cache, [this] { sweeper.schedule_step(); }),
       sweeper(context, pipeline, cache, sharing, acquirer, relinquisher, environment.upper_cache),
-      references(environment.references),
-      upper_cache(environment.upper_cache) {
+      references(environment.references) {
   link->set_handlers({
       .on_notification =
           [this,
@@ -55,7 +54,6 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
             }
             if (notification.has_recall()) {
               sharing.record_recall(notification.recall());
-              hot_names.record_recall(notification.recall());
               recalls.receive_recall(notification.shard_id(), notification.recall());
             } else if (notification.has_space_recall()) {
               grants.receive_recall(notification.shard_id(), notification.space_recall());
@@ -82,7 +80,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
   office_cache.set_node_addresses(
       list_edge_addresses(opened.cluster_map, context.options.site_name));
   lease.renew_session();
-  allocator.request_ids(allocator.get_creation_shard_id());
+  allocator.request_ids();
 }
 
 void Session::add_status(ClientStatus& status) const {

@@ -11,7 +11,6 @@
 #include "client/cache/office_publisher.h"
 #include "client/epoch/epoch_pipeline.h"
 #include "client/epoch/pending_mutations.h"
-#include "client/lease/hot_name_releaser.h"
 #include "client/lease/inode_allocator.h"
 #include "client/lease/lease_acquirer.h"
 #include "client/lease/lease_relinquisher.h"
@@ -73,7 +72,6 @@ struct Session {
   LeaseAcquirer acquirer;
   InodeAllocator allocator;
   LeaseRelinquisher relinquisher;
-  HotNameReleaser hot_names{context, pending_mutations, relinquisher};
   ActivityTracker activity;
   RecallHandler recalls;
   SpaceGrants grants;
@@ -87,7 +85,6 @@ struct Session {
   SharingTracker sharing;
   SharedObjectSweeper sweeper;
   const ReferenceTable& references;
-  UpperCache* upper_cache;  // May be null.
 };
 
 }  // namespace epochfs::client

@@ -77,7 +77,6 @@ void ContentChange::encode_change(bool is_creation, DataSource read_data,
     entry.set_expected_child_id(change.expected_child_id);
     entry.set_child_id(change.child_id);
     entry.set_child_type(change.child_type);
-    entry.set_is_hot(change.is_hot);
   }
   for (const auto& [block_index, ranges] : written_ranges_) {
     for (const ByteRange& range : ranges) {

@@ -33,13 +33,6 @@ class ContentChange {
   // Returns the change of the number of recorded names: -1, 0 or 1.
   int record_entry_change(std::string_view name, InodeId previous_child_id, InodeId child_id,
                           proto::FileType child_type);
-  // Marks the recorded change of `name` as the replacement of `replaced_id` under a hot name.
-  void mark_entry_hot(const std::string& name, InodeId replaced_id) {
-    if (const auto entry = entries_.find(name); entry != entries_.end()) {
-      entry->second.expected_child_id = replaced_id;
-      entry->second.is_hot = true;
-    }
-  }
   void record_truncation(uint64_t size_bytes);
   void record_punch(const BlockRun& run);
   // `range` is relative to the block.
@@ -53,7 +46,6 @@ class ContentChange {
     InodeId expected_child_id = 0;
     InodeId child_id = 0;  // Another one.
     proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
-    bool is_hot = false;
   };
 
   absl::btree_map<std::string, EntryChange> entries_;  // By name.

@@ -36,36 +36,4 @@ void merge_time_updates(const proto::Status& change, proto::Status& status) {
                                               status.modification_time_ns()));
 }
 
-bool has_hot_file_fields(const proto::Status& status) {
-  return status.access_time_update() != proto::TIME_UPDATE_NONE ||
-         status.modification_time_update() != proto::TIME_UPDATE_NONE ||
-         status.removed_parent_id() != 0 || status.added_parent_id() != 0 ||
-         status.has_link_count();
-}
-
-void clear_hot_file_fields(proto::Status& status) {
-  status.clear_access_time_update();
-  status.clear_modification_time_update();
-  status.clear_removed_parent_id();
-  status.clear_added_parent_id();
-  status.clear_link_count();
-}
-
-void add_parent(proto::Access& access, InodeId parent_id) {
-  auto& parent_ids = *access.mutable_parent_ids();
-  parent_ids.Add(parent_id);
-  std::rotate(std::upper_bound(parent_ids.begin(), parent_ids.end() - 1, parent_id),
-              parent_ids.end() - 1, parent_ids.end());
-}
-
-bool remove_parent(proto::Access& access, InodeId parent_id) {
-  auto& parent_ids = *access.mutable_parent_ids();
-  const auto element = std::lower_bound(parent_ids.begin(), parent_ids.end(), parent_id);
-  if (element == parent_ids.end() || *element != parent_id) {
-    return false;
-  }
-  parent_ids.erase(element);
-  return true;
-}
-
 }  // namespace epochfs

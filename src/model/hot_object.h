@@ -2,21 +2,13 @@
 
 #include <cstdint>
 
-#include "model/identifiers.h"
 #include "proto/model.pb.h"
 
 // An object is hot while several sessions make mergeable changes to it: changes to the entries of a
-// directory, under leases on single names, or to the times and links of any other file. The shard
-// then computes the records from each change, and no lease keeps those fields current. A change
-// returns once the shard has applied it, and each read of those fields is a request.
-//
-// A name in a hot directory is hot once a rename has made it so, until the directory cools. Nobody
-// leases it. It names a hot file on the same shard, which each holder of the directory's status may
-// replace by another.
+// directory, under leases on single names, or to the times of a regular file. The shard then
+// computes the status from each change, and no lease keeps its times and entry counts current. A
+// change returns once the shard has applied it, and each read of those fields is a request.
 namespace epochfs {
-
-// Release 0.1.0 knows only hot directories.
-inline constexpr uint32_t kHotFileFormatVersion = 2;
 
 // What some entry changes do to the status of their directory.
 struct DirectoryDelta {
@@ -41,12 +33,5 @@ void merge_directory_delta(const DirectoryDelta& delta, proto::Status& status);
 // Applies the time updates of `change` to the status of a hot file. Its change time always
 // advances.
 void merge_time_updates(const proto::Status& change, proto::Status& status);
-// Whether `status` has a field that only a change to a hot file, or its snapshot, may have.
-[[nodiscard]] bool has_hot_file_fields(const proto::Status& status);
-void clear_hot_file_fields(proto::Status& status);
-
-// Each keeps `access.parent_ids` ascending. The second returns whether it had `parent_id`.
-void add_parent(proto::Access& access, InodeId parent_id);
-bool remove_parent(proto::Access& access, InodeId parent_id);
 
 }  // namespace epochfs

@@ -33,7 +33,6 @@ inline constexpr uint64_t kMaxReadBytes = 16 * kMiB;
 // Limit on the objects and entries in one grant.
 inline constexpr uint32_t kMaxGrantRecordCount = 65536;
 inline constexpr int kMaxTraversedDirectoryCount = 64;
-inline constexpr int kMaxOptionalNameCount = 256;
 inline constexpr int kMaxStatusReadCount = 64;
 inline constexpr uint32_t kMaxFreshInodeCount = 1U << 20U;
 

@@ -25,9 +25,6 @@ void ObjectLog::append_change(proto::ObjectChange& change) {
   for (const proto::EntryChange& entry : change.entries()) {
     content_.record_entry_change(entry.name(), entry.expected_child_id(), entry.child_id(),
                                  entry.child_type());
-    if (entry.is_hot()) {
-      content_.mark_entry_hot(entry.name(), entry.expected_child_id());
-    }
   }
   if (change.has_truncation_offset()) {
     content_.record_truncation(change.truncation_offset());

@@ -29,7 +29,6 @@ enum class RecordPrefix : char {
   kSpacePool = 'a',    // Allowances of all shards. Only on the root shard.
 
   kHotObject = 'h',       // Directories whose entry changes the shard merges.
-  kHotNames = 'N',        // Names whose replacements the shard merges.
   kPreparedChange = 'V',  // Changes to hot objects that are validated but not applied.
   kLockDelegation = 'w',  // Byte ranges for advisory locks, by file and session.
   kLockCreator = 'y',     // The sessions that received fresh inode ids.
@@ -75,7 +74,6 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kSpaceGrant:
     case RecordPrefix::kSpacePool:
     case RecordPrefix::kHotObject:
-    case RecordPrefix::kHotNames:
     case RecordPrefix::kPreparedChange:
     case RecordPrefix::kLockDelegation:
     case RecordPrefix::kLockCreator:

@@ -38,17 +38,7 @@ class HotFile : public testing::Test {
       return operation.get_attributes(file_id_).map(
           [](const InodeView& view) { return *view.status; });
     };
-    proto::Status status = client.run_attempt(get_status).value();
-    status.clear_link_count();
-    return status;
-  }
-
-  uint64_t read_link_count(TestClient& client) const {
-    return client
-        .run_attempt([this](Operation& operation) {
-          return operation.get_attributes(file_id_).map(&InodeView::get_link_count);
-        })
-        .value();
+    return client.run_attempt(get_status).value();
   }
 
   Duration get_time() { return cluster_.get_world().get_elapsed_time(); }
@@ -59,36 +49,6 @@ class HotFile : public testing::Test {
   const InodeId file_id_ = owner_.create_file(kPath, content_).value();
   std::vector<TestClient*> clients_;
 };
-
-TEST_F(HotFile, LinksAndUnlinksRecallNobodyAndEveryStatCountsThem) {
-  ASSERT_OK(owner_.create_directory("/cache/child"));  // Writers then keep their idle names.
-  for (int round = 0; round < 4; ++round) {
-    const uint64_t recall_count = clients_[0]->get_status().recall_count;
-    for (size_t index = 0; index < clients_.size(); ++index) {
-      ASSERT_OK(clients_[index]->link_file(kPath, fmt::format("/cache/{}", index)));
-      EXPECT_EQ(read_link_count(*clients_[0]), index + 2);
-    }
-    for (size_t index = 0; index < clients_.size(); ++index) {
-      ASSERT_OK(clients_[index]->unlink_file(fmt::format("/cache/{}", index)));
-      EXPECT_EQ(read_link_count(*clients_[0]), clients_.size() - index);
-    }
-    if (round > 1) {  // The directory is hot too.
-      EXPECT_EQ(clients_[0]->get_status().recall_count, recall_count);
-    }
-  }
-  EXPECT_THAT(owner_.check_file_system()->defects, testing::IsEmpty());
-}
-
-TEST_F(HotFile, ALinkRacingWithTheLastUnlinkKeepsTheFileOrFails) {
-  const InodeId directory_id = owner_.get_attributes("/cache")->inode_id;
-  const auto removal = clients_[0]->start_attempt(
-      [&](Operation& operation) { return operation.unlink_file(directory_id, "entry"); });
-  const Result<void> link = clients_[1]->link_file(kPath, "/link");
-  cluster_.run_for(10s);
-  ASSERT_OK(removal->value());
-  EXPECT_EQ(owner_.read_file("/link") == content_, link.has_value());
-  EXPECT_THAT(owner_.check_file_system()->defects, testing::IsEmpty());
-}
 
 TEST_F(HotFile, AMergedChangeKeepsTheDataVersion) {
   ASSERT_OK(owner_.write_file(kPath, 0, "y"));

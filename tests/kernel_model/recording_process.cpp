@@ -255,8 +255,7 @@ std::optional<InodeId> RecordingProcess::create_directory(const std::string& pat
 }
 
 // A file whose last link is removed during the call also gives ENOENT.
-void RecordingProcess::create_link(const std::string& source_path, const std::string& target_path,
-                                   bool is_source_fixed) {
+void RecordingProcess::create_link(const std::string& source_path, const std::string& target_path) {
   Call call = start_call(SYS_linkat, fmt::format("link {} {}", source_path, target_path));
   const Result<InodeId> result = link_file(machine_, source_path, target_path);
   call.writes.push_back({find_entry(target_path), result.value_or(kAnyValue)});
@@ -265,17 +264,11 @@ void RecordingProcess::create_link(const std::string& source_path, const std::st
   } else if (get_error(result) == EEXIST) {
     call.reads.push_back({find_entry(target_path), kAnyValue});
   }
-  finish_call(
-      std::move(call), result,
-      {EEXIST,
-       is_source_fixed && !state_.hidden_removal_machines.contains(&machine_) ? EEXIST : ENOENT});
+  finish_call(std::move(call), result, {EEXIST, ENOENT});
 }
 
 void RecordingProcess::remove_path(const std::string& path, bool is_directory) {
   Call call = start_call(SYS_unlinkat, fmt::format("remove {}", path));
-  if (machine_.scheduler.get_current_thread().is_hidden) {
-    state_.hidden_removal_machines.insert(&machine_);
-  }
   const Result<void> result = remove_entry(machine_, path, is_directory);
   call.writes.push_back({find_entry(path), 0});
   if (result || get_error(result) == ENOENT) {

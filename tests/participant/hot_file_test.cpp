@@ -93,13 +93,6 @@ TEST_F(HotFileLeases, AReadWaitsForAValidatedChangeUntilItsWriterReleasesTheStat
   EXPECT_TRUE(reply->has_value());
 }
 
-TEST_F(HotFileLeases, AParentUpdateNeedsItsEntryChange) {
-  request_time_changes();
-  proto::ChangeSet part = make_time_change(kWriter);
-  part.mutable_objects(0)->mutable_status()->set_removed_parent_id(kRootInodeId);
-  EXPECT_THAT(shard.commit_part(kWriter, part), HasSubstr("differ by count=1"));
-}
-
 TEST_F(HotFileLeases, AChangeNeedsTheLeaseAndWritePermission) {
   request_time_changes();
   shard.credentials[kReader].add_user_ids(100);

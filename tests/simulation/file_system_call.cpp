@@ -12,7 +12,6 @@ Result<void> store_attributes(const Result<client::InodeView>& result, CallOutco
   outcome.inode_id = view.inode_id;
   outcome.attributes = {view.inode_id, *view.access, *view.status};
   outcome.is_status_leased = view.is_status_leased;
-  outcome.is_entry_leased = view.is_entry_leased;
   return {};
 }
 
@@ -145,8 +144,7 @@ CallOutcome execute_call(client::Operation& operation, const FileSystemCall& cal
 }
 
 CallOutcome make_pending_outcome(const client::PendingMutation& mutation) {
-  CallOutcome outcome{.is_status_leased = !mutation.changes_hot_file,
-                      .write_offset = mutation.write_offset};
+  CallOutcome outcome{.write_offset = mutation.write_offset};
   if (mutation.inode) {
     std::ignore = store_attributes(*mutation.inode, outcome);
   }

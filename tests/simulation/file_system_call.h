@@ -63,7 +63,6 @@ struct CallOutcome {
   InodeId inode_id = 0;  // The object that was found, created or changed.
   std::optional<ObjectAttributes> attributes;
   bool is_status_leased = true;  // False for a snapshot.
-  bool is_entry_leased = true;
   // Indexes into the history: where the operation started, and where the call of a mutation
   // returned. The latter is set later for a pending mutation, and is SIZE_MAX until then.
   size_t start_index = 0;

@@ -30,7 +30,6 @@ class HistoryChecker {
   explicit HistoryChecker(const HistoryFacts& facts) : facts_(facts) {}
 
   Result<void> check_event(const HistoryEvent& event) {
-    RETURN_IF_ERROR(apply_due_replacements());
     if (event.saved_sequence > get_committed_sequence(event.session_id)) {
       return make_violation("P1: saved_sequence={} exceeds the final committed_sequence={}",
                             event.saved_sequence, get_committed_sequence(event.session_id));
@@ -42,16 +41,6 @@ class HistoryChecker {
   }
 
  private:
-  Result<void> apply_due_replacements() {
-    while (!replacements_.empty() && replacements_.begin()->first.first <= event_index_) {
-      const auto [event, position] = replacements_.extract(replacements_.begin()).mapped();
-      const auto& call = std::get<CallEvent>(event->body);
-      RETURN_IF_ERROR(model_.apply_call(call.call, call.outcome, position, {}));
-      RETURN_IF_ERROR(publish_mutation(*event, call, position));
-    }
-    return {};
-  }
-
   Result<void> check_body(const HistoryEvent& event, const CallEvent& call) {
     if (call.is_pending && call.sequence > get_reintegrated_sequence(event.session_id)) {
       PROBE("simulation.pending_mutation_dropped");
@@ -81,11 +70,6 @@ class HistoryChecker {
       }
       record_lost_mutation(event, call);
     }
-    if (const auto replacement = facts_.replacements.find({event.session_id, call.sequence});
-        replacement != facts_.replacements.end()) {
-      replacements_[replacement->second.order] = {&event, get_position(event, call)};
-      return {};
-    }
     if (const auto view = private_views_.find(event.session_id); view != private_views_.end()) {
       if (!view->second) {
         return make_violation("P4: answered after another session overtook its lost mutations: {}",
@@ -96,8 +80,7 @@ class HistoryChecker {
     }
     RETURN_IF_ERROR(
         model_.apply_call(call.call, call.outcome, get_position(event, call), permitted_errors));
-    return call.sequence == 0 ? Result<void>()
-                              : publish_mutation(event, call, get_position(event, call));
+    return call.sequence == 0 ? Result<void>() : publish_mutation(event, call);
   }
 
   Result<void> check_body(const HistoryEvent& event, const SaveEvent& save) {
@@ -155,10 +138,9 @@ class HistoryChecker {
     }
   }
 
-  Result<void> publish_mutation(const HistoryEvent& event, const CallEvent& call,
-                                const CallPosition& position) {
+  Result<void> publish_mutation(const HistoryEvent& event, const CallEvent& call) {
     for (auto& [session_id, view] : private_views_) {
-      if (view && !view->apply_call(call.call, call.outcome, position, {})) {
+      if (view && !view->apply_call(call.call, call.outcome, get_position(event, call), {})) {
         view = make_violation("{}", describe_event(event));
       }
     }
@@ -196,8 +178,6 @@ class HistoryChecker {
   // For each session from its first lost mutation on: the model with its lost mutations. It becomes
   // an error once another session makes a conflicting mutation.
   std::map<SessionId, Result<ReferenceModel>> private_views_;
-  // The renames that have begun, by Replacement::order.
-  std::map<std::pair<size_t, size_t>, std::pair<const HistoryEvent*, CallPosition>> replacements_;
   std::map<SessionId, CallTargets> lost_targets_;
   std::map<std::string, std::deque<Loss>> losses_;  // By client name.
 };

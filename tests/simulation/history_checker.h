@@ -2,18 +2,11 @@
 
 #include <cstdint>
 #include <map>
-#include <utility>
 
 #include "base/result.h"
 #include "simulation/history.h"
 
 namespace epochfs {
-
-// When a shard applied a rename onto a hot name, which takes effect only then.
-struct Replacement {
-  uint64_t term = 0;
-  std::pair<size_t, size_t> order;  // The size of the history, and the number of earlier ones.
-};
 
 struct HistoryFacts {
   // The final watermark of each session. A mutation after it is lost.
@@ -23,7 +16,6 @@ struct HistoryFacts {
   bool is_loss_permitted = true;  // False if no client was unreachable for as long as its lease.
   // Of the sessions that were recovered from their edges, which hold no pending mutation.
   std::map<SessionId, Sequence> expiry_sequences;
-  std::map<std::pair<SessionId, Sequence>, Replacement> replacements;
 };
 
 // Checks the promises:

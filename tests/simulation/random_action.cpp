@@ -292,39 +292,9 @@ class ActionAttempt {
                               .mode_bits_to_clear = random_.draw_chance(50) ? S_ISUID : 0U}};
   }
 
-  Result<void> change_link(const ObjectHandle& directory, const ObjectHandle& file) {
-    const std::string name = fmt::format("link-{}", random_.draw_below(8));
-    ASSIGN_OR_RETURN(const auto link, look_up_child(directory, name));
-    if (!link) {
-      return perform_last_call({.kind = CallKind::kLink, .name = name}, directory, file);
-    }
-    if (random_.draw_chance(70)) {
-      return perform_last_call({.kind = CallKind::kUnlink, .name = name}, directory);
-    }
-    ASSIGN_OR_RETURN(const ObjectHandle target, draw_directory());
-    return perform_last_call({.kind = CallKind::kRename, .name = name, .other_name = draw_name()},
-                             directory, target);
-  }
-
-  Result<void> replace_entry(const ObjectHandle& directory, const std::string& name) {
-    const std::string source_name = client_.get_test_client().get_address();
-    ASSIGN_OR_RETURN(const auto source, look_up_child(directory, source_name));
-    if (!source) {
-      return perform_last_call({.kind = CallKind::kCreate, .name = source_name}, directory);
-    }
-    if (random_.draw_chance(30)) {
-      return perform_last_call(draw_data_call(), *source);
-    }
-    return perform_last_call({.kind = CallKind::kRename, .name = source_name, .other_name = name},
-                             directory, directory);
-  }
-
   Result<void> use_cache_entry() {
     const ObjectHandle root{kRootInodeId};
     const std::string name = "cache-entry";
-    if (options_.replaces_cache_entry && random_.draw_chance(70)) {
-      return replace_entry(root, name);
-    }
     ASSIGN_OR_RETURN(const auto file, look_up_child(root, name));
     if (!file || random_.draw_chance(1)) {
       return perform_last_call({.kind = file ? CallKind::kUnlink : CallKind::kCreate, .name = name},
@@ -332,9 +302,6 @@ class ActionAttempt {
     }
     if (random_.draw_chance(5)) {
       return perform_last_call(draw_data_call(), *file);
-    }
-    if (random_.draw_chance(options_.replaces_cache_entry ? 3 : 30)) {
-      return change_link(root, *file);
     }
     if (random_.draw_chance(50)) {
       return perform_last_call(

@@ -37,11 +37,6 @@ Result<void> ReferenceModel::apply_call(const FileSystemCall& call, const CallOu
                                         const CallPosition& position,
                                         const PermittedErrors& permitted_errors) {
   position_ = position;
-  if (!outcome.is_entry_leased) {
-    PROBE("simulation.hot_name_checked");
-    return check_attributes({.kind = call.kind, .inode_id = resolve_hot_name(call, outcome)},
-                            outcome);
-  }
   const ErrorSet errors = get_required_errors(call);
   if ((errors.contains(outcome.error) && outcome.entries.empty()) ||
       is_error_permitted(call, outcome.error, permitted_errors)) {
@@ -84,12 +79,7 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
     return {};
   }
   Object& object = objects_.at(inode_id);
-  auto [unused_id, access, status] = *outcome.attributes;
-  // The parents of a file are visible only as the link count in a stat.
-  if (!outcome.is_status_leased && !object.is_directory()) {
-    status.set_link_count(status.has_link_count() ? status.link_count() : access.parent_ids_size());
-    *access.mutable_parent_ids() = object.access.parent_ids();
-  }
+  const auto& [unused_id, access, status] = *outcome.attributes;
   if (object.access.SerializeAsString() != access.SerializeAsString()) {
     return make_violation("expected access={{{}}}, got {{{}}}", object.access.ShortDebugString(),
                           access.ShortDebugString());
@@ -109,20 +99,6 @@ Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
   }
   return object.is_orphan() ? history.check_orphan_read(status, start_index, end_index)
                             : history.check_read(status, start_index, end_index);
-}
-
-InodeId ReferenceModel::resolve_hot_name(const FileSystemCall& call, const CallOutcome& outcome) {
-  auto& former = objects_.at(call.inode_id).former_entries[call.name];
-  InodeId child_id = find_child(call.inode_id, call.name);
-  size_t index = former.size();
-  while (child_id != outcome.inode_id && index != 0 &&
-         former[index - 1].second >= outcome.start_index) {
-    child_id = former[--index].first;
-  }
-  if (index != 0) {
-    former[index - 1].second = std::min(former[index - 1].second, position_.event_index);
-  }
-  return child_id;
 }
 
 Result<void> ReferenceModel::check_listing(const FileSystemCall& call,

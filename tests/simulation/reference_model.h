@@ -65,8 +65,6 @@ class ReferenceModel {
     StatusHistory status_history;
     std::map<std::string, InodeId> entries;
     std::vector<EntryChange> entry_changes;
-    // The former children of each name, each with the index at which its removal was visible.
-    std::map<std::string, std::vector<std::pair<InodeId, size_t>>> former_entries;
     std::string content;
     uint64_t written_bytes = 0;  // The part of `content` that is not a hole.
 
@@ -99,8 +97,6 @@ class ReferenceModel {
 
   // reference_model.cpp.
   Result<void> check_attributes(const FileSystemCall& call, const CallOutcome& outcome);
-  // Returns the child that the lookup of a hot name may have found.
-  InodeId resolve_hot_name(const FileSystemCall& call, const CallOutcome& outcome);
   [[nodiscard]] Result<void> check_listing(const FileSystemCall& call,
                                            const CallOutcome& outcome) const;
   // Returns those from `first_position` on, ascending. An absent name has child id 0.

@@ -183,7 +183,7 @@ void ReferenceModel::count_entry(Object& parent, Object& child, int entry_count)
   auto& deltas = mark_modified(parent).count_deltas;
   deltas[StatusHistory::kEntryCount] += entry_count;
   deltas[StatusHistory::kSubdirectoryCount] += child.is_directory() ? entry_count : 0;
-  mark_changed(child).count_deltas[StatusHistory::kLinkCount] += entry_count;
+  mark_changed(child);
 }
 
 void ReferenceModel::add_entry(InodeId parent_id, const std::string& name, InodeId child_id) {
@@ -199,7 +199,6 @@ void ReferenceModel::add_entry(InodeId parent_id, const std::string& name, Inode
 void ReferenceModel::remove_entry(InodeId parent_id, const std::string& name) {
   Object& parent = objects_.at(parent_id);
   parent.entry_changes.push_back({position_.event_index, name, parent.entries.at(name)});
-  parent.former_entries[name].emplace_back(parent.entries.at(name), return_index_);
   Object& child = objects_.at(parent.entries.extract(name).mapped());
   auto& parent_ids = *child.access.mutable_parent_ids();
   parent_ids.erase(std::find(parent_ids.begin(), parent_ids.end(), parent_id));

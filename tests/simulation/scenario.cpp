@@ -179,11 +179,8 @@ Scenario draw_scenario(uint64_t seed) {
         random.draw_chance(50) ? Duration(0) : random.draw_duration(Duration(0), scenario.duration);
   }
   if (random.draw_chance(25)) {
-    scenario.workload.replaces_cache_entry = seed % 3 == 0;
     std::vector<ActionKind>& actions = scenario.workload.actions;
-    actions.insert(actions.end(),
-                   scenario.workload.replaces_cache_entry ? actions.size() * 4 : actions.size() / 2,
-                   ActionKind::kUseCacheEntry);
+    actions.insert(actions.end(), actions.size() / 2, ActionKind::kUseCacheEntry);
   }
   scenario.cluster.office_cache_bytes = draw_one_of<uint64_t>(random, {0, 100 * kKiB, kGiB, kGiB});
   scenario.cluster.delta_cache_bytes = scenario.cluster.office_cache_bytes;

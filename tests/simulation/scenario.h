@@ -56,7 +56,6 @@ enum class FaultKind : uint8_t {
 inline constexpr uint32_t kOwnerCount = 4;
 
 struct WorkloadOptions {
-  bool replaces_cache_entry = false;
   std::vector<ActionKind> actions;  // Drawn uniformly, so repetition is weight.
   uint32_t client_count = 0;
   uint32_t thread_count = 0;  // Per client.

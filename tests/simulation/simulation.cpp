@@ -60,17 +60,7 @@ class Simulation {
     }
   }
 
-  ~Simulation() { set_event_observer({}); }
-  Simulation(const Simulation&) = delete;
-  Simulation& operator=(const Simulation&) = delete;
-
   Result<SimulationSummary> run_all_phases() {
-    set_event_observer([this, count = size_t{0}](std::string_view name,
-                                                 std::span<const uint64_t> values) mutable {
-      if (name == "hot_name_replaced" && values[2] >= replacements_[{values[0], values[1]}].term) {
-        replacements_[{values[0], values[1]}] = {values[2], {recording_.history.size(), count++}};
-      }
-    });
     world_.schedule_task(world_.get_random().draw_duration(Duration(0), scenario_.duration),
                          [this] { start_concurrent_check(); });
     cluster_.schedule_cache_damage(scenario_.duration);
@@ -86,9 +76,8 @@ class Simulation {
     // A wrong answer is closer to the cause than the failure of a later phase.
     RETURN_IF_ERROR(monitor_.get_result());
     RETURN_IF_ERROR(recording_.locks.get_result());
-    Result<HistoryFacts> facts = end_all_sessions();
+    const Result<HistoryFacts> facts = end_all_sessions();
     if (facts) {
-      facts->replacements = replacements_;
       RETURN_IF_ERROR(check_history(recording_.history, *facts));
     }
     RETURN_IF_ERROR(result);
@@ -272,7 +261,6 @@ class Simulation {
 
   Scenario scenario_;
   Duration liveness_timeout_;
-  decltype(HistoryFacts::replacements) replacements_;
   Recording recording_;
   SimulatedCluster cluster_;
   SimulatedWorld& world_;

@@ -11,7 +11,7 @@ namespace {
 using Change = StatusHistory::Change;
 
 constexpr std::array<std::string_view, StatusHistory::kCountFieldCount> kCountNames = {
-    "size_bytes", "entry_count", "subdirectory_count", "link_count"};
+    "size_bytes", "entry_count", "subdirectory_count"};
 constexpr std::array<std::string_view, StatusHistory::kTimeFieldCount> kTimeNames = {
     "access_time_ns", "modification_time_ns", "change_time_ns"};
 
@@ -61,9 +61,6 @@ Result<void> StatusHistory::check_read(const proto::Status& status, size_t start
   RETURN_IF_ERROR(check_count(*last, kSizeBytes, status.size_bytes()));
   RETURN_IF_ERROR(check_count(*last, kEntryCount, status.entry_count()));
   RETURN_IF_ERROR(check_count(*last, kSubdirectoryCount, status.subdirectory_count()));
-  if (status.has_link_count()) {
-    RETURN_IF_ERROR(check_count(*last, kLinkCount, status.link_count()));
-  }
   for (const auto& [field, time_ns] : {std::pair(kAccessTime, status.access_time_ns()),
                                        std::pair(kModificationTime, status.modification_time_ns()),
                                        std::pair(kChangeTime, status.change_time_ns())}) {

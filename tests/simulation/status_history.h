@@ -18,13 +18,7 @@ namespace epochfs {
 // includes. All indexes are positions in the history.
 class StatusHistory {
  public:
-  enum CountField : uint8_t {
-    kSizeBytes,
-    kEntryCount,
-    kSubdirectoryCount,
-    kLinkCount,
-    kCountFieldCount
-  };
+  enum CountField : uint8_t { kSizeBytes, kEntryCount, kSubdirectoryCount, kCountFieldCount };
   enum TimeField : uint8_t { kAccessTime, kModificationTime, kChangeTime, kTimeFieldCount };
 
   struct TimeRange {

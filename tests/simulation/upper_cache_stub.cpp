@@ -33,8 +33,8 @@ void UpperCacheStub::observe_call(SessionId session_id, const CallEvent& event, 
                   {{outcome.inode_id, kAccessPosition}, {outcome.inode_id, kStatusPosition + 1}},
                   expiry_time});
   }
-  if ((call.kind == CallKind::kLookUp && outcome.is_entry_leased) ||
-      call.kind == CallKind::kCreate || call.kind == CallKind::kLink) {
+  if (call.kind == CallKind::kLookUp || call.kind == CallKind::kCreate ||
+      call.kind == CallKind::kLink) {
     store_answer({session_id,
                   {{.kind = CallKind::kLookUp, .inode_id = call.inode_id, .name = call.name},
                    {.error = outcome.error, .inode_id = outcome.inode_id}},

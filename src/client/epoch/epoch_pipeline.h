@@ -55,7 +55,6 @@ class EpochPipeline {
     return backlog_.get_committed_sequence();
   }
   [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
-  [[nodiscard]] uint32_t get_cluster_format_version() const { return format_version_; }
   [[nodiscard]] bool has_edges() const { return edges_.get_edge_count() > 0; }
   [[nodiscard]] const EdgeQuorum& get_edges() const { return edges_; }
   void follow_cluster_map(const proto::ClusterMap& cluster_map);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "model/limits.h"
 
 namespace epochfs::client {
 namespace {
@@ -22,9 +21,6 @@ void insert_range(std::deque<KeyRange>& ranges, const KeyRange& range) {
 }  // namespace
 
 void InodeAllocator::select_creation_shard(absl::Span<const ShardId> shard_ids) {
-  if (!shard_ids.empty()) {
-    free_shard_ids_.assign(shard_ids.begin(), shard_ids.end());
-  }
   const ShardId home_shard_id = get_shard_id(context_.session_id);
   if (std::ranges::count(shard_ids, home_shard_id) != 0) {
     shard_id_ = home_shard_id;
@@ -34,49 +30,34 @@ void InodeAllocator::select_creation_shard(absl::Span<const ShardId> shard_ids) 
   }
 }
 
-ShardId InodeAllocator::select_child_shard(InodeId parent_id, proto::FileType type) const {
-  const ShardId shard_id = get_shard_id(parent_id);
-  if (shard_id == shard_id_ || !acquirer_.get_snapshots().is_hot_directory(parent_id) ||
-      type == proto::FILE_TYPE_DIRECTORY ||
-      (!free_shard_ids_.empty() && std::ranges::count(free_shard_ids_, shard_id) == 0)) {
-    return shard_id_;
-  }
-  const auto run = runs_.find(parent_id);
-  const Inode* previous = run == runs_.end() ? nullptr : cache_.find_inode(run->second.next_id - 1);
-  return previous != nullptr && previous->status.size_bytes() > kBlockBytes ? shard_id_ : shard_id;
-}
-
-std::ranges::subrange<std::deque<KeyRange>::iterator> InodeAllocator::find_creation_ranges(
-    ShardId shard_id) {
-  return std::ranges::equal_range(ranges_, shard_id, {}, [](const KeyRange& range) {
+std::ranges::subrange<std::deque<KeyRange>::iterator> InodeAllocator::find_creation_ranges() {
+  return std::ranges::equal_range(ranges_, shard_id_, {}, [](const KeyRange& range) {
     return get_shard_id(range.begin.inode_id);
   });
 }
 
 // A recall or an eviction can take the lease on unused ids.
-bool InodeAllocator::is_usable(ShardId shard_id, InodeId inode_id) const {
-  return get_shard_id(inode_id) == shard_id &&
+bool InodeAllocator::is_usable(InodeId inode_id) const {
+  return get_shard_id(inode_id) == shard_id_ &&
          cache_.get_weakest_mode(make_object_range(inode_id)) == proto::LEASE_MODE_EDGE_BACKED;
 }
 
-InodeAllocator::IdRun* InodeAllocator::find_reserved_run(ShardId shard_id, InodeId parent_id,
-                                                         proto::FileType type) {
+InodeAllocator::IdRun* InodeAllocator::find_reserved_run(InodeId parent_id, proto::FileType type) {
   const auto element = runs_.find(parent_id);
   if (type == proto::FILE_TYPE_DIRECTORY || element == runs_.end()) {
     return nullptr;
   }
   IdRun& run = element->second;
-  return run.next_id < run.end_id && is_usable(shard_id, run.next_id) ? &run : nullptr;
+  return run.next_id < run.end_id && is_usable(run.next_id) ? &run : nullptr;
 }
 
-std::optional<InodeId> InodeAllocator::peek_id(ShardId shard_id, InodeId parent_id,
-                                               proto::FileType type) {
-  if (const IdRun* run = find_reserved_run(shard_id, parent_id, type)) {
+std::optional<InodeId> InodeAllocator::peek_id(InodeId parent_id, proto::FileType type) {
+  if (const IdRun* run = find_reserved_run(parent_id, type)) {
     return run->next_id;
   }
-  while (const auto ranges = find_creation_ranges(shard_id)) {
+  while (const auto ranges = find_creation_ranges()) {
     const InodeId inode_id = ranges.front().begin.inode_id;
-    if (!ranges.front().is_empty() && is_usable(shard_id, inode_id)) {
+    if (!ranges.front().is_empty() && is_usable(inode_id)) {
       return inode_id;
     }
     ranges_.erase(ranges.begin());
@@ -84,8 +65,8 @@ std::optional<InodeId> InodeAllocator::peek_id(ShardId shard_id, InodeId parent_
   return std::nullopt;
 }
 
-void InodeAllocator::consume_id(ShardId shard_id, InodeId parent_id, proto::FileType type) {
-  if (IdRun* run = find_reserved_run(shard_id, parent_id, type)) {
+void InodeAllocator::consume_id(InodeId parent_id, proto::FileType type) {
+  if (IdRun* run = find_reserved_run(parent_id, type)) {
     PROBE("client.reserved_id_used");
     ++run->next_id;
     return;
@@ -95,30 +76,30 @@ void InodeAllocator::consume_id(ShardId shard_id, InodeId parent_id, proto::File
   }
   IdRun& run = runs_[parent_id];
   if (type == proto::FILE_TYPE_DIRECTORY) {
-    take_fresh_ids(shard_id, 1);
+    take_fresh_ids(1);
     if (run.id_count == 0) {
       run = {};  // Creations beneath the subdirectory do not count as interleaved.
     }
     return;
   }
   const bool is_interleaved =
-      run.end_id != 0 && run.end_id != find_creation_ranges(shard_id).front().begin.inode_id;
+      run.end_id != 0 && run.end_id != find_creation_ranges().front().begin.inode_id;
   const uint64_t id_count =
       is_interleaved ? std::clamp(kRunGrowthFactor * run.id_count, kMinRunIdCount, kMaxRunIdCount)
                      : 0;
-  run = take_fresh_ids(shard_id, std::max<uint64_t>(id_count, 1));
+  run = take_fresh_ids(std::max<uint64_t>(id_count, 1));
   run.id_count = id_count;
   ++run.next_id;
 }
 
-InodeAllocator::IdRun InodeAllocator::take_fresh_ids(ShardId shard_id, uint64_t max_count) {
-  const auto ranges = find_creation_ranges(shard_id);
+InodeAllocator::IdRun InodeAllocator::take_fresh_ids(uint64_t max_count) {
+  const auto ranges = find_creation_ranges();
   KeyRange& range = ranges.front();
   const IdRun run{range.begin.inode_id,
                   std::min(range.begin.inode_id + max_count, range.end.inode_id)};
   range.begin.inode_id = run.end_id;
   if (ranges.size() == 1 && range.end.inode_id - range.begin.inode_id < kRangeIdCount / 2) {
-    request_ids(shard_id);
+    request_ids();
   }
   return run;
 }
@@ -129,11 +110,11 @@ bool InodeAllocator::is_own_id(InodeId inode_id) const {
   return range != own_ranges_.end() && range->contains(key);
 }
 
-SharedOutcome InodeAllocator::request_ids(ShardId shard_id) {
-  SharedOutcome& request = requests_[shard_id];
+SharedOutcome InodeAllocator::request_ids() {
+  SharedOutcome& request = requests_[shard_id_];
   if (!request || request->is_finished()) {
     request = acquirer_.acquire_fresh_ids(
-        shard_id, kRangeIdCount, [this](const proto::AcquireReply& reply) {
+        shard_id_, kRangeIdCount, [this](const proto::AcquireReply& reply) {
           const InodeId first_id = reply.first_fresh_inode_id();
           const KeyRange range{{first_id, 0}, {first_id + reply.fresh_inode_count(), 0}};
           insert_range(ranges_, range);

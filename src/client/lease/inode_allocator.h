@@ -7,7 +7,6 @@
 #include <deque>
 #include <optional>
 #include <ranges>
-#include <vector>
 
 #include "client/lease/lease_acquirer.h"
 
@@ -27,22 +26,18 @@ class InodeAllocator {
         cache_(cache),
         shard_id_(get_shard_id(context.session_id)) {}
 
-  // Small files in a hot directory are on its shard, which can then change both in one step. The
-  // session's previous file in the directory predicts the size.
-  [[nodiscard]] ShardId select_child_shard(InodeId parent_id, proto::FileType type) const;
-  // The shard of all other new objects.
+  // The shard of the next id.
   [[nodiscard]] ShardId get_creation_shard_id() const { return shard_id_; }
   // Takes further ids from one of `shard_ids`. An empty list changes nothing.
   void select_creation_shard(absl::Span<const ShardId> shard_ids);
 
   // Returns the id for a new child of `parent_id`, which the session holds edge-backed, without
   // consuming it.
-  [[nodiscard]] std::optional<InodeId> peek_id(ShardId shard_id, InodeId parent_id,
-                                               proto::FileType type);
+  [[nodiscard]] std::optional<InodeId> peek_id(InodeId parent_id, proto::FileType type);
   // Requires that peek_id has just returned an id for the same arguments.
-  void consume_id(ShardId shard_id, InodeId parent_id, proto::FileType type);
+  void consume_id(InodeId parent_id, proto::FileType type);
   // Returns the request to wait for.
-  SharedOutcome request_ids(ShardId shard_id);
+  SharedOutcome request_ids();
 
   // The keys of the ids that are neither consumed nor reserved, in ascending order.
   [[nodiscard]] const std::deque<KeyRange>& get_fresh_ranges() const { return ranges_; }
@@ -59,19 +54,17 @@ class InodeAllocator {
     uint64_t id_count = 0;  // Of the latest reservation.
   };
 
-  [[nodiscard]] bool is_usable(ShardId shard_id, InodeId inode_id) const;
+  [[nodiscard]] bool is_usable(InodeId inode_id) const;
   // Returns null if the child's id does not come from a reservation.
-  [[nodiscard]] IdRun* find_reserved_run(ShardId shard_id, InodeId parent_id, proto::FileType type);
+  [[nodiscard]] IdRun* find_reserved_run(InodeId parent_id, proto::FileType type);
   // Takes between 1 and `max_count` ids from the first creation range.
-  IdRun take_fresh_ids(ShardId shard_id, uint64_t max_count);
-  [[nodiscard]] std::ranges::subrange<std::deque<KeyRange>::iterator> find_creation_ranges(
-      ShardId shard_id);
+  IdRun take_fresh_ids(uint64_t max_count);
+  [[nodiscard]] std::ranges::subrange<std::deque<KeyRange>::iterator> find_creation_ranges();
 
   SessionContext& context_;
   LeaseAcquirer& acquirer_;
   const ObjectCache& cache_;
   ShardId shard_id_;
-  std::vector<ShardId> free_shard_ids_;  // Those with space for new objects. Empty if unknown.
   std::deque<KeyRange> ranges_;
   std::deque<KeyRange> own_ranges_;
   absl::flat_hash_map<InodeId, IdRun> runs_;  // By directory.

@@ -129,7 +129,7 @@ PrefetchPlanner::Plan LeaseAcquirer::plan_request(ShardId shard_id, const LeaseN
   if (needs.was_denied || working_set_.is_restoring() || get_shard_id(miss.inode_id) != shard_id ||
       (miss.mode == proto::LEASE_MODE_SHARED &&
        listings_.prefetch_listed_files(miss.directory_id, {miss.inode_id, miss.position})) ||
-      snapshots_.contains(miss.inode_id) || snapshots_.is_hot_directory(miss.directory_id)) {
+      snapshots_.contains(miss.inode_id)) {
     return {};
   }
   return planner_.plan_request(miss);
@@ -189,18 +189,6 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
       request.add_status_read_ids(inode_id);
     }
   }
-  for (const LeaseNeed& need : needs.needs) {
-    const auto needs_lease = [&](const LeaseNeed& other) {
-      return !other.is_mergeable && other.range.overlaps(need.range);
-    };
-    if (need.is_mergeable && need.range.begin.position >= kFirstEntryPosition &&
-        get_shard_id(need.range.begin.inode_id) == shard_id &&
-        request.optional_names_size() < kMaxOptionalNameCount &&
-        (!need.is_held || snapshots_.has_hot_name(need.range.begin)) &&
-        std::ranges::none_of(needs.needs, needs_lease)) {
-      *request.add_optional_names() = make_lease(need.range, need.mode);
-    }
-  }
   for (const auto& [inode_id, required] : required_by_object) {
     required.visit_runs(make_object_range(inode_id), [&](const KeyRange& range, LeaseMode mode) {
       if (mode != proto::LEASE_MODE_NONE) {
@@ -217,15 +205,6 @@ proto::AcquireRequest LeaseAcquirer::build_request(ShardId shard_id, const Lease
         need.range == make_key_range(key.inode_id, key.position) &&
         required_by_object.at(key.inode_id).get_run(key).first.begin != key) {
       *request.add_required() = make_lease(need.range, need.mode);
-    }
-  }
-  // A writer of a hot directory may be about to replace the file that it looks up.
-  if (const LeaseMiss& miss = needs.first_miss;
-      miss.inode_id != miss.directory_id && get_shard_id(miss.inode_id) == shard_id) {
-    if (const Inode* parent = cache_.find_inode(miss.directory_id);
-        parent != nullptr && parent->is_hot && parent->status.subdirectory_count() == 0) {
-      *request.add_desired() =
-          make_lease(make_object_range(miss.inode_id), proto::LEASE_MODE_EXCLUSIVE);
     }
   }
   if (extent != Extent::kMissingKeys) {
@@ -385,11 +364,8 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
       return request.precedes_barrier(reply.generation(), barrier) &&
              barrier.range.overlaps(make_attribute_range(inode_id));
     };
-    if (snapshot.source() == proto::StatusSnapshot::SOURCE_COMMITTED) {
-      continue;
-    }
-    if (std::ranges::any_of(request.barriers, outdates_snapshot)) {
-      snapshots_.erase_statuses(make_key_range(inode_id, kStatusPosition));
+    if (snapshot.source() == proto::StatusSnapshot::SOURCE_COMMITTED ||
+        std::ranges::any_of(request.barriers, outdates_snapshot)) {
       continue;
     }
     context_.clock.record_change_time(snapshot.status().change_time_ns());

@@ -16,7 +16,7 @@ struct LeaseNeed {
   KeyRange range;  // Within one object.
   LeaseMode mode = proto::LEASE_MODE_NONE;
   bool is_held = false;
-  bool is_mergeable = false;  // Shared mode suffices if its object is hot, and none for a hot name.
+  bool is_mergeable = false;    // A status, which a hot object grants in shared mode.
   bool is_status_read = false;  // A snapshot can replace the lease on the status.
 };
 

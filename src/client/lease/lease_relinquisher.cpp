@@ -110,12 +110,6 @@ void LeaseRelinquisher::release_object(InodeId inode_id) {
 }
 
 void LeaseRelinquisher::handle_orphan_report(InodeId inode_id) {
-  // A hot file loses its last link without a recall.
-  if (Inode* file = cache_.find_inode(inode_id);
-      file != nullptr && !file->is_directory() &&
-      !is_exclusive(cache_.get_mode({inode_id, kAccessPosition}))) {
-    file->access.clear_parent_ids();
-  }
   // Under an exclusive lease, an uncommitted epoch destroys the object.
   if (!references_.contains(inode_id) &&
       !is_exclusive(cache_.get_mode({inode_id, kStatusPosition}))) {

@@ -50,28 +50,6 @@ const proto::Status* StatusSnapshots::find_status(InodeId inode_id, TimePoint st
   return &snapshot.status;
 }
 
-EntryTarget StatusSnapshots::find_hot_entry(InodeId directory_id, std::string_view name,
-                                            TimePoint start_time) const {
-  for (const proto::Entry& entry : list_hot_entries(directory_id)) {
-    if (entry.name() == name && snapshots_.at(directory_id).request_time >= start_time) {
-      return {entry.child_id(), entry.child_type()};
-    }
-  }
-  return {};
-}
-
-std::span<const proto::Entry> StatusSnapshots::list_hot_entries(InodeId directory_id) const {
-  const auto element = snapshots_.find(directory_id);
-  return element == snapshots_.end() ? std::span<const proto::Entry>()
-                                     : element->second.hot_entries;
-}
-
-bool StatusSnapshots::has_hot_name(Key key) const {
-  return std::ranges::any_of(list_hot_entries(key.inode_id), [&](const proto::Entry& entry) {
-    return get_entry_position(entry.name()) == key.position;
-  });
-}
-
 SharedOutcome StatusSnapshots::request_status(InodeId inode_id) {
   proto::AcquireRequest request = make_status_read_request(inode_id);
   request.set_priority(UINT64_MAX);
@@ -85,8 +63,6 @@ void StatusSnapshots::install_status(const proto::StatusSnapshot& message, uint6
   if (generation >= snapshot.generation) {
     snapshot.generation = generation;
     snapshot.status = message.status();
-    snapshot.has_contended_name = message.has_contended_name();
-    snapshot.hot_entries.assign(message.hot_entries().begin(), message.hot_entries().end());
     snapshot.is_hot = message.source() == proto::StatusSnapshot::SOURCE_HOT;
   }
   snapshot.request_time = std::max(snapshot.request_time, request_time);
@@ -99,15 +75,8 @@ void StatusSnapshots::install_status(const proto::StatusSnapshot& message, uint6
 void StatusSnapshots::erase_statuses(const KeyRange& range) {
   auto element = snapshots_.lower_bound(range.begin.inode_id);
   while (element != snapshots_.end() && Key{element->first, kAccessPosition} < range.end) {
-    const InodeId inode_id = element->first;
-    if (range.overlaps(make_attribute_range(inode_id))) {
-      element->second.hot_entries.clear();
-    }
-    element = range.overlaps(element->second.is_hot_directory()
-                                 ? make_key_range(inode_id, kAccessPosition)
-                                 : make_attribute_range(inode_id))
-                  ? snapshots_.erase(element)
-                  : std::next(element);
+    element = range.overlaps(make_attribute_range(element->first)) ? snapshots_.erase(element)
+                                                                   : std::next(element);
   }
 }
 
@@ -144,7 +113,7 @@ bool StatusSnapshots::is_status_leased(InodeId inode_id) const {
 void StatusSnapshots::erase_unused_snapshots() {
   const TimePoint now = runtime_.get_time();
   absl::erase_if(snapshots_, [&](const auto& element) {
-    return now - element.second.reply_time >= kIdleTimeout && !element.second.is_hot_directory() &&
+    return now - element.second.reply_time >= kIdleTimeout &&
            !is_in_flight(element.second.background_request);
   });
   if (!snapshots_.empty()) {

@@ -5,8 +5,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <span>
-#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -39,28 +37,15 @@ class StatusSnapshots {
       : runtime_(runtime), cache_(cache), send_request_(std::move(send_request)), timer_(runtime) {}
 
   [[nodiscard]] bool contains(InodeId inode_id) const { return snapshots_.contains(inode_id); }
-  [[nodiscard]] bool has_contended_name(InodeId inode_id) const {
-    return contains(inode_id) && snapshots_.at(inode_id).has_contended_name;
-  }
-  [[nodiscard]] bool is_hot_directory(InodeId inode_id) const {
-    return contains(inode_id) && snapshots_.at(inode_id).is_hot_directory();
-  }
   // Returns null if no snapshot can answer an operation that started at `start_time`. Repeated use
   // of an outdated one asks for the lease in the background.
   const proto::Status* find_status(InodeId inode_id, TimePoint start_time,
                                    const StatusOptions& options);
 
-  // Returns the child that a hot name had after `start_time`, or no child.
-  [[nodiscard]] EntryTarget find_hot_entry(InodeId directory_id, std::string_view name,
-                                           TimePoint start_time = TimePoint::min()) const;
-  [[nodiscard]] std::span<const proto::Entry> list_hot_entries(InodeId directory_id) const;
-  [[nodiscard]] bool has_hot_name(Key key) const;
-
   // `generation` is that of the grant, whose request was sent at `request_time`.
   void install_status(const proto::StatusSnapshot& message, uint64_t generation,
                       TimePoint request_time);
-  // Erases the snapshots whose access key is in `range`, or whose status key is unless they are of
-  // a hot directory.
+  // Erases the snapshots whose access or status key is in `range`.
   void erase_statuses(const KeyRange& range);
   // Counts a lease on one name. Returns true when the session should give them all up, because
   // each takes memory on the shard. Call it after install_status.
@@ -72,12 +57,7 @@ class StatusSnapshots {
 
  private:
   struct Snapshot {
-    // Such a snapshot answers path walks for as long as the directory is cached.
-    [[nodiscard]] bool is_hot_directory() const { return is_hot && !status.has_link_count(); }
-
     proto::Status status;
-    std::vector<proto::Entry> hot_entries;
-    bool has_contended_name = false;
     bool is_hot = false;
     uint64_t generation = 0;
     TimePoint request_time = TimePoint::min();

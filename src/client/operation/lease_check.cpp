@@ -1,7 +1,5 @@
 #include "client/operation/lease_check.h"
 
-#include <absl/container/btree_set.h>
-
 #include "base/probe.h"
 
 namespace epochfs::client {
@@ -65,24 +63,6 @@ void LeaseCheck::require_entries(InodeId directory_id, const KeyRange& range) {
   require_shared(range, {directory_id, directory_id});
 }
 
-InodeId LeaseCheck::require_name(InodeId directory_id, const EntryName& name) {
-  LeaseNeed need{.range = make_key_range(directory_id, name.position),
-                 .mode = proto::LEASE_MODE_SHARED,
-                 .is_held = is_readable(session_.cache.get_mode({directory_id, name.position})),
-                 .is_mergeable = true};
-  InodeId child_id = 0;
-  if (!need.is_held) {
-    child_id = session_.acquirer.get_snapshots()
-                   .find_hot_entry(directory_id, name.name, needs_.start_time.value_or(start_time_))
-                   .child_id;
-    // A child that was not granted with the snapshot may have been destroyed since.
-    need.is_held = child_id != 0 && is_hot(child_id) &&
-                   is_readable(session_.cache.get_mode({child_id, kAccessPosition}));
-  }
-  require_mode(need, {directory_id, directory_id});
-  return need.is_held ? child_id : 0;
-}
-
 void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
                                        InodeId directory_id) {
   if (const Inode* file = session_.cache.find_inode(inode_id);
@@ -123,124 +103,36 @@ void LeaseCheck::require_write_back(InodeId inode_id, bool is_access_changed) {
   skips_missing_leases_ = false;
 }
 
-// Reserved pages need the exclusive lease anyway.
-bool LeaseCheck::may_merge_change(const Inode* file) const {
-  return !needs_.was_denied &&
-         (file == nullptr || !(file->is_directory() || file->page_reservation));
-}
-
 void LeaseCheck::require_time_change(InodeId inode_id) {
   const Inode* file = session_.cache.find_inode(inode_id);
-  if (!may_merge_change(file)) {
+  // Reserved pages need the exclusive lease anyway.
+  if (file == nullptr || file->access.type() != proto::FILE_TYPE_REGULAR ||
+      file->page_reservation || needs_.was_denied) {
     require_object_change(inode_id, /*is_access_changed=*/false);
     return;
   }
-  changes_hot_file_ = require_mergeable_key({inode_id, kStatusPosition}, {inode_id});
+  const bool is_merged = require_mergeable_status(inode_id, {inode_id});
   require_access(inode_id);
-  if (!changes_hot_file_ && file != nullptr) {
+  if (!is_merged) {
     require_pins(file->get_parent_id());
   }
-}
-
-void LeaseCheck::require_link_change(InodeId inode_id, InodeId directory_id) {
-  const Inode* file = session_.cache.find_inode(inode_id);
-  if (!may_merge_change(file)) {
-    require_object_change(inode_id, /*is_access_changed=*/true, directory_id);
-    return;
-  }
-  require_mergeable_key({inode_id, kStatusPosition}, {inode_id, directory_id});
-  if (require_mergeable_key({inode_id, kAccessPosition}, {inode_id, directory_id})) {
-    changes_hot_file_ = true;
-  } else if (file != nullptr && directory_id == 0) {
-    require_pins(file->get_parent_id());
-  }
-}
-
-Inode* LeaseCheck::require_new_link(InodeId inode_id) {
-  if (!is_hot(inode_id)) {
-    require_link_change(inode_id);
-    return nullptr;
-  }
-  const std::optional<Key> key = find_link(*session_.cache.find_inode(inode_id));
-  if (!key || needs_.was_denied) {
-    require_object_change(inode_id, /*is_access_changed=*/true);
-    return nullptr;
-  }
-  require_entries(key->inode_id, make_key_range(key->inode_id, key->position));
-  require_link_change(inode_id);
-  return session_.cache.find_inode(key->inode_id);
-}
-
-std::optional<Key> LeaseCheck::find_link(const Inode& file) const {
-  absl::btree_set<InodeId> parent_ids(file.access.parent_ids().begin(),
-                                      file.access.parent_ids().end());
-  std::optional<Key> uncached_key;
-  if (session_.upper_cache != nullptr) {
-    for (const Key key : session_.upper_cache->list_name_keys(file.inode_id)) {
-      parent_ids.insert(key.inode_id);
-      uncached_key = is_readable(session_.cache.get_mode(key)) ? uncached_key : key;
-    }
-  }
-  for (const InodeId parent_id : parent_ids) {
-    const Inode* parent = session_.cache.find_inode(parent_id);
-    if (const auto entry =
-            parent == nullptr ? std::nullopt : parent->entries.find_child(file.inode_id)) {
-      return Key{parent_id, entry->position};
-    }
-  }
-  return uncached_key;
 }
 
 void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding) {
   const LeaseMiss miss{
       .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = is_adding};
   require_exclusive({directory_id, name.position}, miss);
-  require_directory_change(miss);
+  require_mergeable_status(directory_id, miss);
+  require_pins(directory_id);
 }
 
-EntryTarget LeaseCheck::require_replacement(InodeId directory_id, const EntryName& name) {
-  const LeaseMiss miss{
-      .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = true};
-  const EntryTarget target =
-      is_hot(directory_id)
-          ? session_.acquirer.get_snapshots().find_hot_entry(directory_id, name.name)
-          : EntryTarget{};
-  LeaseNeed need = make_exclusive_need({directory_id, name.position}, directory_id);
-  need.is_held = need.is_held || target.child_id != 0;
-  need.is_mergeable = true;
-  require_mode(need, miss);
-  require_directory_change(miss);
-  return target;
-}
-
-void LeaseCheck::require_directory_change(const LeaseMiss& miss) {
-  const InodeId directory_id = miss.directory_id;
-  if (require_mergeable_key({directory_id, kStatusPosition}, miss)) {
-    require_access(directory_id);
-    prefetch_pins(directory_id);
-  } else {
-    require_pins(directory_id);
-  }
-}
-
-// A change to a hot directory is not saved on the edges, but later writes to its new file are.
-void LeaseCheck::prefetch_pins(InodeId directory_id) {
-  LeaseNeeds needs;
-  LeaseCheck(session_, needs, start_time_).require_pins(directory_id);
-  if (needs.blocking_sequence != 0) {
-    require_pins(directory_id);
-  } else {
-    session_.acquirer.acquire_leases(needs, UINT64_MAX);
-  }
-}
-
-bool LeaseCheck::require_mergeable_key(Key key, const LeaseMiss& miss) {
-  const bool is_merged = is_hot(key.inode_id);
+bool LeaseCheck::require_mergeable_status(InodeId inode_id, const LeaseMiss& miss) {
+  const bool is_merged = is_hot(inode_id);
   changes_hot_object_ = changes_hot_object_ || is_merged;
-  LeaseNeed need = make_exclusive_need(key, miss.directory_id);
-  need.is_held = need.is_held || (is_merged && is_readable(session_.cache.get_mode(key)));
-  need.is_mergeable = true;
-  require_mode(need, miss);
+  LeaseNeed status = make_exclusive_need({inode_id, kStatusPosition}, miss.directory_id);
+  status.is_held = status.is_held || is_merged;
+  status.is_mergeable = true;
+  require_mode(status, miss);
   return is_merged;
 }
 

@@ -24,8 +24,6 @@ class LeaseCheck {
   void require_committed(const KeyRange& range);
   // The keys of `directory_id` in `range`, which are entries.
   void require_entries(InodeId directory_id, const KeyRange& range);
-  // For a lookup. Returns the child of a hot name, and otherwise 0.
-  InodeId require_name(InodeId directory_id, const EntryName& name);
 
   // For a change to the object's status or data, and optionally to its access record.
   void require_object_change(InodeId inode_id, bool is_access_changed, InodeId directory_id = 0);
@@ -34,20 +32,11 @@ class LeaseCheck {
   void require_write_back(InodeId inode_id, bool is_access_changed);
   // For a change to the object's times only.
   void require_time_change(InodeId inode_id);
-  // For a change to the links of a file that is not a directory.
-  void require_link_change(InodeId inode_id, InodeId directory_id = 0);
-  // For a further link of an object. If the shard merges that change, returns a directory in which
-  // the session leases another link, so that no concurrent call can remove the last one.
-  Inode* require_new_link(InodeId inode_id);
   // For the write-back of pages, which arrives one page at a time and has no caller to inform.
   void skip_commit_wait() { skips_commit_wait_ = true; }
 
-  // For a change to one name. It implies require_pins, unless the directory is hot.
+  // For a change to one name. It pins the directory and its ancestors.
   void require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding);
-  // The same for a rename that the shard could merge. Returns a former child if the name is hot.
-  EntryTarget require_replacement(InodeId directory_id, const EntryName& name);
-  // Pins the directory and its ancestors.
-  void require_pins(InodeId directory_id);
 
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] bool is_satisfied() const { return is_satisfied_; }
@@ -60,7 +49,6 @@ class LeaseCheck {
   }
   // Whether all exclusive leases and pins that were required survive expiry.
   [[nodiscard]] bool is_edge_backed() const { return is_edge_backed_; }
-  [[nodiscard]] bool changes_hot_file() const { return changes_hot_file_; }
 
  private:
   void require_mode(const LeaseNeed& need, LeaseMiss miss);
@@ -68,13 +56,8 @@ class LeaseCheck {
   void require_exclusive(Key key, const LeaseMiss& miss);
   LeaseNeed make_exclusive_need(Key key, InodeId directory_id);
   // Returns whether the object is hot.
-  bool require_mergeable_key(Key key, const LeaseMiss& miss);
-  // Returns the key of a cached link of the hot file, or else of an uncached name that may be one.
-  [[nodiscard]] std::optional<Key> find_link(const Inode& file) const;
-  void require_directory_change(const LeaseMiss& miss);
-  void prefetch_pins(InodeId directory_id);
-  // `file` may be null.
-  [[nodiscard]] bool may_merge_change(const Inode* file) const;
+  bool require_mergeable_status(InodeId inode_id, const LeaseMiss& miss);
+  void require_pins(InodeId directory_id);
   [[nodiscard]] bool is_hot(InodeId inode_id) const;
   [[nodiscard]] bool should_request_backing(InodeId inode_id) const;
 
@@ -88,7 +71,6 @@ class LeaseCheck {
   bool is_edge_backed_ = true;
   bool changes_shared_object_ = false;  // No further lease then needs edge backing.
   bool changes_hot_object_ = false;
-  bool changes_hot_file_ = false;
 };
 
 }  // namespace epochfs::client

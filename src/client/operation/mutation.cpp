@@ -64,11 +64,12 @@ Inode& Mutation::create_inode(InodeId inode_id, proto::Access access) {
 }
 
 void Mutation::add_link(Inode& parent, const EntryName& name, Inode& child) {
-  if (!child.is_hot) {
-    add_parent(child.access, parent.inode_id);
-  }
+  auto& parent_ids = *child.access.mutable_parent_ids();
+  parent_ids.Add(parent.inode_id);
+  std::rotate(std::upper_bound(parent_ids.begin(), parent_ids.end() - 1, parent.inode_id),
+              parent_ids.end() - 1, parent_ids.end());
   change_entry(parent, name, child, true);
-  if (pending_changes_ && !child.is_hot && should_end_edge_backing(child)) {
+  if (pending_changes_ && should_end_edge_backing(child)) {
     end_edge_backing(child);
   }
 }
@@ -87,12 +88,18 @@ bool Mutation::should_end_edge_backing(const Inode& child) const {
 void Mutation::end_edge_backing(Inode& inode) {
   const KeyRange range = make_object_range(inode.inode_id);
   epoch_.record_change(inode).ends_edge_backing = true;
-  limit_leases(range, proto::LEASE_MODE_EXCLUSIVE);
+  session_.cache.limit_leases(range, proto::LEASE_MODE_EXCLUSIVE);
+  session_.acquirer.add_barrier({.range = range,
+                                 .limit = proto::LEASE_MODE_EXCLUSIVE,
+                                 .sequence = epoch_.get_accepted_sequence()});
 }
 
 void Mutation::remove_link(Inode& parent, const EntryName& name, Inode& child) {
-  CHECK(child.is_hot || remove_parent(child.access, parent.inode_id), "inode_id={} parent_id={}",
+  auto& parent_ids = *child.access.mutable_parent_ids();
+  const auto parent_id = std::lower_bound(parent_ids.begin(), parent_ids.end(), parent.inode_id);
+  CHECK(parent_id != parent_ids.end() && *parent_id == parent.inode_id, "inode_id={} parent_id={}",
         child.inode_id, parent.inode_id);
+  parent_ids.erase(parent_id);
   change_entry(parent, name, child, false);
   if (child.is_directory() && child.status.entry_count() > 0) {
     session_.cache.advance_pin_generation();
@@ -106,7 +113,9 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
   epoch_.record_entry_change(parent, name.name, is_added ? 0 : child.inode_id, target);
   session_.cache.set_entry(parent, name, target);
   record_changed_keys(make_key_range(parent.inode_id, name.position));
-  if (!parent.is_hot) {
+  if (parent.is_hot) {
+    pending_changes_.value().hot_shard_ids.insert(get_shard_id(parent.inode_id));
+  } else {
     DirectoryDelta delta;
     delta.count_entry(child.access.type(), is_added ? 1 : -1);
     delta.add_counts_to(parent.status);
@@ -114,40 +123,12 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
       session_.relinquisher.record_shared_directory_change(parent.inode_id);
     }
   }
-  session_.hot_names.record_use(parent);
   change_content(parent);
-  if (!child.is_hot) {
-    change_access(child);
-    return;
-  }
-  PROBE("client.hot_link_change");
-  // The kernel would subtract an unlink from a link count that already lacks it.
-  record_changed_keys(make_key_range(child.inode_id, kAccessPosition));
-  change_status(child);
-  if (is_added) {
-    child.status.set_added_parent_id(parent.inode_id);
-  } else {
-    child.status.set_removed_parent_id(parent.inode_id);
-  }
-}
-
-void Mutation::make_name_hot(Inode& parent, const EntryName& name, InodeId replaced_id,
-                             Inode& child) {
-  epoch_.record_change(parent).content.mark_entry_hot(std::string(name.name), replaced_id);
-  session_.pipeline.seal_epoch();
-  child.is_hot = true;
-  limit_leases(make_key_range(parent.inode_id, name.position), proto::LEASE_MODE_NONE);
-  limit_leases(make_object_range(child.inode_id), proto::LEASE_MODE_SHARED);
-}
-
-void Mutation::limit_leases(const KeyRange& range, LeaseMode limit) {
-  session_.cache.limit_leases(range, limit);
-  session_.acquirer.add_barrier(
-      {.range = range, .limit = limit, .sequence = epoch_.get_accepted_sequence()});
+  change_access(child);
 }
 
 void Mutation::destroy_if_unused(Inode& inode) {
-  if (inode.is_orphan() && !inode.is_hot && !session_.references.contains(inode.inode_id)) {
+  if (inode.is_orphan() && !session_.references.contains(inode.inode_id)) {
     epoch_.record_destruction(inode);
   }
 }
@@ -169,12 +150,6 @@ void Mutation::report_change(Inode& inode) {
 }
 
 void Mutation::change_status(Inode& inode) {
-  if (inode.is_hot && inode.last_change_sequence != epoch_.get_accepted_sequence()) {
-    clear_hot_file_fields(inode.status);
-  }
-  if (inode.is_hot) {
-    pending_changes_.value().hot_shard_ids.insert(get_shard_id(inode.inode_id));
-  }
   report_change(inode);
   epoch_.record_change(inode);
   inode.status.set_change_time_ns(time_ns_);
@@ -200,6 +175,7 @@ void Mutation::set_times(Inode& inode, const AttributeChanges& changes) {
     PROBE("client.hot_file_change");
     status.set_access_time_update(get_time_update(changes.access_time_ns));
     status.set_modification_time_update(get_time_update(changes.modification_time_ns));
+    pending_changes_.value().hot_shard_ids.insert(get_shard_id(inode.inode_id));
   }
 }
 

@@ -31,11 +31,6 @@ class Mutation {
   // Each updates the entry, the child's parents, and the counts and times of both objects.
   void add_link(Inode& parent, const EntryName& name, Inode& child);
   void remove_link(Inode& parent, const EntryName& name, Inode& child);
-  // Follows the add_link of a rename, as the last change. `replaced_id` is a former child of
-  // `name`.
-  void make_name_hot(Inode& parent, const EntryName& name, InodeId replaced_id, Inode& child);
-  // Makes the release of any lease on `inode` follow the commit.
-  void add_dependency(Inode& inode) { inode.last_change_sequence = epoch_.get_accepted_sequence(); }
   // Destroys the object if it has neither an entry nor a reference.
   void destroy_if_unused(Inode& inode);
 
@@ -60,8 +55,6 @@ class Mutation {
   [[nodiscard]] bool should_end_edge_backing(const Inode& child) const;
   void end_edge_backing(Inode& inode);
   void report_change(Inode& inode);
-  // The shard does the same when it applies the mutation.
-  void limit_leases(const KeyRange& range, LeaseMode limit);
   void record_changed_keys(const KeyRange& range);
   void change_entry(Inode& parent, const EntryName& name, Inode& child, bool is_added);
 

@@ -11,9 +11,9 @@ tl::unexpected<Error> make_unrecorded_error(std::string_view call_name) {
 
 }  // namespace
 
-MutationReplay::MutationReplay(const ObjectCache& cache, const StatusSnapshots& snapshots,
-                               const LeaseNeedList& needs, bool has_waited, bool changes_hot_file)
-    : mutation_{.changes_hot_file = changes_hot_file}, has_waited_(has_waited) {
+MutationReplay::MutationReplay(const ObjectCache& cache, const LeaseNeedList& needs,
+                               bool has_waited)
+    : has_waited_(has_waited) {
   for (const LeaseNeed& need : needs) {
     const Key key = need.range.begin;
     const Inode* inode = cache.find_inode(key.inode_id);
@@ -24,9 +24,6 @@ MutationReplay::MutationReplay(const ObjectCache& cache, const StatusSnapshots& 
       objects_[key.inode_id] = {inode->access, inode->status};
     }
     if (key.position >= kFirstEntryPosition) {
-      for (const proto::Entry& entry : snapshots.list_hot_entries(key.inode_id)) {
-        child_ids_.try_emplace({key.inode_id, entry.name()}, entry.child_id());
-      }
       inode->entries.visit_entries(key.position, [&](const EntryTable::Entry& entry) {
         if (entry.position == key.position) {
           child_ids_[{key.inode_id, std::string(entry.name)}] = entry.target.child_id;

@@ -9,7 +9,6 @@
 #include "client/cache/object_cache.h"
 #include "client/epoch/pending_mutations.h"
 #include "client/lease/lease_needs.h"
-#include "client/lease/status_snapshots.h"
 #include "client/operation.h"
 
 namespace epochfs::client {
@@ -20,13 +19,11 @@ namespace epochfs::client {
 class MutationReplay final : public Operation {
  public:
   // Copies the records that `needs` name. Call it before the mutation is applied.
-  MutationReplay(const ObjectCache& cache, const StatusSnapshots& snapshots,
-                 const LeaseNeedList& needs, bool has_waited, bool changes_hot_file);
+  MutationReplay(const ObjectCache& cache, const LeaseNeedList& needs, bool has_waited);
 
   // Each stores what the call of the mutation returns.
   void record_result(const InodeView& inode, bool is_creation);
   void record_result(uint64_t write_offset) { mutation_.write_offset = write_offset; }
-  void record_hot_target() { mutation_.has_hot_target = mutation_.changes_hot_file = true; }
   void set_commit_wait(SessionId session_id, std::shared_ptr<CommitWait> wait);
   [[nodiscard]] CommitWait& get_commit_wait() { return *wait_; }
 

@@ -6,7 +6,6 @@
 #include "client/operation/extended_attributes.h"
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
-#include "model/hot_object.h"
 #include "model/limits.h"
 #include "model/name.h"
 
@@ -14,9 +13,6 @@ namespace epochfs::client {
 namespace {
 
 constexpr uint32_t kSetGroupIdBit = 02000;
-constexpr uint32_t kStickyBit = 01000;
-// Every snapshot of a directory lists its hot names.
-constexpr size_t kMaxHotNameCount = 16;
 
 tl::unexpected<Error> make_absent_error(std::string_view name) {
   return make_error(std::errc::no_such_file_or_directory, "name={:?} does not exist", name);
@@ -28,14 +24,6 @@ tl::unexpected<Error> make_exists_error(std::string_view name) {
 
 bool is_directory(const EntryTarget& target) {
   return target.child_type == proto::FILE_TYPE_DIRECTORY;
-}
-
-void require_child_change(LeaseCheck& check, const EntryTarget& target, InodeId parent_id) {
-  if (is_directory(target)) {
-    check.require_object_change(target.child_id, /*is_access_changed=*/true, parent_id);
-  } else {
-    check.require_link_change(target.child_id, parent_id);
-  }
 }
 
 Result<void> check_removable_type(const EntryTarget& target, bool is_directory_expected) {
@@ -92,26 +80,6 @@ Result<void> authorize_rename(CredentialRights rights, const Inode& source_paren
   RETURN_IF_ERROR(authorize_removal(rights, source_parent, moved));
   RETURN_IF_ERROR(rights.authorize_entry_change(target_parent.access));
   return &source_parent == &target_parent ? Result<void>() : rights.authorize_move(moved.access);
-}
-
-// Whether nothing that is cached prevents the shard from merging this rename onto a hot name.
-bool may_merge_rename(const Session& session, InodeId source_parent_id,
-                      const EntryName& source_name, InodeId target_parent_id) {
-  const ShardId shard_id = get_shard_id(target_parent_id);
-  const Inode* source_parent = session.cache.find_inode(source_parent_id);
-  const Inode* target_parent = session.cache.find_inode(target_parent_id);
-  const EntryTarget source =
-      source_parent == nullptr ? EntryTarget{} : source_parent->get_entry(source_name);
-  if (get_shard_id(source_parent_id) != shard_id || is_directory(source) ||
-      (source.child_id != 0 && get_shard_id(source.child_id) != shard_id) ||
-      (target_parent != nullptr && (target_parent->access.mode() & kStickyBit) != 0) ||
-      session.pipeline.get_cluster_format_version() < kHotFileFormatVersion) {
-    return false;
-  }
-  const Inode* file = session.cache.find_inode(source.child_id);
-  return file == nullptr ||
-         (!file->is_hot && file->access.parent_ids_size() <= 1 && !file->page_reservation &&
-          (session.upper_cache == nullptr || !session.upper_cache->is_file_open(source.child_id)));
 }
 
 Result<proto::Access> build_access(const CreateOptions& options) {
@@ -180,7 +148,7 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
                                                   const CreateOptions& options) {
   ASSIGN_OR_RETURN(proto::Access access, build_access(options));
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
-  const ShardId creation_shard_id = session_->allocator.select_child_shard(parent_id, options.type);
+  const ShardId creation_shard_id = session_->allocator.get_creation_shard_id();
   absl::InlinedVector<ShardCost, 2> costs = {{creation_shard_id, get_object_cost(access)}};
   if (get_shard_id(parent_id) == creation_shard_id) {
     costs.front().space += get_entry_cost(name);
@@ -198,10 +166,9 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
     return make_exists_error(name);
   }
   RETURN_IF_ERROR(wait_for_leases(check));
-  const std::optional<InodeId> inode_id =
-      session_->allocator.peek_id(creation_shard_id, parent_id, options.type);
+  const std::optional<InodeId> inode_id = session_->allocator.peek_id(parent_id, options.type);
   if (!inode_id) {
-    state_.requests.push_back(session_->allocator.request_ids(creation_shard_id));
+    state_.requests.push_back(session_->allocator.request_ids());
     return wait_for_retry();
   }
   RETURN_IF_ERROR(wait_for_space(costs));
@@ -209,7 +176,7 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   inherit_group(parent->access, access);
   RETURN_IF_ERROR(authorize_creation(session_->rights, parent->access, access));
-  session_->allocator.consume_id(creation_shard_id, parent_id, options.type);
+  session_->allocator.consume_id(parent_id, options.type);
   Mutation mutation = begin_mutation(check, costs);
   Inode& inode = mutation.create_inode(*inode_id, std::move(access));
   mutation.add_link(*parent, entry_name, inode);
@@ -220,7 +187,7 @@ Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent
                                                 std::string_view name) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
   const EntryName entry_name = make_entry_name(name);
-  Inode* const other_parent = check.require_new_link(inode_id);
+  check.require_object_change(inode_id, true);
   ASSIGN_OR_RETURN(const EntryTarget existing,
                    prepare_entry_change(check, parent_id, entry_name, /*is_adding=*/true));
   if (existing.child_id != 0) {
@@ -246,9 +213,6 @@ Result<InodeView> OperationAttempt::link_object(InodeId inode_id, InodeId parent
   RETURN_IF_ERROR(session_->rights.authorize_entry_change(parent->access));
   Mutation mutation = begin_mutation(check, costs);
   mutation.add_link(*parent, entry_name, *inode);
-  if (other_parent != nullptr) {
-    mutation.add_dependency(*other_parent);
-  }
   return finish_mutation(mutation, *inode);
 }
 
@@ -270,7 +234,7 @@ Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view 
     return make_absent_error(name);
   }
   RETURN_IF_ERROR(check_removable_type(target, is_directory_expected));
-  require_child_change(check, target, parent_id);
+  check.require_object_change(target.child_id, true, parent_id);
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const parent, get_directory(parent_id));
   ASSIGN_OR_RETURN(Inode* const child, get_inode(target.child_id));
@@ -292,21 +256,9 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
   const EntryName source_entry = make_entry_name(source_name);
   const EntryName target_entry = make_entry_name(target_name);
   check.require_entry_change(source_parent_id, source_entry, /*is_adding=*/false);
-  const bool may_merge =
-      mode == RenameMode::kReplace &&
-      may_merge_rename(*session_, source_parent_id, source_entry, target_parent_id);
-  EntryTarget target;
-  if (may_merge) {
-    target = check.require_replacement(target_parent_id, target_entry);
-  } else {
-    check.require_entry_change(target_parent_id, target_entry, /*is_adding=*/true);
-  }
-  // The shard then unlinks whichever file has the name.
-  const bool is_target_hot = target.child_id != 0;
+  check.require_entry_change(target_parent_id, target_entry, /*is_adding=*/true);
   ASSIGN_OR_RETURN(const EntryTarget source, read_entry(check, source_parent_id, source_entry));
-  if (!is_target_hot) {
-    ASSIGN_OR_RETURN(target, read_entry(check, target_parent_id, target_entry));
-  }
+  ASSIGN_OR_RETURN(const EntryTarget target, read_entry(check, target_parent_id, target_entry));
   const bool is_exchange = mode == RenameMode::kExchange;
   if (source.child_id == 0 || (is_exchange && target.child_id == 0)) {
     return make_absent_error(source.child_id == 0 ? source_name : target_name);
@@ -317,13 +269,9 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
   if (source.child_id == target.child_id) {
     return {};
   }
-  require_child_change(check, source, source_parent_id);
-  if (target.child_id != 0 && !is_target_hot) {
-    require_child_change(check, target, target_parent_id);
-  }
-  if (is_directory(source) || is_directory(target)) {
-    check.require_pins(source_parent_id);
-    check.require_pins(target_parent_id);
+  check.require_object_change(source.child_id, true, source_parent_id);
+  if (target.child_id != 0) {
+    check.require_object_change(target.child_id, true, target_parent_id);
   }
   RETURN_IF_ERROR(wait_for_leases(check));
 
@@ -346,7 +294,7 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
   if (target.child_id == 0) {
     costs.push_back({get_shard_id(target_parent_id), get_entry_cost(target_name)});
     RETURN_IF_ERROR(wait_for_space(costs));
-  } else if (!is_target_hot) {
+  } else {
     ASSIGN_OR_RETURN(displaced, get_inode(target.child_id));
     if (is_exchange) {
       RETURN_IF_ERROR(authorize_rename(rights, *target_parent, *source_parent, *displaced));
@@ -367,17 +315,6 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
     mutation.destroy_if_unused(*displaced);
   }
   mutation.add_link(*target_parent, target_entry, *moved);
-  if (is_target_hot ||
-      (may_merge && displaced != nullptr && target_parent->is_hot &&
-       (session_->hot_names.is_contended({target_parent_id, target_entry.position}) ||
-        session_->acquirer.get_snapshots().has_contended_name(target_parent_id)) &&
-       session_->acquirer.get_snapshots().list_hot_entries(target_parent_id).size() <
-           kMaxHotNameCount)) {
-    state_.replay->record_hot_target();
-    mutation.make_name_hot(*target_parent, target_entry, target.child_id, *moved);
-  } else if (displaced != nullptr) {
-    session_->hot_names.record_use(*target_parent, source.child_id);
-  }
   return finish_mutation(mutation);
 }
 

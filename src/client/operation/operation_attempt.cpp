@@ -29,12 +29,8 @@ bool is_continuation(const LeaseNeed& current, const LeaseNeed& earlier) {
 bool is_still_held(Session& session, LeaseNeed need) {
   const InodeId inode_id = need.range.begin.inode_id;
   const Inode* inode = session.cache.find_inode(inode_id);
-  if (need.is_mergeable && session.acquirer.get_snapshots().has_hot_name(need.range.begin)) {
+  if (need.is_mergeable && inode != nullptr && inode->is_hot) {
     return true;
-  }
-  if (need.is_mergeable && need.range.begin.position < kFirstEntryPosition && inode != nullptr &&
-      inode->is_hot) {
-    return is_readable(session.cache.get_weakest_mode(need.range));
   }
   if (!is_exclusive(need.mode) && need.range.contains(Key{inode_id, kStatusPosition}) &&
       session.acquirer.get_snapshots().contains(inode_id)) {
@@ -313,9 +309,8 @@ Mutation OperationAttempt::begin_mutation(const LeaseCheck& check,
                                           std::span<const ShardCost> costs) {
   has_mutated_ = true;
   if (check.must_wait_for_commit()) {
-    state_.replay = std::make_unique<MutationReplay>(
-        session_->cache, session_->acquirer.get_snapshots(), state_.lease_needs.needs, has_waited_,
-        check.changes_hot_file());
+    state_.replay =
+        std::make_unique<MutationReplay>(session_->cache, state_.lease_needs.needs, has_waited_);
   }
   return {*session_, check, costs};
 }

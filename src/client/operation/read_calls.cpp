@@ -53,8 +53,7 @@ void visit_listed_entries(const EntryTable& entries, uint64_t first_position, ui
 
 uint64_t InodeView::get_link_count() const {
   if (access->type() != proto::FILE_TYPE_DIRECTORY || access->parent_ids().empty()) {
-    return std::max<uint64_t>(min_link_count, status->has_link_count() ? status->link_count()
-                                                                       : access->parent_ids_size());
+    return static_cast<uint64_t>(access->parent_ids_size());
   }
   return 2 + status->subdirectory_count();
 }
@@ -136,17 +135,10 @@ Result<InodeView> OperationAttempt::look_up_entry(InodeId parent_id, std::string
     PROBE("client.lookup_of_discarded_name");
     return gate_.discarded_changes->get_error();
   }
-  const InodeId hot_child_id = check.require_name(parent_id, entry_name);
+  check.require_entries(parent_id, make_key_range(parent_id, entry_name.position));
   check.require_access(parent_id);
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(const Inode* parent, get_directory(parent_id));
-  session_->hot_names.record_use(*parent);
-  if (hot_child_id != 0) {
-    ASSIGN_OR_RETURN(InodeView child, read_attributes(check, hot_child_id, parent_id,
-                                                      /*needs_current_status=*/false));
-    child.is_entry_leased = false;
-    return child;
-  }
   const InodeId child_id = parent->get_entry(entry_name).child_id;
   if (child_id == 0) {
     // Builds make many failed lookups, so this message is not formatted.

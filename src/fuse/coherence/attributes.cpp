@@ -33,34 +33,6 @@ bool has_other_acl_or_owner(const KernelInode& inode, const proto::Access& acces
 
 }  // namespace
 
-// An outdated link count of a hot file must include the kernel's names, because an unlink lowers
-// the kernel's copy, and vfs_link refuses an inode whose count is 0.
-client::InodeView Coherence::count_kernel_links(client::InodeView view) {
-  if (const KernelInode* inode =
-          view.is_status_leased ? nullptr : inodes_.find_inode(view.inode_id)) {
-    view.min_link_count = inode->name_keys.size();
-  }
-  return view;
-}
-
-// Such a thread decrements the kernel's link count when it runs, even if a later reply has set it.
-std::vector<pid_t> Coherence::find_unlinking_threads(const Request& request,
-                                                     InodeId inode_id) const {
-  std::vector<pid_t> thread_ids;
-  for (const auto& [thread_id, unlinked_id] : unlinked_ids_) {
-    if (unlinked_id == inode_id && thread_id != request.thread_id && replies_.contains(thread_id)) {
-      thread_ids.push_back(thread_id);
-    }
-  }
-  return thread_ids;
-}
-
-std::vector<Key> Coherence::list_name_keys(InodeId inode_id) {
-  const KernelInode* inode = inodes_.find_inode(inode_id);
-  return inode == nullptr ? std::vector<Key>()
-                          : std::vector(inode->name_keys.begin(), inode->name_keys.end());
-}
-
 bool Coherence::is_file_open(InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   return inode != nullptr && inode->open_count != 0;
@@ -120,9 +92,6 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     }
     RETURN_IF_ERROR(pass_fence(request, inode_id));
   }
-  if (!is_own) {
-    RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, inode_id)));
-  }
   ASSIGN_OR_RETURN(const bool is_lease_optional,
                    is_status_lease_optional(request, operation, inode_id));
   operation.set_status_lease_optional(is_lease_optional);
@@ -151,8 +120,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   if (request.is_held && !is_own) {
     record_reply(request, 0, inode_id);
   }
-  return AttributeReply{request.needs_current_status ? view : count_kernel_links(view),
-                        choose_attribute_timeout(request, view, begin_lease_timeout())};
+  return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
 }
 
 // No invalidation reaches a placeholder, so the kernel applies this reply and must not cache it.
@@ -209,8 +177,7 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
     }
   }
   record_reply(request, 0, view.inode_id);
-  return AttributeReply{count_kernel_links(view),
-                        choose_attribute_timeout(request, view, begin_lease_timeout())};
+  return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
 }
 
 // The kernel then only marks them invalid and keeps their version, so a thread that applies an

@@ -100,7 +100,6 @@ class Coherence final : public client::UpperCache {
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
   bool wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) override;
   [[nodiscard]] bool is_file_open(InodeId inode_id) override;
-  [[nodiscard]] std::vector<Key> list_name_keys(InodeId inode_id) override;
   // Invalidates everything that the kernel caches, while the session may continue.
   void drop_all_caches();
 
@@ -154,10 +153,6 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool record_listing(const Request& request, InodeId directory_id, bool is_snapshot);
   void release_orphan(InodeId inode_id) override;
   void record_removal(const Request& request, InodeId parent_id, std::string_view name);
-  // Call it in the attempt that applies a rename with PendingMutation::has_hot_target.
-  void begin_hot_rename(const Request& request, InodeId source_parent_id,
-                        std::string_view source_name, InodeId target_parent_id,
-                        std::string_view target_name);
   void record_rename(const Request& request, InodeId source_parent_id, std::string_view source_name,
                      InodeId target_parent_id, std::string_view target_name, bool is_exchange);
 
@@ -356,9 +351,6 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool is_draining(InodeId inode_id, Drain::Phase min_phase) const;
 
   // attributes.cpp
-  [[nodiscard]] client::InodeView count_kernel_links(client::InodeView view);
-  [[nodiscard]] std::vector<pid_t> find_unlinking_threads(const Request& request,
-                                                          InodeId inode_id) const;
   [[nodiscard]] bool is_size_in_use(InodeId inode_id);
   [[nodiscard]] bool may_check_permission(const SystemCall& call, const KernelInode& inode) const;
   [[nodiscard]] bool has_unapplied_extension(InodeId inode_id);
@@ -532,7 +524,6 @@ class Coherence final : public client::UpperCache {
   std::map<std::pair<InodeId, pid_t>, MovedEntry> moved_entries_;  // By parent and thread.
   absl::flat_hash_map<InodeId, ReadablePlaceholder> readable_placeholders_;
   absl::flat_hash_map<pid_t, Reply> replies_;
-  absl::btree_map<pid_t, InodeId> unlinked_ids_;  // What those of `replies_` have unlinked.
   // The files for follow_revalidations, each with the sequence since which opens wait, or 0.
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.

@@ -41,9 +41,6 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (child && child->inode_id == root_id_) {
     return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);
   }
-  if (child) {
-    RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, child->inode_id)));
-  }
   if (readable_placeholders_.contains(parent_id)) {
     return child ? make_placeholder(*child, /*is_readable=*/true) : EntryReply();
   }
@@ -85,7 +82,6 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
   const Duration lease_timeout = begin_lease_timeout();
   const auto contention_end_time = contention_end_times_.find(parent_id);
   bool is_cached = lease_timeout > Duration::zero() && !has_uncertain_access(parent_id) &&
-                   (!child || child->is_entry_leased) &&
                    (contention_end_time == contention_end_times_.end() ||
                     contention_end_time->second <= runtime_.get_time());
   EntryReply reply{.child = child};
@@ -126,12 +122,6 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     max_entry_timeout_ = std::max(max_entry_timeout_, reply.entry_timeout);
   }
   inodes_.record_name(parent_id, name, child ? child->inode_id : 0, is_cached);
-  if (child) {
-    reply.child = count_kernel_links(*child);
-  }
-  if (child && !child->is_entry_leased) {
-    run_after_directory_lock(parent_id, {track_recalled_names(parent_id, {std::string(name)})});
-  }
   evict_unused_entries();
   return reply;
 }
@@ -143,7 +133,6 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
                                                        const client::EntryView& entry) {
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
-      !find_unlinking_threads(request, entry.child_id).empty() ||
       inodes_.has_other_parent(entry.child_id, directory_id) || would_resize(*child)) {
     return std::nullopt;
   }
@@ -192,29 +181,7 @@ void Coherence::record_entry_change(const Request& request, InodeId directory_id
 
 void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
   record_entry_change(request, parent_id);
-  const InodeId child_id = inodes_.remove_name(parent_id, name);
-  unlinked_ids_[request.thread_id] = child_id;
-  record_link_change(child_id);
-}
-
-// Other mounts can replace the target again before this call returns. The dentry of the source
-// takes its timeout to the target, whose expiry waits for the lock that the call holds.
-void Coherence::begin_hot_rename(const Request& request, InodeId source_parent_id,
-                                 std::string_view source_name, InodeId target_parent_id,
-                                 std::string_view target_name) {
-  if (const InodeId file_id = inodes_.get_dentry_child(source_parent_id, source_name);
-      file_id != 0) {
-    invalidate_attributes(file_id);
-  }
-  record_entry_change(request, target_parent_id);
-  std::vector<std::string> names;
-  if (inodes_.find_child(source_parent_id, source_name)) {
-    names.emplace_back(target_name);
-  }
-  fence_directory(target_parent_id, std::move(names));
-  if (source_parent_id != target_parent_id) {
-    fence_directory(source_parent_id);
-  }
+  record_link_change(inodes_.remove_name(parent_id, name));
 }
 
 void Coherence::record_rename(const Request& request, InodeId source_parent_id,
@@ -222,9 +189,6 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
                               std::string_view target_name, bool is_exchange) {
   const auto [source_id, target_id] =
       inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
-  if (target_id != 0 && !is_exchange) {
-    unlinked_ids_[request.thread_id] = target_id;
-  }
   record_entry_change(request, source_parent_id);
   record_entry_change(request, target_parent_id);
   for (const InodeId child_id : {source_id, target_id}) {

@@ -193,7 +193,7 @@ Result<void> Coherence::prepare_removal(Request& request, client::Operation& ope
   const InodeId child_id = inodes_.get_dentry_child(parent_id, name);
   const std::optional<client::InodeView> child =
       child_id == 0 ? std::nullopt : operation.peek_attributes(child_id);
-  return child && (child->access->parent_ids_size() > 1 || !child->is_status_leased)
+  return child && child->access->parent_ids_size() > 1
              ? follow_lookups(request, operation, child_id)
              : Result<void>();
 }

@@ -68,7 +68,7 @@ Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& o
     if (call.kind != SystemCallKind::kUnknown && !call.may_rename) {
       return false;
     }
-    if (!is_directory && (child.get_link_count() > 1 || !child.is_status_leased)) {
+    if (!is_directory && child.get_link_count() > 1) {
       Result<client::InodeView> link = operation.look_up_entry(other.parent_id, other.name);
       if (!link && link.error().code == client::kWouldBlock) {
         return tl::unexpected(std::move(link.error()));

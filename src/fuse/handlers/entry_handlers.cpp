@@ -117,16 +117,8 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   RETURN_IF_ERROR(recheck_removal(request, operation, target));
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   RETURN_IF_ERROR(coherence.prepare_removal(request, operation, target.parent_id, target.name));
-  if (Result<void> result = operation.rename_entry(source.parent_id, source.name, target.parent_id,
-                                                   target.name, mode);
-      !result) {
-    if (const client::PendingMutation* pending = operation.get_pending_mutation();
-        pending != nullptr && pending->has_hot_target) {
-      coherence.begin_hot_rename(request, source.parent_id, source.name, target.parent_id,
-                                 target.name);
-    }
-    return result;
-  }
+  RETURN_IF_ERROR(
+      operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
   coherence.record_rename(request, source.parent_id, source.name, target.parent_id, target.name,
                           mode == client::RenameMode::kExchange);
   return reply_with_success(request);

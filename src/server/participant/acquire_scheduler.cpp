@@ -128,9 +128,6 @@ void AcquireScheduler::pass_barrier(InodeId inode_id, SessionId holder_id,
 void AcquireScheduler::handle_release(SessionId session_id, std::span<const KeyRange> ranges) {
   for (const KeyRange& range : ranges) {
     wake_claimants(range, proto::LEASE_MODE_EXCLUSIVE);
-    for (const InodeId inode_id : hot_objects_.list_cooling_objects(range)) {
-      wake_claimants(make_object_range(inode_id), proto::LEASE_MODE_EXCLUSIVE);
-    }
   }
   auto element = waiter_ids_by_holder_.lower_bound({session_id, {}});
   while (element != waiter_ids_by_holder_.end() && element->first == session_id) {
@@ -280,17 +277,14 @@ bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
 }
 
 bool AcquireScheduler::prepare_grant(Waiter& waiter) {
+  hot_objects_.switch_objects(waiter.id.origin, waiter.request);
   const SessionId session_id = waiter.get_session_id();
-  if (!hot_objects_.switch_objects(waiter.id.origin, waiter.request) ||
-      hot_objects_.awaits_cooling(waiter.request)) {
-    poll_waiter(waiter);  // A file can lose its hot name without a release.
-    return false;
-  }
   return std::ranges::none_of(waiter.request.required(),
                               [&](const proto::Lease& lease) {
                                 return recalls_.overlaps_recall(session_id, get_range(lease));
                               }) &&
-         !has_required_conflict(tables_.leases, session_id, waiter.request);
+         !has_required_conflict(tables_.leases, session_id, waiter.request) &&
+         !hot_objects_.awaits_cooling(waiter.request);
 }
 
 bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) {
@@ -434,26 +428,18 @@ bool AcquireScheduler::serve_waiter(Waiter& waiter, GrantBudget& budget) {
   }
   const bool may_recall = waiter.request.prefetch().has_speculation() && !waiter.prefetch_wait;
   const CredentialRights rights(waiter.credential);
-  const std::vector<InodeId> child_ids =
-      may_recall
-          ? std::vector<InodeId>()
-          : hot_objects_.widen_request(waiter.get_session_id(), rights, claims_, waiter.request);
   GrantDraft draft(tables_.objects, rights);
-  GrantPlanner planner(
-      {.tables = tables_,
-       .recalls = recalls_,
-       .claims = claims_,
-       .contention = contention_,
-       .rights = rights,
-       .paths = waiter.paths.get(),
-       .now = context_.get_runtime().get_time(),
-       .session_id = waiter.get_session_id(),
-       .record_limit = std::max(budget.record_count, kMinGrantRecordLimit),
-       .ignores_holders = may_recall,
-       .named_child_ids = child_ids,
-       .may_share_hot_file =
-           [&](InodeId inode_id) { return hot_objects_.may_share_file(waiter.request, inode_id); }},
-      draft);
+  GrantPlanner planner({.tables = tables_,
+                        .recalls = recalls_,
+                        .claims = claims_,
+                        .contention = contention_,
+                        .rights = rights,
+                        .paths = waiter.paths.get(),
+                        .now = context_.get_runtime().get_time(),
+                        .session_id = waiter.get_session_id(),
+                        .record_limit = std::max(budget.record_count, kMinGrantRecordLimit),
+                        .ignores_holders = may_recall},
+                       draft);
   const Result<void> result = planner.plan_grant(waiter.request);
   budget.record_count -= std::min(budget.record_count, draft.get_record_count());
   budget.loaded_bytes -= std::min(budget.loaded_bytes, draft.get_loaded_bytes());
@@ -497,8 +483,8 @@ proto::PeerReply AcquireScheduler::commit_grant(const Waiter& waiter, GrantDraft
     waiter.status_reads.add_listing(tables_, session_id, CredentialRights(waiter.credential),
                                     waiter.request.listing_read(), grant);
   }
-  hot_objects_.add_snapshots(session_id, CredentialRights(waiter.credential), claims_,
-                             waiter.request, grant);
+  hot_objects_.add_snapshots(session_id, waiter.request, grant);
+  hot_objects_.upgrade_absent_names(session_id, CredentialRights(waiter.credential), grant);
   pages_.encode_grant(waiter.request, grant);
   return reply;
 }

@@ -44,8 +44,7 @@ void ChangeLog::record_part(SessionId session_id, const proto::ChangeSet& part) 
   const Change change{++part_count_, session_id};
   for (const proto::ObjectChange& object : part.objects()) {
     changes_[{object.inode_id(), kStatusPosition}] = change;
-    if (object.has_access() || object.status().removed_parent_id() != 0 ||
-        object.status().added_parent_id() != 0) {
+    if (object.has_access()) {
       changes_[{object.inode_id(), kAccessPosition}] = change;
     }
     for (const proto::EntryChange& entry : object.entries()) {

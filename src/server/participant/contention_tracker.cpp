@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kHistoryTimeout = std::chrono::seconds(30);
 // Reading a tree that one session wrote, and then writing it again, takes two conflicts.
 constexpr int kContendedConflictCount = 3;
-// One use of a lock file and a temporary file takes fewer changes.
-constexpr uint64_t kSoleWriterRunLength = 32;
 constexpr size_t kManyHolderCount = 8;
 // Two writers make an object hot if they alternate this often, each within the timeout. One that
 // takes over the other's finished work does not.
@@ -58,7 +56,7 @@ bool ContentionTracker::is_contended(const History& history, TimePoint now) {
 }
 
 void ContentionTracker::record_writer(InodeId inode_id, SessionId writer_id, size_t holder_count,
-                                      bool is_leaf_directory, TimePoint now) {
+                                      TimePoint now) {
   History& history = record_event(inode_id, now);
   RecentWriters& recent = history.merging_writers;
   if (recent.count_others(writer_id, now - kAlternationTimeout) == 0) {
@@ -66,16 +64,10 @@ void ContentionTracker::record_writer(InodeId inode_id, SessionId writer_id, siz
   } else if (recent.writers[0].session_id != writer_id) {
     history.alternation_count = std::min(history.alternation_count + 1, kHotAlternationCount);
   }
-  // The many directories of a cache have few visits each, and cost little while they are hot.
-  history.run_length = recent.writers[0].session_id == writer_id ? history.run_length + 1 : 1;
-  const Duration timeout = is_leaf_directory && history.run_length < kSoleWriterRunLength
-                               ? kHistoryTimeout
-                               : kHotTimeout;
-  history.hot_end_time = std::min(history.hot_end_time, now + timeout);
-  if (recent.count_others(writer_id, now - timeout) == 2 ||
+  if (recent.count_others(writer_id, now - kHotTimeout) == 2 ||
       history.alternation_count == kHotAlternationCount ||
       (holder_count >= kManyHolderCount && is_contended(history, now))) {
-    history.hot_end_time = now + timeout;
+    history.last_hot_time = now;
   }
   recent.add_writer(writer_id, now);
 }
@@ -105,7 +97,8 @@ bool ContentionTracker::is_hot_state_forbidden(InodeId inode_id, TimePoint now) 
 
 bool ContentionTracker::is_hot(InodeId inode_id, TimePoint now) const {
   const auto history = histories_.find(inode_id);
-  return history != histories_.end() && now <= history->second.hot_end_time;
+  return history != histories_.end() && history->second.last_hot_time &&
+         now - *history->second.last_hot_time <= kHotTimeout;
 }
 
 ContentionTracker::History& ContentionTracker::record_event(InodeId inode_id, TimePoint now) {

@@ -3,8 +3,8 @@
 #include <array>
 #include <chrono>
 #include <cstddef>
-#include <cstdint>
 #include <map>
+#include <optional>
 
 #include "base/units.h"
 #include "model/identifiers.h"
@@ -30,8 +30,7 @@ class ContentionTracker {
 
   // Reports that `writer_id` makes a mergeable change to an object whose status
   // `holder_count` other sessions hold.
-  void record_writer(InodeId inode_id, SessionId writer_id, size_t holder_count,
-                     bool is_leaf_directory, TimePoint now);
+  void record_writer(InodeId inode_id, SessionId writer_id, size_t holder_count, TimePoint now);
   // Whether the object recently had several writers, or one that kept recalling many readers.
   [[nodiscard]] bool is_hot(InodeId inode_id, TimePoint now) const;
 
@@ -59,8 +58,7 @@ class ContentionTracker {
     RecentWriters merging_writers;
     int alternation_count = 0;  // The consecutive quick changes of the latest of those.
     RecentWriters subtree_writers;
-    uint64_t run_length = 0;  // The consecutive changes of the latest writer.
-    TimePoint hot_end_time = TimePoint::min();
+    std::optional<TimePoint> last_hot_time;
     TimePoint min_hot_time = TimePoint::min();
   };
 

@@ -16,8 +16,6 @@ constexpr uint64_t kMaxRequiredBytes = 32 * kMiB;
 // The entries of a larger directory are granted only when required or prefetched. Otherwise one
 // lookup by each of many clients would make the shard list the directory for every one of them.
 constexpr uint64_t kMaxDesiredEntryCount = 4096;
-// Each name of a hot directory takes its own lease.
-constexpr uint64_t kMaxPrefetchedHotEntryCount = 64;
 // A longer gap is probably the unused rest of a writer's fresh ids, so it is not recalled.
 constexpr uint64_t kMaxRecalledGapIdCount = 256;
 
@@ -59,10 +57,6 @@ Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
       return make_error(std::errc::argument_list_too_long,
                         "the required ranges hold more than {} bytes", kMaxRequiredBytes);
     }
-  }
-  for (const InodeId inode_id : inputs_.named_child_ids) {
-    add_desired_range(make_attribute_range(inode_id), proto::LEASE_MODE_SHARED,
-                      /*ignores_holders=*/false);
   }
   for (const proto::Lease& lease : request.desired()) {
     if (inputs_.tables.inode_ids.is_allocated(lease.begin_inode_id()) &&
@@ -252,11 +246,6 @@ bool GrantPlanner::add_prefetched_object(const proto::Prefetch& prefetch, InodeI
   if (is_readable(status_mode)) {
     draft_.add_range(parts.status, status_mode, 0);
   }
-  if (inputs_.tables.hot_objects.contains(inode_id) && may_list(&object) &&
-      object.status().entry_count() <= std::min(entry_limit, kMaxPrefetchedHotEntryCount)) {
-    add_present_names(inode_id);
-    return true;
-  }
   const LeaseMode entries_mode =
       choose_prefetch_mode(parts.entries, std::max(status_mode, proto::LEASE_MODE_SHARED));
   if (!is_readable(entries_mode) || !may_list(&object)) {
@@ -264,24 +253,6 @@ bool GrantPlanner::add_prefetched_object(const proto::Prefetch& prefetch, InodeI
   }
   draft_.add_range(parts.entries, entries_mode, entry_limit);
   return true;
-}
-
-void GrantPlanner::add_present_names(InodeId directory_id) {
-  std::vector<KeyRange> names;
-  inputs_.tables.objects.visit_entries(
-      ObjectParts(directory_id).entries, [&](const EntryRecord& entry) {
-        // Another file may be replaced soon.
-        if (entry.child_type == proto::FILE_TYPE_DIRECTORY ||
-            inputs_.tables.hot_objects.contains(entry.child_id)) {
-          names.push_back(make_key_range(directory_id, entry.key.position));
-        }
-        return true;
-      });
-  for (const KeyRange& name : names) {
-    if (is_available(name, proto::LEASE_MODE_SHARED, /*ignores_holders=*/false)) {
-      draft_.add_range(name, proto::LEASE_MODE_SHARED, 1);
-    }
-  }
 }
 
 void GrantPlanner::add_gaps() {
@@ -306,12 +277,8 @@ void GrantPlanner::add_gaps() {
 
 bool GrantPlanner::is_available(const KeyRange& range, LeaseMode mode, bool ignores_holders) {
   const SessionId session_id = inputs_.session_id;
-  const bool is_in_hot_object =
-      (range.end > Key{range.begin.inode_id, kStatusPosition} || is_exclusive(mode)) &&
-      inputs_.tables.hot_objects.contains(range.begin.inode_id) &&
-      (mode != proto::LEASE_MODE_SHARED ||
-       !((is_single_entry_key(range) && !inputs_.tables.hot_names.contains(range.begin)) ||
-         inputs_.may_share_hot_file(range.begin.inode_id)));
+  const bool is_in_hot_object = range.end > Key{range.begin.inode_id, kStatusPosition} &&
+                                inputs_.tables.hot_objects.contains(range.begin.inode_id);
   return !is_in_hot_object && !inputs_.recalls.overlaps_recall(session_id, range) &&
          !inputs_.claims.has_conflict(session_id, range, mode) &&
          (ignores_holders ||

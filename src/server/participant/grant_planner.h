@@ -3,8 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
-#include <functional>
-#include <span>
 #include <vector>
 
 #include "base/result.h"
@@ -36,8 +34,6 @@ class GrantPlanner {
     uint64_t record_limit = 0;
     // The prefetch includes what other sessions hold. The caller must recall that.
     bool ignores_holders = false;
-    std::span<const InodeId> named_child_ids;  // Reachable objects whose attributes are desired.
-    std::function<bool(InodeId)> may_share_hot_file;
   };
 
   GrantPlanner(const Inputs& inputs, GrantDraft& draft)
@@ -68,8 +64,6 @@ class GrantPlanner {
   // Returns whether the object was added with its entries.
   bool add_prefetched_object(const proto::Prefetch& prefetch, InodeId inode_id,
                              const proto::Object& object, uint64_t entry_limit);
-  // Adds the available names that exist in a hot directory. Its writers need the absent ones.
-  void add_present_names(InodeId directory_id);
   // Adds the ids without an object between neighboring ranges, so that the ranges coalesce.
   void add_gaps();
 

@@ -44,14 +44,6 @@ proto::ObjectChange rebase_hot_object_change(const ShardTables& tables,
     merge_directory_delta(get_directory_delta(tables.objects, change), *rebased.mutable_status());
   } else {
     merge_time_updates(change.status(), *rebased.mutable_status());
-    if (change.status().removed_parent_id() != 0 || change.status().added_parent_id() != 0) {
-      rebased.set_allocated_access(record.release_access());
-      // A parent that is absent leaves the links of the batch unbalanced.
-      remove_parent(*rebased.mutable_access(), change.status().removed_parent_id());
-    }
-    if (change.status().added_parent_id() != 0) {
-      add_parent(*rebased.mutable_access(), change.status().added_parent_id());
-    }
   }
   return rebased;
 }

@@ -6,8 +6,7 @@
 namespace epochfs::server {
 
 // Whether the shard merges `change` into a hot object, so that a shared lease on the status
-// suffices. It uses only the entries, the version, the times and the parent updates of such a
-// change.
+// suffices. It uses only the entries, the version and the times of such a change.
 [[nodiscard]] bool is_hot_object_change(const ShardTables& tables,
                                         const proto::ObjectChange& change);
 

@@ -38,9 +38,6 @@ void OrphanCollector::recheck_orphans(const KeyRange& range) {
 
 Space OrphanCollector::destroy_object(InodeId inode_id, const proto::Object& record) {
   set_orphan_state(inode_id, false);
-  if (tables_.hot_objects.contains(inode_id)) {
-    tables_.hot_objects.set_marker(inode_id, false);
-  }
   tables_.objects.erase_inode(inode_id);
   Space cost = get_record_cost(record);
   if (record.status().size_bytes() > kMaxInlineDataBytes) {

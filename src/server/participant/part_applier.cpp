@@ -6,7 +6,6 @@
 #include "base/probe.h"
 #include "model/credential_rights.h"
 #include "model/data_version.h"
-#include "model/hot_object.h"
 #include "server/participant/change_cost.h"
 #include "server/participant/hot_object_change.h"
 
@@ -23,7 +22,6 @@ class Slice {
         tables_(tables),
         orphans_(orphans),
         cursor_(cursor),
-        term_(context.get_term()),
         is_sliced_(has_sliced_format(context.get_cluster_map())),
         has_data_versions_(
             has_format_version(context.get_cluster_map(), kDataVersionFormatVersion)),
@@ -69,15 +67,6 @@ class Slice {
       orphans_.set_orphan_state(change.inode_id(), record_.access().parent_ids().empty());
     }
     return is_finished;
-  }
-
-  // Other sessions replace a hot name at any time, so it changes only with the last slice.
-  void apply_hot_entries(SessionId session_id, const proto::ObjectChange& change) {
-    for (const proto::EntryChange& entry : change.entries()) {
-      if (entry.is_hot()) {
-        apply_hot_entry(session_id, change.inode_id(), entry);
-      }
-    }
   }
 
   [[nodiscard]] const Space& get_growth() const { return growth_; }
@@ -171,43 +160,6 @@ class Slice {
     return is_finished;
   }
 
-  void apply_hot_entry(SessionId session_id, InodeId directory_id,
-                       const proto::EntryChange& entry) {
-    const Key key{directory_id, get_entry_position(entry.name())};
-    if (tables_.hot_names.contains(key)) {
-      unlink_replaced_file(directory_id, entry);
-    } else {
-      PROBE("participant.name_became_hot");
-      tables_.hot_names.add_key(key);
-      tables_.leases.lower_lease(session_id, make_key_range(directory_id, key.position),
-                                 proto::LEASE_MODE_NONE);
-    }
-    proto::ObjectChange change;
-    change.set_inode_id(directory_id);
-    (*change.add_entries() = entry).clear_is_hot();
-    tables_.objects.apply_entry_changes(change, 0, 1);
-    tables_.hot_objects.set_marker(entry.child_id(), true);
-    tables_.leases.lower_lease(session_id, make_object_range(entry.child_id()),
-                               proto::LEASE_MODE_SHARED);
-  }
-
-  void unlink_replaced_file(InodeId directory_id, const proto::EntryChange& entry) {
-    PROBE("participant.hot_name_replaced");
-    const InodeId replaced_id = tables_.objects.find_entry(directory_id, entry.name()).inode_id;
-    proto::Object moved;
-    CHECK(tables_.objects.read_inode(entry.child_id(), moved) &&
-              tables_.objects.read_inode(replaced_id, record_),
-          "child_id={} replaced_id={}", entry.child_id(), replaced_id);
-    const proto::Version& version = moved.status().version();
-    report_event("hot_name_replaced", {version.session_id(), version.sequence(), term_});
-    remove_parent(*record_.mutable_access(), directory_id);
-    advance_version(*record_.mutable_status(), version.session_id(), version.sequence());
-    merge_time_updates(moved.status(), *record_.mutable_status());
-    tables_.objects.write_inode(replaced_id, record_);
-    orphans_.set_orphan_state(replaced_id, record_.access().parent_ids().empty());
-    orphans_.recheck_orphans(make_object_range(replaced_id));
-  }
-
   // Returns false if the object stays as an orphan.
   bool destroy_object(SessionId session_id, InodeId inode_id) {
     const KeyRange access_range = make_key_range(inode_id, kAccessPosition);
@@ -225,7 +177,6 @@ class Slice {
   ShardTables& tables_;
   OrphanCollector& orphans_;
   PartCursor& cursor_;
-  const uint64_t term_;
   const bool is_sliced_;
   const bool has_data_versions_;
   const SliceLimits limits_;
@@ -278,11 +229,6 @@ bool PartApplier::apply_slice(SessionId session_id, proto::ChangeSet& part, Part
   }
   // The grant keeps covering the remaining slices, so no other session can take their space.
   const bool is_finished = change == changes.end();
-  if (is_finished) {
-    for (const proto::ObjectChange& applied : changes) {
-      slice.apply_hot_entries(session_id, applied);
-    }
-  }
   const Space remaining_charge = get_part_charge(part) - cursor.consumed_charge;
   const Space charge =
       is_finished ? remaining_charge : get_minimum(remaining_charge, slice.get_growth());

@@ -1,14 +1,12 @@
 #include "server/participant/part_validator.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <iterator>
 #include <utility>
 
 #include "base/probe.h"
-#include "model/hot_object.h"
 #include "model/limits.h"
 #include "server/participant/change_authorizer.h"
 #include "server/participant/change_cost.h"
@@ -23,8 +21,6 @@ constexpr std::errc kInvalid = std::errc::invalid_argument;
 // Without the sliced format, a part is one Raft batch, which a server of version 0.1.0 must parse.
 // The sender of a larger batch repeats it in shorter runs of epochs, each of which is far smaller.
 constexpr uint64_t kMaxUnslicedBytes = kGiB;
-// Far above a client's limit, which concurrent sessions can exceed together.
-constexpr size_t kMaxHotNameCount = 8192;
 // Each entry of a valid batch changes at most two links, and each of those one parent pointer.
 constexpr uint64_t kMaxLinkChangeCount = 4 * kMaxChangeSetRecordCount;
 
@@ -36,8 +32,9 @@ Result<void> check_resulting_state(const proto::Access& access, const proto::Obj
     return make_error(kInvalid, "size_bytes={} with reserved_bytes={} requires a regular file",
                       status.size_bytes(), status.reserved_bytes());
   }
-  if (has_hot_file_fields(status)) {
-    return make_error(kInvalid, "a parent or a time update requires a hot file");
+  if (status.access_time_update() != proto::TIME_UPDATE_NONE ||
+      status.modification_time_update() != proto::TIME_UPDATE_NONE) {
+    return make_error(kInvalid, "a time update requires a hot file");
   }
   if (access.type() != proto::FILE_TYPE_DIRECTORY && !change.entries().empty()) {
     return make_error(kInvalid, "entries require a directory");
@@ -48,25 +45,6 @@ Result<void> check_resulting_state(const proto::Access& access, const proto::Obj
   if (change.is_unreferenced() && !access.parent_ids().empty()) {
     return make_error(kInvalid, "is_unreferenced is set with parent_count={}",
                       access.parent_ids_size());
-  }
-  return {};
-}
-
-Result<void> check_merged_change(CredentialRights rights, const proto::Access& access,
-                                 const proto::ObjectChange& sent,
-                                 const proto::ObjectChange& rebased) {
-  // Readers hold the same lease, and a time that equals the stored one may differ when it is
-  // applied.
-  const bool changes_only_links =
-      rebased.has_access() && sent.status().access_time_update() == proto::TIME_UPDATE_NONE &&
-      sent.status().modification_time_update() == proto::TIME_UPDATE_NONE;
-  if (!changes_only_links && !rights.may_write(access)) {
-    return make_error(std::errc::permission_denied,
-                      "the credential may not write to a hot object with mode={:o}", access.mode());
-  }
-  if (std::cmp_greater(rebased.access().parent_ids_size(), kMaxLinkCount)) {
-    return make_error(std::errc::too_many_links, "parent_count={} exceeds {}",
-                      rebased.access().parent_ids_size(), kMaxLinkCount);
   }
   return {};
 }
@@ -170,9 +148,12 @@ Result<void> PartValidator::check_object_slice(uint64_t record_limit) {
 
 Result<void> PartValidator::begin_object(const proto::ObjectChange& change) {
   RETURN_IF_ERROR(load_expected_record(change));
-  if (rebased_change_) {
-    RETURN_IF_ERROR(check_merged_change(writer_.rights, record_.access(),
-                                        part_.objects(checked_object_count_), change));
+  // Readers hold the same lease, and a time that equals the stored one may differ when it is
+  // applied.
+  if (rebased_change_ && !writer_.rights.may_write(record_.access())) {
+    return make_error(std::errc::permission_denied,
+                      "the credential may not write to a hot object with mode={:o}",
+                      record_.access().mode());
   }
   if (writer_.rights.is_restricted()) {
     RETURN_IF_ERROR(authorize_change(writer_.rights, record_, change, reply_));
@@ -287,40 +268,8 @@ Result<void> PartValidator::check_access_change(const proto::ObjectChange& chang
   return {};
 }
 
-Result<void> PartValidator::check_hot_entry(InodeId directory_id,
-                                            const proto::EntryChange& entry) const {
-  int entry_count = 0;
-  tables_.objects.visit_entries(make_key_range(directory_id, get_entry_position(entry.name())),
-                                [&](const EntryRecord&) { return ++entry_count == 1; });
-  if (!rebased_change_ || !writer_.has_sliced_format || (record_.access().mode() & S_ISVTX) != 0 ||
-      entry_count != 1 || entry.expected_child_id() == 0 ||
-      tables_.hot_names.list_keys(directory_id).size() > kMaxHotNameCount) {
-    return make_error(kInvalid,
-                      "hot name={:?} must exist in a hot directory that is not sticky and has at "
-                      "most {} hot names",
-                      entry.name(), kMaxHotNameCount);
-  }
-  const auto child = std::ranges::lower_bound(part_.objects(), entry.child_id(), {},
-                                              &proto::ObjectChange::inode_id);
-  if (child == part_.objects().end() || child->inode_id() != entry.child_id() ||
-      entry.child_type() == proto::FILE_TYPE_DIRECTORY || child->access().parent_ids_size() != 1) {
-    return make_error(
-        kInvalid,
-        "hot name={:?} requires an access change that makes it the only link of file child_id={}",
-        entry.name(), entry.child_id());
-  }
-  return {};
-}
-
 Result<void> PartValidator::check_entry_change(InodeId directory_id,
                                                const proto::EntryChange& entry) {
-  if (entry.is_hot()) {
-    RETURN_IF_ERROR(check_hot_entry(directory_id, entry));
-    if (tables_.hot_names.contains({directory_id, get_entry_position(entry.name())})) {
-      links_.add_change(directory_id, entry.child_id(), entry.child_type(), 1);
-      return {};
-    }
-  }
   RETURN_IF_ERROR(check_exclusive_lease({directory_id, get_entry_position(entry.name())}));
   const ShardObjectStore::Child child =
       record_.status().entry_count() == 0 ? ShardObjectStore::Child{}

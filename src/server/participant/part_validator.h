@@ -47,8 +47,6 @@ class PartValidator final : public PartValidation {
   Result<void> load_expected_record(const proto::ObjectChange& change);
   Result<void> check_access_change(const proto::ObjectChange& change);
   Result<void> check_entry_change(InodeId directory_id, const proto::EntryChange& entry);
-  [[nodiscard]] Result<void> check_hot_entry(InodeId directory_id,
-                                             const proto::EntryChange& entry) const;
 
   const ShardTables& tables_;
   const proto::ChangeSet& part_;

@@ -39,15 +39,6 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
                            const InodeIdAllocator& inode_ids) {
   RETURN_IF_ERROR(check_range_count("required", request.required_size(), kMaxRequiredRangeCount));
   RETURN_IF_ERROR(check_range_count("desired", request.desired_size(), kMaxRangeCount));
-  RETURN_IF_ERROR(
-      check_range_count("optional_names", request.optional_names_size(), kMaxOptionalNameCount));
-  for (const proto::Lease& name : request.optional_names()) {
-    if (name.begin_position() < kFirstEntryPosition ||
-        name.end_position() <= name.begin_position()) {
-      return make_error(kInvalid, "optional name with positions {}..{} is not an entry",
-                        name.begin_position(), name.end_position());
-    }
-  }
   RETURN_IF_ERROR(check_range_count("mergeable_inode_ids", request.mergeable_inode_ids_size(),
                                     kMaxMergeableInodeCount));
   RETURN_IF_ERROR(

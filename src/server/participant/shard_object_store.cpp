@@ -74,9 +74,6 @@ void ShardObjectStore::apply_entry_changes(const proto::ObjectChange& change, in
   std::string keys;
   for (int index = begin_index; index < end_index; ++index) {
     const proto::EntryChange& entry = change.entries(index);
-    if (entry.is_hot()) {
-      continue;
-    }
     const uint64_t position = get_entry_position(entry.name());
     const auto offset = static_cast<uint32_t>(keys.size());
     append_entry_key(keys, {change.inode_id(), position}, entry.name());

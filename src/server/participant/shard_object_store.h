@@ -35,7 +35,7 @@ class ShardObjectStore {
   // Visits the entries in `range`, which lies within one object, until `visitor` returns false.
   void visit_entries(const KeyRange& range,
                      absl::FunctionRef<bool(const EntryRecord&)> visitor) const;
-  // Applies those with the indexes [begin_index, end_index), except the hot ones.
+  // Applies those with the indexes [begin_index, end_index).
   void apply_entry_changes(const proto::ObjectChange& change, int begin_index, int end_index);
 
  private:

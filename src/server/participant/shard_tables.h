@@ -1,7 +1,6 @@
 #pragma once
 
 #include "server/leases/lease_table.h"
-#include "server/participant/hot_name_store.h"
 #include "server/participant/inode_id_allocator.h"
 #include "server/participant/marker_set.h"
 #include "server/participant/shard_block_store.h"
@@ -17,15 +16,13 @@ struct ShardTables {
         objects(records),
         blocks(records),
         leases(records, lease_options),
-        hot_objects(records, RecordPrefix::kHotObject),
-        hot_names(records) {}
+        hot_objects(records, RecordPrefix::kHotObject) {}
 
   InodeIdAllocator inode_ids;  // First, because it checks the format version.
   ShardObjectStore objects;
   ShardBlockStore blocks;
   LeaseTable leases;
   MarkerSet hot_objects;
-  HotNameStore hot_names;
 };
 
 }  // namespace epochfs::server
