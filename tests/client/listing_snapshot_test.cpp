@@ -31,6 +31,10 @@ struct Listing {
   std::vector<std::string> read_to_end() {
     for (uint64_t previous = 0; std::exchange(previous, position) != position;) {
       EXPECT_THAT(read_entries(30), Succeeds());
+      if (active_writer != nullptr) {
+        EXPECT_THAT(active_writer->create_file("/d/temporary"), Succeeds());
+        EXPECT_THAT(active_writer->unlink_file("/d/temporary"), Succeeds());
+      }
     }
     return names;
   }
@@ -40,6 +44,7 @@ struct Listing {
   uint64_t position = kFirstEntryPosition;
   std::vector<std::string> names;
   bool is_snapshot = false;
+  TestClient* active_writer = nullptr;  // Changes the directory after each part.
 };
 
 class ListingBesideWriter : public testing::Test {
@@ -60,7 +65,7 @@ class ListingBesideWriter : public testing::Test {
     }),
                 Succeeds());
     create_files(1);
-    return {client, directory_id};
+    return {.client = client, .directory_id = directory_id, .active_writer = &writer};
   }
 
   TestClient& add_reader(TestClientOptions options = {}) {
@@ -92,8 +97,9 @@ class ListingBesideWriter : public testing::Test {
     create_files(1000);
     Listing listing = open_directory(client);
     const uint64_t request_count = writer.get_status().lease_request_count;
+    listing.read_to_end();
     const Duration start_time = cluster.get_world().get_elapsed_time();
-    read_sizes(client, listing.read_to_end());
+    read_sizes(client, listing.names);
     EXPECT_EQ(listing.names.size(), 1002);
     EXPECT_LT(cluster.get_world().get_elapsed_time() - start_time, 6 * kRoundTrip);
     EXPECT_EQ(writer.get_status().lease_request_count, request_count);
@@ -145,7 +151,7 @@ TEST_F(ListingBesideWriter, NeedsNoStatusReadAfterARecallByTheWriter) {
   Listing listing{reader, directory_id};
   EXPECT_THAT(listing.read_to_end(), UnorderedElementsAreArray(names));
   EXPECT_TRUE(listing.is_snapshot);
-  EXPECT_EQ(reader.get_status().lease_request_count, request_count + 1);
+  EXPECT_EQ(reader.get_status().lease_request_count, request_count + 2);  // The last part is empty.
 }
 
 TEST_F(ListingBesideWriter, SeesChangesToPrefetchedFiles) {
@@ -181,6 +187,17 @@ TEST_F(ListingBesideWriter, ALeasedListingDoesNotContinueFromAnEarlierSnapshot) 
   EXPECT_THAT(listing.read_to_end(), UnorderedElementsAreArray(names));
 }
 
+TEST_F(ListingBesideWriter, ALaterPositionShowsNoRemovedName) {
+  create_files(50);
+  ASSERT_EQ(open_directory(reader).read_to_end().size(), 52);
+  for (const std::string& name : names) {
+    ASSERT_OK(writer.unlink_file("/d/" + name));
+  }
+  ASSERT_OK(writer.create_file("/d/new"));
+  Listing listing{reader, directory_id, kFirstEntryPosition + 1};
+  EXPECT_THAT(listing.read_to_end(), testing::ElementsAre("new"));
+}
+
 TEST_F(ListingBesideWriter, HidesNamesThatFollowARestrictionOfTheMode) {
   Listing listing = open_directory(add_restricted_reader());
   ASSERT_OK(writer.set_attributes("/d", {.mode = 0711}));
@@ -192,6 +209,7 @@ TEST_F(ListingBesideWriter, SeesTheSavedNamesOfACrashedWriter) {
   Listing listing = open_directory(reader);
   ASSERT_OK(writer.save_mutations());
   writer.crash_client();
+  listing.active_writer = nullptr;
   EXPECT_THAT(listing.read_to_end(), UnorderedElementsAreArray(names));
 }
 

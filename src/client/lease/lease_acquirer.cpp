@@ -389,7 +389,6 @@ void LeaseAcquirer::install_snapshots(const Request& request, const proto::Acqui
 void LeaseAcquirer::add_barrier(const LeaseBarrier& barrier) {
   erase_committed_barriers();
   snapshots_.erase_statuses(barrier.range);
-  listings_.expire_snapshots(barrier.range);
   for (Request& request : requests_) {
     // An eviction outdates no grant that is read after the evicted state was committed.
     if (request.shard_id != get_shard_id(barrier.range.begin.inode_id) ||

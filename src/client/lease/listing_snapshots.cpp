@@ -40,8 +40,7 @@ bool is_listed_name_or_file(const EntryTable& entries, Key key) {
 
 void ListingSnapshots::record_writer(InodeId directory_id) {
   const TimePoint now = context_.runtime.get_time();
-  Directory& directory =
-      directories_.try_emplace(directory_id, Directory{.min_request_time = now}).first->second;
+  Directory& directory = directories_[directory_id];
   directory.writer_time = directory.use_time = now;
   if (!timer_.is_pending()) {
     timer_.start_once(kIdleTimeout, [this] { erase_idle_directories(); });
@@ -50,15 +49,6 @@ void ListingSnapshots::record_writer(InodeId directory_id) {
 
 void ListingSnapshots::record_leased_listing(InodeId directory_id) {
   leased_listing_times_.get_or_add_value(directory_id) = context_.runtime.get_time();
-  expire_snapshots(make_object_range(directory_id));
-}
-
-void ListingSnapshots::expire_snapshots(const KeyRange& range) {
-  for (auto element = directories_.lower_bound(range.begin.inode_id);
-       element != directories_.end() && Key{element->first, kFirstEntryPosition} < range.end;
-       ++element) {
-    element->second.min_request_time = context_.runtime.get_time();
-  }
 }
 
 const ListingSnapshot* ListingSnapshots::find_snapshot(InodeId directory_id, uint64_t position,
@@ -69,10 +59,7 @@ const ListingSnapshot* ListingSnapshots::find_snapshot(InodeId directory_id, uin
   }
   Directory& directory = element->second;
   const ListingSnapshot& snapshot = directory.snapshot;
-  const bool is_current =
-      snapshot.request_time >= start_time ||
-      (position != kFirstEntryPosition && snapshot.request_time >= directory.min_request_time);
-  if (!is_current || position < snapshot.begin_position ||
+  if (snapshot.request_time < start_time || position < snapshot.begin_position ||
       (snapshot.end_position != UINT64_MAX && !find_next_position(snapshot.entries, position))) {
     return nullptr;
   }
@@ -122,14 +109,17 @@ void ListingSnapshots::install_snapshot(InodeId directory_id, uint64_t position,
   }
   Directory& directory = element->second;
   ListingSnapshot& snapshot = directory.snapshot;
-  if (snapshot.begin_position < position && position <= snapshot.end_position &&
-      snapshot.request_time >= directory.min_request_time) {
+  // The earlier parts stay only for the prefetch.
+  if (position != kFirstEntryPosition) {
     PROBE("client.listing_snapshot_extended");
+    directory.writer_time = request_time;
     snapshot.entries.erase_entries(position, UINT64_MAX);
   } else {
-    snapshot = {.begin_position = position, .request_time = request_time};
+    snapshot = {};
     directory.prefetch_position = 0;
   }
+  snapshot.begin_position = position;
+  snapshot.request_time = request_time;
   snapshot.generation = reply.generation();
   snapshot.end_position = reply.listing().end_position();
   for (const proto::Entry& entry : reply.listing().entries()) {

@@ -18,15 +18,15 @@ struct ListingSnapshot {
   uint64_t begin_position = UINT64_MAX;
   uint64_t end_position = UINT64_MAX;
   uint64_t generation = 0;                    // Of the grant with its last part.
-  TimePoint request_time = TimePoint::min();  // Of its first part.
+  TimePoint request_time = TimePoint::min();  // Of its last part.
 };
 
 // Lists the directories that other sessions are changing, without a lease. Their writers keep the
 // absent names, and so continue to create files. Once a program uses a listed name, the leases on
 // the listed names and files are requested in bulk.
 //
-// A snapshot includes every change that had returned when the listing started at the first
-// position.
+// A snapshot includes every change that had returned when the operation that uses it started. So
+// each part of a listing needs its own: a position does not say who is reading.
 class ListingSnapshots {
  public:
   ListingSnapshots(SessionContext& context, const ObjectCache& cache,
@@ -39,11 +39,8 @@ class ListingSnapshots {
 
   // Reports that another session has kept the status of the directory, because it is changing it.
   void record_writer(InodeId directory_id);
-  // Reports that a listing has started under a lease. No earlier snapshot can continue it.
+  // Reports that a listing has started under a lease.
   void record_leased_listing(InodeId directory_id);
-  // Reports the loss of the leases in `range`, under which the upper cache may have started
-  // listings.
-  void expire_snapshots(const KeyRange& range);
 
   // Returns null unless a snapshot has an entry from `position` on, or the end of the directory.
   // `start_time` is that of the operation.
@@ -59,8 +56,7 @@ class ListingSnapshots {
  private:
   struct Directory {
     ListingSnapshot snapshot;
-    TimePoint min_request_time;  // Of a snapshot that continues a listing.
-    TimePoint writer_time;       // Of the latest record_writer.
+    TimePoint writer_time;  // Of the latest record_writer.
     TimePoint use_time;
     SharedOutcome snapshot_request;
     std::vector<SharedOutcome> prefetch_requests;
