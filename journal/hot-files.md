@@ -93,6 +93,8 @@ linearizable. Planted faults failed this many of 700 seeds:
 
 ## What remains
 
+[Contended links and names](hot-names.md) tried another design for these.
+
 One run each, after the change:
 
 | Median round trips | 2 mounts | 20 mounts |
