@@ -528,8 +528,11 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
   std::multimap<InodeId, RecalledName> recalled_names_;      // By the inode that they named.
-  absl::flat_hash_set<InodeId> substituted_ids_;       // The inodes that have had a placeholder.
-  absl::flat_hash_set<InodeId> hidden_listing_ids_;    // Listed by an unknown thread.
+  absl::flat_hash_set<InodeId> substituted_ids_;     // The inodes that have had a placeholder.
+  absl::flat_hash_set<InodeId> hidden_listing_ids_;  // Listed by an unknown thread.
+  // The directory of each change that an unknown thread may not have applied, and whether it has a
+  // fence.
+  std::multimap<InodeId, bool> hidden_entry_changes_;
   absl::flat_hash_set<InodeId> snapshot_listing_ids_;  // Last listed without a lease.
   absl::btree_multiset<InodeId> stale_listing_ids_;    // One for each running drop_stale_listing.
   // The tasks for the next job of run_after_directory_lock, in each directory that has a job.

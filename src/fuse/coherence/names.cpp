@@ -173,6 +173,16 @@ void Coherence::drop_stale_listing(InodeId directory_id) {
 // reader could complete the old one, from which a later reader would then continue.
 void Coherence::record_entry_change(const Request& request, InodeId directory_id) {
   record_implicit_change(request, directory_id);
+  if (request.thread_id == 0) {
+    const auto change = hidden_entry_changes_.emplace(directory_id, false);
+    const Task on_applied = [this, change] {
+      if (change->second) {
+        lower_move_fence(change->first);
+      }
+      hidden_entry_changes_.erase(change);
+    };
+    run_after_directory_lock(directory_id, {on_applied});
+  }
   KernelInode* directory = inodes_.find_inode(directory_id);
   if (directory != nullptr && std::exchange(directory->has_listing, false)) {
     invalidate_attributes(directory_id, /*drops_listing=*/true);

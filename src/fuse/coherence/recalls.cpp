@@ -215,6 +215,14 @@ void Coherence::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
 
 // Until its thread has applied the reply, a created name stays absent and a removed one present.
 bool Coherence::wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) {
+  // No downgrade can wait for an unknown thread, so path walks wait for the lock that it holds.
+  for (auto& [directory_id, is_fenced] : hidden_entry_changes_) {
+    const auto overlaps = std::bind_front(&KeyRange::overlaps, make_object_range(directory_id));
+    if (std::ranges::any_of(ranges, overlaps) && !std::exchange(is_fenced, true)) {
+      PROBE("fuse.hidden_change_fenced");
+      raise_move_fence(directory_id);
+    }
+  }
   std::vector<pid_t> thread_ids = find_threads(ranges);
   std::erase_if(thread_ids, [this](pid_t id) { return !replies_.at(id).is_mutation; });
   if (thread_ids.empty()) {
