@@ -63,7 +63,10 @@ def test_copy_continues_past_the_old_size(directories, mode):
 
 
 @pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range, copy_with_splice])
-def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, directories, copy):
+def test_copy_from_the_old_end_finds_a_committed_extension(start_cluster, copy):
+    # On a shared cluster, recall_count would include prefetches of other tests' directories.
+    cluster = start_cluster(rtt="10ms")
+    directories = cluster.mounts
     (directories[0] / "file").write_bytes(b"old")
     with (
         open(directories[1] / "file", "rb", buffering=0) as source,
@@ -75,10 +78,10 @@ def test_copy_from_the_old_end_finds_a_committed_extension(shared_cluster, direc
 
         assert source.read() == b"old"
         writer.write(b"new")
-        shared_cluster.flush(0)
-        recall_count = shared_cluster.get_status(0)["leases"]["recall_count"]
+        cluster.flush(0)
+        recall_count = cluster.get_status(0)["leases"]["recall_count"]
         wait_until(lambda: count_unread_bytes() == 3)
-        assert shared_cluster.get_status(0)["leases"]["recall_count"] == recall_count
+        assert cluster.get_status(0)["leases"]["recall_count"] == recall_count
         writer.write(b"er")
         assert copy_to_end(copy, source, directories[1] / "copy", 3) == b"newer"
 
