@@ -33,6 +33,18 @@ bool has_other_acl_or_owner(const KernelInode& inode, const proto::Access& acces
 
 }  // namespace
 
+// Such a thread decrements the kernel's link count when it runs, even if a later reply has set it.
+std::vector<pid_t> Coherence::find_unlinking_threads(const Request& request,
+                                                     InodeId inode_id) const {
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, unlinked_id] : unlinked_ids_) {
+    if (unlinked_id == inode_id && thread_id != request.thread_id && replies_.contains(thread_id)) {
+      thread_ids.push_back(thread_id);
+    }
+  }
+  return thread_ids;
+}
+
 bool Coherence::is_file_open(InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   return inode != nullptr && inode->open_count != 0;
@@ -91,6 +103,9 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
       return postpone_request(request, activity->waiters);
     }
     RETURN_IF_ERROR(pass_fence(request, inode_id));
+  }
+  if (!is_own) {
+    RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, inode_id)));
   }
   ASSIGN_OR_RETURN(const bool is_lease_optional,
                    is_status_lease_optional(request, operation, inode_id));

@@ -52,6 +52,7 @@ bool Coherence::may_be_open(const KernelInode& inode) const {
 void Coherence::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
   replies_.erase(request.thread_id);  // The thread has applied its previous reply.
+  unlinked_ids_.erase(request.thread_id);
   // It runs as its own task, because the caller may hold a pointer to a KernelInode.
   if (inodes_.is_packing_due() && !std::exchange(is_packing_scheduled_, true)) {
     post_task([this] {
@@ -314,6 +315,7 @@ void Coherence::invalidate_inodes(std::vector<InodeNotification> inodes,
     for (const pid_t thread_id : thread_ids) {
       if (const auto reply = replies_.find(thread_id);
           reply != replies_.end() && reply->second.sequence <= sequence) {
+        unlinked_ids_.erase(reply->first);
         replies_.erase(reply);
       }
     }

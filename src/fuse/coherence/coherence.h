@@ -351,6 +351,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool is_draining(InodeId inode_id, Drain::Phase min_phase) const;
 
   // attributes.cpp
+  [[nodiscard]] std::vector<pid_t> find_unlinking_threads(const Request& request,
+                                                          InodeId inode_id) const;
   [[nodiscard]] bool is_size_in_use(InodeId inode_id);
   [[nodiscard]] bool may_check_permission(const SystemCall& call, const KernelInode& inode) const;
   [[nodiscard]] bool has_unapplied_extension(InodeId inode_id);
@@ -524,6 +526,7 @@ class Coherence final : public client::UpperCache {
   std::map<std::pair<InodeId, pid_t>, MovedEntry> moved_entries_;  // By parent and thread.
   absl::flat_hash_map<InodeId, ReadablePlaceholder> readable_placeholders_;
   absl::flat_hash_map<pid_t, Reply> replies_;
+  absl::btree_map<pid_t, InodeId> unlinked_ids_;  // The inode that a thread in `replies_` unlinked.
   // The files for follow_revalidations, each with the sequence since which opens wait, or 0.
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.

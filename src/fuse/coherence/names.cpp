@@ -41,6 +41,9 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (child && child->inode_id == root_id_) {
     return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);
   }
+  if (child) {
+    RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, child->inode_id)));
+  }
   if (readable_placeholders_.contains(parent_id)) {
     return child ? make_placeholder(*child, /*is_readable=*/true) : EntryReply();
   }
@@ -133,6 +136,7 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
                                                        const client::EntryView& entry) {
   const std::optional<client::InodeView> child = operation.peek_attributes(entry.child_id);
   if (!child || operation.has_listed_snapshot() || entry.child_id == root_id_ ||
+      !find_unlinking_threads(request, entry.child_id).empty() ||
       inodes_.has_other_parent(entry.child_id, directory_id) || would_resize(*child)) {
     return std::nullopt;
   }
@@ -191,7 +195,9 @@ void Coherence::record_entry_change(const Request& request, InodeId directory_id
 
 void Coherence::record_removal(const Request& request, InodeId parent_id, std::string_view name) {
   record_entry_change(request, parent_id);
-  record_link_change(inodes_.remove_name(parent_id, name));
+  const InodeId child_id = inodes_.remove_name(parent_id, name);
+  unlinked_ids_[request.thread_id] = child_id;
+  record_link_change(child_id);
 }
 
 void Coherence::record_rename(const Request& request, InodeId source_parent_id,
@@ -199,6 +205,9 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
                               std::string_view target_name, bool is_exchange) {
   const auto [source_id, target_id] =
       inodes_.move_name(source_parent_id, source_name, target_parent_id, target_name, is_exchange);
+  if (target_id != 0 && !is_exchange) {
+    unlinked_ids_[request.thread_id] = target_id;
+  }
   record_entry_change(request, source_parent_id);
   record_entry_change(request, target_parent_id);
   for (const InodeId child_id : {source_id, target_id}) {
