@@ -5,8 +5,6 @@ import random
 import pytest
 from harness import wait_until
 
-pytestmark = pytest.mark.thread_sanitizer
-
 FILE_BYTES = 8 * 2**20
 LINK_PROBE_BYTES = 600_000
 
@@ -46,3 +44,14 @@ def test_similar_file_is_sent_as_a_delta_against_a_deleted_file(start_cluster):
     cluster.kill_node("server-0")
     upload_file(cluster, 1, "without-some-bases", changed)
     assert (cluster.mounts[0] / "1" / "without-some-bases").read_bytes() == changed
+
+
+# A sanitizer can delay a cache's reply beyond its timeout, so this test counts no bytes.
+@pytest.mark.thread_sanitizer
+def test_similar_files_of_two_mounts_keep_their_content(start_cluster):
+    cluster = start_cluster(servers=3)
+    original = random.Random(1).randbytes(FILE_BYTES)
+    for mount_index, content in enumerate([original, original.replace(b"ab", b"replacement")]):
+        wait_until_deltas_are_used(cluster, mount_index)
+        upload_file(cluster, mount_index, "file", content)
+        assert (cluster.mounts[1 - mount_index] / f"{mount_index}/file").read_bytes() == content
