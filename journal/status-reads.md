@@ -95,3 +95,13 @@ have no timeout. A repeated `du` skips the first row, but pays two round trips f
 - A writer that renames or removes a listed file takes back all names, and the reader's next miss recalls them again.
 - A 0.1.0 writer declines the bulk recall, so its files are recalled one by one.
 - Reading data behind a barrier, without a lease, would end the stalls of `tail -f`. The kernel's pages would then need another way to expire.
+
+## A leak through later positions
+
+A snapshot served every position but the first for as long as it was used. A new descriptor could seek
+there, and list names that had been removed before a `chmod` gave its user access. The simulation had
+kept such listings away from snapshots, so only an independent review found it.
+
+Without OPENDIR, a request does not say which descriptor reads. So each part of a listing now needs a
+snapshot that was requested after its own start. `du` went from 1.13 to 1.40 s, on different machines.
+A handle per directory would allow one snapshot per listing again.
