@@ -18,7 +18,7 @@ Result<void> store_attributes(const Result<client::InodeView>& result, CallOutco
 Result<void> dispatch_call(client::Operation& operation, const FileSystemCall& call,
                            CallOutcome& outcome) {
   // A mount needs the lease for some calls. The choice draws no random number.
-  operation.set_status_lease_optional(call.inode_id % 4 != 0 && !call.needs_lease);
+  operation.set_status_lease_optional(call.inode_id % 4 != 0);
   switch (call.kind) {
     case CallKind::kGetAttributes:
       return store_attributes(operation.get_attributes(call.inode_id), outcome);

@@ -38,7 +38,6 @@ struct FileSystemCall {
   uint64_t offset = 0;  // For a listing, the first position.
   uint64_t size_bytes = 0;
   uint64_t data_seed = 0;
-  bool needs_lease = false;  // For a listing that has not started at the first position.
   client::RenameMode rename_mode = client::RenameMode::kReplace;
   client::CreateOptions create_options;
   client::AttributeChanges changes;

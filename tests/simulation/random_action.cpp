@@ -230,12 +230,9 @@ class ActionAttempt {
     ASSIGN_OR_RETURN(const ObjectHandle directory, draw_directory());
     uint64_t position =
         random_.draw_chance(80) ? kFirstEntryPosition : get_entry_position(draw_name());
-    const bool needs_lease = position != kFirstEntryPosition;
     while (true) {
-      ASSIGN_OR_RETURN(
-          const CallOutcome outcome,
-          perform_call({.kind = CallKind::kList, .offset = position, .needs_lease = needs_lease},
-                       directory));
+      ASSIGN_OR_RETURN(const CallOutcome outcome,
+                       perform_call({.kind = CallKind::kList, .offset = position}, directory));
       if (outcome.entries.empty()) {
         return {};
       }
