@@ -324,7 +324,7 @@ With all fixes, 132,000 new seeds between 61,000,000 and 61,323,999 passed at ae
 | Check | Seed and commit | Symptom | Cause |
 |---|---|---|---|
 | Promise checker, one hour at 48 MiB | 6dd348a | `ftruncate` fails with `EIO` after an office cut, and nothing was discarded. The checker's probe then writes to a file, which it reports as a violation of P2. | a0f4f08 fails a shrinking truncation whose reservation has ended, because it cannot tell whether a cropped page was dirty. |
-| `simulate_mounts` | 95978369 at cfb5d4e | `stat` finds a replaced file | Unknown. Two lookups of the name were answered 0.6 ms before its expiry. |
+| `simulate_mounts` | 95978369 at cfb5d4e | `stat` finds a replaced file | Of two concurrent lookups, only the first counted as changing the file. The second was applied first, slept on a page, and set its timeout after the expiry. Fixed only if the first has waited for a lease. |
 | `simulate_mounts` | 4703499 at 7465caa, 1090226321 at 137d903 | `ESTALE` from `open` | It gets two placeholders, probably because the daemon cannot inspect it. |
 | `simulate_mounts` | 4801616 at 7465caa | A store to the page of a failed `write` is lost | A case of docs/posix.md, of which the model excludes only a part. |
 | `simulate` | 90625770 at 137d903 | An operation takes 20 s without a fault | Unknown. That commit still had the [hot names](hot-names.md). |

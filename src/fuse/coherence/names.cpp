@@ -99,8 +99,13 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     // the thread. It cannot if the thread is unknown, or may first sleep on a page of the file.
     const bool has_changed =
         !inode.is_size_confirmed || inode.reported_time_ns != child->status->modification_time_ns();
+    // This reply may overtake one that has waited for the lease, and then applies its change.
     const bool may_drop_pages =
-        has_changed && (may_be_open(inode) || may_have_pages(child->inode_id));
+        (may_be_open(inode) || may_have_pages(child->inode_id)) &&
+        (has_changed || std::ranges::any_of(replies_, [&](const auto& entry) {
+           return entry.second.was_held && entry.second.parent_id != 0 &&
+                  entry.second.child_id == child->inode_id && !entry.second.is_mutation;
+         }));
     if (request.kind == RequestKind::kOther && inode.lookup_count != 1 &&
         (request.thread_id == 0 || may_drop_pages)) {
       is_cached = false;
