@@ -8,7 +8,8 @@
 namespace epochfs::mount {
 namespace {
 
-constexpr uint64_t kIdleBytes = 36 * kMiB;
+// Includes the connections to the office cache and the workers per CPU.
+constexpr uint64_t kIdleBytes = 42 * kMiB;
 // A request buffer and a reply buffer, or a compression context.
 constexpr uint64_t kBytesPerThread = 2 * kMiB;
 constexpr uint64_t kLimitBytesPerWorker = 32 * kMiB;
