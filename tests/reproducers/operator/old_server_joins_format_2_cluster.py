@@ -1,0 +1,69 @@
+"""A 0.1.0 server with an empty disk joins a cluster of a later format, and undoes saved writes.
+
+Trigger: the cluster has format version 2. The machine of server 0 is replaced by one with an empty
+disk whose image still has release 0.1.0. With --control the replacement has the current release.
+
+Expected: the old server is refused, or is harmless. A file with saved small overwrites reads back
+as it was saved, and fsck is clean.
+"""
+
+import hashlib
+import os
+import random
+import shutil
+import time
+
+from support.cluster import start_cluster
+from support.processes import (
+    EPOCHFS,
+    RELEASED_BINARY,
+    is_process_running,
+    run_epochfs,
+    run_with_timeout,
+)
+from support.runner import IS_CONTROL, Outcome, run_reproducer
+
+FILE_BYTES = 256 << 10
+LEADER_TIMEOUT_SECONDS = 20
+
+
+def check_old_server():
+    with start_cluster(
+        "--servers=3", "--shards=1", "--mounts=2", "--edges=0", "--rtt=2ms", "--lease=5s"
+    ) as cluster:
+        writer_path, reader_path = (cluster.get_mount_path(index) / "file" for index in range(2))
+        original = random.randbytes(FILE_BYTES)
+        writer_path.write_bytes(original)
+        expected = bytearray(original)
+        with open(writer_path, "r+b", buffering=0) as file:
+            for offset in range(100, FILE_BYTES, 64 << 10):
+                os.pwrite(file.fileno(), b"saved update", offset)
+                expected[offset : offset + 12] = b"saved update"
+        run_epochfs("flush", writer_path)
+
+        cluster.stop_node("server-0")
+        shutil.rmtree(cluster.directory / "data/server-0")
+        cluster.start_node("server-0", EPOCHFS if IS_CONTROL else RELEASED_BINARY)
+        time.sleep(2)
+        print(
+            cluster.run_admin("status", "--wait", f"{LEADER_TIMEOUT_SECONDS}s", check=False).stdout
+        )
+
+        _, output = run_with_timeout(["sha256sum", reader_path], 20)
+        outcomes = {
+            hashlib.sha256(expected).hexdigest(): "the saved content",
+            hashlib.sha256(original).hexdigest(): "the content before the saved overwrites",
+        }
+        outcome = outcomes.get(output[:64], repr(output))
+        fsck_status, output = run_with_timeout([EPOCHFS, "fsck", reader_path], 30)
+        print(output)
+        print(f"server-0 is running: {is_process_running(cluster.pids['server-0'])}")
+        print(cluster.read_log("server-0")[-600:])
+        return Outcome(
+            outcome == "the saved content" and fsck_status == 0,
+            f"expected the saved content and fsck status 0; got {outcome} and fsck status "
+            f"{fsck_status}",
+        )
+
+
+run_reproducer(check_old_server)

@@ -1,0 +1,1 @@
+"""Clusters, processes and result reporting for the reproducers."""

@@ -1,0 +1,50 @@
+"""Runs each script of bugs.txt. Those of open bugs are expected to fail."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from posix_support import needs_root
+from support.processes import RELEASED_BINARY
+from support.runner import BUG_EXIT_STATUS
+
+DIRECTORY = Path(__file__).resolve().parent
+
+
+class BugReproduced(Exception):
+    """The script ran its case, and the system misbehaved."""
+
+
+def list_cases():
+    cases = []
+    for line in (DIRECTORY / "bugs.txt").read_text().splitlines():
+        if not line.startswith("#"):
+            number, state, *arguments = line.split()
+            assert state in ("fixed", "open", "race"), line
+            mark = pytest.mark.xfail(
+                state != "fixed",
+                raises=BugReproduced,
+                strict=state == "open",
+                reason=f"bug {number}",
+            )
+            name = "".join([Path(arguments[0]).stem, *arguments[1:]])
+            cases.append(pytest.param(arguments, marks=mark, id=f"bug{number:0>3}-{name}"))
+    return cases
+
+
+@needs_root
+@pytest.mark.parametrize("arguments", list_cases())
+def test_reproducer(arguments):
+    source = (DIRECTORY / arguments[0]).read_text()
+    if "RELEASED_BINARY" in source and not os.path.exists(RELEASED_BINARY):
+        pytest.skip("needs scripts/build_releases.sh")
+    module_paths = f"{DIRECTORY}:{DIRECTORY.parent / 'cluster'}"
+    exit_status = subprocess.call(
+        [sys.executable, DIRECTORY / arguments[0], *arguments[1:]],
+        env={**os.environ, "PYTHONPATH": module_paths},
+    )
+    if exit_status == BUG_EXIT_STATUS:
+        raise BugReproduced(arguments)
+    assert exit_status == 0, "the script could not run its case"
