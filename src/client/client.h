@@ -164,9 +164,9 @@ struct ClientCallbacks {
   std::function<void(const Error&)> on_session_refused;
   // While this holds, the session stays on its home shard. By default each reference counts.
   std::function<bool()> has_open_files;
-  // Runs its argument, as a later task, once each unlock that has completed for its program has
+  // Runs the task later, once each unlock of the file that has completed for its program has
   // reached the client. close(2) does not wait for that. By default no unlock is under way.
-  std::function<void(Task)> run_after_pending_unlocks;
+  std::function<void(InodeId, Task)> run_after_pending_unlocks;
 };
 
 // `runtime` must outlive the result. Fails if the disk cache cannot be created.

@@ -46,7 +46,7 @@ struct SessionEnvironment {
   std::function<void(const proto::SessionState&)> on_inactive;
   std::function<void(const std::string& reason)> on_epoch_rejected;
   std::function<void(const proto::ClusterMap&)> on_newer_map;
-  std::function<void(Task)> run_after_pending_unlocks;  // See ClientCallbacks.
+  std::function<void(InodeId, Task)> run_after_pending_unlocks;  // See ClientCallbacks.
 };
 
 // The components of one session, wired together. Only the disk cache outlives it.

@@ -180,15 +180,24 @@ bool RecallHandler::is_writing_back(InodeId inode_id) const {
   });
 }
 
+// A file has one such write-back at a time. Each one postpones the reads of the file, for which it
+// may itself have to wait, so a series of overlapping ones would never end.
 void RecallHandler::recall_held_space(ShardId shard_id) {
   std::vector<KeyRange> ranges;
   session_.cache.visit_reserved_inodes(kAllKeys, [&](const Inode& inode) {
-    if (inode.page_reservation->held_bytes != 0 && get_shard_id(inode.inode_id) == shard_id) {
+    if (inode.page_reservation->held_bytes != 0 && get_shard_id(inode.inode_id) == shard_id &&
+        space_recall_ids_.insert(inode.inode_id).second) {
       ranges.push_back(make_object_range(inode.inode_id));
     }
   });
-  if (!ranges.empty() && session_.upper_cache != nullptr) {
-    session_.upper_cache->write_back_ranges(ranges, [] {});
+  const Task on_done = lifetime_.guard_callback([this, ranges] {
+    for (const KeyRange& range : ranges) {
+      space_recall_ids_.erase(range.begin.inode_id);
+    }
+  });
+  if (ranges.empty() || session_.upper_cache == nullptr ||
+      !session_.upper_cache->write_back_ranges(ranges, on_done)) {
+    on_done();
   }
 }
 

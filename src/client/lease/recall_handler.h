@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -87,7 +88,8 @@ class RecallHandler {
   void send_release(RecallIterator pending);
 
   Dependencies session_;
-  std::list<PendingRecall> recalls_;  // In order of arrival.
+  std::list<PendingRecall> recalls_;    // In order of arrival.
+  std::set<InodeId> space_recall_ids_;  // The files that recall_held_space is writing back.
   ActiveReads active_reads_;
   Timer deferral_timer_;
   Lifetime lifetime_;

@@ -30,7 +30,7 @@ void remove_finished_claims(std::vector<std::weak_ptr<LockClaim>>& claims) {
 LockTable::LockTable(SessionContext& context, ShardRequester& requester,
                      const LeaseAcquirer& acquirer, ObjectCache& cache,
                      const ReferenceTable& references,
-                     std::function<void(Task)> run_after_pending_unlocks)
+                     std::function<void(InodeId, Task)> run_after_pending_unlocks)
     : context_(context),
       requester_(requester),
       acquirer_(acquirer),
@@ -102,8 +102,10 @@ void LockTable::receive_recall(const proto::LockRecall& recall) {
   const File& file = get_or_add_file(target);
   if (run_after_pending_unlocks_ && !file.locks.get_locks().empty() &&
       recall.generation() > file.recall_generation) {
-    run_after_pending_unlocks_(lifetime_.guard_callback(
-        [this, target, generation = recall.generation()] { answer_recall(target, generation); }));
+    run_after_pending_unlocks_(
+        target.inode_id, lifetime_.guard_callback([this, target, generation = recall.generation()] {
+          answer_recall(target, generation);
+        }));
   } else {
     answer_recall(target, recall.generation());
   }

@@ -33,7 +33,7 @@ class LockTable {
  public:
   LockTable(SessionContext& context, ShardRequester& requester, const LeaseAcquirer& acquirer,
             ObjectCache& cache, const ReferenceTable& references,
-            std::function<void(Task)> run_after_pending_unlocks);
+            std::function<void(InodeId, Task)> run_after_pending_unlocks);
 
   // One attempt of Operation::lock_range, which keeps `claim` between attempts. The session's lease
   // must be valid. Fails with kWouldBlock if the operation must wait.
@@ -99,7 +99,7 @@ class LockTable {
   const LeaseAcquirer& acquirer_;
   ObjectCache& cache_;
   const ReferenceTable& references_;
-  std::function<void(Task)> run_after_pending_unlocks_;  // Optional. See ClientCallbacks.
+  std::function<void(InodeId, Task)> run_after_pending_unlocks_;  // Optional. See ClientCallbacks.
   std::map<LockTarget, File> files_;
   std::set<LockTarget> changed_targets_;   // Their latest request is outdated.
   std::set<LockTarget> unlocked_targets_;  // A local waiter of theirs may be unblocked.

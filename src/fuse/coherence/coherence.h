@@ -479,6 +479,7 @@ class Coherence final : public client::UpperCache {
   void probe_stall(InodeId inode_id, const std::function<bool()>& is_progressing,
                    const Task& on_stalled);
   void run_after_all_threads(InodeId inode_id, Task task);
+  void start_thread_scan();
 
   // pages.cpp
   [[nodiscard]] bool has_held_request(InodeId file_id,
@@ -544,12 +545,14 @@ class Coherence final : public client::UpperCache {
   // Until these times, the names of a directory that was fenced are not cached.
   absl::btree_map<InodeId, TimePoint> contention_end_times_;
   std::deque<InodeId> orphan_ids_;  // Directories to look up. The lookup of the first is running.
+  std::map<InodeId, std::vector<Task>> thread_scan_tasks_;  // They follow the next scan.
   std::vector<RequestPointer> drain_waiters_;
   std::vector<RequestPointer> polled_requests_;
 
   uint64_t last_sequence_ = 0;  // Numbers requests, replies, invalidations and page jobs.
   uint64_t held_request_count_ = 0;
   uint32_t own_call_count_ = 0;  // Effects in progress that send requests.
+  bool is_scanning_threads_ = false;
   bool is_trimming_replies_ = false;
   bool is_packing_scheduled_ = false;
   Duration max_entry_timeout_{};

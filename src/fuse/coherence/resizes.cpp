@@ -268,10 +268,30 @@ void Coherence::probe_stall(InodeId inode_id, const std::function<bool()>& is_pr
 // has woken.
 void Coherence::run_after_all_threads(InodeId inode_id, Task task) {
   const auto run_pass = [this, inode_id](Task on_done) {
-    kernel_.invalidate_pages(inode_id, {}, /*may_be_dirty=*/true, {kAllThreads},
-                             std::move(on_done));
+    thread_scan_tasks_[inode_id].push_back(std::move(on_done));
+    start_thread_scan();
   };
   run_pass(std::bind_front(run_pass, std::move(task)));
+}
+
+// A scan occupies a thread of the daemon, so one runs at a time and serves all earlier tasks.
+void Coherence::start_thread_scan() {
+  if (thread_scan_tasks_.empty() || std::exchange(is_scanning_threads_, true)) {
+    return;
+  }
+  auto on_scanned = [this, tasks_by_inode =
+                               std::exchange(thread_scan_tasks_, {})](const std::vector<InodeId>&) {
+    for (const auto& entry : tasks_by_inode) {
+      kernel_.invalidate_pages(entry.first, {}, /*may_be_dirty=*/true, {}, [tasks = entry.second] {
+        for (const Task& task : tasks) {
+          task();
+        }
+      });
+    }
+    is_scanning_threads_ = false;
+    start_thread_scan();
+  };
+  kernel_.invalidate_inodes({}, {kAllThreads}, std::move(on_scanned));
 }
 
 }  // namespace epochfs::fuse

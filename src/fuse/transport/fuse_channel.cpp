@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
+#include <tuple>
 
 #include "base/cpu_count.h"
 #include "base/thread_name.h"
@@ -149,22 +150,25 @@ void FuseChannel::wait_for_replies() const {
   }
 }
 
-void FuseChannel::wait_for_queued_requests() const {
-  pollfd event{fuse_session_fd(session_), POLLIN, 0};
-  while (poll(&event, 1, 0) > 0 && event.revents == POLLIN && !is_stopping_) {
-    std::this_thread::sleep_for(std::chrono::microseconds(20));
-  }
+// The kernel appends its answer to the queue of requests. It sends none if it lacks the inode, and
+// then has no request for it either.
+void FuseChannel::wait_for_queued_requests(fuse_ino_t file_id) const {
+  std::ignore = read_cached_data(file_id, {});
   wait_for_earlier_requests();
 }
 
 std::string FuseChannel::read_cached_data(fuse_ino_t inode_id, const ByteRange& range) const {
   const uint64_t retrieval_id = ++last_retrieval_id_;
-  if (send_retrieve_notification(fuse_session_fd(session_), retrieval_id, inode_id, range)) {
-    wait_for_queued_requests();
+  const bool is_sent =
+      send_retrieve_notification(fuse_session_fd(session_), retrieval_id, inode_id, range);
+  while (is_sent && !is_stopping_) {
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+    const MutexLock lock(retrieval_mutex_);
+    if (auto entry = retrieved_data_.extract(retrieval_id)) {
+      return std::move(entry.mapped());
+    }
   }
-  const MutexLock lock(retrieval_mutex_);
-  auto entry = retrieved_data_.extract(retrieval_id);
-  return entry ? std::move(entry.mapped()) : std::string();
+  return {};
 }
 
 std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {

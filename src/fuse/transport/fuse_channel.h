@@ -80,8 +80,9 @@ class FuseChannel {
   void refuse_requests() { is_refusing_ = true; }
   // Returns once every reply that a handler has made so far is written. The lock must not be held.
   void wait_for_replies() const;
-  // Returns once every request that the kernel has queued so far is dispatched. The same applies.
-  void wait_for_queued_requests() const;
+  // Returns once every request for the regular file that the kernel has queued so far is
+  // dispatched. Later requests do not delay it. The same applies.
+  void wait_for_queued_requests(fuse_ino_t file_id) const;
   // See Kernel::read_cached_data. The same applies.
   [[nodiscard]] std::string read_cached_data(fuse_ino_t inode_id, const ByteRange& range) const;
   // Whether the kernel allows shared mappings of direct handles. Requires the lock.

@@ -72,9 +72,9 @@ void KernelNotifier::stop_threads() {
   }
 }
 
-void KernelNotifier::run_after_queued_requests(Task task) {
-  submit_job([this, task = std::move(task)]() mutable {
-    channel_.wait_for_queued_requests();
+void KernelNotifier::run_after_queued_requests(InodeId file_id, Task task) {
+  submit_job([this, file_id, task = std::move(task)]() mutable {
+    channel_.wait_for_queued_requests(file_id);
     return std::move(task);
   });
 }
@@ -108,7 +108,7 @@ void KernelNotifier::invalidate_pages(InodeId inode_id, std::vector<ByteRange> r
       send_inode_invalidation(get_device(), channel_.get_node_id(inode_id), range);
     }
     if (may_be_dirty) {
-      channel_.wait_for_queued_requests();
+      channel_.wait_for_queued_requests(inode_id);
     }
     return std::move(on_done);
   });
@@ -123,7 +123,8 @@ void KernelNotifier::read_cached_data(InodeId inode_id, ByteRange range,
 }
 
 void KernelNotifier::expire_names(InodeId parent_id, std::vector<std::string> names, Task on_done) {
-  submit_job([this, parent_id, names = std::move(names), on_done = std::move(on_done)]() mutable {
+  submit_lock_job(parent_id, [this, parent_id, names = std::move(names),
+                              on_done = std::move(on_done)]() mutable {
     for (const std::string& name : names) {
       send_entry_invalidation(get_device(), channel_.get_node_id(parent_id), name,
                               /*is_expire_only=*/true);
@@ -134,14 +135,19 @@ void KernelNotifier::expire_names(InodeId parent_id, std::vector<std::string> na
 
 std::function<bool()> KernelNotifier::pass_inode_lock(InodeId inode_id, Task on_done) {
   const auto sender_id = std::make_shared<std::atomic<pid_t>>(0);
-  submit_job([=, this, on_done = std::move(on_done)] {
+  const auto is_started = std::make_shared<std::atomic<bool>>(false);
+  const bool is_queued = submit_lock_job(inode_id, [=, this, on_done = std::move(on_done)] {
+    *is_started = true;
     *sender_id = gettid();
     send_entry_invalidation(get_device(), channel_.get_node_id(inode_id), ".",
                             /*is_expire_only=*/true);
     *sender_id = 0;
     return on_done;
   });
-  return [sender_id] { return is_sleeping_in_notification(*sender_id) && *sender_id != 0; };
+  return [=] {
+    return (is_queued && !*is_started) ||
+           (is_sleeping_in_notification(*sender_id) && *sender_id != 0);
+  };
 }
 
 // Before Linux 6.18, only dropping a dentry releases its inode. That detaches what is mounted on
@@ -154,8 +160,11 @@ void KernelNotifier::release_inodes(std::vector<UnusedInode> inodes) {
       const std::set<std::string> mount_point_names = system::list_mount_point_names();
       for (const UnusedInode& inode : inodes) {
         if (inode.parent_id != 0 && !mount_point_names.contains(inode.name)) {
-          send_entry_invalidation(get_device(), channel_.get_node_id(inode.parent_id), inode.name,
-                                  /*is_expire_only=*/false);
+          submit_lock_job(inode.parent_id, [this, inode]() -> Task {
+            send_entry_invalidation(get_device(), channel_.get_node_id(inode.parent_id), inode.name,
+                                    /*is_expire_only=*/false);
+            return nullptr;
+          });
         }
       }
     }
@@ -272,6 +281,37 @@ void KernelNotifier::submit_job(Job job) {
   } else {
     state_changed_.notify_one();
   }
+}
+
+bool KernelNotifier::submit_lock_job(InodeId inode_id, Job job) {
+  {
+    const MutexLock lock(mutex_);
+    if (const auto [entry, is_first] = lock_jobs_.try_emplace(inode_id); !is_first) {
+      entry->second.push_back(std::move(job));
+      return true;
+    }
+  }
+  start_lock_job(inode_id, std::move(job));
+  return false;
+}
+
+void KernelNotifier::start_lock_job(InodeId inode_id, Job job) {
+  submit_job([this, inode_id, job = std::move(job)] {
+    Task completion = job();
+    Job next_job;
+    {
+      const MutexLock lock(mutex_);
+      std::list<Job>& jobs = lock_jobs_.at(inode_id);
+      if (jobs.empty()) {
+        lock_jobs_.erase(inode_id);
+        return completion;
+      }
+      next_job = std::move(jobs.front());
+      jobs.pop_front();
+    }
+    start_lock_job(inode_id, std::move(next_job));
+    return completion;
+  });
 }
 
 void KernelNotifier::start_thread() {

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <list>
+#include <map>
 #include <thread>
 #include <vector>
 
@@ -24,8 +26,8 @@ class KernelNotifier final : public Kernel {
   // Drops the queued jobs and waits for the running ones, so `channel` must still answer requests.
   // Afterwards no callback runs. Idempotent. Must not be called from a task.
   void stop_threads();
-  // Runs `task` in the runtime once the requests that the kernel has queued so far are dispatched.
-  void run_after_queued_requests(Task task);
+  // Runs `task` in the runtime after FuseChannel::wait_for_queued_requests.
+  void run_after_queued_requests(InodeId file_id, Task task);
 
   void invalidate_inode(const InodeNotification& inode) override;
   void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
@@ -53,6 +55,10 @@ class KernelNotifier final : public Kernel {
   using Job = std::function<Task()>;
 
   void submit_job(Job job);
+  // For a job that waits only for the lock of the inode. Those run in order, so that a lock that
+  // stays held blocks one thread. Returns whether `job` follows an earlier one.
+  bool submit_lock_job(InodeId inode_id, Job job);
+  void start_lock_job(InodeId inode_id, Job job);
   // Requires `mutex_`.
   void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run_jobs();
@@ -67,6 +73,8 @@ class KernelNotifier final : public Kernel {
   std::condition_variable_any job_added_;
   std::condition_variable_any state_changed_;
   std::deque<Job> jobs_ ABSL_GUARDED_BY(mutex_);
+  // For each inode with a submitted lock job, the later ones.
+  std::map<InodeId, std::list<Job>> lock_jobs_ ABSL_GUARDED_BY(mutex_);
   std::vector<Task> completions_ ABSL_GUARDED_BY(mutex_);
   size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t started_job_count_ ABSL_GUARDED_BY(mutex_) = 0;
