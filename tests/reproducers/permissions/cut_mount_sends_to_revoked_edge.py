@@ -7,8 +7,6 @@ With --control, the office is not cut off.
 """
 
 import os
-import signal
-import subprocess
 import time
 
 from support.cluster import start_cluster
@@ -34,9 +32,7 @@ def run_case():
         os.mkdir(f"{mount_path}/project")
         write_file(f"{mount_path}/project/public", b"public")
         run_epochfs("flush", mount_path)
-        edge_pid = cluster.pids["edge-0"]
-        edge_command = read_file(f"/proc/{edge_pid}/cmdline").split(b"\0")[:-1]
-        os.kill(edge_pid, signal.SIGKILL)
+        cluster.kill_node("edge-0")
         time.sleep(0.5)
         secret = os.urandom(3000)
         write_file(f"{mount_path}/project/key", secret)
@@ -47,7 +43,7 @@ def run_case():
         time.sleep(1 if IS_CONTROL else 6)
         if not IS_CONTROL and get_status(mount_path)["session"]["is_lease_valid"]:
             raise RuntimeError("the lease is still valid")
-        cluster.start_process(*edge_command, stderr=subprocess.DEVNULL)
+        cluster.start_node("edge-0")
         time.sleep(3)
         has_data = contains_bytes(f"{cluster.directory}/data/edge-0", secret[1000:1032])
         return "revoked_edge_has_data=False", f"revoked_edge_has_data={has_data}"
