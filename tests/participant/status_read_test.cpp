@@ -68,5 +68,27 @@ TEST_F(StatusRead, AChangeAfterTheBarrierMakesTheReaderTakeTheLease) {
   EXPECT_TRUE(reply->value().shard().acquire().snapshots().empty());
 }
 
+TEST_F(StatusRead, TheHolderKeepsTheNamesIfALaterReleaseOvertakesItsBarrier) {
+  const KeyRange status_range = make_key_range(kRootInodeId, kStatusPosition);
+  shard.acquire_range(kHolder, make_object_range(kRootInodeId, kStatusPosition), kEdgeBacked);
+  proto::AcquireRequest read = make_acquire(make_attribute_range(kRootInodeId), kShared, 2);
+  *read.add_desired() = make_lease(make_object_range(kRootInodeId), kShared);
+  read.add_status_read_ids(kRootInodeId);
+  shard.send_acquire(kReader, read);
+  shard.send_acquire(kReader, status_range, kExclusive, 1);
+  const std::vector<proto::Recall> recalls = shard.take_recalls(kHolder);
+  ASSERT_LT(recalls.front().generation(), recalls.back().generation());
+
+  shard.send_release(kHolder, recalls.back().generation());
+  proto::ShardRequest barrier;
+  barrier.mutable_release()->set_generation(recalls.front().generation());
+  barrier.mutable_release()->add_kept_status_ids(kRootInodeId);
+  shard.send_request(kHolder, barrier);
+
+  const KeyRange name_range = make_key_range(kRootInodeId, get_entry_position("absent"));
+  EXPECT_FALSE(*shard.send_acquire(kLateReader, name_range, kShared));
+  EXPECT_EQ(shard.take_recalls(kHolder).size(), 1);
+}
+
 }  // namespace
 }  // namespace epochfs::server

@@ -100,10 +100,14 @@ void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequ
     }
   }
   for (const InodeId inode_id : recalls_.get_status_read_ids(session_id, request.generation())) {
-    if (std::ranges::count(request.kept_status_ids(), inode_id) != 0 &&
-        is_exclusive(tables_.leases.get_mode(session_id, {inode_id, kStatusPosition}))) {
-      retained_modes.assign_value(make_object_range(inode_id, kStatusPosition),
-                                  proto::LEASE_MODE_EDGE_BACKED);
+    if (std::ranges::count(request.kept_status_ids(), inode_id) == 0) {
+      continue;
+    }
+    // The holder keeps using the names even if the release of another recall has lowered the
+    // status.
+    retained_modes.assign_value(make_object_range(inode_id, kStatusPosition),
+                                proto::LEASE_MODE_EDGE_BACKED);
+    if (is_exclusive(tables_.leases.get_mode(session_id, {inode_id, kStatusPosition}))) {
       scheduler_.pass_barrier(inode_id, session_id, request);
     }
   }
