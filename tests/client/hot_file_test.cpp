@@ -50,7 +50,7 @@ class HotFile : public testing::Test {
   std::vector<TestClient*> clients_;
 };
 
-TEST_F(HotFile, AMergedChangeKeepsTheDataVersion) {
+TEST_F(HotFile, ATimeChangeKeepsTheDataVersion) {
   ASSERT_OK(owner_.write_file(kPath, 0, "y"));
   const DataVersion expected_version = get_data_version(read_status(owner_));
   for (TestClient* client : clients_) {
@@ -60,15 +60,15 @@ TEST_F(HotFile, AMergedChangeKeepsTheDataVersion) {
   EXPECT_EQ(get_data_version(read_status(cluster_.add_client())), expected_version);
 }
 
-TEST_F(HotFile, ConcurrentChangesTakeOneRoundTripAndKeepTheCachedData) {
+TEST_F(HotFile, ConcurrentChangesCompleteAndKeepTheCachedData) {
   const ClientStatus earlier_status = clients_[0]->get_status();
-  for (int round = 0; round < 400; ++round) {  // Longer than the timeout of the hot state.
+  for (int round = 0; round < 400; ++round) {
     std::vector<std::shared_ptr<std::optional<Result<void>>>> outcomes;
     outcomes.reserve(clients_.size());
     for (TestClient* client : clients_) {
       outcomes.push_back(start_change(*client, kTouch));
     }
-    cluster_.run_for(3 * kRoundTrip / 2);
+    cluster_.run_for(std::ssize(clients_) * 3 * kRoundTrip);
     for (const auto& outcome : outcomes) {
       ASSERT_TRUE(outcome->has_value()) << "round=" << round;
       ASSERT_OK(**outcome);
@@ -111,9 +111,21 @@ TEST_F(HotFile, AWriteAndAModeChangeReachEveryHolder) {
   }
 }
 
-TEST_F(HotFile, ACutOfficeBlocksNoChangeAndNoReader) {
+TEST_F(HotFile, ACancelledChangeDoesNotOverwriteALaterOne) {
+  cluster_.isolate_host(clients_.back()->get_address());
+  clients_.back()->set_timeout(100ms);
+  std::ignore = clients_.back()->set_attributes(kPath, {.modification_time_ns = 5});
+  const auto outcome = start_change(*clients_[0], {.modification_time_ns = 7});
+  cluster_.run_for(1s);
+  cluster_.heal_all_cuts();
+  cluster_.run_for(kLease);
+  ASSERT_OK(outcome->value());
+  EXPECT_EQ(read_status(owner_).modification_time_ns(), 7);
+}
+
+TEST_F(HotFile, ACutOfficeBlocksChangesAndReadersOnlyUntilItsExpiry) {
   cluster_.cut_site(1);
-  owner_.set_timeout(1s);
+  owner_.set_timeout(2 * kLease);
   ASSERT_OK(owner_.set_attributes(kPath, kTouch));
   EXPECT_EQ(owner_.read_file(kPath), content_);
 }

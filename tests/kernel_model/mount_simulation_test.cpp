@@ -84,7 +84,6 @@ TEST_P(MountSimulation, GivesOnlyRightAnswersForAHotFile) {
     const Result<uint64_t> result = run_mount_simulation(seed);
     EXPECT_TRUE(result) << "seed=" << seed << ": " << result.error().message;
   }
-  EXPECT_NE(get_probe_counter("client.hot_file_change"), 0);
 }
 
 TEST_P(MountSimulation, GivesOnlyRightAnswersDuringResizes) {

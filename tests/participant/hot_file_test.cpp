@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "participant/change_recorder.h"
+#include "server/participant/marker_set.h"
 
 namespace epochfs::server {
 namespace {
@@ -21,14 +22,20 @@ class HotFileLeases : public testing::Test {
   }
 
   proto::AcquireRequest make_read_request() const {
-    proto::AcquireRequest request =
-        make_acquire({{file_id, kAccessPosition}, {file_id, kStatusPosition + 1}}, kShared);
-    request.set_accepts_hot_files(true);
-    return request;
+    return make_acquire(make_attribute_range(file_id), kShared);
   }
 
   proto::Object read_file(SessionId session_id) {
     return shard.await_acquire(session_id, make_read_request()).shard().acquire().objects().at(0);
+  }
+
+  // Stores what a leader of release 0.2.0 leaves behind. Sessions 2 to kWriter hold the status.
+  void store_hot_state() {
+    for (SessionId session_id = 2; session_id <= kWriter; ++session_id) {
+      read_file(session_id);
+    }
+    MarkerSet(shard.get_records(), RecordPrefix::kHotObject).set_marker(file_id, true);
+    shard.start_next_term();
   }
 
   // Sessions 2 to kWriter ask to change the times.
@@ -64,13 +71,14 @@ class HotFileLeases : public testing::Test {
 };
 
 TEST_F(HotFileLeases, ASharedLeaseChangesOnlyTheTimes) {
-  request_time_changes();
+  const proto::Access access = read_file(kWriter).access();
+  store_hot_state();
   proto::ChangeSet part = make_time_change(kWriter);
   proto::ObjectChange& change = *part.mutable_objects(0);
   change.set_truncation_offset(0);
   change.mutable_status()->set_size_bytes(1);
   change.add_writes()->set_data("x");
-  *change.mutable_access() = read_file(kWriter).access();
+  *change.mutable_access() = access;
   EXPECT_THAT(shard.commit_part(kWriter, part), HasSubstr("no exclusive lease"));
   change.clear_access();
   ASSERT_EQ(shard.commit_part(kWriter, part), "");
@@ -82,7 +90,7 @@ TEST_F(HotFileLeases, ASharedLeaseChangesOnlyTheTimes) {
 }
 
 TEST_F(HotFileLeases, AReadWaitsForAValidatedChangeUntilItsWriterReleasesTheStatus) {
-  request_time_changes();
+  store_hot_state();
   ASSERT_FALSE(shard.validate_part(kWriter, make_time_change(kWriter)).has_rejection());
   shard.start_next_term();
   const PendingReply reply = shard.send_acquire(kReader, make_read_request());
@@ -94,35 +102,26 @@ TEST_F(HotFileLeases, AReadWaitsForAValidatedChangeUntilItsWriterReleasesTheStat
 }
 
 TEST_F(HotFileLeases, AChangeNeedsTheLeaseAndWritePermission) {
-  request_time_changes();
+  store_hot_state();
   shard.credentials[kReader].add_user_ids(100);
   EXPECT_THAT(shard.commit_part(kReader, make_time_change(kReader)),
               HasSubstr("no exclusive lease"));
-  ASSERT_TRUE(read_file(kReader).is_hot());
-  proto::ChangeSet part = make_time_change(kReader);
-  EXPECT_THAT(shard.commit_part(kReader, part), HasSubstr("may not write"));
+  shard.credentials[kWriter].add_user_ids(100);
+  proto::ChangeSet part = make_time_change(kWriter);
+  EXPECT_THAT(shard.commit_part(kWriter, part), HasSubstr("may not write"));
   part.mutable_objects(0)->mutable_status()->clear_modification_time_update();
-  EXPECT_THAT(shard.commit_part(kReader, part), HasSubstr("may not write"));
+  EXPECT_THAT(shard.commit_part(kWriter, part), HasSubstr("may not write"));
 }
 
-TEST_F(HotFileLeases, SessionsWithoutWritePermissionDoNotMakeAFileHot) {
-  for (SessionId session_id = 2; session_id <= kWriter; ++session_id) {
-    shard.credentials[session_id].add_user_ids(100);
-  }
-  request_time_changes();
-  EXPECT_FALSE(read_file(kReader).is_hot());
-}
-
-TEST_F(HotFileLeases, NoFileIsHotUntilAllServersAreUpgraded) {
-  shard.set_format_version(1);
+TEST_F(HotFileLeases, NoFileBecomesHot) {
   request_time_changes();
   EXPECT_THAT(shard.commit_part(kWriter, make_time_change(kWriter)),
               HasSubstr("a time update requires a hot file"));
   EXPECT_FALSE(read_file(kReader).is_hot());
 }
 
-TEST_F(HotFileLeases, AnOldMountGetsAnExactStatus) {
-  request_time_changes();
+TEST_F(HotFileLeases, AReaderGetsAnExactStatus) {
+  store_hot_state();
   ASSERT_EQ(shard.commit_part(kWriter, make_time_change(kWriter)), "");
   EXPECT_THAT(
       shard.acquire_range(kReader, make_key_range(file_id, kAccessPosition), kShared).snapshots(),
@@ -134,6 +133,26 @@ TEST_F(HotFileLeases, AnOldMountGetsAnExactStatus) {
   EXPECT_THAT(grant.snapshots(), testing::IsEmpty());
   EXPECT_FALSE(grant.objects().at(0).is_hot());
   EXPECT_EQ(grant.objects().at(0).status().modification_time_ns(), 7);
+}
+
+TEST_F(HotFileLeases, AStatusReadDuringTheCoolingPassesTheBarrierOfTheNextWriter) {
+  store_hot_state();
+  shard.send_acquire(kCreator, make_key_range(file_id, kStatusPosition), kExclusive);
+  proto::AcquireRequest request = make_read_request();
+  request.add_status_read_ids(file_id);
+  const PendingReply reply = shard.send_acquire(kReader, request);
+  for (SessionId session_id = kCreator; session_id <= kWriter; ++session_id) {
+    for (const proto::Recall& recall : shard.take_recalls(session_id)) {
+      shard.send_release(session_id, recall.generation());
+    }
+  }
+
+  proto::ShardRequest barrier;
+  barrier.mutable_release()->set_generation(shard.take_recalls(kCreator).at(0).generation());
+  barrier.mutable_release()->add_kept_status_ids(file_id);
+  barrier.mutable_release()->set_barrier_sequence(UINT64_MAX);
+  shard.send_request(kCreator, barrier);
+  EXPECT_TRUE(reply->has_value());
 }
 
 }  // namespace

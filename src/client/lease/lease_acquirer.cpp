@@ -263,7 +263,6 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
         std::max(request->after_sequence, get_released_sequence(make_object_range(inode_id)));
   }
   const uint32_t record_limit = message.prefetch().record_limit();
-  message.set_accepts_hot_files(true);
   proto::ShardRequest shard_request;
   shard_request.set_may_free_space(
       is_exclusive(message.prefetch().mode()) ||

@@ -31,8 +31,7 @@ const proto::Status* StatusSnapshots::find_status(InodeId inode_id, TimePoint st
   }
   Snapshot& snapshot = element->second;
   const Inode* inode = cache_.find_inode(inode_id);
-  const bool has_fixed_size =
-      inode != nullptr && (inode->is_directory() || (snapshot.is_hot && inode->is_hot));
+  const bool has_fixed_size = inode != nullptr && inode->is_directory();
   if (!options.is_lease_optional && !(snapshot.is_hot && has_fixed_size)) {
     return nullptr;
   }

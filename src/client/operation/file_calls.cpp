@@ -37,11 +37,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
       changes.mode || changes.user_id || changes.group_id || changes.extended_attribute ||
       (changes.size_bytes && has_privileges(session_->cache.find_inode(inode_id), 0));
   const bool changes_times = changes.access_time_ns || changes.modification_time_ns;
-  if (changes_times && !is_access_changed && !changes.size_bytes) {
-    check.require_time_change(inode_id);
-  } else {
-    check.require_object_change(inode_id, is_access_changed);
-  }
+  check.require_object_change(inode_id, is_access_changed);
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode,
                    changes.size_bytes ? get_regular_file(inode_id) : get_inode(inode_id));

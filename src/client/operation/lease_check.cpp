@@ -24,11 +24,6 @@ const proto::Status* LeaseCheck::require_attributes(InodeId inode_id, InodeId di
       is_held ? nullptr
               : session_.acquirer.get_snapshots().find_status(
                     inode_id, needs_.start_time.value_or(start_time_), options);
-  // The lease on a hot file keeps its size current, so a call that needs no times never waits.
-  if (status == nullptr && !is_held && !options.needs_current_status && is_hot(inode_id)) {
-    const Inode& inode = *session_.cache.find_inode(inode_id);
-    status = inode.is_directory() ? nullptr : &inode.status;
-  }
   if (status != nullptr) {
     require_access(inode_id, directory_id);
   } else {
@@ -103,37 +98,17 @@ void LeaseCheck::require_write_back(InodeId inode_id, bool is_access_changed) {
   skips_missing_leases_ = false;
 }
 
-void LeaseCheck::require_time_change(InodeId inode_id) {
-  const Inode* file = session_.cache.find_inode(inode_id);
-  // Reserved pages need the exclusive lease anyway.
-  if (file == nullptr || file->access.type() != proto::FILE_TYPE_REGULAR ||
-      file->page_reservation || needs_.was_denied) {
-    require_object_change(inode_id, /*is_access_changed=*/false);
-    return;
-  }
-  const bool is_merged = require_mergeable_status(inode_id, {inode_id});
-  require_access(inode_id);
-  if (!is_merged) {
-    require_pins(file->get_parent_id());
-  }
-}
-
 void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding) {
   const LeaseMiss miss{
       .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = is_adding};
   require_exclusive({directory_id, name.position}, miss);
-  require_mergeable_status(directory_id, miss);
-  require_pins(directory_id);
-}
-
-bool LeaseCheck::require_mergeable_status(InodeId inode_id, const LeaseMiss& miss) {
-  const bool is_merged = is_hot(inode_id);
+  const bool is_merged = is_hot(directory_id);
   changes_hot_object_ = changes_hot_object_ || is_merged;
-  LeaseNeed status = make_exclusive_need({inode_id, kStatusPosition}, miss.directory_id);
+  LeaseNeed status = make_exclusive_need({directory_id, kStatusPosition}, directory_id);
   status.is_held = status.is_held || is_merged;
   status.is_mergeable = true;
   require_mode(status, miss);
-  return is_merged;
+  require_pins(directory_id);
 }
 
 void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {

@@ -30,8 +30,6 @@ class LeaseCheck {
   // The same for a file with reserved pages. It requires only leases that the session holds,
   // because a recall may be waiting for the change. Only edge saves need the others.
   void require_write_back(InodeId inode_id, bool is_access_changed);
-  // For a change to the object's times only.
-  void require_time_change(InodeId inode_id);
   // For the write-back of pages, which arrives one page at a time and has no caller to inform.
   void skip_commit_wait() { skips_commit_wait_ = true; }
 
@@ -55,8 +53,6 @@ class LeaseCheck {
   void require_shared(const KeyRange& range, const LeaseMiss& miss);
   void require_exclusive(Key key, const LeaseMiss& miss);
   LeaseNeed make_exclusive_need(Key key, InodeId directory_id);
-  // Returns whether the object is hot.
-  bool require_mergeable_status(InodeId inode_id, const LeaseMiss& miss);
   void require_pins(InodeId directory_id);
   [[nodiscard]] bool is_hot(InodeId inode_id) const;
   [[nodiscard]] bool should_request_backing(InodeId inode_id) const;

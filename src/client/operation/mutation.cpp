@@ -3,22 +3,11 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/probe.h"
 #include "client/operation/privileges.h"
 #include "model/hot_object.h"
 #include "model/limits.h"
 
 namespace epochfs::client {
-namespace {
-
-proto::TimeUpdate get_time_update(std::optional<int64_t> time_ns) {
-  if (!time_ns) {
-    return proto::TIME_UPDATE_NONE;
-  }
-  return time_ns == kCurrentTime ? proto::TIME_UPDATE_CURRENT : proto::TIME_UPDATE_GIVEN;
-}
-
-}  // namespace
 
 Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const ShardCost> costs)
     : session_(session),
@@ -135,8 +124,7 @@ void Mutation::destroy_if_unused(Inode& inode) {
 
 void Mutation::report_change(Inode& inode) {
   // The cached status of a hot directory only carries the time of the change to its shard.
-  // Changes to a hot file wait for each other, because folding would keep only the last updates.
-  if (!inode.is_hot || !inode.is_directory()) {
+  if (!inode.is_hot) {
     record_changed_keys(make_key_range(inode.inode_id, kStatusPosition));
   }
   session_.activity.record_change(inode, start_time_);
@@ -171,12 +159,6 @@ void Mutation::set_times(Inode& inode, const AttributeChanges& changes) {
   status.set_access_time_ns(resolve_time(changes.access_time_ns, status.access_time_ns()));
   status.set_modification_time_ns(
       resolve_time(changes.modification_time_ns, status.modification_time_ns()));
-  if (inode.is_hot) {
-    PROBE("client.hot_file_change");
-    status.set_access_time_update(get_time_update(changes.access_time_ns));
-    status.set_modification_time_update(get_time_update(changes.modification_time_ns));
-    pending_changes_.value().hot_shard_ids.insert(get_shard_id(inode.inode_id));
-  }
 }
 
 void Mutation::drop_privileges(Inode& inode, uint32_t mode_bits) {

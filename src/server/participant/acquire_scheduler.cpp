@@ -278,13 +278,17 @@ bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
 
 bool AcquireScheduler::prepare_grant(Waiter& waiter) {
   hot_objects_.switch_objects(waiter.id.origin, waiter.request);
+  if (hot_objects_.awaits_cooling(waiter.request)) {
+    poll_waiter(
+        waiter);  // The hot period may have ended after the last check that starts a cooling.
+    return false;
+  }
   const SessionId session_id = waiter.get_session_id();
   return std::ranges::none_of(waiter.request.required(),
                               [&](const proto::Lease& lease) {
                                 return recalls_.overlaps_recall(session_id, get_range(lease));
                               }) &&
-         !has_required_conflict(tables_.leases, session_id, waiter.request) &&
-         !hot_objects_.awaits_cooling(waiter.request);
+         !has_required_conflict(tables_.leases, session_id, waiter.request);
 }
 
 bool AcquireScheduler::is_waiting_for_recovery(const Waiter& waiter) {

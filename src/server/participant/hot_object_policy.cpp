@@ -13,9 +13,8 @@
 namespace epochfs::server {
 namespace {
 
-// Release 0.1.0 would merge a change to a hot file like one to a directory, and would not erase a
-// prepared change.
-constexpr uint32_t kHotFileFormatVersion = 2;
+// Release 0.1.0 would not erase a prepared change.
+constexpr uint32_t kPreparedChangeFormatVersion = 2;
 
 constexpr KeyRange get_status_range(InodeId inode_id) {
   return make_key_range(inode_id, kStatusPosition);
@@ -87,7 +86,7 @@ void HotObjectPolicy::record_change(SessionId session_id, const proto::ObjectCha
 }
 
 void HotObjectPolicy::prepare_part(SessionId session_id, const proto::ChangeSet& part) {
-  if (!has_format_version(context_.get_cluster_map(), kHotFileFormatVersion)) {
+  if (!has_format_version(context_.get_cluster_map(), kPreparedChangeFormatVersion)) {
     return;
   }
   for (const proto::ObjectChange& change : part.objects()) {
@@ -123,21 +122,16 @@ void HotObjectPolicy::narrow_request(proto::AcquireRequest& request) {
   google::protobuf::RepeatedPtrField<proto::Lease> narrowed;
   for (proto::Lease& lease : *request.mutable_required()) {
     const InodeId inode_id = lease.begin_inode_id();
-    const bool is_file = is_hot_file(inode_id);
-    if (is_file && covers_status(lease) && !request.accepts_hot_files()) {
-      contention_.forbid_hot_state(inode_id, context_.get_runtime().get_time());
-    }
     if (is_hot(lease) && !should_be_hot(inode_id)) {
       cool_object(inode_id);
     }
-    if (!is_hot(lease)) {
+    if (!is_hot(lease) || is_hot_file(inode_id)) {
       narrowed.Add(std::move(lease));
     } else if (is_mergeable(request, inode_id) && should_be_hot(inode_id)) {
       append_narrowed_lease(lease, proto::LEASE_MODE_SHARED, narrowed);
     } else {
       append_narrowed_lease(
-          lease, is_file || is_exclusive(lease.mode()) ? lease.mode() : proto::LEASE_MODE_NONE,
-          narrowed);
+          lease, is_exclusive(lease.mode()) ? lease.mode() : proto::LEASE_MODE_NONE, narrowed);
     }
   }
   *request.mutable_required() = std::move(narrowed);
@@ -195,7 +189,7 @@ void HotObjectPolicy::add_snapshots(SessionId session_id, const proto::AcquireRe
   absl::btree_set<InodeId> inode_ids;
   for (const proto::Lease& lease : request.required()) {
     if (tables_.hot_objects.contains(lease.begin_inode_id()) &&
-        (covers_status(lease) || !is_hot_file(lease.begin_inode_id()))) {
+        !is_hot_file(lease.begin_inode_id())) {
       inode_ids.insert(lease.begin_inode_id());
     }
   }
@@ -263,14 +257,12 @@ bool HotObjectPolicy::may_merge_changes(SessionId session_id, CredentialRights r
   proto::Object record;
   return is_readable(tables_.leases.get_mode(session_id, {inode_id, kAccessPosition})) &&
          tables_.objects.read_inode(inode_id, record) &&
-         (record.access().type() == proto::FILE_TYPE_DIRECTORY
-              ? rights.authorize_entry_change(record.access()).has_value()
-              : rights.may_write(record.access()));
+         rights.authorize_entry_change(record.access());
 }
 
 bool HotObjectPolicy::should_be_hot(InodeId inode_id) const {
   const TimePoint now = context_.get_runtime().get_time();
-  if (contention_.is_hot_state_forbidden(inode_id, now)) {
+  if (contention_.is_hot_state_forbidden(inode_id, now) || is_hot_file(inode_id)) {
     return false;
   }
   if (!contention_.is_hot(inode_id, now)) {
@@ -281,12 +273,8 @@ bool HotObjectPolicy::should_be_hot(InodeId inode_id) const {
     return true;
   }
   proto::Object record;
-  if (!tables_.objects.read_inode(inode_id, record) || record.access().parent_ids().empty()) {
-    return false;
-  }
-  return record.access().type() == proto::FILE_TYPE_DIRECTORY ||
-         (record.access().type() == proto::FILE_TYPE_REGULAR &&
-          has_format_version(context_.get_cluster_map(), kHotFileFormatVersion));
+  return tables_.objects.read_inode(inode_id, record) && !record.access().parent_ids().empty() &&
+         record.access().type() == proto::FILE_TYPE_DIRECTORY;
 }
 
 bool HotObjectPolicy::is_status_held(InodeId inode_id) const {
@@ -296,9 +284,7 @@ bool HotObjectPolicy::is_status_held(InodeId inode_id) const {
 
 void HotObjectPolicy::set_hot(InodeId inode_id, bool is_hot) {
   tables_.hot_objects.set_marker(inode_id, is_hot);
-  if (is_hot_file(inode_id)) {
-    PROBE("participant.file_became_hot");
-  } else if (is_hot) {
+  if (is_hot) {
     PROBE("participant.directory_became_hot");
   } else {
     PROBE("participant.object_cooled");

@@ -16,7 +16,7 @@ namespace epochfs::server {
 //
 // An object becomes hot, or stops being hot, only while no session holds its status. So each holder
 // knows what its lease means. While the object is hot, the status is never leased exclusively. Only
-// writers lease that of a directory. That of a file still covers its size and data.
+// writers lease it. A file that release 0.2.0 has made hot cools at the first request for it.
 class HotObjectPolicy {
  public:
   HotObjectPolicy(ShardContext& context, ShardTables& tables, RecallDispatcher& recalls,

@@ -32,11 +32,14 @@ void StatusReads::pass_barrier(InodeId inode_id, SessionId holder_id,
                                proto::AcquireRequest& request) {
   auto& read_ids = *request.mutable_status_read_ids();
   const auto read_id = std::find(read_ids.begin(), read_ids.end(), inode_id);
-  if (release.generation() > arrival_generation_ && read_id != read_ids.end() &&
-      replace_required_range(request, make_attribute_range(inode_id),
+  if (release.generation() <= arrival_generation_ || read_id == read_ids.end()) {
+    return;
+  }
+  // A request that cannot use the barrier must not let the holder keep the status again.
+  read_ids.erase(read_id);
+  if (replace_required_range(request, make_attribute_range(inode_id),
                              make_key_range(inode_id, kAccessPosition))) {
     PROBE("participant.status_barrier_passed");
-    read_ids.erase(read_id);
     barriers_.push_back({inode_id, holder_id, release.barrier_sequence()});
   }
 }
