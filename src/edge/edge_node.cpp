@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <map>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include "base/probe.h"
@@ -23,6 +22,7 @@ class EdgeService final : public EdgeNode {
       : runtime_(runtime),
         on_revocations_(options.on_revocations),
         store_(log, std::move(options)) {
+    report_revocations();
     runtime.set_accept_handler(lifetime_.guard_callback(
         [this](std::unique_ptr<Connection> connection) { add_peer(std::move(connection)); }));
   }
@@ -37,6 +37,14 @@ class EdgeService final : public EdgeNode {
     std::optional<uint64_t> unanswered_request_id;
     Lifetime lifetime;
   };
+
+  void report_revocations() const {
+    if (const auto& ids = store_.get_revoked_ids(); on_revocations_ && !ids.empty()) {
+      proto::CredentialRevocations revocations;
+      revocations.mutable_credential_ids()->Assign(ids.begin(), ids.end());
+      on_revocations_(revocations);
+    }
+  }
 
   void add_peer(std::unique_ptr<Connection> connection) {
     const uint64_t peer_id = next_peer_id_++;
@@ -70,7 +78,7 @@ class EdgeService final : public EdgeNode {
                                   const proto::Message& message) const {
     const bool is_server = credential.role() == proto::ROLE_SERVER;
     const bool is_client = credential.role() == proto::ROLE_CLIENT &&
-                           !revoked_credential_ids_.contains(credential.credential_id());
+                           !store_.get_revoked_ids().contains(credential.credential_id());
     if (message.has_edge_discard()) {
       const uint64_t writer_id = message.edge_discard().credential_id();
       return is_server ||
@@ -108,11 +116,11 @@ class EdgeService final : public EdgeNode {
         discard_session(peer.connection->get_peer_credential(), message.edge_discard());
         return {};
       case proto::Message::kRevocations:
-        if (on_revocations_) {
-          on_revocations_(message.revocations());
+        for (const uint64_t credential_id : message.revocations().credential_ids()) {
+          store_.revoke_credential(credential_id);
         }
-        revoked_credential_ids_.insert(message.revocations().credential_ids().begin(),
-                                       message.revocations().credential_ids().end());
+        store_.sync_changes([] {});
+        report_revocations();
         return {};
       default:
         return make_error(std::errc::protocol_error, "unexpected message_type={}",
@@ -252,7 +260,6 @@ class EdgeService final : public EdgeNode {
   EpochStore store_;
   std::map<uint64_t, Peer> peers_;
   uint64_t next_peer_id_ = 0;
-  std::set<uint64_t> revoked_credential_ids_;
   Lifetime lifetime_;
 };
 

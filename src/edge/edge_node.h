@@ -23,7 +23,8 @@ struct EdgeNodeOptions {
   uint64_t retained_log_count = 100'000;
   // While it returns true, the edge refuses new epochs as if it were at its capacity.
   std::function<bool()> is_disk_full = [] { return false; };
-  // Receives each list of revocations from the servers. May be null.
+  // Receives the stored revocations at the start, and after each list from the servers. May be
+  // null.
   std::function<void(const proto::CredentialRevocations&)> on_revocations;
 };
 

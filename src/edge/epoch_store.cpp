@@ -17,6 +17,8 @@ namespace {
 constexpr uint64_t kRecordOverheadBytes = 256;
 // Copied between two syncs, which bounds the delay of other requests.
 constexpr uint64_t kCompactionStepBytes = kMiB;
+// The log of a credential with this id stores its revocation.
+constexpr SessionId kRevocationSessionId = 0;
 
 // Returns whether forgetting `log` loses neither an epoch nor the fence of a running recovery.
 bool is_unused(const SessionLog& log) {
@@ -90,6 +92,12 @@ void EpochStore::discard_log(SessionLog& log) {
   }
 }
 
+void EpochStore::revoke_credential(uint64_t credential_id) {
+  if (revoked_ids_.insert(credential_id).second) {
+    write_state(find_or_create_log({kRevocationSessionId, credential_id}));
+  }
+}
+
 // A record is trimmed only once the record that superseded it is durable.
 void EpochStore::sync_changes(Task on_synced) {
   append_log_.sync_records(lifetime_.guard_callback(
@@ -131,6 +139,9 @@ void EpochStore::replay_record(Position position, std::string_view bytes) {
   log.committed_sequence = std::max(log.committed_sequence, record.committed_sequence());
   log.is_fenced |= record.is_fenced();
   log.is_discarded |= record.is_discarded();
+  if (record.is_revoked()) {
+    revoked_ids_.insert(key.credential_id);
+  }
   index_record(log, record, position, bytes.size());
 }
 
@@ -154,6 +165,10 @@ void EpochStore::finish_replay(SessionLog& log) {
   log.synced_sequence = end_sequence;
 }
 
+bool EpochStore::stores_revocation(const SessionLog& log) const {
+  return log.key.session_id == kRevocationSessionId && revoked_ids_.contains(log.key.credential_id);
+}
+
 void EpochStore::write_state(SessionLog& log) { write_record(log, {}); }
 
 void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
@@ -162,6 +177,7 @@ void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
   record.set_committed_sequence(log.committed_sequence);
   record.set_is_fenced(log.is_fenced);
   record.set_is_discarded(log.is_discarded);
+  record.set_is_revoked(stores_revocation(log));
   std::string bytes = serialize_message(record);
   const uint64_t size_bytes = bytes.size();
   index_record(log, record, append_log_.append_record(std::move(bytes)), size_bytes);
@@ -240,7 +256,7 @@ void EpochStore::relocate_oldest_records() {
     const auto [position, live_record] = *live_records_.begin();
     SessionLog& log = *live_record.log;
     copied_bytes += live_record.charged_bytes;
-    if (logs_.size() > options_.retained_log_count && is_unused(log)) {
+    if (logs_.size() > options_.retained_log_count && is_unused(log) && !stores_revocation(log)) {
       PROBE("edge.log_forgotten");
       release_record(position);
       logs_.erase(SessionLogKey(log.key));

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -75,6 +76,8 @@ class EpochStore {
   void fence_log(SessionLog& log);
   // Fences `log` and drops its epochs.
   void discard_log(SessionLog& log);
+  void revoke_credential(uint64_t credential_id);
+  [[nodiscard]] const std::set<uint64_t>& get_revoked_ids() const { return revoked_ids_; }
   void sync_changes(Task on_synced);
 
   // Returns a run from `after_sequence` + 1, bounded by `recover_reply_bytes`.
@@ -91,6 +94,7 @@ class EpochStore {
 
   void replay_record(Position position, std::string_view bytes);
   void finish_replay(SessionLog& log);
+  [[nodiscard]] bool stores_revocation(const SessionLog& log) const;
   void write_state(SessionLog& log);
   // Appends the epoch in `record`, if any, with the current state of `log`.
   void write_record(SessionLog& log, proto::EdgeLogRecord record);
@@ -109,6 +113,7 @@ class EpochStore {
   const EdgeNodeOptions options_;
   std::map<SessionLogKey, SessionLog> logs_;
   std::map<Position, LiveRecord> live_records_;
+  std::set<uint64_t> revoked_ids_;
   uint64_t live_bytes_ = 0;
   Position trim_position_ = 0;
   Position end_position_ = 0;
