@@ -39,6 +39,13 @@ groups:
           summary: Mount {{ $labels.instance }} has lost unsaved changes
           description: Its changes fail until `epochfs recover`. See "Discarded epochs".
 
+      - alert: EpochfsEpochRejected
+        expr: epochfs_shard_sessions{phase="rejected"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} has rejected an epoch that may have been saved
+          description: The edges keep it for `epochfs admin export`. See "Rejected epoch".
+
       - alert: EpochfsHistoryLost
         expr: epochfs_mount_history_lost == 1
         labels: {severity: critical}

@@ -55,6 +55,10 @@ int64_t ServerClock::take_timestamp(TimePoint now) {
   return time_ns;
 }
 
+uint64_t ServerClock::get_request_priority() const {
+  return static_cast<uint64_t>(std::max<int64_t>(estimate_time_ns(runtime_.get_time()), 1));
+}
+
 int64_t ServerClock::estimate_time_ns(TimePoint now) const {
   const int64_t local_time_ns = runtime_.get_wall_time_ns();
   return bounds_ ? std::clamp(local_time_ns, get_monotonic_ns(now) + bounds_->min_ns,

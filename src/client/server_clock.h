@@ -29,6 +29,8 @@ class ServerClock {
   [[nodiscard]] int64_t take_timestamp(TimePoint now);
   // The same, without the ordering against other timestamps.
   [[nodiscard]] int64_t estimate_time_ns(TimePoint now) const;
+  // Returns AcquireRequest.priority for an operation that starts now. It is never 0.
+  [[nodiscard]] uint64_t get_request_priority() const;
   // Returns the shortest round trip of any sample, or zero before the first.
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.value_or(Duration{}); }
   // The latest result of take_timestamp, or 0.

@@ -122,6 +122,7 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   cluster_map_ = opened.cluster_map;
   end_reason_.reset();
   is_epoch_rejected_ = false;
+  is_recovery_cancelled_ = false;
   opened.link->check_history(std::bind_front(&SessionLifeCycle::handle_history_loss, this));
   verifier_.start_session(opened, [this] { return session_->lease.is_valid(); });
   if (opened.server_time_ns) {
@@ -181,16 +182,22 @@ HomeShardMover::Handlers SessionLifeCycle::make_mover_handlers() {
       .close_session = [this] { close_session("it moved to another home shard"); }};
 }
 
-// The upper cache goes first, because closing frees the leases that it relies on.
 void SessionLifeCycle::close_session(std::string reason) {
   if (end_reason_) {
     return;
   }
   end_reason_ = std::move(reason);
   session_->lease.invalidate_lease();
+  send_close_request();
+}
+
+// The upper cache goes first, because closing frees the leases that it relies on.
+void SessionLifeCycle::send_close_request() {
   invalidate_upper_cache(session_lifetime_.guard_callback([this] {
     proto::Message request;
     request.mutable_close_session()->set_session_id(session_->context.session_id);
+    request.mutable_close_session()->set_last_returned_sequence(
+        session_->pipeline.get_last_returned_sequence());
     session_->link->send_request(std::move(request), Channel::kControl,
                                  [](const proto::Message&) {});
   }));
@@ -199,8 +206,16 @@ void SessionLifeCycle::close_session(std::string reason) {
 void SessionLifeCycle::handle_inactive_session(const proto::SessionState& state) {
   session_->lease.invalidate_lease();
   session_->pipeline.seal_epoch();
-  if (state.is_evicted()) {
-    end_reason_ = "the session was evicted; `epochfs admin export` retrieves what it had saved";
+  if (state.has_rejected_epoch()) {
+    end_reason_ = end_reason_.value_or("its recovery rejected an epoch");
+  } else if (state.is_evicted()) {
+    end_reason_ = "the session was evicted";
+  }
+  // The recovery need not wait for edges that can hold no uncommitted mutation.
+  if (state.phase() == proto::SESSION_PHASE_RECOVERING &&
+      session_->pipeline.get_last_returned_sequence() <= state.committed_sequence() &&
+      !std::exchange(is_recovery_cancelled_, true)) {
+    send_close_request();
   }
   // A pending mutation returns only once the shards have applied it. The renewals poll for that.
   const bool awaits_parts = state.has_unapplied_parts() && !session_->pending_mutations.is_empty();
@@ -221,6 +236,10 @@ void SessionLifeCycle::end_session(const proto::SessionState& state) {
   const bool may_repeat = state.phase() == proto::SESSION_PHASE_ENDED && !is_epoch_rejected_;
   if ((may_repeat ? pipeline.get_last_returned_sequence() : pipeline.get_last_user_sequence()) >
       committed_sequence) {
+    if (state.is_evicted()) {
+      end_reason_ = end_reason_.value_or(kExpiryReason) +
+                    "; `epochfs admin export` retrieves what it had saved";
+    }
     record_discarded_epochs(committed_sequence);
   } else if (!gate_.is_shutting_down) {
     PROBE("client.session_ended_without_loss");
@@ -265,7 +284,7 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
   gate_.session = nullptr;
   mover_.reset();
   session_.reset();
-  operations_.reset_states();
+  operations_.reset_states(/*repeats_mutations=*/!is_epoch_rejected_);
   if (gate_.is_shutting_down) {
     finish_shutdown();
     return;

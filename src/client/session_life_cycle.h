@@ -53,6 +53,7 @@ class SessionLifeCycle {
   [[nodiscard]] SessionEnvironment make_environment();
   [[nodiscard]] HomeShardMover::Handlers make_mover_handlers();
   void close_session(std::string reason);
+  void send_close_request();
   void handle_inactive_session(const proto::SessionState& state);
   void end_session(const proto::SessionState& state);
   // Fails every call from now on, because the ids and versions that the client and its upper cache
@@ -85,6 +86,7 @@ class SessionLifeCycle {
   proto::ClusterMap cluster_map_;
   std::optional<std::string> end_reason_;  // Set once this client closes the session.
   bool is_epoch_rejected_ = false;
+  bool is_recovery_cancelled_ = false;
   std::optional<DiscardedEpochs> discarded_;
   std::atomic<uint64_t> discard_count_ = 0;
   uint64_t store_discard_count_ = 0;

@@ -9,7 +9,7 @@ namespace epochfs {
 // Returns the name under which commands and metrics show a session's phase.
 [[nodiscard]] inline std::string_view get_phase_name(const proto::SessionState& state) {
   if (state.is_evicted()) {
-    return "evicted";
+    return state.has_rejected_epoch() ? "rejected" : "evicted";
   }
   switch (state.phase()) {
     case proto::SESSION_PHASE_ACTIVE:

@@ -8,7 +8,7 @@ namespace epochfs::server {
 namespace {
 
 void add_session_metrics(const proto::ShardStatus& status, MetricLabels labels, MetricList& list) {
-  for (const char* phase : {"active", "recovering", "evicted"}) {
+  for (const char* phase : {"active", "recovering", "evicted", "rejected"}) {
     labels["phase"] = phase;
     list.add_metric("shard_sessions", "Sessions whose home is the shard.",
                     std::ranges::count_if(status.sessions(),

@@ -127,6 +127,21 @@ TEST_P(EdgeRecoveryTest, StopsAtTheFirstEpochThatAShardRejects) {
   append_epochs_to_all_edges();
   EXPECT_EQ(wait_for_final_sequence(), 70);
   EXPECT_EQ(reader_.list_root_directory().size(), 70);
+
+  cluster_.run_for(seconds(60));
+  EXPECT_TRUE(cluster_.query_session(writer_.get_session_id())->has_rejected_epoch());
+  proto::Message request;
+  request.mutable_eviction_request()->set_session_id(writer_.get_session_id());
+  request.mutable_eviction_request()->set_read_after_sequence(70);
+  EXPECT_EQ(cluster_.send_request(GetParam(), request)->edge_recover_reply().epochs_size(), 30);
+}
+
+TEST_P(EdgeRecoveryTest, ClosingASessionCommitsItsSavedEpochs) {
+  writer_.prepare_creations();
+  create_epochs(2);
+  append_epochs_to_all_edges();
+  writer_.close_session();
+  EXPECT_THAT(reader_.list_root_directory(), ElementsAre("1", "2"));
 }
 
 TEST_P(EdgeRecoveryTest, StopsAtAMalformedEpoch) {

@@ -259,8 +259,11 @@ void SimulatedCluster::add_to_site(uint32_t site_index, const std::string& addre
 ProcessOptions SimulatedCluster::make_process_options(const std::string& address,
                                                       proto::Role role) {
   ProcessOptions options{.address = address};
-  // All hosts of one role share a credential.
-  options.credential.set_credential_id(role);
+  // Each edge has its own credential. The other hosts share that of their role.
+  constexpr uint64_t kFirstEdgeCredentialId = 1'000'000;
+  options.credential.set_credential_id(role == proto::ROLE_EDGE
+                                           ? kFirstEdgeCredentialId + hosts_.size()
+                                           : static_cast<uint64_t>(role));
   options.credential.set_name(proto::Role_Name(role));
   options.credential.set_role(role);
   options.credential.set_may_act_as_root(role == proto::ROLE_CLIENT);

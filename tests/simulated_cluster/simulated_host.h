@@ -71,6 +71,7 @@ class SimulatedHost final : private server::ServerPlatform {
 
   [[nodiscard]] uint64_t get_disk_replacement_count() const { return disk_replacement_count_; }
   [[nodiscard]] const std::string& get_address() const { return options_.address; }
+  [[nodiscard]] uint64_t get_credential_id() const { return options_.credential.credential_id(); }
   [[nodiscard]] bool is_running() const { return is_running_; }
   // Returns null if the host is down or has no storage for `service_id`.
   [[nodiscard]] const HostedService* find_service(uint32_t service_id) const;

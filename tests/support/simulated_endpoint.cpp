@@ -53,7 +53,12 @@ class SimulatedNetwork::EndpointHandle final : public Connection {
 
 std::unique_ptr<Connection> SimulatedNetwork::open_connection(SimulatedProcess& process,
                                                               const ConnectOptions& options) {
-  const EndpointPointer endpoint = create_endpoint(process, options, options.address);
+  ConnectOptions resolved = options;
+  if (const auto entry = resolved_addresses_.find(options.address);
+      entry != resolved_addresses_.end()) {
+    resolved.address = entry->second;
+  }
+  const EndpointPointer endpoint = create_endpoint(process, resolved, resolved.address);
   schedule_handshake(endpoint);
   update_idle_timeout(endpoint);
   return std::make_unique<EndpointHandle>(*this, endpoint);

@@ -65,6 +65,11 @@ class SimulatedNetwork {
   void set_message_filter(MessageFilter filter) { message_filter_ = std::move(filter); }
   void set_hooks(NetworkHooks hooks) { hooks_ = std::move(hooks); }
 
+  // From now on, connections to `address` lead to the host `resolved_address`.
+  void set_resolved_address(const std::string& address, const std::string& resolved_address) {
+    resolved_addresses_[address] = resolved_address;
+  }
+
   void cut_one_way(const std::string& source_address, const std::string& destination_address);
   // Cuts both directions between each of `addresses` and each of `other_addresses`.
   void cut_between(const std::vector<std::string>& addresses,
@@ -113,6 +118,7 @@ class SimulatedNetwork {
   SeededRandom random_;
   LinkOptions default_link_;
   std::map<AddressPair, LinkOptions> links_;
+  std::map<std::string, std::string> resolved_addresses_;
   std::set<AddressPair> cuts_;
   MessageFilter message_filter_;
   NetworkHooks hooks_;

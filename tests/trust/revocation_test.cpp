@@ -25,11 +25,13 @@ class Revocation : public testing::Test, protected TrustCluster {
     EXPECT_THAT(reply.revocations().credential_ids(), testing::ElementsAre(kUserCredentialId));
   }
 
-  // The simulated edges share one credential, whose id is their role.
   void revoke_edges() {
-    const proto::Message reply =
-        send_request(owner, kRootShardId, make_revocation(proto::ROLE_EDGE));
-    EXPECT_THAT(reply.revocations().credential_ids(), testing::Contains(proto::ROLE_EDGE));
+    for (uint32_t index = 0; index < cluster.get_edge_count(); ++index) {
+      const uint64_t credential_id = cluster.get_edge(0, index).get_credential_id();
+      const proto::Message reply =
+          send_request(owner, kRootShardId, make_revocation(credential_id));
+      EXPECT_THAT(reply.revocations().credential_ids(), testing::Contains(credential_id));
+    }
   }
 
   int send_to_edge(TestClient& client, proto::Message request) {
@@ -82,6 +84,17 @@ TEST_F(Revocation, IsEnforcedByAnEdgeAfterItsRestart) {
   cluster.get_edge(0, 0).crash_host();
   cluster.get_edge(0, 0).restart_host();
   cluster.run_for(10s);
+  EXPECT_EQ(attach_to_edge(user), EACCES);
+  EXPECT_EQ(attach_to_edge(owner), 0);
+}
+
+TEST_F(Revocation, IsEnforcedByAnEdgeThatRestartsWithoutServers) {
+  revoke_user();
+  cluster.run_for(1s);
+  cluster.crash_all_servers();
+  cluster.get_edge(0, 0).crash_host(CrashKind::kPowerLoss);
+  cluster.get_edge(0, 0).restart_host();
+  cluster.run_for(1s);
   EXPECT_EQ(attach_to_edge(user), EACCES);
   EXPECT_EQ(attach_to_edge(owner), 0);
 }

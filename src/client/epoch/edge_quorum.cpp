@@ -1,6 +1,6 @@
 #include "client/epoch/edge_quorum.h"
 
-#include <absl/container/inlined_vector.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -22,9 +22,10 @@ constexpr Duration kMinorityDelay = std::chrono::milliseconds(5);
 
 }  // namespace
 
-EdgeQuorum::EdgeQuorum(SessionContext& context, const Backlog& backlog,
+EdgeQuorum::EdgeQuorum(SessionContext& context, const SessionLease& lease, const Backlog& backlog,
                        const std::vector<std::string>& addresses, Handlers handlers)
     : context_(context),
+      lease_(lease),
       backlog_(backlog),
       handlers_(std::move(handlers)),
       detach_timer_(context.runtime),
@@ -43,7 +44,7 @@ void EdgeQuorum::connect_to_edges() {
   addresses_ = assigned_addresses_;
   streams_.clear();
   for (const std::string& address : addresses_) {
-    streams_.push_back(std::make_unique<EdgeStream>(context_, backlog_, address, [this] {
+    streams_.push_back(std::make_unique<EdgeStream>(context_, lease_, backlog_, address, [this] {
       update_attachment();
       handlers_.on_change();
     }));
@@ -75,20 +76,38 @@ void EdgeQuorum::send_epochs_to_first(size_t edge_count) {
 }
 
 Sequence EdgeQuorum::get_durable_sequence() const {
-  if (!is_available()) {
-    return 0;
-  }
-  absl::InlinedVector<Sequence, 5> sequences;
-  for (const auto& stream : streams_) {
-    sequences.push_back(stream->get_durable_sequence().value_or(0));
-  }
-  std::ranges::sort(sequences, std::greater());
-  return sequences[streams_.size() / 2];
+  const auto sequences = list_durable_sequences(/*is_record_required=*/true);
+  const size_t index = streams_.size() / 2;
+  return is_attached() && index < sequences.size() ? sequences[index] : 0;
 }
 
 size_t EdgeQuorum::get_connected_edge_count() const {
-  return static_cast<size_t>(std::ranges::count_if(
-      streams_, [](const auto& stream) { return stream->get_durable_sequence().has_value(); }));
+  return list_durable_sequences(/*is_record_required=*/false).size();
+}
+
+absl::InlinedVector<Sequence, 5> EdgeQuorum::list_durable_sequences(bool is_record_required) const {
+  absl::InlinedVector<Sequence, 5> sequences;
+  CredentialIds counted_ids;
+  for (const auto& stream : streams_) {
+    const uint64_t credential_id = stream->get_credential_id();
+    if (const std::optional<Sequence> sequence = stream->get_durable_sequence();
+        sequence && std::ranges::count(counted_ids, credential_id) == 0 &&
+        (!is_record_required || std::ranges::count(recorded_credential_ids_, credential_id) != 0)) {
+      counted_ids.push_back(credential_id);
+      sequences.push_back(*sequence);
+    }
+  }
+  std::ranges::sort(sequences, std::greater());
+  return sequences;
+}
+
+EdgeQuorum::CredentialIds EdgeQuorum::list_credential_ids() const {
+  CredentialIds credential_ids;
+  for (const std::string& address : addresses_) {
+    credential_ids.push_back(
+        (*std::ranges::find(streams_, address, &EdgeStream::get_address))->get_credential_id());
+  }
+  return credential_ids;
 }
 
 void EdgeQuorum::update_attachment() {
@@ -103,9 +122,13 @@ void EdgeQuorum::update_attachment() {
   } else if (!is_outdated && has_majority()) {
     detach_timer_.cancel();
     if (state_ == State::kDetached) {
+      state_ = State::kAttaching;
       send_attachment(true);
     } else if (state_ == State::kDraining) {
       state_ = State::kAttached;
+    }
+    if (state_ == State::kAttached && list_credential_ids() != sent_credential_ids_) {
+      send_attachment(true);
     }
   } else if (state_ == State::kAttached && !detach_timer_.is_pending()) {
     detach_timer_.start_once(kDetachDelay, [this] { start_draining(); });
@@ -114,6 +137,7 @@ void EdgeQuorum::update_attachment() {
     spdlog::warn(
         "{}; saves wait for the datacenter",
         is_outdated ? "the site's edges change" : "a majority of the edges is unreachable");
+    state_ = State::kDetaching;
     send_attachment(false);
   }
 }
@@ -126,21 +150,44 @@ void EdgeQuorum::start_draining() {
 }
 
 void EdgeQuorum::send_attachment(bool is_attached) {
-  state_ = is_attached ? State::kAttaching : State::kDetaching;
+  sent_credential_ids_ = list_credential_ids();
+  if (std::ranges::any_of(sent_credential_ids_, [&](uint64_t credential_id) {
+        return credential_id != 0 && std::ranges::count(sent_credential_ids_, credential_id) > 1;
+      })) {
+    spdlog::error(
+        "the edges at addresses={} have credential_ids={}; each credential counts as one edge",
+        addresses_, sent_credential_ids_);
+  }
+  std::ranges::replace_if(
+      recorded_credential_ids_,
+      [&](uint64_t credential_id) {
+        return std::ranges::count(sent_credential_ids_, credential_id) == 0;
+      },
+      0);
   proto::Message message;
   proto::SetEdgeAttachmentRequest& request = *message.mutable_set_edge_attachment();
   request.set_session_id(context_.session_id);
   request.set_is_attached(is_attached);
   request.set_change_number(++change_number_);
   request.mutable_edge_addresses()->Assign(addresses_.begin(), addresses_.end());
+  request.mutable_edge_credential_ids()->Assign(sent_credential_ids_.begin(),
+                                                sent_credential_ids_.end());
   context_.link.send_request(
       std::move(message), Channel::kControl,
-      std::bind_front(&EdgeQuorum::receive_attachment_reply, this, is_attached));
+      std::bind_front(&EdgeQuorum::receive_attachment_reply, this, change_number_));
 }
 
-void EdgeQuorum::receive_attachment_reply(bool is_attached, const proto::Message& reply) {
+void EdgeQuorum::receive_attachment_reply(uint64_t change_number, const proto::Message& reply) {
+  if (change_number != change_number_) {
+    return;
+  }
   if (reply.has_session_state()) {
-    state_ = is_attached ? State::kAttached : State::kDetached;
+    recorded_credential_ids_ = sent_credential_ids_;
+    if (state_ == State::kAttaching) {
+      state_ = State::kAttached;
+    } else if (state_ == State::kDetaching) {
+      state_ = State::kDetached;
+    }
     update_attachment();
     handlers_.on_change();
   } else if (reply.has_cluster_map()) {
@@ -148,8 +195,12 @@ void EdgeQuorum::receive_attachment_reply(bool is_attached, const proto::Message
     if (reply.cluster_map().version() >= context_.link.get_map_version()) {
       follow_cluster_map(reply.cluster_map());
     }
-    retry_timer_.start_once(kAttachRetryDelay, [this] {
-      state_ = State::kDetached;
+    retry_timer_.start_once(kAttachRetryDelay, [this, change_number] {
+      if (state_ == State::kAttaching && change_number == change_number_) {
+        state_ = State::kDetached;
+      } else if (change_number == change_number_) {
+        sent_credential_ids_.clear();
+      }
       update_attachment();
     });
   } else {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -11,7 +13,8 @@
 namespace epochfs::client {
 
 // Streams the backlog to the session's edges, and keeps the coordinator informed of whether the
-// session's recovery must read them.
+// session's recovery must read them. An edge is identified by its credential, because an address
+// may lead to any edge. It counts once, and only while the coordinator has recorded it.
 class EdgeQuorum {
  public:
   struct Handlers {
@@ -20,7 +23,7 @@ class EdgeQuorum {
     std::function<void(Sequence)> on_flush_needed;
   };
 
-  EdgeQuorum(SessionContext& context, const Backlog& backlog,
+  EdgeQuorum(SessionContext& context, const SessionLease& lease, const Backlog& backlog,
              const std::vector<std::string>& addresses, Handlers handlers);
 
   // Moves to the edges that `cluster_map` assigns to the session: it has what the present ones may
@@ -43,6 +46,8 @@ class EdgeQuorum {
   [[nodiscard]] size_t get_connected_edge_count() const;
 
  private:
+  using CredentialIds = absl::InlinedVector<uint64_t, 5>;
+
   enum class State : uint8_t {
     kDetached,
     kAttaching,
@@ -54,19 +59,27 @@ class EdgeQuorum {
   [[nodiscard]] bool has_majority() const {
     return get_connected_edge_count() > streams_.size() / 2;
   }
+  // Returns the durable sequence of each distinct connected edge, in descending order.
+  [[nodiscard]] absl::InlinedVector<Sequence, 5> list_durable_sequences(
+      bool is_record_required) const;
+  // Returns the credential that has answered last at each of `addresses_`, or 0.
+  [[nodiscard]] CredentialIds list_credential_ids() const;
   void send_epochs_to_first(size_t edge_count);
   void update_attachment();
   void start_draining();
   void connect_to_edges();
-  void receive_attachment_reply(bool is_attached, const proto::Message& reply);
+  void receive_attachment_reply(uint64_t change_number, const proto::Message& reply);
   void send_attachment(bool is_attached);
 
   SessionContext& context_;
+  const SessionLease& lease_;
   const Backlog& backlog_;
   Handlers handlers_;
   std::vector<std::unique_ptr<EdgeStream>> streams_;
   std::vector<std::string> addresses_;           // Of `streams_`.
   std::vector<std::string> assigned_addresses_;  // By the latest cluster map.
+  CredentialIds sent_credential_ids_;            // Of the latest SetEdgeAttachmentRequest.
+  CredentialIds recorded_credential_ids_;  // Those of them that the coordinator is known to have.
   State state_ = State::kDetached;
   Sequence released_sequence_ = 0;
   Sequence drain_sequence_ = 0;

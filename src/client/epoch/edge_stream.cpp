@@ -16,9 +16,10 @@ constexpr Duration kReconnectDelay = std::chrono::milliseconds(250);
 
 }  // namespace
 
-EdgeStream::EdgeStream(SessionContext& context, const Backlog& backlog, std::string address,
-                       Task on_change)
+EdgeStream::EdgeStream(SessionContext& context, const SessionLease& lease, const Backlog& backlog,
+                       std::string address, Task on_change)
     : context_(context),
+      lease_(lease),
       backlog_(backlog),
       address_(std::move(address)),
       on_change_(std::move(on_change)),
@@ -54,7 +55,9 @@ void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
   const Sequence committed_sequence = backlog_.get_committed_sequence();
   const uint64_t window_bytes = std::min(kWindowBytes, context_.get_backlog_limit_bytes() / 4);
   sent_sequence_ = std::max(sent_sequence_, committed_sequence);
-  if (sent_sequence_ < released_sequence_ && unacknowledged_bytes_ <= window_bytes) {
+  is_edge_admitted_ = is_edge_admitted_ || lease_.is_valid();
+  if (is_edge_admitted_ && sent_sequence_ < released_sequence_ &&
+      unacknowledged_bytes_ <= window_bytes) {
     if (!shared_append || shared_append->edge_append().committed_sequence() != committed_sequence ||
         shared_append->edge_append().epochs(0).first_sequence() != sent_sequence_ + 1) {
       shared_append = build_append();
@@ -111,6 +114,7 @@ void EdgeStream::receive_message(const proto::Message& message) {
   const Sequence sequence =
       std::min(message.edge_progress().durable_sequence(), backlog_.get_sealed_sequence());
   if (!durable_sequence_) {
+    credential_id_ = connection_->get_peer_credential().credential_id();
     sent_sequence_ = sequence;
     is_failure_logged_ = false;
   }
@@ -125,6 +129,7 @@ void EdgeStream::receive_message(const proto::Message& message) {
 
 void EdgeStream::handle_failure(const std::string& error) {
   connection_.reset();
+  is_edge_admitted_ = false;
   appends_.clear();
   unacknowledged_bytes_ = 0;
   reconnect_timer_.start_once(kReconnectDelay, [this] { connect_to_edge(); });

@@ -8,6 +8,7 @@
 
 #include "base/lifetime.h"
 #include "client/epoch/backlog.h"
+#include "client/link/session_lease.h"
 #include "client/session_context.h"
 #include "runtime/timer.h"
 
@@ -20,7 +21,8 @@ class EdgeStream {
   using SharedAppend = std::shared_ptr<const proto::Message>;
 
   // `on_change` runs when the result of get_durable_sequence changes.
-  EdgeStream(SessionContext& context, const Backlog& backlog, std::string address, Task on_change);
+  EdgeStream(SessionContext& context, const SessionLease& lease, const Backlog& backlog,
+             std::string address, Task on_change);
 
   // Sends the epochs up to `last_sequence` and a new committed watermark, as the flow control
   // window permits.
@@ -28,6 +30,9 @@ class EdgeStream {
 
   // Absent unless the edge has answered on the current connection.
   [[nodiscard]] std::optional<Sequence> get_durable_sequence() const { return durable_sequence_; }
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+  // Of the edge that has answered last. 0 before the first answer.
+  [[nodiscard]] uint64_t get_credential_id() const { return credential_id_; }
 
  private:
   struct Append {
@@ -42,11 +47,16 @@ class EdgeStream {
   [[nodiscard]] SharedAppend build_append() const;
 
   SessionContext& context_;
+  const SessionLease& lease_;
   const Backlog& backlog_;
   std::string address_;
   Task on_change_;
   std::unique_ptr<Connection> connection_;
   std::optional<Sequence> durable_sequence_;
+  uint64_t credential_id_ = 0;
+  // The lease has been valid since the connection's first answer. Otherwise the list of revocations
+  // is too old to admit the edge, and it gets no epoch.
+  bool is_edge_admitted_ = false;
   Sequence released_sequence_ = 0;  // Later epochs wait for send_epochs.
   Sequence sent_sequence_ = 0;
   Sequence sent_committed_sequence_ = 0;

@@ -30,7 +30,7 @@ EpochPipeline::EpochPipeline(SessionContext& context, const SessionLease& lease,
       reintegrator_(context, backlog_, office_cache,
                     {.on_committed = [this](Sequence sequence) { handle_commit(sequence); },
                      .on_rejected = std::move(on_rejected)}),
-      edges_(context, backlog_, edge_addresses,
+      edges_(context, lease, backlog_, edge_addresses,
              {.on_change = [this] { handle_edge_change(); },
               .on_flush_needed = [this](Sequence sequence) { request_flush(sequence); }}),
       compressor_(context.runtime, backlog_,
@@ -217,7 +217,7 @@ void EpochPipeline::update_saved_sequence() {
   // While the lease is valid, the recovery that must find the edges' epochs has not started.
   if (lease_.is_valid() && get_committed_sequence() >= last_edgeless_sequence_) {
     const Sequence backed_sequence =
-        unbacked_sequences_.empty() ? UINT64_MAX : unbacked_sequences_.front() - 1;
+        unbacked_sequences_.empty() ? last_returned_sequence_ : unbacked_sequences_.front() - 1;
     saved_sequence_ =
         std::max(saved_sequence_, std::min(edges_.get_durable_sequence(), backed_sequence));
   }

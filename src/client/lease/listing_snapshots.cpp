@@ -77,7 +77,7 @@ SharedOutcome ListingSnapshots::request_snapshot(InodeId directory_id, uint64_t 
   SharedOutcome& outcome = element->second.snapshot_request;
   if (outcome == nullptr || outcome->is_finished()) {
     proto::AcquireRequest request = make_status_read_request(directory_id);
-    request.set_priority(static_cast<uint64_t>(context_.runtime.get_wall_time_ns()));
+    request.set_priority(context_.clock.get_request_priority());
     proto::ListingRead& read = *request.mutable_listing_read();
     read.set_directory_id(directory_id);
     read.set_first_position(position);

@@ -276,7 +276,6 @@ Result<void> OperationAttempt::wait_for_blocks(Inode& inode, std::span<const Blo
 
 Result<void> OperationAttempt::wait_for_sequence(bool (EpochPipeline::*request_sequence)(Sequence),
                                                  std::map<Sequence, WaitQueue>& queues) {
-  RETURN_IF_ERROR(gate_.check_nothing_discarded());
   // Between sessions everything is either committed or discarded.
   if (session_ == nullptr) {
     return {};
@@ -291,18 +290,21 @@ Result<void> OperationAttempt::wait_for_sequence(bool (EpochPipeline::*request_s
 }
 
 Result<void> OperationAttempt::save_mutations() {
+  RETURN_IF_ERROR(gate_.check_nothing_discarded());
   if (session_ != nullptr && !state_.save_sequence) {
     state_.save_sequence = session_->pipeline.get_last_returned_sequence();
   }
   return wait_for_sequence(&EpochPipeline::request_save, conditions_.saves);
 }
 
+// A discarded store leaves the session and its saved epochs intact, so the upload precedes the
+// error.
 Result<void> OperationAttempt::flush_mutations() {
   RETURN_IF_ERROR(wait_for_sequence(&EpochPipeline::request_upload, conditions_.commits));
   if (session_ != nullptr) {
     session_->usage.expire_report();
   }
-  return {};
+  return gate_.check_nothing_discarded();
 }
 
 Mutation OperationAttempt::begin_mutation(const LeaseCheck& check,

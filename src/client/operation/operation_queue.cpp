@@ -105,7 +105,7 @@ void OperationQueue::update_miss_duration() {
   }
 }
 
-void OperationQueue::reset_states() {
+void OperationQueue::reset_states(bool repeats_mutations) {
   for (auto& [operation_id, operation] : operations_) {
     end_wait(operation_id, operation);
     const std::unique_ptr<MutationReplay>& replay = operation.state.replay;
@@ -113,10 +113,14 @@ void OperationQueue::reset_states() {
       PROBE("client.pending_mutation_outlives_session");
       continue;
     }
-    if (replay) {
+    OperationState state;
+    if (replay && repeats_mutations) {
       PROBE("client.pending_mutation_repeated");
+    } else if (replay) {
+      state.requests.emplace_back(std::make_shared<RequestOutcome>())->error = {
+          std::errc::io_error, "the session ended with a rejected epoch"};
     }
-    operation.state = {};
+    operation.state = std::move(state);
   }
   conditions_.saves.clear();
   conditions_.commits.clear();
@@ -141,8 +145,8 @@ bool OperationQueue::run_attempt(Client::OperationId operation_id, WaitingOperat
   if (!attempt.is_waiting()) {
     return true;
   }
-  if (!has_waited) {
-    operation.priority = static_cast<uint64_t>(std::max<int64_t>(runtime_.get_wall_time_ns(), 1));
+  if (operation.priority == 0 && gate_.session != nullptr) {
+    operation.priority = gate_.session->context.clock.get_request_priority();
   }
   attempt.request_leases(operation.priority);
   attempt.enqueue_waiter(begin_wait(operation_id, operation));

@@ -28,8 +28,9 @@ class OperationQueue {
   // The same for every waiting operation. Call it after the gate has changed.
   void retry_operations();
   // Forgets what the operations requested and waited for in a session that has ended, and the
-  // pending mutations that it did not commit. A call of retry_operations must follow.
-  void reset_states();
+  // pending mutations that it did not commit. Those are repeated if `repeats_mutations`, and
+  // otherwise fail with EIO. A call of retry_operations must follow.
+  void reset_states(bool repeats_mutations);
 
   // Whether an operation that is older than the recall's waiter holds leases of the recall while it
   // waits for something other than that shard's leases.

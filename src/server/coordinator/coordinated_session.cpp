@@ -33,7 +33,9 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
     });
     return;
   }
-  if (active_ != nullptr) {
+  if (message.has_close_session()) {
+    close_session(message.close_session());
+  } else if (active_ != nullptr) {
     switch (message.body_case()) {
       case proto::Message::kRenewSession:
         active_->renew_lease(requester);
@@ -54,9 +56,6 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
         send_reply_after_commit(session_.leader, requester,
                                 set_edge_attachment(message.set_edge_attachment()));
         return;
-      case proto::Message::kCloseSession:
-        change_phase(proto::SESSION_PHASE_ENDED);
-        break;
       default:
         break;
     }
@@ -78,6 +77,16 @@ proto::NotifyReply CoordinatedSession::handle_notification(
   return reply;
 }
 
+void CoordinatedSession::close_session(const proto::CloseSessionRequest& request) {
+  const bool is_committed = request.has_last_returned_sequence() &&
+                            request.last_returned_sequence() <= session_.get_committed_sequence();
+  if (is_committed && cleanup_ == nullptr) {
+    change_phase(proto::SESSION_PHASE_ENDED);
+  } else if (active_ != nullptr) {
+    deactivate_session();
+  }
+}
+
 Result<void> CoordinatedSession::evict_session() {
   if (active_ != nullptr) {
     return make_error(std::errc::device_or_resource_busy,
@@ -87,7 +96,7 @@ Result<void> CoordinatedSession::evict_session() {
   if (recovery_ == nullptr) {
     return {};
   }
-  if (!recovery_->are_edges_unreachable()) {
+  if (!recovery_->is_blocked()) {
     return make_error(std::errc::operation_in_progress,
                       "session_id={} is being recovered from its edges", session_.get_session_id());
   }
@@ -95,10 +104,28 @@ Result<void> CoordinatedSession::evict_session() {
   spdlog::warn("evicted session_id={} of client={:?} at committed_sequence={}",
                session_.get_session_id(), session_.record.client_name(),
                session_.get_committed_sequence());
+  end_session_keeping_logs();
+  return {};
+}
+
+void CoordinatedSession::finish_recovery(const Result<void>& result) {
+  if (result) {
+    change_phase(proto::SESSION_PHASE_ENDED);
+    return;
+  }
+  PROBE("coordinator.recovered_epoch_rejected");
+  spdlog::error(
+      "rejected the epoch after sequence={} of session_id={}; the edges keep it and its "
+      "successors for `epochfs admin export`: {}",
+      session_.get_committed_sequence(), session_.get_session_id(), result.error().message);
+  session_.record.mutable_state()->set_has_rejected_epoch(true);
+  end_session_keeping_logs();
+}
+
+void CoordinatedSession::end_session_keeping_logs() {
   session_.record.mutable_state()->set_is_evicted(true);
   session_.record.set_keeps_edge_logs(true);
   change_phase(proto::SESSION_PHASE_ENDED);
-  return {};
 }
 
 void CoordinatedSession::release_edge_logs() {
@@ -134,6 +161,8 @@ proto::Message CoordinatedSession::set_edge_attachment(
       return reply;
     }
     *record.mutable_edge_addresses() = request.edge_addresses();
+    *record.mutable_edge_credential_ids() = request.edge_credential_ids();
+    record.mutable_edge_credential_ids()->Resize(record.edge_addresses_size(), 0);
   }
   record.set_attachment_change_number(request.change_number());
   record.set_is_attached(request.is_attached());
@@ -146,6 +175,10 @@ void CoordinatedSession::expire_session() {
   spdlog::info("session_id={} of client={:?} expired at committed_sequence={}",
                session_.get_session_id(), session_.record.client_name(),
                session_.get_committed_sequence());
+  deactivate_session();
+}
+
+void CoordinatedSession::deactivate_session() {
   change_phase(session_.record.is_attached() ? proto::SESSION_PHASE_RECOVERING
                                              : proto::SESSION_PHASE_ENDED);
 }
@@ -180,7 +213,7 @@ void CoordinatedSession::start_phase() {
       break;
     case proto::SESSION_PHASE_RECOVERING:
       recovery_ = std::make_unique<EdgeRecovery>(
-          session_, outbox_, recalls_, [this] { change_phase(proto::SESSION_PHASE_ENDED); });
+          session_, outbox_, recalls_, std::bind_front(&CoordinatedSession::finish_recovery, this));
       break;
     default:
       update_unapplied_parts();

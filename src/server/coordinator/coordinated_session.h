@@ -38,6 +38,11 @@ class CoordinatedSession {
   void expire_session();
 
  private:
+  void close_session(const proto::CloseSessionRequest& request);
+  // Starts the recovery of an attached session, and ends a detached one.
+  void deactivate_session();
+  void finish_recovery(const Result<void>& result);
+  void end_session_keeping_logs();
   void free_session_if_unused();
   // Returns the reply.
   proto::Message set_edge_attachment(const proto::SetEdgeAttachmentRequest& request);

@@ -13,11 +13,12 @@ namespace {
 
 // Revoking a lease can invalidate unsaved epochs, so reachable edges get this long to answer.
 constexpr Duration kUnreachableTimeout = std::chrono::seconds(2);
+constexpr Duration kReconnectInterval = std::chrono::seconds(5);
 
 }  // namespace
 
 EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracker& recalls,
-                           Task on_finished)
+                           FinishHandler on_finished)
     : session_(session),
       outbox_(outbox),
       recalls_(recalls),
@@ -25,10 +26,11 @@ EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracke
       committer_(session, outbox),
       epochs_(session.get_committed_sequence()),
       unreachable_timer_(session.leader.get_runtime()) {
-  for (const std::string& address : session.record.edge_addresses()) {
-    edges_.push_back(
-        {std::make_unique<EdgeLink>(session.leader.get_runtime(), session.revocations, address)});
+  edges_.resize(session.record.edge_addresses_size());
+  for (size_t index = 0; index < edges_.size(); ++index) {
+    edges_[index].link = make_link(index);
   }
+  reconnect_timer_.start_periodic(kReconnectInterval, [this] { reconnect_unexpected_edges(); });
   // A leader that has lost its term unknowingly must not fence a session that its successor renews.
   continue_after_commit();
 }
@@ -40,17 +42,49 @@ void EdgeRecovery::handle_recall(const RecallTracker::RecallId& recall_id) {
   }
 }
 
+bool EdgeRecovery::is_blocked() const {
+  return are_edges_unreachable_ && std::ranges::all_of(edges_, [](const Edge& edge) {
+           return !edge.link->is_waiting() || edge.link->is_unreachable();
+         });
+}
+
+std::unique_ptr<EdgeLink> EdgeRecovery::make_link(size_t edge_index) const {
+  return std::make_unique<EdgeLink>(session_.leader.get_runtime(), session_.revocations,
+                                    session_.record.edge_addresses(static_cast<int>(edge_index)));
+}
+
+void EdgeRecovery::send_request(size_t edge_index) {
+  const Sequence after_sequence = session_.get_committed_sequence();
+  edges_[edge_index].link->send_request(
+      {make_edge_recover_request(session_.get_session_id(),
+                                 session_.record.credential().credential_id(), after_sequence)},
+      std::bind_front(&EdgeRecovery::handle_reply, this, edge_index, after_sequence));
+}
+
+void EdgeRecovery::reconnect_unexpected_edges() {
+  EdgeQuorumCounter counter(session_.record, session_.revocations);
+  for (size_t index = 0; are_edges_unreachable_ && index < edges_.size(); ++index) {
+    Edge& edge = edges_[index];
+    if (edge.is_fenced && !counter.add_answer(index, edge.credential_id, edge.is_complete) &&
+        !edge.link->is_waiting()) {
+      spdlog::warn(
+          "recovery of session_id={} reached a duplicate or unexpected edge with credential_id={} "
+          "at address={}",
+          session_.get_session_id(), edge.credential_id,
+          session_.record.edge_addresses(static_cast<int>(index)));
+      edge.link = make_link(index);
+      send_request(index);
+    }
+  }
+  continue_recovery();  // A revocation may have completed the quorum.
+}
+
 void EdgeRecovery::request_epochs() {
   for (size_t index = 0; index < edges_.size(); ++index) {
     Edge& edge = edges_[index];
     // Before the quorum, the epochs that an edge has returned are still in `epochs_`.
     if (!edge.is_exhausted && !edge.link->is_waiting() && epochs_.is_empty()) {
-      edge.link->send_request(
-          {make_edge_recover_request(session_.get_session_id(),
-                                     session_.record.credential().credential_id(),
-                                     session_.get_committed_sequence())},
-          std::bind_front(&EdgeRecovery::handle_reply, this, index,
-                          session_.get_committed_sequence()));
+      send_request(index);
     }
   }
   if (!are_edges_unreachable_ && !unreachable_timer_.is_pending()) {
@@ -69,6 +103,7 @@ void EdgeRecovery::request_epochs() {
 void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
                                 proto::EdgeRecoverReply reply) {
   Edge& edge = edges_[edge_index];
+  edge.credential_id = edge.link->get_credential_id();
   edge.is_fenced = true;
   edge.is_complete = reply.is_complete();
   Sequence end_sequence = after_sequence;
@@ -84,10 +119,10 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
 }
 
 bool EdgeRecovery::has_quorum(bool Edge::* condition) const {
-  EdgeQuorumCounter counter{.edge_count = edges_.size()};
-  for (const Edge& edge : edges_) {
-    if (edge.*condition) {
-      counter.add_answer(edge.is_complete);
+  EdgeQuorumCounter counter(session_.record, session_.revocations);
+  for (size_t index = 0; index < edges_.size(); ++index) {
+    if (const Edge& edge = edges_[index]; edge.*condition) {
+      counter.add_answer(index, edge.credential_id, edge.is_complete);
     }
   }
   return counter.has_quorum();
@@ -102,7 +137,7 @@ void EdgeRecovery::continue_recovery() {
     return;
   }
   if (epochs_.is_empty() && has_quorum(&Edge::is_exhausted)) {
-    finish_recovery();
+    finish_recovery({});
     return;
   }
   if (epochs_.is_empty() || !has_quorum(&Edge::is_fenced)) {
@@ -124,7 +159,7 @@ void EdgeRecovery::commit_next_run() {
   Result<proto::ChangeSet> run =
       epochs_.fold_next_run(session_.leader.get_participant_queue().get_limits());
   if (!run) {
-    reject_remaining_epochs(run.error());
+    finish_recovery(tl::unexpected(run.error()));
     return;
   }
   const uint64_t size_bytes = run->ByteSizeLong();
@@ -139,7 +174,7 @@ void EdgeRecovery::handle_run_result(const Result<void>& result) {
     PROBE("coordinator.epochs_recovered");
     epochs_.remove_committed_run();
   } else if (!epochs_.shorten_rejected_run()) {
-    reject_remaining_epochs(result.error());
+    finish_recovery(result);
     return;
   }
   continue_after_commit();
@@ -153,14 +188,9 @@ void EdgeRecovery::continue_after_commit() {
   }));
 }
 
-void EdgeRecovery::reject_remaining_epochs(const Error& error) {
-  PROBE("coordinator.recovered_epoch_rejected");
-  spdlog::warn("recovery of session_id={} discards the epochs after sequence={}: {}",
-               session_.get_session_id(), session_.get_committed_sequence(), error.message);
-  finish_recovery();
+void EdgeRecovery::finish_recovery(const Result<void>& result) {
+  std::exchange(on_finished_, nullptr)(result);
 }
-
-void EdgeRecovery::finish_recovery() { std::exchange(on_finished_, nullptr)(); }
 
 void EdgeRecovery::revoke_recalled_leases(const RecallTracker::RecallId& recall_id) {
   // The shard repeats the recall, so it is revoked soon after the last part has been applied.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -20,41 +21,51 @@ namespace epochfs::server {
 // shard between the validation of a part and its application.
 class EdgeRecovery {
  public:
+  // Receives the rejection of the first uncommitted epoch, if there is one.
+  using FinishHandler = std::function<void(const Result<void>&)>;
+
   // `on_finished` runs once the watermark is final, and may destroy this object.
-  EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracker& recalls, Task on_finished);
+  EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracker& recalls,
+               FinishHandler on_finished);
 
   void handle_recall(const RecallTracker::RecallId& recall_id);
-  [[nodiscard]] bool are_edges_unreachable() const { return are_edges_unreachable_; }
+  // Whether it lacks a quorum, and each edge has either answered or is unreachable.
+  [[nodiscard]] bool is_blocked() const;
 
  private:
   struct Edge {
     std::unique_ptr<EdgeLink> link;
+    uint64_t credential_id = 0;  // Of the latest reply.
     bool is_fenced = false;
     bool is_complete = false;
     bool is_exhausted = false;  // It has no epoch after the watermark.
   };
 
+  [[nodiscard]] std::unique_ptr<EdgeLink> make_link(size_t edge_index) const;
   void request_epochs();
+  void send_request(size_t edge_index);
+  // Resolves each address again that has led to a duplicate or unexpected edge.
+  void reconnect_unexpected_edges();
   void handle_reply(size_t edge_index, Sequence after_sequence, proto::EdgeRecoverReply reply);
   [[nodiscard]] bool has_quorum(bool Edge::* condition) const;
   void continue_recovery();
   void commit_next_run();
   void handle_run_result(const Result<void>& result);
   void continue_after_commit();
-  void reject_remaining_epochs(const Error& error);
-  void finish_recovery();
+  void finish_recovery(const Result<void>& result);
   void revoke_recalled_leases(const RecallTracker::RecallId& recall_id);
 
   SessionContext& session_;
   Outbox& outbox_;
   RecallTracker& recalls_;
-  Task on_finished_;
+  FinishHandler on_finished_;
   BatchCommitter committer_;
   std::vector<Edge> edges_;
   RecoveredEpochs epochs_;
   bool is_awaiting_commit_ = false;
   bool are_edges_unreachable_ = false;
   Timer unreachable_timer_;
+  Timer reconnect_timer_{session_.leader.get_runtime()};
   std::map<RecallTracker::RecallId, std::unique_ptr<PeerCall>> revoke_calls_;
   Lifetime lifetime_;
 };

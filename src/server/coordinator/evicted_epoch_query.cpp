@@ -14,20 +14,24 @@ EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const RevocationSet&
                                      Requester requester, Task on_finished)
     : requester_(std::move(requester)),
       on_finished_(std::move(on_finished)),
+      exhausted_edges_(session, revocations),
       timer_(context.get_runtime()) {
   const proto::Message request = make_edge_recover_request(
       session.state().session_id(), session.credential().credential_id(), after_sequence);
   for (const std::string& address : session.edge_addresses()) {
-    links_.emplace_back(context.get_runtime(), revocations, address)
-        .send_request({request}, std::bind_front(&EvictedEpochQuery::handle_reply, this));
+    const size_t edge_index = links_.size();
+    EdgeLink& link = links_.emplace_back(context.get_runtime(), revocations, address);
+    link.send_request({request}, [this, edge_index, &link](proto::EdgeRecoverReply reply) {
+      handle_reply(edge_index, link.get_credential_id(), std::move(reply));
+    });
   }
-  exhausted_edges_.edge_count = links_.size();
   timer_.start_once(kEdgeTimeout, [this] { finish_query({}); });
 }
 
-void EvictedEpochQuery::handle_reply(proto::EdgeRecoverReply reply) {
+void EvictedEpochQuery::handle_reply(size_t edge_index, uint64_t credential_id,
+                                     proto::EdgeRecoverReply reply) {
   if (reply.epochs().empty()) {
-    exhausted_edges_.add_answer(reply.is_complete());
+    exhausted_edges_.add_answer(edge_index, credential_id, reply.is_complete());
   }
   if (!reply.epochs().empty() || exhausted_edges_.has_quorum()) {
     reply.set_is_complete(reply.epochs().empty());

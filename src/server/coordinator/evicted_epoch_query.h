@@ -19,7 +19,7 @@ class EvictedEpochQuery {
                     Requester requester, Task on_finished);
 
  private:
-  void handle_reply(proto::EdgeRecoverReply reply);
+  void handle_reply(size_t edge_index, uint64_t credential_id, proto::EdgeRecoverReply reply);
   void finish_query(proto::EdgeRecoverReply reply);
 
   Requester requester_;

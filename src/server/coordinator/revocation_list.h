@@ -41,7 +41,7 @@ class RevocationList {
   [[nodiscard]] bool is_distributed() const { return calls_.empty(); }
 
  private:
-  // An edge keeps the list in memory, so it gets the list on each new connection.
+  // An edge may have lost its disk, so it gets the list on each new connection.
   struct EdgeFeed {
     EdgeFeed(Runtime& runtime, std::string edge_address)
         : address(std::move(edge_address)), retry_timer(runtime) {}

@@ -2,10 +2,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <set>
+#include <vector>
 
 #include "model/identifiers.h"
 #include "proto/coordinator_records.pb.h"
 #include "proto/message.pb.h"
+#include "runtime/revocation_set.h"
 
 namespace epochfs::server {
 
@@ -21,18 +24,24 @@ inline proto::Message make_edge_recover_request(SessionId session_id, uint64_t c
 
 // Counts answers of edges. A saved epoch reached a majority, so all edges together have it, and so
 // has one edge of any majority whose logs are complete.
-struct EdgeQuorumCounter {
-  size_t edge_count = 0;
-  size_t answer_count = 0;
-  size_t complete_count = 0;
+//
+// An address may lead to another edge than the one that the client used. A credential therefore
+// counts once, and an edge with an unexpected one counts as a lost disk, of which only a minority
+// is tolerated. Any edge may replace one whose credential is revoked.
+class EdgeQuorumCounter {
+ public:
+  EdgeQuorumCounter(const proto::SessionRecord& session, const RevocationSet& revocations);
 
-  void add_answer(bool is_complete) {
-    ++answer_count;
-    complete_count += is_complete ? 1 : 0;
-  }
-  [[nodiscard]] bool has_quorum() const {
-    return answer_count == edge_count || 2 * complete_count > edge_count;
-  }
+  // `edge_index` is that of the session's address. Returns false if `credential_id` is unexpected
+  // or has already answered.
+  bool add_answer(size_t edge_index, uint64_t credential_id, bool is_complete);
+  [[nodiscard]] bool has_quorum() const;
+
+ private:
+  std::vector<uint64_t> expected_ids_;  // By edge index. 0 admits any credential.
+  std::set<uint64_t> answered_ids_;
+  size_t expected_count_ = 0;
+  size_t complete_count_ = 0;
 };
 
 }  // namespace epochfs::server

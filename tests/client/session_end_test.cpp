@@ -1,0 +1,137 @@
+// Each way in which a session ends keeps what its edges have saved.
+#include <cerrno>
+
+#include "client/client_fixture.h"
+
+namespace epochfs::client {
+namespace {
+
+class SessionEnd : public testing::Test {
+ protected:
+  void save_file_on_edges() {
+    ASSERT_OK(writer_.create_file("/d/saved", content_));
+    ASSERT_OK(writer_.save_mutations());
+    ASSERT_LT(writer_.get_status().committed_sequence, writer_.get_status().saved_sequence);
+  }
+
+  SimulatedHost& get_edge(uint32_t edge_index) { return cluster_.get_edge(0, edge_index); }
+
+  void resolve_edges_to_site(uint32_t site_index) {
+    for (const uint32_t edge_index : {0, 1, 2}) {
+      cluster_.get_network().set_resolved_address(
+          get_edge(edge_index).get_address(),
+          cluster_.get_edge(site_index, edge_index).get_address());
+    }
+  }
+
+  proto::SessionPhase get_phase() { return cluster_.query_session(session_id_)->phase(); }
+
+  const std::string content_ = make_content(200 * kKiB);
+  SimulatedCluster cluster_{{.site_count = 2}};
+  TestClient& writer_ = add_writer(cluster_, "/d");
+  TestClient& reader_ = cluster_.add_client({.site_index = 1});
+  const SessionId session_id_ = writer_.get_status().session_id;
+};
+
+TEST_F(SessionEnd, AShutdownAfterADiscardedStoreUploadsTheSavedEpochs) {
+  save_file_on_edges();
+  writer_.get_client().report_lost_pages(kRootInodeId,
+                                         Error{std::errc::no_space_on_device, "full"});
+  for (const uint32_t edge_index : {0, 1, 2}) {
+    get_edge(edge_index).crash_host();
+  }
+  EXPECT_THAT(writer_.shut_down(), FailsWith(std::errc::io_error));
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+TEST_F(SessionEnd, AClientWithNothingUncommittedResumesWithoutItsEdges) {
+  cluster_.cut_site(0);
+  get_edge(0).crash_host();
+  get_edge(1).crash_host();
+  cluster_.run_for(40s);
+  ASSERT_EQ(get_phase(), proto::SESSION_PHASE_RECOVERING);
+  cluster_.heal_all_cuts();
+  ASSERT_OK(writer_.create_file("/d/later"));
+  EXPECT_EQ(writer_.get_client().get_discard_count(), 0);
+}
+
+TEST_F(SessionEnd, AClientWithSavedEpochsDoesNotCancelItsRecovery) {
+  save_file_on_edges();
+  cluster_.cut_site(0);
+  get_edge(0).crash_host();
+  get_edge(1).crash_host();
+  cluster_.run_for(40s);
+  cluster_.heal_all_cuts();
+  cluster_.run_for(40s);
+  get_edge(0).restart_host();
+  get_edge(1).restart_host();
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+TEST_F(SessionEnd, AnEdgeWithTwoAddressesIsNoMajorityForASave) {
+  cluster_.get_network().set_resolved_address(get_edge(1).get_address(), get_edge(0).get_address());
+  get_edge(1).crash_host();
+  cluster_.run_for(5s);
+  EXPECT_EQ(writer_.get_status().connected_edge_count, 2);
+  get_edge(2).crash_host();
+  ASSERT_OK(writer_.create_file("/d/saved"));
+  ASSERT_OK(writer_.save_mutations());
+  EXPECT_EQ(writer_.get_status().committed_sequence, writer_.get_status().saved_sequence);
+}
+
+TEST_F(SessionEnd, AnEdgeWithTwoAddressesIsNoMajorityForARecovery) {
+  cluster_.isolate_host(get_edge(0).get_address());
+  save_file_on_edges();
+  writer_.crash_client(CrashKind::kPowerLoss);
+  cluster_.get_network().set_resolved_address(get_edge(1).get_address(), get_edge(0).get_address());
+  get_edge(2).pause_host();
+  cluster_.run_for(10s);
+  cluster_.heal_all_cuts();
+  cluster_.run_for(60s);
+  get_edge(2).resume_host();
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+TEST_F(SessionEnd, ARecoveryWaitsWhileItReachesTheEdgesOfAnotherSite) {
+  save_file_on_edges();
+  writer_.crash_client();
+  resolve_edges_to_site(1);
+  cluster_.run_for(60s);
+  resolve_edges_to_site(0);
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+TEST_F(SessionEnd, OtherEdgesReplaceLostOnesWhoseCredentialsAreRevoked) {
+  writer_.crash_client();
+  resolve_edges_to_site(1);
+  cluster_.run_for(60s);
+  proto::Message request;
+  for (const uint32_t edge_index : {0, 1, 2}) {
+    request.mutable_revocations()->add_credential_ids(get_edge(edge_index).get_credential_id());
+  }
+  ASSERT_OK(cluster_.send_request(kRootShardId, request));
+  ASSERT_OK(reader_.list_directory("/d"));
+}
+
+TEST_F(SessionEnd, AnEvictionIsRefusedDuringASlowTransfer) {
+  save_file_on_edges();
+  cluster_.run_for(100ms);
+  writer_.crash_client();
+  for (ServerId server_id = 0; server_id < cluster_.get_server_count(); ++server_id) {
+    for (const uint32_t edge_index : {0, 1, 2}) {
+      cluster_.get_network().set_link(cluster_.get_server(server_id).get_address(),
+                                      get_edge(edge_index).get_address(),
+                                      {.bytes_per_second = 10 * kKiB});
+    }
+  }
+  cluster_.run_for(35s);
+  proto::Message request;
+  request.mutable_eviction_request()->set_session_id(session_id_);
+  request.mutable_eviction_request()->set_evict(true);
+  EXPECT_EQ(cluster_.send_request(get_shard_id(session_id_), request)->failure().error_number(),
+            EINPROGRESS);
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
+}
+
+}  // namespace
+}  // namespace epochfs::client
