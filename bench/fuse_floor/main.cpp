@@ -26,7 +26,6 @@ Result<void> serve_mount(const std::string& mount_path, OpenStrategy open_strate
   ASSIGN_OR_RETURN(const std::unique_ptr<fuse::FuseChannel> channel,
                    fuse::FuseChannel::create(run_serialized, MemoryFileSystem::make_operations(),
                                              std::move(options)));
-  channel->use_delegations(file_system.get_delegations());
   RETURN_IF_ERROR(channel->mount_at(mount_path, &file_system));
   fmt::print("mounted\n");
   std::fflush(stdout);

@@ -83,7 +83,6 @@ fuse_ino_t create_child(fuse_req_t request, fuse_ino_t parent_id, const char* na
 
 void set_open_flags(fuse_file_info& info) {
   info.keep_cache = 1;
-  info.noflush = (info.flags & O_ACCMODE) == O_RDONLY ? 1 : 0;
   info.direct_io = (info.flags & O_ACCMODE) == O_WRONLY ? 1 : 0;
 }
 
@@ -187,7 +186,6 @@ void add_file_handlers(fuse_lowlevel_ops& operations) {
       return;
     }
     set_open_flags(*info);
-    std::ignore = get_file_system(request).get_delegations().delegate_file(inode_id, {});
     fuse_reply_open(request, info);
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t, fuse_file_info*) {

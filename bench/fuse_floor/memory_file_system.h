@@ -3,12 +3,10 @@
 #include <absl/container/btree_map.h>
 #include <sys/stat.h>
 
-#include <atomic>
 #include <deque>
 #include <string>
 
 #include "fuse/transport/libfuse.h"
-#include "fuse/transport/open_delegations.h"
 
 namespace epochfs {
 
@@ -39,12 +37,7 @@ class MemoryFileSystem {
   [[nodiscard]] Node& get_node(fuse_ino_t inode_id) { return nodes_.at(inode_id - FUSE_ROOT_ID); }
   fuse_ino_t add_node(mode_t mode, uid_t user_id, gid_t group_id);
 
-  [[nodiscard]] fuse::OpenDelegations& get_delegations() { return delegations_; }
-
  private:
-  std::atomic<uint64_t> last_file_handle_ = 0;
-  fuse::OpenDelegations delegations_{
-      [this](fuse::DelegatedHandle& handle) { handle.file_handle = ++last_file_handle_; }};
   OpenStrategy open_strategy_;
   std::deque<Node> nodes_;
 };

@@ -307,7 +307,9 @@ void Coherence::record_size(KernelInode& inode, uint64_t size_bytes) {
   if (inode.unapplied_size_bytes != size_bytes) {
     inode.unapplied_size_bytes.reset();
   }
-  inode.reported.size_bytes = size_bytes;
+  if (size_bytes != inode.reported.size_bytes) {
+    inode.record_former_size(std::exchange(inode.reported.size_bytes, size_bytes));
+  }
   inode.min_size_bytes = std::min(inode.min_size_bytes, size_bytes);
 }
 

@@ -90,7 +90,7 @@ void Coherence::track_request(Request& request) {
   }
 }
 
-void Coherence::finish_request(Request& request) {
+void Coherence::finish_request(Request& request, std::errc code) {
   if (const Task close_path = std::exchange(request.close_path, nullptr)) {
     close_path();
   }
@@ -110,6 +110,9 @@ void Coherence::finish_request(Request& request) {
         record_reply(request, 0, 0);
       }
     }
+  }
+  if (request.kind == RequestKind::kDirectWrite && request.is_written && code != std::errc{}) {
+    record_failed_write(request.file_id);
   }
   held_request_count_ -= request.is_held ? 1 : 0;
   const bool was_tracked = std::exchange(request.is_tracked, false);
@@ -149,6 +152,7 @@ void Coherence::record_failed_truncation(const Request& request) {
   if (KernelInode* inode = request.is_written ? inodes_.find_inode(request.file_id) : nullptr) {
     inode->is_size_confirmed = false;
     inode->has_shrunk = true;
+    inode->former_size_filter = UINT64_MAX;
   }
   record_reply(request, 0, request.file_id);
 }

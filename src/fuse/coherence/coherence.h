@@ -45,9 +45,8 @@ struct EntryReply {
 
 // How the kernel must treat one open file. It always keeps the cached pages.
 struct OpenMode {
-  bool is_direct = false;       // Its reads and writes bypass the page cache.
-  bool is_mappable = false;     // It allows a shared writable mapping.
-  bool is_restartable = false;  // The call that opened it is known to have its restart left.
+  bool is_direct = false;    // Its reads and writes bypass the page cache.
+  bool is_mappable = false;  // It allows a shared writable mapping.
 };
 
 // The state machine that makes the kernel's dentry, attribute and page caches follow the client's
@@ -88,8 +87,8 @@ class Coherence final : public client::UpperCache {
   void start_request(Request& request);
   // Reports that an attempt has left `request` unanswered. Idempotent.
   void hold_request(Request& request);
-  // Reports the answer to a request, whether it was held or not.
-  void finish_request(Request& request);
+  // Reports the answer to a request, whether it was held or not. `code` is zero for a success.
+  void finish_request(Request& request, std::errc code);
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
   // Postpones `request` until its thread sleeps, so the kind is never kRunning.
   Result<SystemCall> read_system_call(Request& request);
@@ -168,12 +167,6 @@ class Coherence final : public client::UpperCache {
   Result<void> restart_truncating_open(Request& request, InodeId inode_id);
   OpenMode open_file(pid_t thread_id, InodeId inode_id, int flags);
   void close_file(InodeId inode_id, const OpenMode& mode);
-  // Whether open_file would only count a read-only handle, until the next use of the KernelInode.
-  [[nodiscard]] bool may_delegate_opens(InodeId inode_id);
-  // The threads for which open_file does more. A restarted call looks up its file again.
-  [[nodiscard]] std::vector<pid_t> list_restarted_threads() const;
-  // Replaces open_file for a handle of OpenDelegations.
-  OpenMode adopt_handle(InodeId inode_id);
   // Runs `task`, which answers a RELEASE, once the kernel may evict the inode.
   void run_after_lookups(InodeId inode_id, const Task& task);
   // Must succeed between get_attributes and the reply to a GETATTR without a file handle.
@@ -181,11 +174,14 @@ class Coherence final : public client::UpperCache {
   // Each serves `request.range` of `request.file_id`, for a handle that was opened with `mode`.
   Result<std::string> read_data(Request& request, client::Operation& operation,
                                 const OpenMode& mode);
-  // `options.is_append` is the O_APPEND flag of the handle.
   Result<void> write_data(Request& request, client::Operation& operation, std::string_view data,
                           client::WriteOptions options);
+  // Fails a WRITE that may be an append at an outdated size. Its repetition finds the current size.
+  tl::unexpected<Error> refuse_ambiguous_write(Request& request, client::Operation& operation);
   Result<void> allocate_range(Request& request, client::Operation& operation, uint64_t offset,
                               uint64_t size_bytes, const client::AllocationOptions& options);
+  // Runs `on_done` once the page fills that the kernel has queued for the file are answered.
+  void end_read_ahead(InodeId inode_id, Task on_done);
   // Runs `task` once the stores to mappings of the files in `range` have been passed to the client:
   // at once if there can be none.
   void run_after_write_back(const KeyRange& range, Task task);
@@ -440,11 +436,13 @@ class Coherence final : public client::UpperCache {
 
   // reads.cpp
   Result<void> admit_fill(Request& fill, const KernelInode& inode);
+  void cancel_fills(InodeId inode_id, uint64_t last_sequence, const Task& on_done);
   Result<void> follow_truncations(Request& fill);
   Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
   [[nodiscard]] bool is_plain_read(Request& request, const OpenMode& mode);
 
   // writes.cpp
+  void record_failed_write(InodeId inode_id);
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
   Result<void> prepare_cached_write(Request& request, client::Operation& operation,
                                     std::string_view data);

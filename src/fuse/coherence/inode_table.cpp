@@ -14,20 +14,27 @@ constexpr uint32_t kInsertionsPerSweep = 128;
 constexpr uint32_t kNamesPerSweep = 2 * kInsertionsPerSweep;
 constexpr size_t kMaxPackedNameCount = 64;
 
+uint64_t get_filter_bits(uint64_t size_bytes) {
+  const uint64_t hash = (size_bytes + 1) * 0x9e3779b97f4a7c15;  // Fibonacci hashing.
+  return uint64_t{1} << (hash >> 58U) | uint64_t{1} << ((hash >> 52U) % 64);
+}
+
 }  // namespace
+
+void KernelInode::record_former_size(uint64_t size_bytes) {
+  former_size_filter |= get_filter_bits(size_bytes);
+}
+
+bool KernelInode::may_append_at(uint64_t offset) const {
+  return offset == reported.size_bytes || (get_filter_bits(offset) & ~former_size_filter) == 0;
+}
 
 InodeTable::InodeTable(uint64_t max_name_count)
     : max_name_count_(max_name_count), inodes_(max_name_count) {
   add_lookup(kRootInodeId, /*is_directory=*/true);
 }
 
-KernelInode* InodeTable::find_inode(InodeId inode_id) {
-  KernelInode* inode = inodes_.find_value(inode_id);
-  if (inode != nullptr && std::exchange(inode->is_delegated, false)) {
-    on_revoked_(inode_id);
-  }
-  return inode;
-}
+KernelInode* InodeTable::find_inode(InodeId inode_id) { return inodes_.find_value(inode_id); }
 
 KernelInode& InodeTable::add_lookup(InodeId inode_id, bool is_directory) {
   KernelInode* inode = find_inode(inode_id);

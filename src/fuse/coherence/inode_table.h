@@ -5,7 +5,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +19,10 @@
 namespace epochfs::fuse {
 
 struct KernelInode {
+  void record_former_size(uint64_t size_bytes);
+  // Whether an append that has not arrived yet can have taken `offset` from the kernel's size.
+  [[nodiscard]] bool may_append_at(uint64_t offset) const;
+
   uint64_t lookup_count = 0;
   // The keys of its cached names. Some may be outdated or repeated.
   absl::InlinedVector<Key, 1> name_keys;
@@ -29,10 +32,11 @@ struct KernelInode {
   // What the kernel has once it applies the latest replies. It ignores the reply to a request that
   // an invalidation or a write overtook, so a new value counts only after a refresh confirms it.
   KernelAttributes reported;
-  int64_t reported_time_ns = 0;  // The modification time.
-  uint64_t min_size_bytes = 0;   // The kernel's size is not below this.
-  uint64_t access_sequence = 0;  // Of the last request before its permissions or ACL changed.
-  uint64_t acl_sequence = 0;     // The same for its ACL, owner or group.
+  int64_t reported_time_ns = 0;     // The modification time.
+  uint64_t min_size_bytes = 0;      // The kernel's size is not below this.
+  uint64_t former_size_filter = 0;  // A Bloom filter of the sizes that a WRITE may still have used.
+  uint64_t access_sequence = 0;     // Of the last request before its permissions or ACL changed.
+  uint64_t acl_sequence = 0;        // The same for its ACL, owner or group.
   // The size in the reply to a truncation by an unknown thread, until a refresh has found it.
   std::optional<uint64_t> unapplied_size_bytes;
   uint32_t acl_hash = 0;
@@ -58,7 +62,7 @@ struct KernelInode {
   bool has_pages = false;          // It may have pages that no invalidation in progress covers.
   bool has_refused_pages = false;  // The client could not reserve some of its pages.
   bool has_recalled_name = false;
-  bool is_delegated = false;  // See OpenDelegations. Cleared by InodeTable::find_inode.
+  bool may_be_mapped = false;  // It has had a page since it became mappable.
 };
 
 // See client::OverlayMap.
@@ -83,11 +87,6 @@ class InodeTable {
   // Returns nullptr if the kernel does not know the inode. Valid until the inode is forgotten, or
   // until pack_idle_inodes.
   [[nodiscard]] KernelInode* find_inode(InodeId inode_id);
-  // `on_revoked` runs before find_inode returns a delegated file, and may call find_inode itself.
-  void set_revocation_handler(std::function<void(InodeId)> on_revoked) {
-    on_revoked_ = std::move(on_revoked);
-  }
-  void revoke_delegation(InodeId inode_id) { std::ignore = find_inode(inode_id); }
   // The inode is new to the kernel if the result has a `lookup_count` of 1.
   KernelInode& add_lookup(InodeId inode_id, bool is_directory);
   // Returns whether the kernel has forgotten the inode. It never forgets the root.
@@ -152,7 +151,6 @@ class InodeTable {
   void sweep_directories();
 
   uint64_t max_name_count_;
-  std::function<void(InodeId)> on_revoked_;
   client::OverlayMap<KernelInode, KernelInodeCodec> inodes_;
   NameTable names_;
   absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;

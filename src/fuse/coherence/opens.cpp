@@ -89,8 +89,8 @@ Result<void> Coherence::restart_truncating_open(Request& request, InodeId inode_
 }
 
 OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
-  OpenMode mode = choose_open_mode(flags);
-  mode.is_restartable = restarted_calls_.erase(thread_id) == 0 && thread_id != 0;
+  const OpenMode mode = choose_open_mode(flags);
+  restarted_calls_.erase(thread_id);
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->open_count;
     ++inode->recent_open_count;
@@ -101,26 +101,6 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
     }
   }
   return mode;
-}
-
-// A file that is opened only once is not worth a delegation.
-bool Coherence::may_delegate_opens(InodeId inode_id) {
-  const KernelInode* inode = inodes_.find_inode(inode_id);
-  return inode != nullptr && inode->recent_open_count > 1 && inode->has_attributes &&
-         inode->are_permissions_confirmed && inode->is_size_confirmed && !inode->has_long_timeout &&
-         !has_revalidation(inode_id);
-}
-
-std::vector<pid_t> Coherence::list_restarted_threads() const {
-  std::vector<pid_t> thread_ids(restarted_calls_.size());
-  std::ranges::transform(restarted_calls_, thread_ids.begin(),
-                         [](const auto& entry) { return entry.first; });
-  return thread_ids;
-}
-
-OpenMode Coherence::adopt_handle(InodeId inode_id) {
-  ++inodes_.find_inode(inode_id)->open_count;
-  return choose_open_mode(O_RDONLY);
 }
 
 // If no refresh can reach the inode, the kernel may ignore the reply and check an outdated mode.

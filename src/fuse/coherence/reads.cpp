@@ -3,12 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
 
 namespace epochfs::fuse {
+namespace {
+
+constexpr Duration kFillPollInterval = std::chrono::milliseconds(2);
+
+}  // namespace
 
 Result<void> Coherence::admit_fill(Request& fill, const KernelInode& inode) {
   const InodeId inode_id = fill.file_id;
@@ -136,6 +142,35 @@ bool Coherence::is_plain_read(Request& request, const OpenMode& mode) {
         (call.kind == SystemCallKind::kUnknown && !mode.is_direct);
   }
   return !mode.is_mappable || request.is_plain_read;
+}
+
+void Coherence::end_read_ahead(InodeId inode_id, Task on_done) {
+  kernel_.invalidate_pages(inode_id, {}, /*may_be_dirty=*/true, {},
+                           [this, inode_id, on_done = std::move(on_done)] {
+                             cancel_fills(inode_id, last_sequence_, on_done);
+                           });
+}
+
+// A fill of several pages is a read-ahead. After its failure, the kernel requests each page that a
+// caller needs.
+void Coherence::cancel_fills(InodeId inode_id, uint64_t last_sequence, const Task& on_done) {
+  const auto is_earlier_fill = [=](const Request& request) {
+    return request.kind == RequestKind::kPageFill && request.arrival_sequence <= last_sequence;
+  };
+  if (!has_held_request(inode_id, is_earlier_fill)) {
+    kernel_.invalidate_pages(inode_id, {}, /*may_be_dirty=*/false, {}, on_done);
+    return;
+  }
+  for (const RequestPointer& request : std::vector(activities_.at(inode_id).held_requests)) {
+    if (is_earlier_fill(*request) &&
+        request->range.end - request->range.begin > options_.page_bytes) {
+      PROBE("fuse.read_ahead_cancelled");
+      resume_request_(request, std::errc::interrupted);
+    }
+  }
+  runtime_.start_timer(kFillPollInterval, lifetime_.guard_callback([=, this] {
+    cancel_fills(inode_id, last_sequence, on_done);
+  }));
 }
 
 }  // namespace epochfs::fuse

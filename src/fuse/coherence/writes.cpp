@@ -19,8 +19,6 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   if (request.kind == RequestKind::kWriteBack) {
     return write_back_pages(request, operation, data);
   }
-  // The kernel passes O_APPEND even with RWF_NOAPPEND. But an append starts at the kernel's size.
-  options.is_append = options.is_append && range.begin >= inode->min_size_bytes;
   if (operation.get_pending_mutation() == nullptr) {
     request.is_pending = false;
     request.is_loading = false;
@@ -44,6 +42,11 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   const Activity* activity = find_activity(inode_id);
   inode->has_refreshed_size =
       offset != range.begin || (activity != nullptr && activity->is_refreshing);
+  if (inode->is_size_confirmed && !inode->has_refreshed_size) {
+    inode->former_size_filter = 0;
+  } else {
+    inode->record_former_size(range.end);
+  }
   inode->has_extending_write |= range.end > inode->reported.size_bytes;
   inode->reported.size_bytes = std::max(inode->reported.size_bytes, range.end);
   if (inode->open_count == 1) {  // No call on another handle can lower the size later.
@@ -56,6 +59,33 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
     invalidate_attributes(inode_id);
   }
   return {};
+}
+
+// The write is applied, but the kernel keeps its previous size after an error.
+void Coherence::record_failed_write(InodeId inode_id) {
+  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
+    inode->is_size_confirmed = false;
+    inode->min_size_bytes = 0;
+    inode->former_size_filter = UINT64_MAX;
+  }
+}
+
+tl::unexpected<Error> Coherence::refuse_ambiguous_write(Request& request,
+                                                        client::Operation& operation) {
+  // A cached write has confirmed the size before it locked its pages.
+  if (request.kind == RequestKind::kDirectWrite) {
+    if (Result<void> result = confirm_size(request, operation, request.file_id); !result) {
+      return tl::unexpected(std::move(result.error()));
+    }
+  }
+  if (KernelInode& inode = *inodes_.find_inode(request.file_id); inode.is_size_confirmed) {
+    inode.former_size_filter = 0;
+  }
+  PROBE("fuse.ambiguous_write_refused");
+  return make_error(
+      std::errc{ESTALE},
+      "offset={} is an outdated size of inode_id={}, and the append flag of the write is unknown",
+      request.range.begin, request.file_id);
 }
 
 // A cached page would hide this write, and a dirty one would undo it. The kernel drops all pages

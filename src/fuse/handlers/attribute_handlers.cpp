@@ -97,7 +97,7 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   if (file_handle) {
     RETURN_IF_ERROR(check_file_handle(request, *file_handle));
   } else if (changes.size_bytes) {
-    RETURN_IF_ERROR(require_flush_for_truncation(request, inode_id));
+    adapter.record_truncating_open(inode_id, request.thread_id);
   }
   const Caller& caller = request.caller;
   // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.

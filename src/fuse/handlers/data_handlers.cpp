@@ -7,8 +7,8 @@
 #include <optional>
 #include <string>
 
+#include "fuse/handlers/append_detector.h"
 #include "fuse/handlers/handlers.h"
-#include "fuse/process/write_calls.h"
 #include "fuse/transport/fuse_channel.h"
 #include "model/file_allocation.h"
 #include "model/range_map.h"
@@ -76,7 +76,7 @@ struct DataWriter {
     }
     client::WriteOptions options;
     if (request.kind != RequestKind::kWriteBack && !request.is_replayed) {
-      ASSIGN_OR_RETURN(options.is_append, detect_append(adapter, request, operation));
+      ASSIGN_OR_RETURN(options.is_append, append_detector.detect_append(request, operation));
     }
     if (clears_set_id_bits) {
       ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(request.file_id));
@@ -85,35 +85,11 @@ struct DataWriter {
     return adapter.get_coherence().write_data(request, operation, request.data, options);
   }
 
-  // The flags of the call matter only if the kernel's size may be outdated, or if the offset
-  // contradicts O_APPEND. They are read from /proc only then, or after a wait.
-  Result<bool> detect_append(FuseAdapter& adapter, FuseRequest& request,
-                             client::Operation& operation) const {
-    const bool has_append_flag = (flags & O_APPEND) != 0;
-    const uint64_t offset = request.range.begin;
-    const KernelInode* inode = adapter.get_coherence().get_inodes().find_inode(request.file_id);
-    // Without the attributes, the first attempt only waits.
-    const std::optional<client::InodeView> view = operation.peek_attributes(request.file_id);
-    if (inode == nullptr || (view ? view->get_size_bytes() == offset : !request.is_held)) {
-      return has_append_flag;
-    }
-    const bool may_be_kernel_size =
-        offset == inode->reported.size_bytes ||
-        (!has_append_flag && (!inode->is_size_confirmed || inode->has_refreshed_size) &&
-         offset >= inode->min_size_bytes);
-    if (has_append_flag == may_be_kernel_size && !request.is_held) {
-      return has_append_flag;
-    }
-    if (const std::optional<bool> is_append = is_appending(request.thread_id, has_append_flag)) {
-      return *is_append;
-    }
-    return adapter.wait_for_caller_sleep(request);
-  }
-
   uint64_t file_handle = 0;
   int flags = 0;
   bool clears_set_id_bits = false;
   bool is_written = false;
+  AppendDetector append_detector{(flags & O_APPEND) != 0};
 };
 
 void handle_write(fuse_req_t handle, fuse_ino_t inode_id, const char* data, size_t size_bytes,

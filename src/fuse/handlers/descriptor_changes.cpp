@@ -3,20 +3,30 @@
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/attribute_calls.h"
+#include "fuse/process/call_registers.h"
 
 namespace epochfs::fuse {
 namespace {
 
+// A writable descriptor counts as a path, because its close saves.
+CallTarget read_call_target(const FuseRequest& request, bool may_be_read_only) {
+  const std::string text = read_call_text(request.thread_id);
+  const CallTarget target = parse_call_target(text);
+  return target == CallTarget::kDescriptor && !may_be_read_only && !has_empty_path_flag(text)
+             ? CallTarget::kPath
+             : target;
+}
+
 // Runs as a task, because the body that it replaces must have returned.
 void continue_request(FuseAdapter& adapter, const FuseRequestPointer& request,
-                      FuseRequest::Body reply) {
+                      bool may_be_read_only, FuseRequest::Body reply) {
   if (request->handle == nullptr) {
     return;
   }
-  switch (read_call_target(request->caller.get_thread_id())) {
+  switch (read_call_target(*request, may_be_read_only)) {
     case CallTarget::kPending:
-      adapter.get_runtime().start_timer(kSleepPollInterval, [&adapter, request, reply] {
-        continue_request(adapter, request, reply);
+      adapter.get_runtime().start_timer(kSleepPollInterval, [=, &adapter] {
+        continue_request(adapter, request, may_be_read_only, reply);
       });
       break;
     case CallTarget::kPath:
@@ -35,41 +45,35 @@ void continue_request(FuseAdapter& adapter, const FuseRequestPointer& request,
   }
 }
 
-const ProcessChecks& get_checks_with_all_handles(FuseAdapter& adapter, InodeId inode_id) {
-  adapter.get_coherence().get_inodes().revoke_delegation(inode_id);
-  return adapter.get_process_checks();
+// The request names neither the descriptor nor the system call.
+Result<void> save_before_reply(FuseRequest& request, bool may_be_read_only,
+                               const FuseRequest::Body& reply) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (!adapter.get_options().is_close_durable ||
+      read_call_target(request, may_be_read_only) == CallTarget::kPath) {
+    return {};
+  }
+  adapter.get_runtime().post_task([=, &adapter, held = request.get_pointer()] {
+    continue_request(adapter, held, may_be_read_only, reply);
+  });
+  return tl::unexpected(Error{kPostponed});
 }
 
 }  // namespace
 
-Result<void> require_flush_for_truncation(FuseRequest& request, InodeId inode_id) {
-  FuseAdapter& adapter = get_adapter(request.handle);
-  if (request.is_replayed || !adapter.get_options().is_close_durable ||
-      !get_checks_with_all_handles(adapter, inode_id)
-           .has_opened_without_flush(request.thread_id, inode_id)) {
-    return {};
-  }
-  const CallTarget target = read_call_target(request.caller.get_thread_id());
-  if (target == CallTarget::kPending) {
-    return adapter.wait_for_caller_sleep(request);
-  }
-  return target == CallTarget::kPath
-             ? Result<void>()
-             : adapter.get_coherence().restart_truncating_open(request, inode_id);
-}
-
-// The request names neither the descriptor nor the system call.
+// The daemon knows the descriptors of regular files only. A symlink has only O_PATH descriptors.
 Result<void> save_descriptor_change(FuseRequest& request, const client::InodeView& inode,
                                     const FuseRequest::Body& reply) {
-  FuseAdapter& adapter = get_adapter(request.handle);
-  if (!adapter.get_options().is_close_durable ||
-      !get_checks_with_all_handles(adapter, inode.inode_id).may_close_without_flush(inode) ||
-      read_call_target(request.caller.get_thread_id()) == CallTarget::kPath) {
-    return {};
-  }
-  adapter.get_runtime().post_task(
-      [&adapter, held = request.get_pointer(), reply] { continue_request(adapter, held, reply); });
-  return tl::unexpected(Error{kPostponed});
+  const proto::FileType type = inode.access->type();
+  const bool may_be_read_only =
+      type == proto::FILE_TYPE_REGULAR
+          ? get_adapter(request.handle).get_process_checks().has_read_only_handle(inode.inode_id)
+          : type != proto::FILE_TYPE_SYMLINK;
+  return save_before_reply(request, may_be_read_only, reply);
+}
+
+Result<void> save_descriptor_link(FuseRequest& request, const FuseRequest::Body& reply) {
+  return save_before_reply(request, /*may_be_read_only=*/false, reply);
 }
 
 }  // namespace epochfs::fuse

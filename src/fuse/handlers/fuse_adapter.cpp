@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "base/probe.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/thread_status.h"
 
@@ -16,13 +15,7 @@ FuseAdapter::FuseAdapter(net::ThreadedRuntime& runtime, const FuseChannel& chann
       save_replier_(runtime, options.may_poll),
       channel_(channel),
       options_(options),
-      coherence_(runtime, kernel, options.coherence),
-      delegations_([this](DelegatedHandle& handle) {
-        handle.file_handle = ++last_file_handle_;
-        handle.discard_count = client_->get_discard_count();
-      }) {
-  coherence_.get_inodes().set_revocation_handler(
-      std::bind_front(&FuseAdapter::adopt_delegated_handles, this));
+      coherence_(runtime, kernel, options.coherence) {
   if (!options.coherence.has_open_requests) {
     open_files_.try_emplace(0);  // The kernel uses this handle for every descriptor.
   }
@@ -101,27 +94,24 @@ tl::unexpected<Error> FuseAdapter::wait_for_caller_sleep(FuseRequest& request) {
   return tl::unexpected(Error{kPostponed});
 }
 
+tl::unexpected<Error> FuseAdapter::repeat_after_work(FuseRequest& request, Task work) {
+  runtime_.run_in_background(std::move(work),
+                             [this, held = request.get_pointer()] { runner_->run_request(held); });
+  return tl::unexpected(Error{kPostponed});
+}
+
 void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info) {
-  const int access_mode = info.flags & O_ACCMODE;
+  const pid_t thread_id = fuse_req_ctx(handle)->pid;
   const KernelInode* inode = coherence_.get_inodes().find_inode(inode_id);
-  const OpenFile file{
-      .inode_id = inode_id,
-      .discard_count = client_->get_discard_count(),
-      .saved_change_count = inode == nullptr ? 0 : inode->change_count,
-      .mode = coherence_.open_file(fuse_req_ctx(handle)->pid, inode_id, info.flags)};
+  const OpenFile file{.inode_id = inode_id,
+                      .discard_count = client_->get_discard_count(),
+                      .saved_change_count = inode == nullptr ? 0 : inode->change_count,
+                      .mode = coherence_.open_file(thread_id, inode_id, info.flags),
+                      .opener_thread_id = thread_id,
+                      .may_change_file = (info.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY};
   info.fh = ++last_file_handle_;
   info.keep_cache = 1;
   info.direct_io = file.mode.is_direct ? 1 : 0;
-  // FLUSH saves changes, and removes the fcntl locks of the closing process. An OPEN does not
-  // show O_TRUNC, so the SETATTR that follows restarts the call if its handle has no FLUSH.
-  const bool needs_flush = access_mode != O_RDONLY || (info.flags & O_CREAT) != 0 ||
-                           !file.mode.is_restartable ||
-                           client_->is_lock_target({inode_id, proto::LOCK_FAMILY_FCNTL});
-  info.noflush = needs_flush ? 0 : 1;
-  add_open_file(fuse_req_ctx(handle)->pid, info, file);
-}
-
-void FuseAdapter::add_open_file(pid_t thread_id, const fuse_file_info& info, const OpenFile& file) {
   open_files_.emplace(info.fh, file);
   process_checks_->add_handle(thread_id, file.inode_id, info);
   if (options_.page_expiry != nullptr) {
@@ -131,48 +121,9 @@ void FuseAdapter::add_open_file(pid_t thread_id, const fuse_file_info& info, con
   }
 }
 
-// For PageExpiry, the delegation itself counts as a handle.
-void FuseAdapter::delegate_opens(InodeId inode_id) {
-  if (!coherence_.may_delegate_opens(inode_id) ||
-      client_->is_lock_target({inode_id, proto::LOCK_FAMILY_FCNTL})) {
-    return;
-  }
-  PROBE("fuse.opens_delegated");
-  coherence_.get_inodes().find_inode(inode_id)->is_delegated = true;
-  if (options_.page_expiry != nullptr) {
-    options_.page_expiry->add_handle(inode_id, PageExpiry::Pass::kCleanFiles);
-  }
-  if (const std::optional<InodeId> evicted_id =
-          delegations_.delegate_file(inode_id, coherence_.list_restarted_threads())) {
-    coherence_.get_inodes().revoke_delegation(*evicted_id);
-  }
-}
-
-void FuseAdapter::adopt_delegated_handles(InodeId inode_id) {
-  for (const DelegatedHandle& handle : delegations_.revoke_file(inode_id)) {
-    PROBE("fuse.delegated_handle_adopted");
-    add_open_file(handle.thread_id, {.flags = O_RDONLY, .noflush = 1, .fh = handle.file_handle},
-                  {.inode_id = inode_id,
-                   .discard_count = handle.discard_count,
-                   .saved_change_count = coherence_.get_inodes().find_inode(inode_id)->change_count,
-                   .mode = coherence_.adopt_handle(inode_id)});
-  }
-  if (options_.page_expiry != nullptr) {
-    options_.page_expiry->remove_handle(inode_id);
-  }
-}
-
-bool FuseAdapter::has_open_files() {
-  if (open_files_.empty()) {
-    for (const InodeId inode_id : delegations_.list_files()) {
-      coherence_.get_inodes().revoke_delegation(inode_id);
-    }
-  }
-  return !open_files_.empty();
-}
+bool FuseAdapter::has_open_files() { return !open_files_.empty(); }
 
 void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
-  coherence_.get_inodes().revoke_delegation(inode_id);
   client_->unlock_file_handle(inode_id, file_handle);
   process_checks_->remove_handle(file_handle);
   if (const auto node = open_files_.extract(file_handle)) {
@@ -204,12 +155,6 @@ void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
 }
 
 Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {
-  // The request may take a lock, after which each new handle of the file needs FLUSH.
-  if (const std::optional<InodeId> inode_id = open_files_.contains(file_handle)
-                                                  ? open_files_.at(file_handle).inode_id
-                                                  : delegations_.find_file(file_handle)) {
-    coherence_.get_inodes().revoke_delegation(*inode_id);
-  }
   const auto file = open_files_.find(file_handle);
   if (file == open_files_.end()) {
     return make_error(std::errc::bad_file_descriptor, "file_handle={} is not open", file_handle);
@@ -229,6 +174,19 @@ void FuseAdapter::record_change(InodeId inode_id) {
   if (KernelInode* inode = coherence_.get_inodes().find_inode(inode_id)) {
     ++inode->change_count;
   }
+}
+
+void FuseAdapter::record_truncating_open(InodeId inode_id, pid_t thread_id) {
+  if (process_checks_->has_read_only_handle(inode_id)) {
+    for (auto& [file_handle, file] : open_files_) {
+      file.may_change_file |= file.inode_id == inode_id && file.opener_thread_id == thread_id;
+    }
+  }
+}
+
+bool FuseAdapter::may_have_changed_file(uint64_t file_handle) const {
+  const auto file = open_files_.find(file_handle);
+  return file == open_files_.end() || file->second.may_change_file;
 }
 
 }  // namespace epochfs::fuse

@@ -2,7 +2,6 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -32,6 +31,8 @@ struct OpenFile {
   uint64_t discard_count = 0;       // Client::get_discard_count() when it was opened.
   uint64_t saved_change_count = 0;  // KernelInode::change_count when it was opened or saved.
   OpenMode mode;
+  pid_t opener_thread_id = 0;
+  bool may_change_file = false;  // Otherwise its close saves nothing.
 };
 
 // The state that the request handlers share, and the steps that they have in common. Follows the
@@ -55,7 +56,7 @@ class FuseAdapter {
   [[nodiscard]] Coherence& get_coherence() { return coherence_; }
   [[nodiscard]] WriteBackQueue& get_write_back_queue() { return *write_back_queue_; }
   [[nodiscard]] ProcessChecks& get_process_checks() { return *process_checks_; }
-  [[nodiscard]] OpenDelegations& get_delegations() { return delegations_; }
+  [[nodiscard]] int get_delegations() { return 0; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 
   [[nodiscard]] FuseRequestPointer make_request(fuse_req_t handle, FuseRequest::Body body,
@@ -68,12 +69,12 @@ class FuseAdapter {
   void run_after_write_back(const KeyRange& range, const FuseRequestPointer& request);
   // Ends an attempt that needs the system call of a caller that is still running, and repeats it.
   [[nodiscard]] tl::unexpected<Error> wait_for_caller_sleep(FuseRequest& request);
+  // Ends an attempt, and repeats it after `work` has run outside the lock of the handlers.
+  [[nodiscard]] tl::unexpected<Error> repeat_after_work(FuseRequest& request, Task work);
 
   // Fills `info` for the reply to an OPEN or CREATE.
   void open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info);
   void close_file(InodeId inode_id, uint64_t file_handle);
-  // Delegates the file if its state allows that. No pointer to its KernelInode may be in use.
-  void delegate_opens(InodeId inode_id);
   // Must precede the reply to a READ.
   void record_read(InodeId inode_id);
   // Until its FORGET, the watchdog invalidates the inode if this daemon is paused past its lease.
@@ -86,11 +87,11 @@ class FuseAdapter {
   [[nodiscard]] Result<OpenFile*> find_open_file(uint64_t file_handle);
   // Makes the next close of each writable descriptor of the inode save.
   void record_change(InodeId inode_id);
+  // Precedes a truncation without a file handle, which may be the O_TRUNC of a read-only open.
+  void record_truncating_open(InodeId inode_id, pid_t thread_id);
+  [[nodiscard]] bool may_have_changed_file(uint64_t file_handle) const;
 
  private:
-  void add_open_file(pid_t thread_id, const fuse_file_info& info, const OpenFile& file);
-  void adopt_delegated_handles(InodeId inode_id);
-
   Runtime& runtime_;
   SaveReplier save_replier_;
   const FuseChannel& channel_;
@@ -101,8 +102,7 @@ class FuseAdapter {
   std::unique_ptr<RequestRunner> runner_;
   std::unique_ptr<WriteBackQueue> write_back_queue_;
   absl::node_hash_map<uint64_t, OpenFile> open_files_;
-  std::atomic<uint64_t> last_file_handle_ = 0;
-  OpenDelegations delegations_;
+  uint64_t last_file_handle_ = 0;
 };
 
 }  // namespace epochfs::fuse

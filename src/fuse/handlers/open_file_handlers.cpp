@@ -37,19 +37,11 @@ Result<client::InodeView> truncate_file(const FuseRequest& request, client::Oper
 // Most opens need no lease, because the kernel has just checked valid attributes.
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_info) {
   FuseAdapter& adapter = get_adapter(handle);
-  // The file may have been delegated while this request waited for the lock.
-  if (const std::optional<uint64_t> file_handle = adapter.get_delegations().try_to_open(
-          inode_id, fuse_req_ctx(handle)->pid, raw_info->flags)) {
-    const fuse_file_info info{.keep_cache = 1, .noflush = 1, .fh = *file_handle};
-    fuse_reply_open(handle, &info);
-    return;
-  }
   if (!ProcessChecks::needs_open_check(raw_info->flags) &&
       !adapter.get_coherence().has_uncertain_access(inode_id) &&
       !adapter.get_coherence().has_revalidation(inode_id)) {
     adapter.open_file(handle, inode_id, *raw_info);
     fuse_reply_open(handle, raw_info);
-    adapter.delegate_opens(inode_id);
     return;
   }
   adapter.run_request(
@@ -143,7 +135,6 @@ void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
   FuseAdapter& adapter = get_adapter(handle);
   adapter.close_file(inode_id, info->fh);
   adapter.get_coherence().run_after_lookups(inode_id, [handle] { fuse_reply_err(handle, 0); });
-  adapter.delegate_opens(inode_id);
 }
 
 // The kernel has already written back the mapped pages of this file. A store to another file is no
@@ -173,11 +164,36 @@ void save_file(fuse_req_t handle, InodeId inode_id, uint64_t file_handle, bool i
   adapter.run_request(handle, save);
 }
 
+// Holds the request until the result runs. Unless it is cancelled by then, `reply` must answer it.
+Task defer_reply(fuse_req_t handle, Task reply) {
+  FuseAdapter& adapter = get_adapter(handle);
+  const FuseRequestPointer request = adapter.make_request(
+      handle, [&adapter, reply = std::move(reply)](FuseRequest&, client::Operation&) {
+        adapter.get_runtime().post_task(reply);
+        return Result<void>();
+      });
+  adapter.get_runner().hold_request(request);
+  return [&adapter, request] { adapter.get_runner().run_request(request); };
+}
+
 void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
+  FuseAdapter& adapter = get_adapter(handle);
   // Unlocking a whole file splits no lock, so it cannot fail.
-  std::ignore = get_adapter(handle).get_client().unlock_range(
+  std::ignore = adapter.get_client().unlock_range(
       {.target = {inode_id, proto::LOCK_FAMILY_FCNTL}, .owner_id = info->lock_owner});
-  save_file(handle, inode_id, info->fh, /*is_close=*/true);
+  const auto finish_flush = [&adapter, handle, inode_id, file_handle = info->fh] {
+    if (adapter.may_have_changed_file(file_handle)) {
+      save_file(handle, inode_id, file_handle, /*is_close=*/true);
+    } else {
+      fuse_reply_err(handle, 0);
+    }
+  };
+  // Only RELEASE removes a flock, and the kernel sends it after the last READ of the handle.
+  if (adapter.get_client().is_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK})) {
+    adapter.get_coherence().end_read_ahead(inode_id, defer_reply(handle, finish_flush));
+  } else {
+    finish_flush();
+  }
 }
 
 void handle_fsync(fuse_req_t handle, fuse_ino_t inode_id, int /*is_data_only*/,

@@ -13,7 +13,6 @@ namespace epochfs::fuse {
 void ProcessChecks::add_handle(pid_t thread_id, InodeId inode_id, const fuse_file_info& info) {
   handles_.add_handle(info.fh, {.inode_id = inode_id,
                                 .use = get_file_use(info.flags),
-                                .has_flush = info.noflush == 0,
                                 .is_read_write = (info.flags & O_ACCMODE) == O_RDWR,
                                 .opener_thread_id = thread_id});
 }
@@ -92,22 +91,6 @@ bool ProcessChecks::is_mappable_after_lost_lock(const FuseRequest& request,
     thread_ids.push_back(request.thread_id);
   }
   return !thread_ids.empty() && !check_no_lost_lock(client_, handles_, thread_ids);
-}
-
-// The kernel sends FLUSH only for regular files. A symlink has no descriptor that can change it.
-bool ProcessChecks::may_close_without_flush(const client::InodeView& inode) const {
-  if (const proto::FileType type = inode.access->type(); type != proto::FILE_TYPE_REGULAR) {
-    return type != proto::FILE_TYPE_SYMLINK;
-  }
-  return handles_.has_handle_without_flush(inode.inode_id);
-}
-
-bool ProcessChecks::has_opened_without_flush(pid_t thread_id, InodeId inode_id) const {
-  if (!handles_.has_handle_without_flush(inode_id)) {
-    return false;
-  }
-  const FileHandle* handle = handles_.find_last_handle(inode_id, thread_id);
-  return handle != nullptr && !handle->has_flush;
 }
 
 }  // namespace epochfs::fuse

@@ -11,9 +11,8 @@
 
 namespace epochfs::fuse {
 
-// The rules that depend on what the processes of this mount have open: ETXTBSY across mounts, the
-// errors after a lost file lock, and which changes no close can save. Follows the threading rule of
-// its Runtime.
+// The rules that depend on what the processes of this mount have open: ETXTBSY across mounts, and
+// the errors after a lost file lock. Follows the threading rule of its Runtime.
 class ProcessChecks {
  public:
   // The references must outlive this object.
@@ -46,10 +45,9 @@ class ProcessChecks {
   [[nodiscard]] bool is_mappable_after_lost_lock(const FuseRequest& request,
                                                  uint64_t file_handle) const;
 
-  // Whether the object may have a descriptor whose close sends no request.
-  [[nodiscard]] bool may_close_without_flush(const client::InodeView& inode) const;
-  // The same for the last descriptor of the file that the thread has opened.
-  [[nodiscard]] bool has_opened_without_flush(pid_t thread_id, InodeId inode_id) const;
+  [[nodiscard]] bool has_read_only_handle(InodeId inode_id) const {
+    return handles_.has_handle(inode_id, FileUse::kRead);
+  }
 
   [[nodiscard]] LockWaiters& get_lock_waiters() { return lock_waiters_; }
 

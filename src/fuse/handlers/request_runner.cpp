@@ -36,7 +36,7 @@ void RequestRunner::fail_request(const FuseRequestPointer& request, std::errc co
     client_.cancel_operation(request->operation_id);
   }
   fuse_reply_err(request->handle, static_cast<int>(code));
-  finish_request(request);
+  finish_request(request, code);
 }
 
 void RequestRunner::hold_request(const FuseRequestPointer& request) {
@@ -77,13 +77,13 @@ void RequestRunner::run_attempt(const FuseRequestPointer& request, client::Opera
     spdlog::debug("request failed: {}", result.error().message);
     request->restarts_call = result.error().code == std::errc{ESTALE};
     fuse_reply_err(request->handle, static_cast<int>(result.error().code));
-    finish_request(request);
+    finish_request(request, result.error().code);
   }
 }
 
-void RequestRunner::finish_request(const FuseRequestPointer& request) {
+void RequestRunner::finish_request(const FuseRequestPointer& request, std::errc code) {
   request->handle = nullptr;
-  coherence_.finish_request(*request);
+  coherence_.finish_request(*request, code);
   if (request->on_finished) {
     std::exchange(request->on_finished, nullptr)();
   }

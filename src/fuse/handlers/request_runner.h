@@ -66,7 +66,7 @@ class RequestRunner {
   static void handle_interrupt(fuse_req_t handle, void* runner);
 
   void run_attempt(const FuseRequestPointer& request, client::Operation& operation);
-  void finish_request(const FuseRequestPointer& request);
+  void finish_request(const FuseRequestPointer& request, std::errc code = {});
   void cancel_terminated_requests();
 
   client::Client& client_;

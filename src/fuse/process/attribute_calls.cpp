@@ -48,8 +48,18 @@ CallTarget parse_call_target(std::string_view text) {
                                                                   : CallTarget::kDescriptor;
 }
 
-CallTarget read_call_target(pid_t thread_id) {
-  return parse_call_target(read_call_text(thread_id));
+bool has_empty_path_flag(std::string_view text) {
+  const CallRegisters call = parse_call_registers(text).value_or(CallRegisters{});
+  switch (call.number) {
+    case kFchmodat2Number:
+    case SYS_utimensat:
+      return (call.arguments[3] & AT_EMPTY_PATH) != 0;
+    case SYS_fchownat:
+    case SYS_linkat:
+      return (call.arguments[4] & AT_EMPTY_PATH) != 0;
+    default:
+      return false;
+  }
 }
 
 }  // namespace epochfs::fuse

@@ -16,6 +16,8 @@ enum class CallTarget : uint8_t {
 
 // Parses the format of /proc/PID/syscall.
 [[nodiscard]] CallTarget parse_call_target(std::string_view text);
-[[nodiscard]] CallTarget read_call_target(pid_t thread_id);
+// Whether the call has AT_EMPTY_PATH, with which it can change or link the object of an O_PATH
+// descriptor.
+[[nodiscard]] bool has_empty_path_flag(std::string_view text);
 
 }  // namespace epochfs::fuse

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
-
 namespace epochfs::fuse {
 
 FileUse get_file_use(int open_flags) {
@@ -38,21 +36,6 @@ bool HandleTable::has_handle(InodeId inode_id, FileUse use) const {
   return element != counts_.end() && element->second.by_use[static_cast<size_t>(use)] != 0;
 }
 
-bool HandleTable::has_handle_without_flush(InodeId inode_id) const {
-  const auto element = counts_.find(inode_id);
-  return element != counts_.end() && element->second.without_flush != 0;
-}
-
-const FileHandle* HandleTable::find_last_handle(InodeId inode_id, pid_t opener_thread_id) const {
-  uint64_t last_file_handle = 0;
-  for (const auto& [file_handle, handle] : handles_) {
-    if (handle.inode_id == inode_id && handle.opener_thread_id == opener_thread_id) {
-      last_file_handle = std::max(last_file_handle, file_handle);
-    }
-  }
-  return find_handle(last_file_handle);
-}
-
 std::vector<pid_t> HandleTable::list_read_write_openers(InodeId inode_id) const {
   std::vector<pid_t> thread_ids;
   for (const auto& [file_handle, handle] : handles_) {
@@ -67,7 +50,6 @@ void HandleTable::adjust_counts(const FileHandle& handle, int difference) {
   const auto element = counts_.try_emplace(handle.inode_id).first;
   Counts& counts = element->second;
   counts.by_use[static_cast<size_t>(handle.use)] += difference;
-  counts.without_flush += handle.has_flush ? 0 : difference;
   if (counts == Counts{}) {
     counts_.erase(element);
   }

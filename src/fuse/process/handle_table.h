@@ -20,7 +20,6 @@ enum class FileUse : uint8_t { kRead, kWrite, kExecute };
 struct FileHandle {
   InodeId inode_id = 0;
   FileUse use = FileUse::kRead;
-  bool has_flush = false;      // Each close of one of its descriptors sends a FLUSH.
   bool is_read_write = false;  // Only such a handle allows a shared writable mapping.
   pid_t opener_thread_id = 0;
 };
@@ -35,16 +34,12 @@ class HandleTable {
   // The result is null or valid until the next change.
   [[nodiscard]] const FileHandle* find_handle(uint64_t file_handle) const;
   [[nodiscard]] bool has_handle(InodeId inode_id, FileUse use) const;
-  [[nodiscard]] bool has_handle_without_flush(InodeId inode_id) const;
-  // Returns the last handle of the file that the thread has opened, or null. Visits every handle.
-  [[nodiscard]] const FileHandle* find_last_handle(InodeId inode_id, pid_t opener_thread_id) const;
   // Returns the opener of each read-write handle of the file. Visits every handle of the mount.
   [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const;
 
  private:
   struct Counts {
     std::array<uint32_t, 3> by_use{};
-    uint32_t without_flush = 0;
 
     friend bool operator==(const Counts&, const Counts&) = default;
   };

@@ -2,13 +2,28 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <optional>
+#include <string_view>
 
 namespace epochfs::fuse {
 
-// Returns whether the write call of the thread appends. A WRITE carries only the O_APPEND flag of
-// its descriptor, `has_append_flag`, which pwritev2 can override. That flag is also the result if
-// the thread cannot be inspected. Returns nothing while the thread is not asleep.
-[[nodiscard]] std::optional<bool> is_appending(pid_t thread_id, bool has_append_flag);
+enum class WritePosition : uint8_t {
+  kPending,       // The thread is not asleep yet, so the kernel does not show its system call.
+  kUnknown,       // The thread cannot be inspected.
+  kAsynchronous,  // The call is io_submit or belongs to io_uring; see is_submitted_append.
+  kOffset,
+  kEndOfFile,
+};
+
+// Parses the format of /proc/PID/syscall. A WRITE carries only the O_APPEND flag of its descriptor,
+// `has_append_flag`, which the flags of the call can override.
+[[nodiscard]] WritePosition parse_write_position(std::string_view text, bool has_append_flag);
+
+// Returns whether the asynchronous write of `data` at `offset` has RWF_APPEND. Returns nothing
+// unless the caller's memory has a submission with that data, and all such submissions agree. Must
+// not run under the lock of the handlers.
+[[nodiscard]] std::optional<bool> is_submitted_append(pid_t thread_id, uint64_t offset,
+                                                      std::string_view data);
 
 }  // namespace epochfs::fuse

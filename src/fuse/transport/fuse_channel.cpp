@@ -183,14 +183,6 @@ std::map<std::string, uint64_t> FuseChannel::get_request_counts() const {
   return counts;
 }
 
-uint64_t FuseChannel::get_delegated_request_count() const {
-  uint64_t count = 0;
-  for (const Worker& worker : workers_) {
-    count += worker.delegated_request_count;
-  }
-  return count;
-}
-
 void* FuseChannel::get_handler_context(fuse_req_t handle) {
   return static_cast<FuseChannel*>(fuse_req_userdata(handle))->handler_context_;
 }
@@ -353,10 +345,6 @@ void FuseChannel::dispatch_request(Worker& worker, DispatchScope& scope) {
   }
   const fuse_buf request{.size = scope.translate_request(root_id_), .mem = buffer};
   ++worker.request_counts[std::min<size_t>(scope.get_opcode(), worker.request_counts.size() - 1)];
-  if (delegations_ != nullptr && !is_refusing_ && scope.try_to_answer(*delegations_)) {
-    ++worker.delegated_request_count;
-    return;
-  }
   ++worker.reply_phase;  // It holds no reply while it waits for the lock.
   const auto run_handler = [&] {
     ++worker.reply_phase;

@@ -22,7 +22,6 @@
 #include "fuse/transport/cpu_workers.h"
 #include "fuse/transport/dispatch_delegate.h"
 #include "fuse/transport/libfuse.h"
-#include "fuse/transport/open_delegations.h"
 #include "fuse/transport/reply_writers.h"
 #include "model/file_allocation.h"
 
@@ -52,7 +51,7 @@ struct FuseChannelOptions {
 // CpuWorkers while they are busy.
 //
 // Handlers run under one lock. The system calls that read a request and
-// write its reply run outside that lock, as do the requests of OpenDelegations. SYNCFS and DESTROY,
+// write its reply run outside that lock. SYNCFS and DESTROY,
 // for which libfuse has no asynchronous handlers, are dispatched as FSYNCDIR of the root.
 class FuseChannel {
  public:
@@ -66,8 +65,9 @@ class FuseChannel {
   // Aborts the connection and unmounts. Every request must have been answered.
   ~FuseChannel();
 
-  // Optional, before mount_at. `delegations` must outlive the workers.
-  void use_delegations(OpenDelegations& delegations) { delegations_ = &delegations; }
+  // Without effect. They are removed together with their callers in src/mount.
+  void use_delegations(int /*unused*/) {}
+  [[nodiscard]] uint64_t get_delegated_request_count() const { return 0; }
   // Mounts and starts serving. Handlers obtain `handler_context` from get_handler_context,
   // and receive `root_id` in place of FUSE_ROOT_ID.
   [[nodiscard]] Result<void> mount_at(const std::string& mount_path, void* handler_context,
@@ -90,8 +90,6 @@ class FuseChannel {
 
   // Returns the number of requests so far, by opcode name.
   [[nodiscard]] std::map<std::string, uint64_t> get_request_counts() const;
-  // Returns how many of them OpenDelegations has answered.
-  [[nodiscard]] uint64_t get_delegated_request_count() const;
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
   [[nodiscard]] const std::string& get_mount_path() const { return mount_path_; }
@@ -107,7 +105,6 @@ class FuseChannel {
     std::string replies;
     std::thread thread;                                      // Unless CpuWorkers owns it.
     std::array<std::atomic<uint64_t>, 64> request_counts{};  // By opcode.
-    std::atomic<uint64_t> delegated_request_count = 0;
     std::atomic<uint64_t> reply_phase = 0;  // Odd while it may hold unwritten replies.
     // Odd while it may have read a RELEASE that it has not dispatched.
     std::atomic<uint64_t> read_phase = 0;
@@ -140,7 +137,6 @@ class FuseChannel {
   std::string mount_path_;
   void* handler_context_ = nullptr;
   fuse_ino_t root_id_ = FUSE_ROOT_ID;
-  OpenDelegations* delegations_ = nullptr;
   std::atomic<bool> is_refusing_ = false;
   bool has_direct_mappings_ = false;
   FileDescriptor stop_event_;

@@ -169,27 +169,6 @@ size_t DispatchScope::translate_request(uint64_t root_id) {
 
 uint32_t DispatchScope::get_opcode() const { return load_struct<fuse_in_header>(buffer_).opcode; }
 
-bool DispatchScope::try_to_answer(OpenDelegations& delegations) {
-  const auto request = load_struct<fuse_in_header>(buffer_);
-  struct {
-    fuse_out_header header;
-    fuse_open_out file;
-  } reply{{.unique = request.unique}, {.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH}};
-  if (request.opcode == FUSE_OPEN) {
-    const std::optional<uint64_t> file_handle =
-        delegations.try_to_open(request.nodeid, static_cast<pid_t>(request.pid),
-                                static_cast<int>(load_arguments<fuse_open_in>(buffer_).flags));
-    reply.file.fh = file_handle.value_or(0);
-    reply.header.len = file_handle ? sizeof(reply) : 0;
-  } else if (request.opcode == FUSE_RELEASE &&
-             delegations.try_to_release(request.nodeid,
-                                        load_arguments<fuse_release_in>(buffer_).fh)) {
-    reply.header.len = sizeof(reply.header);
-  }
-  replies_.append(reinterpret_cast<const char*>(&reply), reply.header.len);
-  return reply.header.len != 0;
-}
-
 void DispatchScope::refuse_request() {
   const auto header = load_struct<fuse_in_header>(buffer_);
   if (header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET &&

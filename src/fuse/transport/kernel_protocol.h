@@ -13,7 +13,6 @@
 
 #include "base/units.h"
 #include "fuse/transport/libfuse.h"
-#include "fuse/transport/open_delegations.h"
 #include "fuse/transport/reply_writers.h"
 
 // The parts of the FUSE wire protocol that libfuse 3.14 does not expose.
@@ -60,8 +59,6 @@ class DispatchScope {
   // of the request.
   size_t translate_request(uint64_t root_id);
   [[nodiscard]] uint32_t get_opcode() const;
-  // Buffers the reply and returns true if the request is an OPEN or RELEASE that needs no handler.
-  [[nodiscard]] bool try_to_answer(OpenDelegations& delegations);
   // Fails the request with ENOTCONN, unless it takes no reply.
   void refuse_request();
 

@@ -1,4 +1,4 @@
-"""A descriptor that was opened without the lock of the handlers behaves like any other."""
+"""Read-only descriptors of a file that is opened repeatedly, and their close."""
 
 import errno
 import fcntl
@@ -11,44 +11,32 @@ from harness import wait_until
 from posix_support import expect_errno, get_mount_status
 
 
-def get_delegated_count(path):
-    return get_mount_status(path.parent)["kernel"]["delegated_request_count"]
-
-
 @pytest.fixture
-def open_delegated():
-    """Returns a function that opens a path until a delegation answers the request."""
+def open_repeatedly():
+    """Returns a function that opens a path ten times, and keeps the last descriptor."""
     with ExitStack() as stack:
 
         def open_file(path):
-            delegated_count = get_delegated_count(path)
-            files = []
-
-            def is_next_open_delegated():
-                files.append(stack.enter_context(open(path, "rb", buffering=0)))
-                return get_delegated_count(path) > delegated_count
-
-            wait_until(is_next_open_delegated)
-            for file in files[:-1]:
-                file.close()
-            return files[-1]
+            for _ in range(9):
+                open(path, "rb").close()
+            return stack.enter_context(open(path, "rb", buffering=0))
 
         yield open_file
 
 
-def test_descriptor_follows_changes_and_outlives_its_name(directories, open_delegated):
+def test_descriptor_follows_changes_and_outlives_its_name(directories, open_repeatedly):
     writer, reader = (path / "file" for path in directories)
     writer.write_bytes(b"old")
-    file = open_delegated(reader)
+    file = open_repeatedly(reader)
     assert file.read() == b"old"
     writer.write_bytes(b"new and longer")
     writer.unlink()
     assert os.pread(file.fileno(), 100, 0) == b"new and longer"
 
 
-def test_close_removes_a_lock(directories, open_delegated):
+def test_close_removes_a_lock(directories, open_repeatedly):
     (directories[0] / "file").touch()
-    file = open_delegated(directories[1] / "file")
+    file = open_repeatedly(directories[1] / "file")
     fcntl.flock(file, fcntl.LOCK_EX)
     with open(directories[0] / "file") as other:
         with expect_errno(errno.EWOULDBLOCK):
@@ -60,35 +48,22 @@ def test_close_removes_a_lock(directories, open_delegated):
 def test_close_of_a_later_descriptor_removes_a_record_lock(directories):
     first, second = (path / "file" for path in directories)
     with open(first, "w") as holder, open(second, "w") as other:
-        delegated_count = get_delegated_count(first)
         for _ in range(10):
             open(first).close()
         fcntl.lockf(holder, fcntl.LOCK_EX)
         open(first).close()
         fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    assert get_delegated_count(first) > delegated_count
 
 
-def test_fchmod_is_saved(directories, open_delegated):
+def test_fchmod_is_saved(directories, open_repeatedly):
     def get_save_count():
         return get_mount_status(directories[0])["probes"].get("fuse.descriptor_change_saved", 0)
 
     (directories[0] / "file").touch()
-    file = open_delegated(directories[0] / "file")
+    file = open_repeatedly(directories[0] / "file")
     save_count = get_save_count()
     os.fchmod(file.fileno(), 0o600)
     assert get_save_count() == save_count + 1
-
-
-def test_read_only_open_that_truncates_restarts_to_get_a_flush(directories):
-    def get_restart_count():
-        return get_mount_status(directories[0])["probes"].get("fuse.truncating_open_restarted", 0)
-
-    (directories[0] / "file").write_text("data")
-    restart_count = get_restart_count()
-    for flags in [0] * 10 + [os.O_TRUNC]:
-        os.close(os.open(directories[0] / "file", os.O_RDONLY | flags))
-    assert get_restart_count() == restart_count + 1
 
 
 @pytest.mark.thread_sanitizer
