@@ -63,6 +63,20 @@ Result<void> check_no_deadlock(FuseRequest& request, const client::FileLock& loc
   return {};
 }
 
+// An append, sendfile or page fault uses the kernel's size without a request. Under a lock, it must
+// see the changes of the previous holder. The lock is already granted, so no error is reported.
+Result<void> confirm_locked_size(FuseRequest& request, client::Operation& operation,
+                                 const client::FileLock& lock) {
+  request.is_cancelled_by_any_signal = false;
+  const Result<void> result = get_adapter(request.handle)
+                                  .get_coherence()
+                                  .confirm_size(request, operation, lock.target.inode_id);
+  return !result &&
+                 (result.error().code == client::kWouldBlock || result.error().code == kPostponed)
+             ? result
+             : Result<void>();
+}
+
 void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::LockAction action) {
   FuseAdapter& adapter = get_adapter(handle);
   const FuseRequestPointer lock_request = adapter.make_request(
@@ -76,6 +90,8 @@ void run_lock_request(fuse_req_t handle, const client::FileLock& lock, client::L
         if (action == client::LockAction::kTest) {
           reply_with_conflict(request.handle, conflict);
         } else {
+          RETURN_IF_ERROR(conflict ? Result<void>()
+                                   : confirm_locked_size(request, operation, lock));
           fuse_reply_err(request.handle, conflict ? EAGAIN : 0);
         }
         return {};
