@@ -170,6 +170,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::set<pid_t> padding_reader_ids;  // Their current read has passed a Page::padding_offset.
 
   std::weak_ptr<Dentry> directory_alias;
+  bool is_dead = false;  // S_DEAD.
   ListingCache listing;
   uint64_t change_count = 0;  // i_version.
 };
