@@ -1,7 +1,9 @@
 #include "fuse/transport/thread_state.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
-#include <sys/syscall.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -13,6 +15,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/file_descriptor.h"
+#include "fuse/transport/unrelated_call_proof.h"
 #include "system/user_mode_sampler.h"
 
 namespace epochfs::fuse {
@@ -36,19 +40,36 @@ TEST(ThreadState, WaitOutlastsALongSystemCallOfAThreadThatNeverSleeps) {
   if (!system::UserModeSampler(gettid()).is_valid()) {
     GTEST_SKIP() << "the kernel refuses perf_event_open";
   }
-  std::vector<uint64_t> words(8 * kMiB);
+  // Like the application of a SETATTR reply, this call stores a size and then drops the pages.
+  const FileDescriptor file(memfd_create("truncated", MFD_CLOEXEC));
+  ASSERT_EQ(fallocate(file.get(), 0, 0, 1024 * kMiB), 0);
+  const auto read_file_status = [&] {
+    struct stat status{};
+    EXPECT_EQ(fstat(file.get(), &status), 0);
+    return status;
+  };
   std::atomic<pid_t> thread_id = 0;
   const std::jthread thread([&](const std::stop_token& stop_token) {
     thread_id = gettid();
-    syscall(SYS_getrandom, words.data(), words.size() * sizeof(uint64_t), 0);
+    EXPECT_EQ(ftruncate(file.get(), 0), 0);
     while (!stop_token.stop_requested()) {
     }
   });
-  while (thread_id == 0 || std::atomic_ref(words.front()).load() == 0) {
+  while (read_file_status().st_size != 0) {
     std::this_thread::yield();
   }
   wait_for_sleep_or_return({thread_id}, /*is_cancelled=*/false);
-  EXPECT_NE(std::atomic_ref(words.back()).load(), 0);
+  EXPECT_EQ(read_file_status().st_blocks, 0);
+}
+
+TEST(ThreadState, OnlyATransferOutsideFuseAndThePageCacheIsUnrelated) {
+  const std::string read_frames = "[<0>] vfs_read+0x239/0x310\n[<0>] ksys_read+0x6b/0xf0\n";
+  EXPECT_TRUE(is_unrelated_call_stack("[<0>] read_iter_zero+0x45/0xb0\n" + read_frames));
+  EXPECT_FALSE(is_unrelated_call_stack("[<0>] fuse_do_getattr+0xf8/0x2d0 [fuse]\n" + read_frames));
+  EXPECT_FALSE(is_unrelated_call_stack("[<0>] filemap_read+0xd2/0x340\n" + read_frames));
+  EXPECT_FALSE(is_unrelated_call_stack("[<0>] handle_mm_fault+0xdb/0x2d0\n" + read_frames));
+  EXPECT_FALSE(is_unrelated_call_stack("[<0>] d_move+0x2e/0x50\n[<0>] vfs_rename+0x5a8/0xa80\n"));
+  EXPECT_FALSE(is_unrelated_call_stack(""));
 }
 
 TEST(ThreadState, WaitForAllThreadsLetsARunnableProcessRun) {

@@ -13,10 +13,12 @@
 #include <iterator>
 #include <list>
 #include <thread>
+#include <utility>
 
 #include "base/probe.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/entry_calls.h"
+#include "fuse/transport/unrelated_call_proof.h"
 #include "system/thread_files.h"
 #include "system/user_mode_sampler.h"
 
@@ -33,6 +35,8 @@ constexpr std::array<std::string_view, 3> kPathWalkFunctions{"link_path_walk", "
 constexpr Duration kPollInterval = std::chrono::microseconds(100);
 // Most threads sleep within this CPU time, which spares the cost of a sampler.
 constexpr Duration kUnsampledCpuTime = std::chrono::microseconds(200);
+// A thread without a sample is inspected each time that it has used this much more.
+constexpr Duration kInspectionCpuTime = std::chrono::milliseconds(5);
 // Only if the kernel refuses the sampler, this CPU time counts as proof of a return to user mode.
 constexpr Duration kMaxKernelCpuTime = std::chrono::milliseconds(10);
 
@@ -106,12 +110,6 @@ SystemCallKind classify_system_call(int64_t number, const CallArguments& argumen
   }
 }
 
-std::string read_kernel_stack(pid_t thread_id) {
-  std::string stack;
-  std::getline(open_thread_file(thread_id, "stack"), stack, '\0');
-  return stack;
-}
-
 std::optional<SystemCallKind> classify_kernel_stack(const std::string& stack) {
   const auto has_frame = [&](std::string_view name) {
     return stack.find(name) != std::string::npos;
@@ -143,11 +141,24 @@ class RunnableThread {
     if (!sampler_ && cpu_time >= kUnsampledCpuTime) {
       sampler_.emplace(thread_id_);
     }
-    return sampler_ &&
-           (sampler_->is_valid() ? sampler_->has_sample() : cpu_time >= kMaxKernelCpuTime);
+    if (sampler_ && !sampler_->is_valid()) {
+      return cpu_time >= kMaxKernelCpuTime;
+    }
+    return sampler_ && (sampler_->has_sample() || has_started_other_call(cpu_time));
   }
 
  private:
+  // The sampler misses a thread that is in user mode only between long system calls.
+  [[nodiscard]] bool has_started_other_call(Duration cpu_time) {
+    if (cpu_time < inspected_cpu_time_ + kInspectionCpuTime) {
+      return false;
+    }
+    inspected_cpu_time_ = cpu_time;
+    const std::string counts = std::exchange(transfer_counts_, read_transfer_counts(thread_id_));
+    return (!counts.empty() && !transfer_counts_.empty() && counts != transfer_counts_) ||
+           is_in_unrelated_call(thread_id_);
+  }
+
   [[nodiscard]] Duration read_cpu_time() const {
     return read_thread_cpu_time(thread_id_).value_or(Duration::zero());
   }
@@ -155,6 +166,8 @@ class RunnableThread {
   pid_t thread_id_;
   bool may_be_unrelated_;
   Duration start_cpu_time_;
+  Duration inspected_cpu_time_{};
+  std::string transfer_counts_;
   std::optional<system::UserModeSampler> sampler_;
 };
 
@@ -175,6 +188,12 @@ void wait_for_sleep_or_return(const std::vector<pid_t>& thread_ids,
     std::this_thread::sleep_for(kPollInterval);
     threads.remove_if([](RunnableThread& thread) { return thread.has_slept_or_returned(); });
   }
+}
+
+std::string read_kernel_stack(pid_t thread_id) {
+  std::string stack;
+  std::getline(open_thread_file(thread_id, "stack"), stack, '\0');
+  return stack;
 }
 
 bool can_read_kernel_stacks() { return !read_kernel_stack(gettid()).empty(); }

@@ -26,6 +26,8 @@ namespace epochfs::fuse {
 // Returns the system call in which the thread sleeps. The kind is exact if the kernel stack of the
 // thread is readable, which needs root. Otherwise it is derived from the system call number.
 [[nodiscard]] SystemCall read_system_call(pid_t thread_id);
+// Needs root, and is outdated while the thread has a CPU.
+[[nodiscard]] std::string read_kernel_stack(pid_t thread_id);
 [[nodiscard]] bool can_read_kernel_stacks();
 
 // Blocks until each thread has been seen asleep or in user mode, so that it has applied the reply

@@ -1,0 +1,69 @@
+#include "fuse/transport/unrelated_call_proof.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "base/thread_scheduling.h"
+#include "fuse/transport/thread_state.h"
+#include "system/thread_files.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// These calls use a descriptor or memory, and change no dentry, attribute or ACL themselves.
+constexpr auto kTransferFrames = std::to_array<std::string_view>(
+    {"] vfs_read+", "] vfs_readv+", "] vfs_write+", "] vfs_writev+", "] do_sendfile+",
+     "] do_splice+", "] vfs_copy_file_range+", "] get_random_bytes_user+", "] __sys_send",
+     "] __sys_recv", "] kvm_vcpu_ioctl+"});
+// They apply a reply only below one of these, even if a function of FUSE has made a tail call.
+constexpr auto kReplyFrames = std::to_array<std::string_view>(
+    {"fuse", "filemap", "generic_file", "page_cache", "page_fault", "handle_mm_fault", "] ovl_"});
+
+// Changes whenever the thread gets a CPU.
+std::string read_scheduler_counts(pid_t thread_id) {
+  std::string counts;
+  std::getline(system::open_thread_file(thread_id, "schedstat"), counts);
+  return counts;
+}
+
+}  // namespace
+
+std::string read_transfer_counts(pid_t thread_id) {
+  std::ifstream file = system::open_thread_file(thread_id, "io");
+  std::string counts;
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("sysc")) {
+      counts += line;
+    }
+  }
+  return counts;
+}
+
+bool is_unrelated_call_stack(std::string_view stack) {
+  const auto has_frame = [&](std::string_view name) {
+    return stack.find(name) != std::string_view::npos;
+  };
+  return std::ranges::any_of(kTransferFrames, has_frame) &&
+         std::ranges::none_of(kReplyFrames, has_frame);
+}
+
+// The stack in /proc is current only while the thread has no CPU.
+bool is_in_unrelated_call(pid_t thread_id) {
+  const std::optional<int> cpu_index = read_thread_cpu_index(thread_id);
+  if (!cpu_index) {
+    return false;
+  }
+  pin_thread(0, *cpu_index);
+  const std::string counts = read_scheduler_counts(thread_id);
+  const bool is_unrelated = sched_getcpu() == cpu_index &&
+                            read_thread_cpu_index(thread_id) == cpu_index &&
+                            is_unrelated_call_stack(read_kernel_stack(thread_id)) &&
+                            read_scheduler_counts(thread_id) == counts;
+  reset_thread_scheduling();
+  return is_unrelated;
+}
+
+}  // namespace epochfs::fuse
