@@ -185,5 +185,22 @@ TEST(BacklogLimit, ARecallBehindAWriterThatOutrunsTheLinkTakesTwoSeconds) {
   EXPECT_LT(reader.get_process().get_time() - start_time, 1s * kFileBytes / kBytesPerSecond);
 }
 
+TEST(BacklogLimit, DeletedFilesDoNotDelayARecovery) {
+  SimulatedCluster cluster(
+      {.lease_duration = 4s, .wan_link = {.latency = 20ms, .bytes_per_second = 1'000'000}});
+  TestClient& writer = add_writer(cluster, "/d");
+  for (uint64_t seed = 0; seed < 80; ++seed) {
+    ASSERT_OK(writer.create_file("/d/temporary", make_content(512 * kKiB, seed)));
+    ASSERT_OK(writer.save_mutations());
+    ASSERT_OK(writer.unlink_file("/d/temporary"));
+  }
+  ASSERT_OK(writer.create_file("/d/output", "saved"));
+  ASSERT_OK(writer.save_mutations());
+  writer.crash_client();
+  TestClient& reader = cluster.add_client();
+  reader.set_timeout(20s);
+  EXPECT_EQ(reader.read_file("/d/output"), "saved");
+}
+
 }  // namespace
 }  // namespace epochfs::client

@@ -191,10 +191,7 @@ bool EpochPipeline::request_flush(Sequence sequence) {
   return sequence <= get_committed_sequence();
 }
 
-bool EpochPipeline::has_capacity() const {
-  return backlog_.get_size_bytes() < context_.get_backlog_limit_bytes() &&
-         reintegrator_.has_capacity();
-}
+bool EpochPipeline::has_capacity() const { return reintegrator_.has_capacity(); }
 
 void EpochPipeline::handle_commit(Sequence sequence) {
   blocks_.handle_commit(sequence);

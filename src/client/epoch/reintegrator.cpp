@@ -26,6 +26,10 @@ constexpr int kFoldAgeDivisor = 3;
 // The estimate of a batch counts the epochs that only the link compresses at their full size.
 constexpr int kTransferEstimateDivisor = 4;
 
+// A recovery transfers the epochs unfolded, from each edge. They may take this multiple of the
+// link's limit.
+constexpr uint64_t kUnfoldedLimitFactor = 2;
+
 // Whether held epochs must be sent, so that writers do not reach `limit_bytes`. The newest quarter
 // can always fold.
 bool is_near_limit(uint64_t held_bytes, uint64_t in_flight_bytes, uint64_t limit_bytes) {
@@ -61,8 +65,14 @@ void Reintegrator::request_upload(Sequence sequence) {
 }
 
 bool Reintegrator::has_capacity() const {
-  return backlog_.get_held_upload_bytes() + in_flight_upload_bytes_ <
-         link_estimator_.get_limit_bytes();
+  return backlog_.get_size_bytes() < get_stored_limit_bytes() &&
+         backlog_.get_held_upload_bytes() + in_flight_upload_bytes_ <
+             link_estimator_.get_limit_bytes();
+}
+
+uint64_t Reintegrator::get_stored_limit_bytes() const {
+  return std::min(context_.get_backlog_limit_bytes(),
+                  kUnfoldedLimitFactor * link_estimator_.get_limit_bytes());
 }
 
 void Reintegrator::send_due_batches() {
@@ -122,7 +132,8 @@ std::optional<Reintegrator::EpochIterator> Reintegrator::find_last_due_epoch(
     const EpochIterator& first) const {
   const auto end = backlog_.get_epochs().end();
   if (is_near_limit(backlog_.get_held_memory_bytes(), in_flight_bytes_,
-                    context_.get_backlog_limit_bytes()) ||
+                    link_estimator_.is_probing() ? context_.get_backlog_limit_bytes()
+                                                 : get_stored_limit_bytes()) ||
       (!link_estimator_.is_probing() &&
        is_near_limit(backlog_.get_held_upload_bytes(), in_flight_upload_bytes_,
                      link_estimator_.get_limit_bytes()))) {

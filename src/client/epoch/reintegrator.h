@@ -51,6 +51,8 @@ class Reintegrator {
   using EpochIterator = Backlog::Epochs::const_iterator;
 
   [[nodiscard]] std::optional<EpochIterator> find_last_due_epoch(const EpochIterator& first) const;
+  // The limit on the epochs as they are stored, in memory and on the edges.
+  [[nodiscard]] uint64_t get_stored_limit_bytes() const;
   [[nodiscard]] uint64_t get_max_batch_bytes() const;
   [[nodiscard]] BatchLimits get_batch_limits(Sequence due_sequence) const;
   [[nodiscard]] bool can_send_batch() const;
