@@ -2,8 +2,6 @@
 #include <map>
 
 #include "client/client_fixture.h"
-#include "server/node/shard_history.h"
-#include "server/record_key.h"
 
 namespace epochfs::client {
 namespace {
@@ -60,30 +58,6 @@ class Restore : public ::testing::Test {
     cluster_.run_for(1s);
     restart_servers();
     cluster_.run_for(10s);
-  }
-
-  // Counts the history records of shard 1 for the terms below `end_term`.
-  int count_term_records(uint64_t end_term) {
-    using server::RecordPrefix;
-    int record_count = 0;
-    storage::make_record_store(*cluster_.wait_for_leader(1).find_service(1)->store, kMiB)
-        ->scan_keys(encode_record_key(RecordPrefix::kHistory, {0}),
-                    encode_record_key(RecordPrefix::kHistory, {end_term}), [&](std::string_view) {
-                      ++record_count;
-                      return true;
-                    });
-    return record_count;
-  }
-
-  void expire_current_terms() {
-    constexpr uint64_t kStepTermCount = server::kRetainedTermCount / 4;
-    for (uint64_t step = 1; step <= 5; ++step) {
-      skip_terms_of_shard_one(step * kStepTermCount);
-      if (step < 4) {
-        EXPECT_GT(count_term_records(kStepTermCount), 0);
-      }
-    }
-    EXPECT_EQ(count_term_records(kStepTermCount), 0);
   }
 
   TestClient& add_client(ShardId home_shard_id) {
@@ -242,28 +216,38 @@ TEST_F(Restore, ClientFailsIfCopyLacksItsHomeShard) {
   expect_failure(*client);
 }
 
-TEST_F(Restore, ExpiryOfTermsFailsNoReaderAndHidesNoLaterRestore) {
+TEST_F(Restore, ManyTermsFailNoReaderAndHideNoLaterRestore) {
   TestClient& writer = add_writer(cluster_, "/d", {.client = {.home_shard_id = 1}});
   copy_servers();
   write_file(writer, "/d/lost");
   TestClient& reader = add_client(2);
   ASSERT_OK(reader.read_file("/d/lost"));
-  expire_current_terms();
+  skip_terms_of_shard_one(100'000);
   EXPECT_EQ(reader.get_status().history_loss, std::nullopt);
   EXPECT_EQ(writer.get_status().history_loss, std::nullopt);
   restore_servers(1);
   expect_failure(reader);
 }
 
-TEST_F(Restore, ClientFailsAlthoughRestoredShardHasErasedTheRecordOfItsTerm) {
+TEST_F(Restore, ClientFailsAlthoughManyTermsFollowTheRestore) {
   TestClient& writer = add_writer(cluster_, "/d", {.client = {.home_shard_id = 1}});
   copy_servers();
   write_file(writer, "/d/lost");
   cluster_.isolate_host(writer.get_address());
   restore_servers();
-  expire_current_terms();
+  skip_terms_of_shard_one(100'000);
   cluster_.heal_all_cuts();
   expect_failure(writer);
+}
+
+TEST_F(Restore, ClientContinuesAfterMissingManyTerms) {
+  TestClient& writer = add_writer(cluster_, "/d", {.client = {.home_shard_id = 1}});
+  cluster_.isolate_host(writer.get_address());
+  skip_terms_of_shard_one(100'000);
+  cluster_.heal_all_cuts();
+  cluster_.run_for(10s);
+  write_file(writer, "/d/later");
+  EXPECT_EQ(writer.get_status().history_loss, std::nullopt);
 }
 
 TEST_F(Restore, ClientContinuesIfCopyHasEverythingThatItUsed) {

@@ -75,8 +75,6 @@ void PeerCaller::receive_reply(ShardId shard_id, const proto::PeerRequest& reque
       reply.has_history_position() && (relayed.has_acquire() || relayed.has_lock());
   if (is_grant || (reply.has_history_position() && request.has_apply())) {
     history_.store_peer_position(shard_id, reply.history_position());
-  } else if (reply.has_history_position() && request.has_ping()) {
-    history_.refresh_peer_position(shard_id, reply.history_position());
   }
   if (!is_grant) {
     complete_call(reply.request_id(), std::move(*reply.mutable_peer_reply()));

@@ -2,10 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-#include <string>
 #include <utility>
-#include <vector>
 
 #include "base/probe.h"
 #include "base/serialization.h"
@@ -24,7 +21,6 @@ void ShardHistory::start_term() {
   }
   term_.set_term(context_.get_term());
   term_.set_term_id(context_.get_runtime().generate_random_number());
-  erase_expired_terms();
   store_term([] {});
 
   proto::PeerRequest request;
@@ -55,12 +51,6 @@ bool ShardHistory::contains_position(const proto::HistoryPosition& position) con
 }
 
 Result<void> ShardHistory::check_client_position(const proto::HistoryPosition& position) const {
-  if (position.term() < get_first_retained_term()) {
-    return make_error(std::errc::io_error,
-                      "shard_id={} cannot verify that it was not restored: this client has used "
-                      "term={}, but the history starts at term={}",
-                      context_.get_shard_id(), position.term(), get_first_retained_term());
-  }
   if (!contains_position(position)) {
     return make_error(
         std::errc::io_error,
@@ -87,14 +77,6 @@ void ShardHistory::store_peer_position(ShardId shard_id, const proto::HistoryPos
                                     serialize_message(position));
 }
 
-// A recent position stays, so that a restore which keeps all the used state fails no client.
-void ShardHistory::refresh_peer_position(ShardId shard_id, const proto::HistoryPosition& position) {
-  const std::optional<proto::HistoryPosition> stored = find_peer_position(shard_id);
-  if (stored && stored->term() + (kRetainedTermCount / 2) < position.term()) {
-    store_peer_position(shard_id, position);
-  }
-}
-
 void ShardHistory::record_peer_loss(ShardId shard_id) {
   PROBE("node.peer_history_lost");
   spdlog::error(
@@ -113,24 +95,6 @@ void ShardHistory::handle_ping(const proto::PeerPing& ping) {
     proto::PeerRequest request;
     request.mutable_ping();
     answering_pings_[shard_id] = context_.call_shard(shard_id, request, [](const auto&) {});
-  }
-}
-
-uint64_t ShardHistory::get_first_retained_term() const {
-  return term_.term() - std::min(term_.term(), kRetainedTermCount);
-}
-
-void ShardHistory::erase_expired_terms() {
-  storage::RecordStore& records = context_.get_records();
-  std::vector<std::string> expired_keys;
-  records.scan_keys(encode_record_key(RecordPrefix::kHistory, {0}),
-                    encode_record_key(RecordPrefix::kHistory, {get_first_retained_term()}),
-                    [&](std::string_view key) {
-                      expired_keys.emplace_back(key);
-                      return true;
-                    });
-  for (const std::string& key : expired_keys) {
-    records.erase_record(key);
   }
 }
 

@@ -10,10 +10,6 @@
 
 namespace epochfs::server {
 
-// A shard stores the records of this many terms before the current one. It cannot verify an older
-// position, and therefore treats it as lost.
-inline constexpr uint64_t kRetainedTermCount = 65'536;
-
 // Detects that this shard, or one that its sessions have used, was restored from an earlier copy.
 //
 // A leader's messages carry its position in the shard's history. Clients and other shards present
@@ -39,16 +35,11 @@ class ShardHistory {
 
   [[nodiscard]] std::optional<proto::HistoryPosition> find_peer_position(ShardId shard_id) const;
   void store_peer_position(ShardId shard_id, const proto::HistoryPosition& position);
-  // Replaces a stored position long before `shard_id` erases the record of its term. `position`
-  // is from a connection whose hello has verified the stored one.
-  void refresh_peer_position(ShardId shard_id, const proto::HistoryPosition& position);
   // `shard_id` has lost the state at the stored position.
   void record_peer_loss(ShardId shard_id);
   void handle_ping(const proto::PeerPing& ping);
 
  private:
-  [[nodiscard]] uint64_t get_first_retained_term() const;
-  void erase_expired_terms();
   void store_term(Task on_committed);
 
   ShardContext& context_;
