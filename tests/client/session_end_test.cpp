@@ -133,5 +133,18 @@ TEST_F(SessionEnd, AnEvictionIsRefusedDuringASlowTransfer) {
   EXPECT_EQ(reader_.read_file("/d/saved"), content_);
 }
 
+TEST(SlowHandshake, AnIsolationShorterThanTheLeaseKeepsTheSession) {
+  SimulatedCluster cluster({.lease_duration = 4s, .wan_link = {.latency = 350ms}});
+  TestClient& client = add_writer(cluster, "/d");
+  const SessionId session_id = client.get_status().session_id;
+  for (int round = 0; round < 10; ++round) {
+    cluster.isolate_host(client.get_address());
+    cluster.run_for(3990ms);
+    cluster.heal_all_cuts();
+    cluster.run_for(10s + (round * 50ms));
+    ASSERT_EQ(client.get_status().session_id, session_id) << "round=" << round;
+  }
+}
+
 }  // namespace
 }  // namespace epochfs::client

@@ -43,6 +43,8 @@ proto::Message SessionLease::make_renewal() const {
   proto::Message request;
   request.mutable_renew_session()->set_session_id(context_.session_id);
   request.mutable_renew_session()->set_map_version(context_.link.get_map_version());
+  request.mutable_renew_session()->set_round_trip_ms(
+      static_cast<uint32_t>(context_.clock.get_min_round_trip() / std::chrono::milliseconds(1)));
   request.mutable_renew_session()->set_revocation_count(
       context_.link.get_revocations().get_count());
   return request;
@@ -50,8 +52,9 @@ proto::Message SessionLease::make_renewal() const {
 
 void SessionLease::probe_coordinator() {
   // The coordinator may have received one more renewal than it has confirmed.
-  const TimePoint expiry_time = last_confirmed_time_ + get_renewal_interval(lease_duration_) +
-                                get_session_timeout(lease_duration_);
+  const TimePoint expiry_time =
+      last_confirmed_time_ + get_renewal_interval(lease_duration_) +
+      get_session_timeout(lease_duration_, context_.clock.get_min_round_trip());
   if (!is_invalidated_ && context_.runtime.get_time() < expiry_time) {
     context_.link.send_probe(make_renewal());
     probe_timer_.start_once(get_renewal_probe_interval(lease_duration_),

@@ -47,8 +47,10 @@ void ActiveSession::extend_first_timeout() {
   lease_timer_.start_once(kLeaderDiscoveryDuration, [this] { restart_lease_timer(); });
 }
 
-void ActiveSession::renew_lease(const Requester& requester) {
+void ActiveSession::renew_lease(const proto::RenewSessionRequest& request,
+                                const Requester& requester) {
   if (!is_renewal_refused_) {
+    round_trip_ = std::chrono::milliseconds(request.round_trip_ms());
     restart_lease_timer();
     recalls_.record_renewal(get_time());
     proto::Message reply = make_state_reply(session_.record.state());
@@ -113,7 +115,7 @@ void ActiveSession::restart_lease_timer(int elapsed_step_count) {
   constexpr int kStepCount = 4;
 
   lease_timer_.start_once(
-      get_session_timeout(session_.get_lease_duration()) / kStepCount,
+      get_session_timeout(session_.get_lease_duration(), round_trip_) / kStepCount,
       elapsed_step_count + 1 == kStepCount ? on_expired_ : [this, elapsed_step_count] {
         restart_lease_timer(elapsed_step_count + 1);
       });

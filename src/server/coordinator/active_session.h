@@ -22,7 +22,7 @@ class ActiveSession {
 
   // Postpones the first session timeout, because the client must find this leader first.
   void extend_first_timeout();
-  void renew_lease(const Requester& requester);
+  void renew_lease(const proto::RenewSessionRequest& request, const Requester& requester);
   void handle_commit_request(proto::CommitRequest request, const Requester& requester) {
     commit_queue_.handle_request(std::move(request), requester);
   }
@@ -44,6 +44,7 @@ class ActiveSession {
   BatchCommitter committer_;
   CommitQueue commit_queue_;
   RequestRelay relay_;
+  Duration round_trip_{};  // As of the latest renewal.
   Timer lease_timer_;
   Requester latest_renewer_;
   // The latest notifications that found no connection. A space recall has generation 0.

@@ -38,7 +38,7 @@ void CoordinatedSession::handle_message(proto::Message message, const Requester&
   } else if (active_ != nullptr) {
     switch (message.body_case()) {
       case proto::Message::kRenewSession:
-        active_->renew_lease(requester);
+        active_->renew_lease(message.renew_session(), requester);
         return;
       case proto::Message::kCommitRequest:
         active_->handle_commit_request(std::move(*message.mutable_commit_request()), requester);
