@@ -414,10 +414,19 @@ bool AcquireScheduler::advance_path_check(Waiter& waiter) {
     required.erase(required.end() - std::exchange(waiter.ancestor_range_count, 0), required.end());
     return true;
   }
-  for (const InodeId inode_id : contested_ids) {
-    required.Add(make_lease(make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_SHARED));
+  const auto claim_key = [&](InodeId inode_id, uint64_t position, LeaseMode mode) {
+    required.Add(make_lease(make_key_range(inode_id, position), mode));
     ++waiter.ancestor_range_count;
     wake_waiter(waiter.id);
+  };
+  for (const InodeId inode_id : contested_ids) {
+    claim_key(inode_id, kAccessPosition, proto::LEASE_MODE_SHARED);
+  }
+  // The writers of a hot directory hold its status in shared mode, so no other claim stops them.
+  for (const InodeId inode_id : waiter.paths->take_changing_ids()) {
+    PROBE("participant.path_check_stops_writers");
+    contention_.forbid_hot_state(inode_id, context_.get_runtime().get_time());
+    claim_key(inode_id, kStatusPosition, proto::LEASE_MODE_EXCLUSIVE);
   }
   return false;
 }

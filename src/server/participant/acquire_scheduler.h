@@ -104,7 +104,7 @@ class AcquireScheduler {
     // The last of many holders that were recalled, and the last generation at that time.
     std::optional<std::pair<SessionId, uint64_t>> last_recall;
     std::unique_ptr<PathCheck> paths;  // Null for a credential that may act as root.
-    // The last required ranges are contested ancestors, which are recalled but not granted.
+    // The last required ranges serve the path check. They are recalled but not granted.
     int ancestor_range_count = 0;
     ReplyBuilder build_reply;        // Replaces the grant.
     std::vector<LeaseRange> claims;  // As they are in `claims_`.

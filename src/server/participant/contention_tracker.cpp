@@ -15,6 +15,8 @@ constexpr size_t kManyHolderCount = 8;
 // takes over the other's finished work does not.
 constexpr int kHotAlternationCount = 3;
 constexpr Duration kAlternationTimeout = std::chrono::seconds(1);
+// Covers the recall of the writers and the next request of the session that needs the status.
+constexpr Duration kForbiddenDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -87,7 +89,7 @@ size_t ContentionTracker::RecentWriters::count_others(SessionId session_id,
 }
 
 void ContentionTracker::forbid_hot_state(InodeId inode_id, TimePoint now) {
-  record_event(inode_id, now).min_hot_time = now + kHotTimeout;
+  record_event(inode_id, now).min_hot_time = now + kForbiddenDuration;
 }
 
 bool ContentionTracker::is_hot_state_forbidden(InodeId inode_id, TimePoint now) const {

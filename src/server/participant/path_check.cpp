@@ -15,6 +15,7 @@ using Verdict = AncestorWalk::Verdict;
 
 // A path of PATH_MAX bytes changes its shard at most this often.
 constexpr uint32_t kMaxHopCount = 2048;
+constexpr int kMaxOutdatedCount = 8;
 
 }  // namespace
 
@@ -32,7 +33,7 @@ bool PathCheck::decide_paths(std::vector<InodeId>& contested_ids) {
   }
   bool is_decided = judge_required_objects();
   if (are_answers_outdated()) {
-    PROBE("participant.search_check_outdated");
+    record_outdated_answers();
     forget_answers();
     is_decided = judge_required_objects();
   }
@@ -105,6 +106,18 @@ bool PathCheck::are_answers_outdated() const {
   return std::ranges::any_of(query_.required_ranges,
                              std::bind_front(&PathCheck::has_changed, this)) ||
          has_changed_access();
+}
+
+void PathCheck::record_outdated_answers() {
+  PROBE("participant.search_check_outdated");
+  if (++outdated_count_ % kMaxOutdatedCount != 0) {
+    return;
+  }
+  for (const KeyRange& range : query_.required_ranges) {
+    if (has_changed(range) && range.contains(Key{range.begin.inode_id, kStatusPosition})) {
+      changing_ids_.push_back(range.begin.inode_id);
+    }
+  }
 }
 
 bool PathCheck::has_changed_access() const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "proto/peer.pb.h"
@@ -40,6 +41,11 @@ class PathCheck {
   // Lets the next decision cover what has changed since the answers.
   void forget_answers();
 
+  // Returns the objects whose required statuses keep changing before the answers arrive.
+  [[nodiscard]] std::vector<InodeId> take_changing_ids() {
+    return std::exchange(changing_ids_, {});
+  }
+
   // These are valid after a decision, within the same task.
   [[nodiscard]] bool is_reachable(InodeId inode_id) const;
   [[nodiscard]] proto::SearchCheckReply describe_directories();
@@ -51,6 +57,7 @@ class PathCheck {
   bool judge_required_objects();
   [[nodiscard]] bool has_changed(const KeyRange& range) const;
   [[nodiscard]] bool are_answers_outdated() const;
+  void record_outdated_answers();
   // Whether an access record that the walk has read changed since the answers.
   [[nodiscard]] bool has_changed_access() const;
   void request_answers(const absl::btree_set<InodeId>& required_ids);
@@ -63,6 +70,8 @@ class PathCheck {
   Task on_answered_;
   AncestorWalk::RemoteDirectories answers_;
   std::optional<ChangeLog::Observation> observation_;  // Since before the first call.
+  int outdated_count_ = 0;
+  std::vector<InodeId> changing_ids_;
   std::unique_ptr<AncestorWalk> walk_;
   std::map<ShardId, std::unique_ptr<PeerCall>> calls_;
 };
