@@ -44,7 +44,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
             environment.run_after_pending_unlocks),
       sharing(context, cache, [this] { sweeper.schedule_step(); }),
       sweeper(context, pipeline, cache, sharing, acquirer, relinquisher, environment.upper_cache),
-      references(environment.references) {
+      references(environment.references),
+      paths(environment.paths) {
   link->set_handlers({
       .on_notification =
           [this,

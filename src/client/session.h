@@ -14,6 +14,7 @@
 #include "client/lease/inode_allocator.h"
 #include "client/lease/lease_acquirer.h"
 #include "client/lease/lease_relinquisher.h"
+#include "client/lease/path_table.h"
 #include "client/lease/recall_handler.h"
 #include "client/lease/shared_object_sweeper.h"
 #include "client/lease/sharing_tracker.h"
@@ -38,6 +39,7 @@ struct SessionEnvironment {
   ClientCounters& counters;
   ServerClock& clock;
   const ReferenceTable& references;
+  PathTable& paths;
   disk_cache::DiskCache* disk_cache = nullptr;
   UpperCache* upper_cache = nullptr;
   Task retry_operations;
@@ -57,6 +59,11 @@ struct Session {
 
   // Fills in the fields that describe the session.
   void add_status(ClientStatus& status) const;
+  void record_path(InodeId child_id, Key entry_key) const {
+    if (rights.is_restricted()) {
+      paths.record_entry(child_id, entry_key);
+    }
+  }
 
   proto::Credential credential;
   CredentialRights rights{credential};
@@ -85,6 +92,7 @@ struct Session {
   SharingTracker sharing;
   SharedObjectSweeper sweeper;
   const ReferenceTable& references;
+  PathTable& paths;
 };
 
 }  // namespace epochfs::client

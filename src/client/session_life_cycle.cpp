@@ -134,6 +134,9 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
   if (!options_.home_shard_id) {
     mover_.emplace(*session_, count_open_shards(cluster_map_), make_mover_handlers());
   }
+  if (callbacks_.upper_cache != nullptr) {
+    open_file_leaser_.emplace(runtime_, operations_, references_, *callbacks_.upper_cache);
+  }
   if (callbacks_.on_session_opened) {
     callbacks_.on_session_opened(session_id);
   }
@@ -147,6 +150,7 @@ SessionEnvironment SessionLifeCycle::make_environment() {
       .counters = counters_,
       .clock = clock_,
       .references = references_,
+      .paths = paths_,
       .disk_cache = disk_cache_.get(),
       .upper_cache = callbacks_.upper_cache,
       .retry_operations = [this] { operations_.resume_operations(); },
@@ -283,6 +287,7 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
   session_lifetime_.cancel_callbacks();
   gate_.session = nullptr;
   mover_.reset();
+  open_file_leaser_.reset();
   session_.reset();
   operations_.reset_states(/*repeats_mutations=*/!is_epoch_rejected_);
   if (gate_.is_shutting_down) {

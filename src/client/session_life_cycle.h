@@ -14,6 +14,7 @@
 #include "client/home_shard_mover.h"
 #include "client/link/history_verifier.h"
 #include "client/link/session_watcher.h"
+#include "client/open_file_leaser.h"
 #include "client/operation/operation_queue.h"
 #include "client/session.h"
 
@@ -71,6 +72,7 @@ class SessionLifeCycle {
   ClientCallbacks callbacks_;
   std::unique_ptr<disk_cache::DiskCache> disk_cache_;
   const ReferenceTable& references_;
+  PathTable paths_{runtime_, references_};
   ClientCounters counters_;
   ServerClock clock_{runtime_};
   ClientGate gate_;
@@ -79,6 +81,7 @@ class SessionLifeCycle {
   std::unique_ptr<Session> session_;
   TimePoint session_start_time_;
   std::optional<HomeShardMover> mover_;
+  std::optional<OpenFileLeaser> open_file_leaser_;
   std::unique_ptr<SessionWatcher> previous_session_;
   HistoryVerifier verifier_{runtime_,
                             std::bind_front(&SessionLifeCycle::handle_history_loss, this)};

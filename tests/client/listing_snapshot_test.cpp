@@ -226,5 +226,29 @@ TEST_F(ListingBesideWriter, AcquiresTheLeaseIfTheShardSendsNoSnapshot) {
   EXPECT_FALSE(listing.is_snapshot);
 }
 
+TEST_F(ListingBesideWriter, OneOperationCanReadSeveralParts) {
+  create_files(2000);
+  TestClient& client = cluster.add_client({.client = {.memory_limit_bytes = 512 * kKiB}});
+  ASSERT_OK(client.get_attributes("/d"));
+  Listing listing = open_directory(client);
+  ASSERT_OK(listing.read_entries(1));
+  ASSERT_TRUE(listing.is_snapshot);
+  create_files(1);
+  EXPECT_EQ(client.run_attempt([&](Operation& operation) -> Result<size_t> {
+    operation.set_status_lease_optional(true);
+    size_t entry_count = 0;
+    for (uint64_t position = kFirstEntryPosition, previous = 0;
+         std::exchange(previous, position) != position;) {
+      RETURN_IF_ERROR(operation.list_entries(directory_id, position, [&](const EntryView& entry) {
+        ++entry_count;
+        position = entry.position + 1;
+        return true;
+      }));
+    }
+    return entry_count;
+  }),
+            names.size());
+}
+
 }  // namespace
 }  // namespace epochfs::client

@@ -79,6 +79,14 @@ std::vector<SharedOutcome> LeaseAcquirer::acquire_leases(const LeaseNeeds& needs
   return outcomes;
 }
 
+SharedOutcome LeaseAcquirer::acquire_shared_key(Key key, uint64_t priority) {
+  proto::AcquireRequest request;
+  *request.add_required() =
+      make_lease(make_key_range(key.inode_id, key.position), proto::LEASE_MODE_SHARED);
+  request.set_priority(priority);
+  return send_request(get_shard_id(key.inode_id), std::move(request));
+}
+
 SharedOutcome LeaseAcquirer::acquire_fresh_ids(ShardId shard_id, uint32_t id_count,
                                                GrantHandler on_grant) {
   proto::AcquireRequest request;

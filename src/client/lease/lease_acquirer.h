@@ -54,6 +54,7 @@ class LeaseAcquirer {
 
   // Requests what is missing, unless it is already requested. Returns the requests to wait for.
   std::vector<SharedOutcome> acquire_leases(const LeaseNeeds& needs, uint64_t priority);
+  SharedOutcome acquire_shared_key(Key key, uint64_t priority);
   // `on_grant` runs after the grant is installed.
   SharedOutcome acquire_fresh_ids(ShardId shard_id, uint32_t id_count, GrantHandler on_grant);
 

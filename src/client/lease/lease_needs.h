@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/units.h"
+#include "client/link/shard_requester.h"
 #include "model/key.h"
 #include "model/lease_mode.h"
 
@@ -45,6 +46,10 @@ struct LeaseNeeds {
   // A shard has denied a request of an earlier attempt. The denial may have concerned another
   // operation, an outdated need or a pin, so from now on each request names exactly `needs`.
   bool was_denied = false;
+  // Since then, the requests for the leases on the paths of `needs`; see PathTable.
+  int path_request_count = 0;
+  SharedOutcome path_request;
+  int listing_snapshot_count = 0;
   std::optional<TimePoint> start_time;  // Of the operation, once it has lacked a lease.
   Sequence blocking_sequence = 0;       // A pending mutation that has changed a needed key, or 0.
 

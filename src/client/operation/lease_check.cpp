@@ -77,11 +77,12 @@ void LeaseCheck::require_object_change(InodeId inode_id, bool is_access_changed,
   if (inode == nullptr) {
     return;
   }
-  if (needs_.was_denied && !inode->is_directory()) {
+  const bool has_several_links = inode->access.parent_ids_size() > 1;
+  if (needs_.was_denied && has_several_links) {
     // The file's first link may be out of the credential's reach. Only edge saves need the pins.
     is_edge_backed_ = false;
   } else {
-    require_pins(inode->get_parent_id());
+    require_pins(inode->get_parent_id(), /*is_only_path=*/!has_several_links);
   }
 }
 
@@ -172,12 +173,16 @@ LeaseNeed LeaseCheck::make_exclusive_need(Key key, InodeId directory_id) {
           is_held};
 }
 
-void LeaseCheck::require_pins(InodeId directory_id) {
+void LeaseCheck::require_pins(InodeId directory_id, bool is_only_path) {
   ObjectCache& cache = session_.cache;
+  InodeId closed_id = 0;
   for (InodeId inode_id = directory_id; inode_id != 0;) {
     const Inode* inode = cache.find_inode(inode_id);
     if (inode != nullptr && inode->pin_generation == cache.get_pin_generation()) {
       break;
+    }
+    if (inode != nullptr && inode->has_access && !session_.rights.may_search(inode->access)) {
+      closed_id = inode_id;
     }
     // After an expiry, the shard lowers an exclusive lease on this key to a pin.
     require_mode({make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED,
@@ -185,10 +190,23 @@ void LeaseCheck::require_pins(InodeId directory_id) {
                  {});
     inode_id = inode == nullptr ? 0 : inode->get_parent_id();
   }
-  if (Inode* directory =
-          is_satisfied_ && !skips_missing_leases_ ? cache.find_inode(directory_id) : nullptr) {
+  if (closed_id != 0) {
+    // A write-back completes stores that preceded the closing.
+    closed_ancestor_id_ = is_only_path && !skips_missing_leases_ ? closed_id : closed_ancestor_id_;
+  } else if (Inode* directory = is_satisfied_ && !skips_missing_leases_
+                                    ? cache.find_inode(directory_id)
+                                    : nullptr) {
     directory->pin_generation = cache.get_pin_generation();
   }
+}
+
+Result<void> LeaseCheck::authorize_ancestors() const {
+  if (closed_ancestor_id_ != 0) {
+    return make_error(std::errc::permission_denied,
+                      "the credential may not search the ancestor inode_id={}",
+                      closed_ancestor_id_);
+  }
+  return {};
 }
 
 bool LeaseCheck::is_hot(InodeId inode_id) const {

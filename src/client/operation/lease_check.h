@@ -45,6 +45,9 @@ class LeaseCheck {
     return changes_hot_object_ ||
            (!is_edge_backed_ && !skips_commit_wait_ && session_.pipeline.has_edges());
   }
+  // Fails with EACCES if the credential may not search a directory above a changed object. Requires
+  // is_satisfied().
+  [[nodiscard]] Result<void> authorize_ancestors() const;
   // Whether all exclusive leases and pins that were required survive expiry.
   [[nodiscard]] bool is_edge_backed() const { return is_edge_backed_; }
 
@@ -53,13 +56,15 @@ class LeaseCheck {
   void require_shared(const KeyRange& range, const LeaseMiss& miss);
   void require_exclusive(Key key, const LeaseMiss& miss);
   LeaseNeed make_exclusive_need(Key key, InodeId directory_id);
-  void require_pins(InodeId directory_id);
+  // `is_only_path` is false for a file with several links, of which another may be reachable.
+  void require_pins(InodeId directory_id, bool is_only_path = true);
   [[nodiscard]] bool is_hot(InodeId inode_id) const;
   [[nodiscard]] bool should_request_backing(InodeId inode_id) const;
 
   Session& session_;
   LeaseNeeds& needs_;
   TimePoint start_time_;
+  InodeId closed_ancestor_id_ = 0;
   bool is_satisfied_ = true;
   bool is_blocked_ = false;
   bool skips_missing_leases_ = false;

@@ -58,6 +58,7 @@ void Mutation::add_link(Inode& parent, const EntryName& name, Inode& child) {
   std::rotate(std::upper_bound(parent_ids.begin(), parent_ids.end() - 1, parent.inode_id),
               parent_ids.end() - 1, parent_ids.end());
   change_entry(parent, name, child, true);
+  session_.record_path(child.inode_id, {parent.inode_id, name.position});
   if (pending_changes_ && should_end_edge_backing(child)) {
     end_edge_backing(child);
   }

@@ -91,6 +91,25 @@ bool is_denial_of(const LeaseNeeds& needs, const RepeatedRequest& request) {
   return is_denied(request.outcome) && are_same_needs(request.needs, needs.needs);
 }
 
+// Returns a key whose missing lease may have caused the denial of `needs`.
+std::optional<Key> find_unleased_path_key(const Session* session, const LeaseNeeds& needs) {
+  // Bounds an operation whose path keeps being recalled or evicted.
+  constexpr int kMaxPathRequestCount = 256;
+  if (session == nullptr || !needs.was_denied || needs.path_request_count >= kMaxPathRequestCount ||
+      (needs.path_request != nullptr && needs.path_request->error)) {
+    return std::nullopt;
+  }
+  for (const LeaseNeed& need : needs.needs) {
+    if (const std::optional<Key> key =
+            need.is_held ? std::nullopt
+                         : session->paths.find_unleased_key(need.range.begin.inode_id,
+                                                            session->cache, session->rights)) {
+      return key;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 OperationAttempt::OperationAttempt(const ClientGate& gate, ConditionQueues& conditions,
@@ -131,6 +150,13 @@ void OperationAttempt::request_leases(uint64_t priority) {
   auto& repeated_requests = state_.repeated_requests;
   if (std::erase_if(repeated_requests, std::bind_front(is_denial_of, std::cref(needs))) != 0) {
     state_.earlier_needs.clear();  // One of them may have caused the denial.
+  }
+  if (const std::optional<Key> key = find_unleased_path_key(session_, needs)) {
+    PROBE("client.path_lease_requested");
+    ++state_.lease_needs.path_request_count;
+    state_.lease_needs.path_request = session_->acquirer.acquire_shared_key(*key, priority);
+    state_.requests.push_back(needs.path_request);
+    return;
   }
   const size_t need_count = needs.needs.size();
   merge_earlier_needs(*session_, state_);
@@ -179,7 +205,8 @@ tl::unexpected<Error> OperationAttempt::wait_for_retry() {
     return tl::unexpected(*request_error_);
   }
   for (const RepeatedRequest& request : state_.repeated_requests) {
-    if (request.is_exact && is_denial_of(state_.lease_needs, request)) {
+    if (request.is_exact && is_denial_of(state_.lease_needs, request) &&
+        !find_unleased_path_key(session_, state_.lease_needs)) {
       return tl::unexpected(*request.outcome->error);
     }
   }
@@ -219,7 +246,7 @@ Result<void> OperationAttempt::wait_for_leases(const LeaseCheck& check) {
     depends_on_other_clients_ = true;
     return wait_for_retry();
   }
-  return {};
+  return check.authorize_ancestors();
 }
 
 Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) {

@@ -144,6 +144,7 @@ Result<InodeView> OperationAttempt::look_up_entry(InodeId parent_id, std::string
     // Builds make many failed lookups, so this message is not formatted.
     return tl::unexpected(Error{std::errc::no_such_file_or_directory, "no such entry"});
   }
+  session_->record_path(child_id, {parent_id, entry_name.position});
   session_->acquirer.get_prefetcher().record_lookup(parent_id, entry_name, child_id);
   return read_attributes(check, child_id, parent_id, /*needs_current_status=*/false);
 }
@@ -151,7 +152,11 @@ Result<InodeView> OperationAttempt::look_up_entry(InodeId parent_id, std::string
 Result<const ListingSnapshot*> OperationAttempt::wait_for_listing_snapshot(const LeaseCheck& check,
                                                                            Key first_key) {
   LeaseNeeds& needs = state_.lease_needs;
-  if (!is_status_lease_optional_ || needs.was_denied) {
+  // A directory has one snapshot at a time, so the parts that an operation needs can replace each
+  // other.
+  constexpr int kMaxSnapshotCount = 8;
+  if (!is_status_lease_optional_ || needs.was_denied ||
+      needs.listing_snapshot_count > kMaxSnapshotCount) {
     return nullptr;
   }
   ListingSnapshots& listings = session_->acquirer.get_listings();
@@ -165,6 +170,7 @@ Result<const ListingSnapshot*> OperationAttempt::wait_for_listing_snapshot(const
     return nullptr;
   }
   needs.start_time = start_time;
+  ++needs.listing_snapshot_count;
   state_.requests.push_back(std::move(request));
   depends_on_other_clients_ = true;
   return wait_for_retry();
@@ -213,15 +219,20 @@ Result<void> OperationAttempt::list_entries(InodeId directory_id, uint64_t first
                : tl::unexpected(directory.error());
   }
   session_->activity.record_read(*cached);
+  const EntryVisitor visit_entry = [&](const EntryView& entry) {
+    session_->record_path(entry.child_id, {directory_id, entry.position});
+    return visitor(entry);
+  };
   if (snapshot != nullptr) {
-    visit_listed_entries(snapshot->entries, first_entry_position, snapshot->end_position, visitor);
+    visit_listed_entries(snapshot->entries, first_entry_position, snapshot->end_position,
+                         visit_entry);
     return {};
   }
   if (first_entry_position == kFirstEntryPosition) {
     session_->acquirer.get_listings().record_leased_listing(directory_id);
   }
   session_->acquirer.get_prefetcher().record_listing(*cached, first_entry_position);
-  visit_listed_entries(cached->entries, first_entry_position, end_position, visitor);
+  visit_listed_entries(cached->entries, first_entry_position, end_position, visit_entry);
   return {};
 }
 

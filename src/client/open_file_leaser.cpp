@@ -1,0 +1,44 @@
+#include "client/open_file_leaser.h"
+
+namespace epochfs::client {
+namespace {
+
+// Each file has its own request, so that a denial or a cut holder delays no other one.
+constexpr size_t kMaxOperationCount = 1024;
+
+}  // namespace
+
+OpenFileLeaser::OpenFileLeaser(Runtime& runtime, OperationQueue& operations,
+                               const ReferenceTable& references, UpperCache& upper_cache)
+    : runtime_(runtime), operations_(operations) {
+  for (const auto& [inode_id, count] : references) {
+    if (upper_cache.is_file_open(inode_id)) {
+      remaining_ids_.push_back(inode_id);
+    }
+  }
+  start_operations();
+}
+
+OpenFileLeaser::~OpenFileLeaser() {
+  for (const auto& [inode_id, operation_id] : operation_ids_) {
+    operations_.cancel_operation(operation_id);
+  }
+}
+
+void OpenFileLeaser::start_operations() {
+  while (!remaining_ids_.empty() && operation_ids_.size() < kMaxOperationCount) {
+    const InodeId inode_id = remaining_ids_.back();
+    remaining_ids_.pop_back();
+    operation_ids_[inode_id] = operations_.run_operation([this, inode_id](Operation& operation) {
+      if (const auto access = operation.get_access(inode_id);
+          access || access.error().code != kWouldBlock) {
+        runtime_.post_task(lifetime_.guard_callback([this, inode_id] {
+          operation_ids_.erase(inode_id);
+          start_operations();
+        }));
+      }
+    });
+  }
+}
+
+}  // namespace epochfs::client

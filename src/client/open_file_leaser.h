@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "client/operation/operation_queue.h"
+
+namespace epochfs::client {
+
+// Leases the files that are open when a session starts. Only a lease keeps a shard from destroying
+// a file whose last name another session removes.
+class OpenFileLeaser {
+ public:
+  OpenFileLeaser(Runtime& runtime, OperationQueue& operations, const ReferenceTable& references,
+                 UpperCache& upper_cache);
+  OpenFileLeaser(const OpenFileLeaser&) = delete;
+  OpenFileLeaser& operator=(const OpenFileLeaser&) = delete;
+  ~OpenFileLeaser();
+
+ private:
+  void start_operations();
+
+  Runtime& runtime_;
+  OperationQueue& operations_;
+  std::vector<InodeId> remaining_ids_;
+  std::map<InodeId, Client::OperationId> operation_ids_;
+  Lifetime lifetime_;
+};
+
+}  // namespace epochfs::client
