@@ -1,5 +1,8 @@
 #include "cli/command.h"
 
+#include <absl/strings/numbers.h>
+
+#include <cmath>
 #include <utility>
 
 #include "config/quantity.h"
@@ -21,7 +24,36 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value
   return command.add_option_function<std::string>(name, assign_value, description);
 }
 
+// This function and the next return the error message, or an empty string.
+std::string check_decimal_integer(const std::string& text) {
+  uint64_t value = 0;
+  return absl::SimpleAtoi(text, &value) && std::to_string(value) == text
+             ? ""
+             : fmt::format("{:?} is not a decimal integer without a sign or leading zeros", text);
+}
+
+std::string check_real_number(const std::string& text) {
+  double value = 0;
+  return absl::SimpleAtod(text, &value) && std::isfinite(value) && value >= 0
+             ? ""
+             : fmt::format("{:?} is not a non-negative number", text);
+}
+
 }  // namespace
+
+void require_decimal_numbers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("UINT") || type_name.starts_with("INT") || type_name == "ID") {
+      option->check(check_decimal_integer);
+    } else if (type_name.starts_with("FLOAT")) {
+      option->check(check_real_number);
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    require_decimal_numbers(*subcommand);
+  }
+}
 
 void set_command_action(CLI::App& command, std::function<Result<void>()> action) {
   command.callback([action = std::move(action)] {

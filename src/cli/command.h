@@ -30,6 +30,10 @@ void add_stats_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
 void add_warmup_command(CLI::App& parent);
 
+// Makes each numeric option of `command` and its subcommands refuse what CLI11 would read as 0, as
+// octal or hexadecimal, or modulo 2^64. Call it once all options are added.
+void require_decimal_numbers(CLI::App& command);
+
 // Runs `action` if `command` is selected, once the whole command line is parsed. If it fails, the
 // program prints the error message as one line and exits with status 1.
 void set_command_action(CLI::App& command, std::function<Result<void>()> action);

@@ -1,5 +1,7 @@
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <exception>
 #include <string>
@@ -11,6 +13,15 @@ namespace epochfs::cli {
 namespace {
 
 constexpr int kUsageErrorStatus = 2;
+
+// Otherwise a pipe or a data file could get a closed one's number, and would receive the output.
+void open_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) {
+      open("/dev/null", O_RDWR);
+    }
+  }
+}
 
 void configure_logging(CLI::App& app) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("epochfs"));
@@ -51,6 +62,7 @@ void add_commands(CLI::App& app) {
 }
 
 int run_program(int argument_count, char** arguments) {
+  open_standard_descriptors();
   CLI::App app("A write-back network file system for builds far from their servers.", "epochfs");
   app.set_version_flag("--version", "epochfs " EPOCHFS_VERSION);
   app.require_subcommand(0, 1);
@@ -60,6 +72,7 @@ int run_program(int argument_count, char** arguments) {
   });
   configure_logging(app);
   add_commands(app);
+  require_decimal_numbers(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
