@@ -3,12 +3,13 @@
 
 #include "cli/command.h"
 #include "mount/control_socket.h"
+#include "system/mount_point.h"
 
 namespace epochfs::cli {
 namespace {
 
 Result<void> check_file_system(const std::filesystem::path& path, bool is_json) {
-  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(path));
+  ASSIGN_OR_RETURN(const system::MountEntry mount, system::look_up_epochfs_mount(path));
   ASSIGN_OR_RETURN(const nlohmann::json report, mount::send_control_request(mount, "fsck"));
   const nlohmann::json& defects = report.at("defects");
   if (is_json) {

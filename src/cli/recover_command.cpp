@@ -2,13 +2,26 @@
 
 #include "cli/command.h"
 #include "mount/control_socket.h"
+#include "mount/path_status.h"
 #include "mount/status_text.h"
+#include "system/mount_point.h"
 
 namespace epochfs::cli {
 namespace {
 
+// A discard makes the lookups of the affected names fail.
+Result<system::MountEntry> find_mount(const std::filesystem::path& path) {
+  Result<system::MountEntry> mount = system::look_up_epochfs_mount(path);
+  if (mount ||
+      (mount.error().code != std::errc::io_error && mount.error().code != std::errc{ESTALE})) {
+    return mount;
+  }
+  return mount::query_path_status(path).map(
+      [](const mount::PathStatus& status) { return status.mount; });
+}
+
 Result<void> recover_mount(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(path));
+  ASSIGN_OR_RETURN(const system::MountEntry mount, find_mount(path));
   ASSIGN_OR_RETURN(const nlohmann::json report, mount::send_control_request(mount, "recover"));
   if (const nlohmann::json& discarded = report.at("discarded"); discarded.is_null()) {
     fmt::print("No epoch was discarded.\n");

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "config/quantity.h"
 #include "mount/control_socket.h"
+#include "mount/path_status.h"
 
 namespace epochfs::cli {
 namespace {
@@ -116,7 +117,8 @@ Result<void> print_statistics(const StatsArguments& arguments) {
   if (arguments.interval <= Duration::zero()) {
     return make_error(std::errc::invalid_argument, "--interval must be positive");
   }
-  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(arguments.path));
+  ASSIGN_OR_RETURN(const mount::PathStatus status, mount::query_path_status(arguments.path));
+  const system::MountEntry& mount = status.mount;
   ASSIGN_OR_RETURN(Sample start, take_sample(mount));
   for (uint64_t index = 0; arguments.row_count == 0 || index < arguments.row_count; ++index) {
     std::this_thread::sleep_until(start.time + arguments.interval);

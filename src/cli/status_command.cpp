@@ -1,9 +1,7 @@
-#include <absl/strings/escaping.h>
-
 #include <memory>
 
 #include "cli/command.h"
-#include "mount/control_socket.h"
+#include "mount/path_status.h"
 #include "mount/status_text.h"
 
 namespace epochfs::cli {
@@ -15,14 +13,9 @@ struct StatusArguments {
 };
 
 Result<void> print_status(const StatusArguments& arguments) {
-  ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(arguments.path));
-  ASSIGN_OR_RETURN(const std::vector<system::MountEntry> table, system::read_mount_table());
-  ASSIGN_OR_RETURN(const std::filesystem::path path, system::resolve_path(table, arguments.path));
-  const std::filesystem::path relative_path = path.lexically_relative(mount.mount_path);
-  ASSIGN_OR_RETURN(const nlohmann::json status,
-                   mount::send_control_request(mount, "status",
-                                               {{"path", absl::CEscape(relative_path.string())}}));
-  fmt::print("{}", arguments.is_json ? status.dump() + '\n' : mount::format_status(status));
+  ASSIGN_OR_RETURN(const mount::PathStatus status, mount::query_path_status(arguments.path));
+  fmt::print("{}",
+             arguments.is_json ? status.report.dump() + '\n' : mount::format_status(status.report));
   return {};
 }
 

@@ -41,6 +41,16 @@ std::vector<std::string> decode_path_argument(const ControlRequest& request) {
   return absl::StrSplit(path, '/', absl::SkipEmpty());
 }
 
+// Replaces `symlink` in `names` with its target. A relative result starts at names[root_index].
+std::filesystem::path expand_symlink(const std::vector<std::string>& names, size_t root_index,
+                                     const client::PathSymlink& symlink) {
+  std::filesystem::path path;
+  for (size_t index = root_index; index < names.size(); ++index) {
+    path /= index == symlink.name_index ? symlink.target : names[index];
+  }
+  return path;
+}
+
 // The client's part is read first, so that it describes the time of the request.
 void handle_status(const std::vector<std::string>& subdirectory_names, fuse::FuseAdapter& adapter,
                    const ControlRequest& request, ControlReplyCallback on_reply) {
@@ -53,7 +63,7 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
     std::ranges::move(decode_path_argument(request), std::back_inserter(names));
   }
   adapter.get_client().inspect_activity(
-      names, [&adapter, names, status, includes_paths,
+      names, [&adapter, names, status, includes_paths, root_index = subdirectory_names.size(),
               on_reply = std::move(on_reply)](const client::Inspection& inspection) {
         json report = encode_status(status, inspection, names, includes_paths);
         report["kernel"] = {
@@ -61,6 +71,10 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
             {"name_count", adapter.get_coherence().get_inodes().get_name_count()},
             {"delegated_request_count", adapter.get_channel().get_delegated_request_count()},
             {"request_counts", adapter.get_channel().get_request_counts()}};
+        if (inspection.symlink && inspection.symlink->name_index >= root_index) {
+          report["redirected_path"] =
+              absl::CEscape(expand_symlink(names, root_index, *inspection.symlink).string());
+        }
         report["daemon_pid"] = getpid();
         report["probes"] = get_probe_counts();
         on_reply(std::move(report));

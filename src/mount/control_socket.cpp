@@ -1,14 +1,19 @@
 #include "mount/control_socket.h"
 
+#include <absl/strings/str_split.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <future>
+#include <random>
+#include <set>
 
 #include "base/units.h"
+#include "base/whole_file.h"
 
 namespace epochfs::mount {
 namespace {
@@ -19,7 +24,8 @@ using namespace std::chrono_literals;
 constexpr int kProtocolVersion = 1;
 constexpr size_t kMaxRequestBytes = 64 * kKiB;
 constexpr size_t kMaxReplyBytes = 256 * kMiB;
-constexpr size_t kMaxPeerCount = 256;
+constexpr ptrdiff_t kMaxPeerCountPerUser = 256;
+constexpr size_t kMaxPeerCount = 1024;  // Root and the owner may exceed it.
 constexpr timeval kPeerTimeout{.tv_sec = 10};
 constexpr Duration kHangupPollInterval = 100ms;
 // The daemon of an earlier mount with the same device number may still be exiting.
@@ -27,18 +33,29 @@ constexpr int kBindAttemptCount = 20;
 constexpr int kConnectAttemptCount = 5;
 constexpr Duration kRetryInterval = 100ms;
 
+// Limits the wait for a listener with a full backlog, which may be another user's.
+constexpr timeval kConnectTimeout{.tv_usec = 100'000};
+
+std::string get_default_name(const system::MountEntry& mount) {
+  return "epochfs/" + mount.device_number;
+}
+
+bool is_owner_or_root(uid_t user_id, uid_t owner_id) { return user_id == 0 || user_id == owner_id; }
+
+bool set_send_timeout(const FileDescriptor& socket, const timeval& timeout) {
+  return setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout)) == 0;
+}
+
 // `function` is bind or connect.
-Result<FileDescriptor> open_socket(const system::MountEntry& mount, decltype(&connect) function,
-                                   int flags = 0) {
-  FileDescriptor descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | flags, 0));
-  const std::string name = "epochfs/" + mount.device_number;
+Result<FileDescriptor> open_socket(const std::string& name, decltype(&connect) function) {
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t name_bytes = name.copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
-  if (!descriptor.is_valid() ||
+  if (!descriptor.is_valid() || !set_send_timeout(descriptor, kConnectTimeout) ||
       function(descriptor.get(), reinterpret_cast<const sockaddr*>(&address),
-               offsetof(sockaddr_un, sun_path) + 1 + name_bytes) != 0) {
-    return make_system_error(
-        fmt::format("cannot open control socket @{} of {:?}", name, mount.mount_path.string()));
+               offsetof(sockaddr_un, sun_path) + 1 + name_bytes) != 0 ||
+      !set_send_timeout(descriptor, {})) {
+    return make_system_error(fmt::format("cannot open control socket @{}", name));
   }
   return descriptor;
 }
@@ -50,6 +67,54 @@ Result<uid_t> get_peer_user_id(int socket) {
     return make_system_error("cannot identify the peer of the control socket");
   }
   return credentials.uid;
+}
+
+// Fails with EPERM if the listener is neither root nor the owner of `mount`.
+Result<FileDescriptor> connect_to_name(const system::MountEntry& mount, const std::string& name) {
+  ASSIGN_OR_RETURN(FileDescriptor socket, open_socket(name, connect));
+  ASSIGN_OR_RETURN(const uid_t user_id, get_peer_user_id(socket.get()));
+  if (!is_owner_or_root(user_id, mount.owner_id)) {
+    return make_error(std::errc::operation_not_permitted,
+                      "control socket @{} belongs to user_id={}; expected {}", name, user_id,
+                      mount.owner_id);
+  }
+  return socket;
+}
+
+std::set<std::string> list_abstract_names(const std::string& prefix) {
+  std::set<std::string> names;
+  const std::string marker = " @" + prefix;
+  const std::string table = read_whole_file("/proc/net/unix").value_or("");
+  for (const absl::string_view line : absl::StrSplit(table, '\n')) {
+    if (const size_t index = line.find(marker); index != absl::string_view::npos) {
+      names.emplace(line.substr(index + marker.size() - prefix.size()));
+    }
+  }
+  return names;
+}
+
+Result<FileDescriptor> connect_to_daemon(const system::MountEntry& mount) {
+  const std::string default_name = get_default_name(mount);
+  Result<FileDescriptor> socket = connect_to_name(mount, default_name);
+  if (!socket) {
+    for (const std::string& name : list_abstract_names(default_name + '/')) {
+      if (Result<FileDescriptor> alternative = connect_to_name(mount, name)) {
+        return alternative;
+      }
+    }
+  }
+  return socket;
+}
+
+// Fails while an earlier daemon has the default name, because commands would reach that one.
+Result<FileDescriptor> bind_listener(const system::MountEntry& mount) {
+  const std::string default_name = get_default_name(mount);
+  Result<FileDescriptor> listener = open_socket(default_name, bind);
+  if (listener || connect_to_name(mount, default_name)) {
+    return listener;
+  }
+  std::random_device random;
+  return open_socket(fmt::format("{}/{:08x}{:08x}", default_name, random(), random()), bind);
 }
 
 Result<void> send_message(int socket, json message) {
@@ -100,10 +165,10 @@ json encode_reply(Result<json> result) {
 Result<std::unique_ptr<ControlServer>> ControlServer::start(const system::MountEntry& mount,
                                                             bool admits_all_users,
                                                             ControlHandlers handlers) {
-  Result<FileDescriptor> listener = open_socket(mount, bind);
+  Result<FileDescriptor> listener = bind_listener(mount);
   for (int attempt = 1; !listener && attempt < kBindAttemptCount; ++attempt) {
     std::this_thread::sleep_for(kRetryInterval);
-    listener = open_socket(mount, bind);
+    listener = bind_listener(mount);
   }
   if (!listener) {
     return tl::unexpected(std::move(listener.error()));
@@ -138,8 +203,12 @@ void ControlServer::accept_connections() {
       return;
     }
     std::erase_if(peers_, [](const Peer& peer) { return peer.is_finished.load(); });
-    if (!socket.is_valid() || peers_.size() >= kMaxPeerCount) {
+    if (!socket.is_valid()) {
       std::this_thread::sleep_for(kRetryInterval);
+      continue;
+    }
+    const Result<uid_t> user_id = get_peer_user_id(socket.get());
+    if (!user_id || !has_peer_capacity(*user_id)) {
       continue;
     }
     for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
@@ -147,18 +216,28 @@ void ControlServer::accept_connections() {
     }
     Peer& peer = peers_.emplace_back();
     peer.socket = std::move(socket);
-    peer.thread = std::jthread([this, &peer] {
-      std::ignore = send_message(peer.socket.get(), encode_reply(serve_request(peer.socket.get())));
-      shutdown(peer.socket.get(), SHUT_RDWR);
-      peer.is_finished = true;
-    });
+    peer.user_id = *user_id;
+    try {
+      peer.thread = std::jthread([this, &peer] {
+        std::ignore = send_message(peer.socket.get(),
+                                   encode_reply(serve_request(peer.socket.get(), peer.user_id)));
+        shutdown(peer.socket.get(), SHUT_RDWR);
+        peer.is_finished = true;
+      });
+    } catch (const std::system_error&) {
+      peers_.pop_back();  // The thread limit fails only this command.
+    }
   }
 }
 
-Result<json> ControlServer::serve_request(int socket) const {
-  ASSIGN_OR_RETURN(const uid_t user_id, get_peer_user_id(socket));
+bool ControlServer::has_peer_capacity(uid_t user_id) const {
+  return std::ranges::count(peers_, user_id, &Peer::user_id) < kMaxPeerCountPerUser &&
+         (is_owner_or_root(user_id, owner_id_) || peers_.size() < kMaxPeerCount);
+}
+
+Result<json> ControlServer::serve_request(int socket, uid_t user_id) const {
   ASSIGN_OR_RETURN(json message, receive_message(socket, kMaxRequestBytes));
-  const bool is_from_owner = user_id == 0 || user_id == owner_id_;
+  const bool is_from_owner = is_owner_or_root(user_id, owner_id_);
   if (!is_from_owner && !admits_all_users_) {
     return make_error(std::errc::permission_denied, "user_id={} may not use this mount", user_id);
   }
@@ -184,19 +263,15 @@ Result<json> ControlServer::serve_request(int socket) const {
 Result<json> send_control_request(const system::MountEntry& mount, const std::string& command,
                                   const json& arguments) {
   // The daemon listens just after its mount appears.
-  Result<FileDescriptor> socket = open_socket(mount, connect);
+  Result<FileDescriptor> socket = connect_to_daemon(mount);
   for (int attempt = 1; !socket && attempt < kConnectAttemptCount; ++attempt) {
     std::this_thread::sleep_for(kRetryInterval);
-    socket = open_socket(mount, connect);
+    socket = connect_to_daemon(mount);
   }
   if (!socket) {
-    return make_error(socket.error().code, "the daemon is not running: {}", socket.error().message);
-  }
-  ASSIGN_OR_RETURN(const uid_t user_id, get_peer_user_id(socket->get()));
-  if (user_id != mount.owner_id && user_id != 0) {
-    return make_error(std::errc::operation_not_permitted,
-                      "the control socket of {:?} belongs to user_id={}; expected {}",
-                      mount.mount_path.string(), user_id, mount.owner_id);
+    return make_error(socket.error().code,
+                      "the daemon is not running, or is in another network namespace, for {:?}: {}",
+                      mount.mount_path.string(), socket.error().message);
   }
   RETURN_IF_ERROR(send_message(socket->get(), {{"command", command}, {"arguments", arguments}}));
   ASSIGN_OR_RETURN(json reply, receive_message(socket->get(), kMaxReplyBytes));
@@ -208,8 +283,7 @@ Result<json> send_control_request(const system::MountEntry& mount, const std::st
 }
 
 bool has_control_listener(const system::MountEntry& mount) {
-  const Result<FileDescriptor> socket = open_socket(mount, connect, SOCK_NONBLOCK);
-  return socket || socket.error().code != std::errc::connection_refused;
+  return connect_to_daemon(mount).has_value();
 }
 
 }  // namespace epochfs::mount

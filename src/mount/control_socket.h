@@ -18,6 +18,8 @@
 
 // Commands reach the daemon of a mount through an abstract Unix socket that is named after the
 // device number of the mount. A connection carries one request and one reply, each a line of JSON.
+// Any user can bind such a name. If another has done so, the daemon appends a random suffix, and
+// commands find it in /proc/net/unix.
 
 namespace epochfs::mount {
 
@@ -45,6 +47,7 @@ class ControlServer {
  private:
   struct Peer {
     FileDescriptor socket;
+    uid_t user_id = 0;
     std::atomic<bool> is_finished = false;
     std::jthread thread;
   };
@@ -53,7 +56,9 @@ class ControlServer {
                 ControlHandlers handlers);
 
   void accept_connections();
-  [[nodiscard]] Result<nlohmann::json> serve_request(int socket) const;
+  // Other users cannot exhaust the connections of root and the owner.
+  [[nodiscard]] bool has_peer_capacity(uid_t user_id) const;
+  [[nodiscard]] Result<nlohmann::json> serve_request(int socket, uid_t user_id) const;
 
   FileDescriptor listener_;
   uid_t owner_id_;
@@ -64,12 +69,12 @@ class ControlServer {
 };
 
 // Sends `command` to the daemon of `mount` and waits for the reply, however long that takes. Fails
-// with ECONNREFUSED if the daemon is dead, and with EPERM if another user answers in its place.
+// with ECONNREFUSED if the daemon is dead or in another network namespace.
 [[nodiscard]] Result<nlohmann::json> send_control_request(const system::MountEntry& mount,
                                                           const std::string& command,
                                                           const nlohmann::json& arguments = {});
 
-// Returns whether any process listens on the socket of `mount`. Does not wait for it.
+// Returns whether root or the owner listens on the socket of `mount`. Does not wait for it.
 [[nodiscard]] bool has_control_listener(const system::MountEntry& mount);
 
 }  // namespace epochfs::mount

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <chrono>
@@ -23,19 +25,34 @@ std::string encode_session_id(SessionId session_id) {
   return fmt::format("{} {:016x}\n", fields, XXH3_64bits(fields.data(), fields.size()));
 }
 
+Result<void> restrict_to_owner(const FileDescriptor& directory, const std::filesystem::path& path) {
+  struct stat attributes{};
+  // Changing the mode of a directory such as /tmp would lock out its other users.
+  if (fstat(directory.get(), &attributes) == 0 && (attributes.st_mode & S_ISVTX) != 0) {
+    return make_error(
+        std::errc::invalid_argument,
+        "state directory {:?} has the sticky bit of a shared directory; use a subdirectory",
+        path.string());
+  }
+  if (fchmod(directory.get(), S_IRWXU) != 0) {
+    return make_system_error(
+        fmt::format("cannot set mode 0700 on state directory {:?}", path.string()));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<StateDirectory> StateDirectory::open_path(const std::filesystem::path& path,
                                                  Duration lock_timeout) {
   std::error_code error;
   std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
-  if (std::filesystem::create_directories(absolute_path, error)) {
-    std::filesystem::permissions(absolute_path, std::filesystem::perms::owner_all, error);
-  }
+  std::filesystem::create_directories(absolute_path, error);
   FileDescriptor lock(open(absolute_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock.is_valid()) {
     return make_system_error(fmt::format("cannot open state directory {:?}", path.string()));
   }
+  RETURN_IF_ERROR(restrict_to_owner(lock, path));
   const auto deadline = std::chrono::steady_clock::now() + lock_timeout;
   while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (std::chrono::steady_clock::now() >= deadline) {

@@ -12,8 +12,8 @@ namespace epochfs::mount {
 // The private directory of one mount. Losing it loses no saved data.
 class StateDirectory {
  public:
-  // Creates the directory with mode 0700 if it is absent, and locks it. Waits up to `lock_timeout`
-  // for a daemon that is still exiting.
+  // Creates the directory if it is absent, gives it mode 0700, and locks it. Waits up to
+  // `lock_timeout` for a daemon that is still exiting.
   [[nodiscard]] static Result<StateDirectory> open_path(const std::filesystem::path& path,
                                                         Duration lock_timeout);
 

@@ -1,9 +1,13 @@
 #include "system/mount_point.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "system/external_program.h"
@@ -15,6 +19,27 @@ const MountEntry* find_mount_at(const std::vector<MountEntry>& table,
                                 const std::filesystem::path& path) {
   const MountEntry* mount = find_mount_entry(table, path);
   return mount != nullptr && mount->is_epochfs() && mount->mount_path == path ? mount : nullptr;
+}
+
+bool is_connection_aborted(const MountEntry& mount) {
+  struct statfs usage{};
+  return statfs(mount.mount_path.c_str(), &usage) != 0 &&
+         (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+// Sends no request for the last component, so the root of a blocked or dead mount has a result.
+Result<std::string> look_up_device_number(const std::filesystem::path& path) {
+  std::filesystem::path prefix = path.is_absolute() ? path : "." / path;
+  struct statx attributes{};
+  while (statx(AT_FDCWD, prefix.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) != 0) {
+    if ((errno != ENOENT && errno != ENOTDIR) || prefix == "." || prefix == prefix.root_path()) {
+      return make_system_error(fmt::format("cannot look up {:?}", path.string()));
+    }
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(prefix, error);
+    prefix = error ? prefix.parent_path() : prefix.parent_path() / target;
+  }
+  return fmt::format("{}:{}", attributes.stx_dev_major, attributes.stx_dev_minor);
 }
 
 }  // namespace
@@ -38,12 +63,26 @@ Result<void> detach_mount(const std::filesystem::path& resolved_path) {
   return {};
 }
 
+Result<MountEntry> look_up_epochfs_mount(const std::filesystem::path& path) {
+  if (path.empty()) {
+    return make_error(std::errc::invalid_argument, "the path is empty");
+  }
+  ASSIGN_OR_RETURN(const std::string device_number, look_up_device_number(path));
+  ASSIGN_OR_RETURN(const std::vector<MountEntry> table, read_mount_table());
+  const auto mount = std::ranges::find(table, device_number, &MountEntry::device_number);
+  if (mount == table.end() || !mount->is_epochfs()) {
+    return make_error(std::errc::invalid_argument, "{:?} is not in an epochfs mount",
+                      path.string());
+  }
+  return *mount;
+}
+
 Result<std::filesystem::path> prepare_mount_point(
     const std::filesystem::path& path, const std::function<bool(const MountEntry&)>& has_daemon) {
   ASSIGN_OR_RETURN(const std::vector<MountEntry> table, read_mount_table());
   ASSIGN_OR_RETURN(std::filesystem::path resolved, resolve_path(table, path));
   if (const MountEntry* mount = find_mount_at(table, resolved)) {
-    if (has_daemon(*mount)) {
+    if (has_daemon(*mount) || !is_connection_aborted(*mount)) {
       return make_error(std::errc::device_or_resource_busy, "{:?} is already mounted",
                         path.string());
     }

@@ -15,8 +15,12 @@ namespace epochfs::system {
 // root, also fails its pending requests.
 [[nodiscard]] Result<void> detach_mount(const std::filesystem::path& resolved_path);
 
+// Returns the epochfs mount that holds `path`, or that would hold it if it existed. Unlike
+// find_epochfs_mount, it follows every symlink, so it waits like any other lookup.
+[[nodiscard]] Result<MountEntry> look_up_epochfs_mount(const std::filesystem::path& path);
+
 // Returns the resolved mount point. Removes an epochfs mount on it whose daemon is dead, and fails
-// if there is a live one.
+// if there is a live one. If `has_daemon` is false, the kernel decides, which waits for a live one.
 [[nodiscard]] Result<std::filesystem::path> prepare_mount_point(
     const std::filesystem::path& path, const std::function<bool(const MountEntry&)>& has_daemon);
 

@@ -13,7 +13,6 @@
 namespace epochfs::system {
 namespace {
 
-constexpr int kMaxSymlinkCount = 40;
 constexpr size_t kDeviceFieldIndex = 2;
 constexpr size_t kMountPathFieldIndex = 4;
 

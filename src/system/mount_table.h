@@ -13,6 +13,8 @@
 
 namespace epochfs::system {
 
+constexpr int kMaxSymlinkCount = 40;
+
 struct MountEntry {
   std::string device_number;  // MAJOR:MINOR.
   std::filesystem::path mount_path;

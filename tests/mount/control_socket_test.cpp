@@ -1,6 +1,7 @@
 #include "mount/control_socket.h"
 
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <future>
@@ -56,6 +57,31 @@ TEST_F(ControlSocketTest, WaitingRequestBlocksNeitherOthersNorTheShutdown) {
   server.reset();
   EXPECT_EQ(waiting.get().error().code, std::errc::connection_aborted);
   EXPECT_FALSE(has_control_listener(mount));
+}
+
+TEST_F(ControlSocketTest, SecondDaemonOfOneDeviceFailsToStart) {
+  EXPECT_EQ(ControlServer::start(mount, false, {}).error().code, std::errc::address_in_use);
+}
+
+TEST_F(ControlSocketTest, WorksIfAnotherUserHasTheDefaultName) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "needs root";
+  }
+  server.reset();
+  const auto start_as_other_user = [this] {
+    // Unlike seteuid, the system call affects only this thread.
+    EXPECT_EQ(syscall(SYS_setresuid, -1, 4321, -1), 0);
+    return ControlServer::start(mount, true, {}).value();
+  };
+  std::unique_ptr<ControlServer> other = std::async(std::launch::async, start_as_other_user).get();
+
+  const Result<std::unique_ptr<ControlServer>> daemon =
+      ControlServer::start(mount, false, make_handlers());
+
+  ASSERT_TRUE(daemon) << daemon.error().message;
+  EXPECT_EQ(send_control_request(mount, "echo", 1).value(), 1);
+  other.reset();
+  EXPECT_EQ(send_control_request(mount, "echo", 2).value(), 2);
 }
 
 }  // namespace

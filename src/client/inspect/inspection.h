@@ -21,6 +21,12 @@ struct PathHolders {
   std::vector<proto::LeaseHolder> holders;
 };
 
+// The first symlink of a path.
+struct PathSymlink {
+  size_t name_index = 0;
+  std::string target;
+};
+
 // What a client and the cluster are doing. Paths are relative to the root, and hold any bytes. A
 // prefix that is not cached appears as "<inode N>".
 struct Inspection {
@@ -31,6 +37,7 @@ struct Inspection {
   std::map<WaitReason, uint64_t> wait_counts;
   std::map<InodeId, std::string> blocked_paths;  // For the first blockers in `cluster`.
   std::optional<PathHolders> path_holders;       // Absent if a shard on the path does not answer.
+  std::optional<PathSymlink> symlink;            // Absent unless it is cached.
 };
 
 }  // namespace epochfs::client

@@ -101,6 +101,10 @@ void Inspector::start_inspection(const std::vector<std::string>& path_names,
     add_unsaved_objects(*session, pending->result);
     pending->query = resolve_cached_names(session->cache, path_names);
     pending->resolved_name_count = path_names.size() - pending->query.names_size();
+    const Inode* inode = session->cache.find_inode(pending->query.inode_id());
+    if (inode != nullptr && inode->has_access && inode->access.type() == proto::FILE_TYPE_SYMLINK) {
+      pending->result.symlink = {pending->resolved_name_count - 1, inode->access.symlink_target()};
+    }
   }
   send_query(pending);
 }

@@ -1,0 +1,29 @@
+#include "mount/path_status.h"
+
+#include <absl/strings/escaping.h>
+
+#include "mount/control_socket.h"
+
+namespace epochfs::mount {
+
+Result<PathStatus> query_path_status(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::vector<system::MountEntry> table, system::read_mount_table());
+  std::filesystem::path current_path = path;
+  for (int symlink_count = 0; symlink_count <= system::kMaxSymlinkCount; ++symlink_count) {
+    ASSIGN_OR_RETURN(system::MountEntry mount, system::find_epochfs_mount(current_path));
+    ASSIGN_OR_RETURN(current_path, system::resolve_path(table, current_path));
+    const std::string relative_path = current_path.lexically_relative(mount.mount_path);
+    ASSIGN_OR_RETURN(
+        nlohmann::json report,
+        send_control_request(mount, "status", {{"path", absl::CEscape(relative_path)}}));
+    std::string target;
+    if (!absl::CUnescape(report.value("redirected_path", ""), &target) || target.empty()) {
+      return PathStatus{std::move(mount), std::move(report)};
+    }
+    current_path = mount.mount_path / target;
+  }
+  return make_error(std::errc::too_many_symbolic_link_levels,
+                    "cannot resolve {:?}: too many symlinks", path.string());
+}
+
+}  // namespace epochfs::mount
