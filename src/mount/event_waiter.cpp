@@ -11,6 +11,11 @@
 #include "base/check.h"
 
 namespace epochfs::mount {
+namespace {
+
+constexpr Duration kMinRepetitionInterval = std::chrono::seconds(1);
+
+}  // namespace
 
 EventWaiter::EventWaiter() : notifications_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   sigset_t signals;
@@ -30,7 +35,7 @@ EventWaiter::EventWaiter() : notifications_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOC
 void EventWaiter::notify_waiter() const { eventfd_write(notifications_.get(), 1); }
 
 EventWaiter::Outcome EventWaiter::wait_until(const std::function<bool()>& condition,
-                                             std::optional<Duration> timeout) const {
+                                             std::optional<Duration> timeout) {
   const auto start_time = std::chrono::steady_clock::now();
   while (!condition()) {
     int timeout_ms = -1;
@@ -44,13 +49,24 @@ EventWaiter::Outcome EventWaiter::wait_until(const std::function<bool()>& condit
     }
     std::array<pollfd, 2> events{{{signals_.get(), POLLIN, 0}, {notifications_.get(), POLLIN, 0}}};
     poll(events.data(), events.size(), timeout_ms);
-    if (signalfd_siginfo signal{}; read(signals_.get(), &signal, sizeof(signal)) > 0) {
+    if (signalfd_siginfo signal{};
+        read(signals_.get(), &signal, sizeof(signal)) > 0 && record_signal(signal.ssi_signo)) {
       return Outcome::kSignal;
     }
     eventfd_t count = 0;
     eventfd_read(notifications_.get(), &count);
   }
   return Outcome::kConditionMet;
+}
+
+bool EventWaiter::record_signal(uint32_t signal_number) {
+  if (signal_number == SIGHUP) {
+    return !is_repetition_required_;
+  }
+  const auto now = std::chrono::steady_clock::now();
+  const auto first_time = first_termination_time_.value_or(now);
+  first_termination_time_ = first_time;
+  return !is_repetition_required_ || now - first_time >= kMinRepetitionInterval;
 }
 
 }  // namespace epochfs::mount

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <csignal>
 #include <cstdint>
 #include <functional>
@@ -20,11 +21,19 @@ class EventWaiter {
 
   // Makes wait_until evaluate its condition again. Thread-safe.
   void notify_waiter() const;
+  // From now on, only a SIGTERM or SIGINT that follows an earlier one by at least 1 s is reported.
+  // A service manager, a shell or `timeout` can send several signals for one request to stop.
+  void require_repeated_signal() { is_repetition_required_ = true; }
   // Consumes the signal that it reports.
   [[nodiscard]] Outcome wait_until(const std::function<bool()>& condition,
-                                   std::optional<Duration> timeout = std::nullopt) const;
+                                   std::optional<Duration> timeout = std::nullopt);
 
  private:
+  // Returns whether wait_until must report the signal.
+  bool record_signal(uint32_t signal_number);
+
+  bool is_repetition_required_ = false;
+  std::optional<std::chrono::steady_clock::time_point> first_termination_time_;
   FileDescriptor signals_;
   FileDescriptor notifications_;
 };

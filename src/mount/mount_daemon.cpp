@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "base/descriptor_limit.h"
 #include "fuse/handlers/sync_relay.h"
 #include "fuse/transport/kernel_notifier.h"
 #include "fuse/transport/thread_state.h"
@@ -98,6 +99,9 @@ class MountDaemon {
   Result<void> shut_down();
 
  private:
+  // Returns the path of the device. Only for a mount of a block device does the kernel send SYNCFS,
+  // and make umount(2) wait for the reply to DESTROY.
+  Result<std::string> attach_source_device();
   Result<fuse::FuseChannelOptions> make_channel_options();
   Result<client::ClientOptions> make_client_options() const;
   client::ClientCallbacks make_client_callbacks();
@@ -115,7 +119,6 @@ class MountDaemon {
   const MemoryBudget budget_;
   StateDirectory state_;
   EventWaiter waiter_;
-  bool uses_sync_relay_ = false;
   system::LoopDevice source_device_;
   std::unique_ptr<fuse::PageExpiry> page_expiry_;
   std::unique_ptr<Watchdog> watchdog_;
@@ -152,12 +155,12 @@ MountDaemon::~MountDaemon() {
 }
 
 Result<void> MountDaemon::start_client() {
-  ASSIGN_OR_RETURN(fuse::FuseChannelOptions channel_options, make_channel_options());
   ASSIGN_OR_RETURN(client::ClientOptions client_options, make_client_options());
   net::NetworkNodeOptions network_options = options_.network;
   network_options.bulk_thread_count = budget_.bulk_thread_count;
   ASSIGN_OR_RETURN(network_, net::NetworkNode::create(network_options));
   runtime_ = &network_->create_runtime(0);
+  ASSIGN_OR_RETURN(fuse::FuseChannelOptions channel_options, make_channel_options());
   const bool may_poll = channel_options.busy_poll_duration > Duration::zero();
   channel_options.is_request_expected =
       std::bind_front(&net::ThreadedRuntime::is_polling, runtime_);
@@ -222,14 +225,6 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
   if (!options_.mount.subdirectory_names.empty()) {
     RETURN_IF_ERROR(select_subdirectory());
   }
-  if (uses_sync_relay_) {
-    Result<std::unique_ptr<fuse::SyncRelay>> relay = fuse::SyncRelay::start(*runtime_, *adapter_);
-    if (!relay) {
-      return make_sync_error(relay.error().message);
-    }
-    sync_relay_ = std::move(*relay);
-    spdlog::warn("sync(2) is observed through a relay, and syncfs(2) returns without saving");
-  }
   channel_->use_delegations(adapter_->get_delegations());
   RETURN_IF_ERROR(
       channel_->mount_at(mount_path, adapter_.get(), adapter_->get_coherence().get_root_id()));
@@ -240,6 +235,9 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
   } else {
     spdlog::warn("if this daemon is killed, its callers may hang until `umount -f`: {}",
                  watchdog.error().message);
+  }
+  if (sync_relay_) {
+    RETURN_IF_ERROR(sync_relay_->start_relaying(*adapter_));
   }
   ASSIGN_OR_RETURN(control_server_,
                    ControlServer::start(mount, options_.mount.admits_all_users,
@@ -260,6 +258,7 @@ void MountDaemon::wait_for_termination() {
 
 // The first flush runs while saves are still served.
 Result<void> MountDaemon::shut_down() {
+  waiter_.require_repeated_signal();
   // Dirty pages are no mutations yet, so their write-back has no timeout.
   RETURN_IF_ERROR(run_step([this](CompletionCallback on_done) {
     adapter_->get_coherence().run_after_write_back(
@@ -285,6 +284,15 @@ Result<void> MountDaemon::shut_down() {
   return state_.write_session_id(0);
 }
 
+Result<std::string> MountDaemon::attach_source_device() {
+  if (options_.mount.sync_mode == SyncMode::kAutomatic && has_syncfs_support()) {
+    ASSIGN_OR_RETURN(source_device_, system::attach_placeholder_device());
+    return source_device_.path;
+  }
+  ASSIGN_OR_RETURN(sync_relay_, fuse::SyncRelay::start(*runtime_));
+  return sync_relay_->get_device_path();
+}
+
 Result<fuse::FuseChannelOptions> MountDaemon::make_channel_options() {
   const MountOptions& mount = options_.mount;
   std::vector<std::string> kernel_options = mount.kernel_options;
@@ -297,15 +305,12 @@ Result<fuse::FuseChannelOptions> MountDaemon::make_channel_options() {
     return make_error(std::errc::operation_not_permitted,
                       "mount option entry_timeout needs read access to /proc/PID/stack");
   }
-  if (mount.sync_mode == SyncMode::kAutomatic && has_syncfs_support()) {
-    Result<system::LoopDevice> device = system::attach_placeholder_device();
-    if (!device) {
-      return make_sync_error(device.error().message);
+  if (mount.sync_mode != SyncMode::kIgnore) {
+    const Result<std::string> device_path = attach_source_device();
+    if (!device_path) {
+      return make_sync_error(device_path.error().message);
     }
-    source_device_ = std::move(*device);
-    kernel_options.push_back("blkdev,fsname=" + source_device_.path);
-  } else {
-    uses_sync_relay_ = mount.sync_mode != SyncMode::kIgnore;
+    kernel_options.push_back("blkdev,fsname=" + *device_path);
   }
   return fuse::FuseChannelOptions{
       .mount_options = absl::StrJoin(kernel_options, ","),
@@ -396,7 +401,7 @@ Result<void> MountDaemon::run_step(const std::function<void(CompletionCallback)>
       next_report_time = runtime_->get_time() + kFlushReportInterval;
       spdlog::warn(
           "waiting for the commit of {} mutations of session_id={}, of which {} are unsaved; "
-          "connection_error={:?}. SIGTERM to pid={} abandons the flush",
+          "connection_error={:?}. A second SIGTERM to pid={} abandons the flush",
           mutation_count, status.session_id, count_mutations_after(status, status.saved_sequence),
           status.connection_error, getpid());
     }
@@ -446,6 +451,7 @@ void MountDaemon::stop_requests() {
 
 Result<void> run_mount_daemon(const MountDaemonOptions& options) {
   CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  raise_descriptor_limit();  // Each control connection takes a descriptor.
   ASSIGN_OR_RETURN(const std::filesystem::path mount_path,
                    system::prepare_mount_point(options.mount_path, has_control_listener));
   ASSIGN_OR_RETURN(StateDirectory state,

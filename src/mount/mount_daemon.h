@@ -21,8 +21,8 @@ struct MountDaemonOptions {
 };
 
 // Opens a session, mounts, and serves until an unmount or a termination signal. Then flushes and
-// ends the session. A further signal abandons the flush. Must be called before any other thread
-// starts.
+// ends the session. A repeated SIGTERM or SIGINT abandons the flush. Must be called before any
+// other thread starts.
 [[nodiscard]] Result<void> run_mount_daemon(const MountDaemonOptions& options);
 
 }  // namespace epochfs::mount

@@ -8,49 +8,40 @@
 #include <algorithm>
 #include <array>
 
-#include "fuse/handlers/handlers.h"
+#include "model/range_map.h"
 #include "system/detached_mount.h"
-#include "system/external_program.h"
-#include "system/loop_device.h"
 
 namespace epochfs::fuse {
 namespace {
-
-constexpr uint64_t kImageBytes = kMiB;
 
 SyncRelay& get_relay(fuse_req_t handle) {
   return *static_cast<SyncRelay*>(FuseChannel::get_handler_context(handle));
 }
 
-// Returns the number of bytes of the range that lie within the image.
-size_t clamp_to_image(off_t offset, size_t size_bytes) {
-  return std::min<uint64_t>(size_bytes, kImageBytes - std::min<uint64_t>(offset, kImageBytes));
-}
-
 }  // namespace
 
-Result<std::unique_ptr<SyncRelay>> SyncRelay::start(net::ThreadedRuntime& runtime,
-                                                    FuseAdapter& adapter) {
-  std::unique_ptr<SyncRelay> relay(new SyncRelay(adapter));
+Result<std::unique_ptr<SyncRelay>> SyncRelay::start(net::ThreadedRuntime& runtime) {
+  std::unique_ptr<SyncRelay> relay(new SyncRelay());
   ASSIGN_OR_RETURN(const FileDescriptor image, relay->open_image(runtime));
-  ASSIGN_OR_RETURN(const system::LoopDevice device, system::attach_loop_device(image));
-  RETURN_IF_ERROR(
-      system::run_external_program({"/sbin/mkfs.ext4", "-q", "-F", "-O", "^has_journal", "-E",
-                                    "nodiscard,lazy_itable_init=0", device.path}));
-  ASSIGN_OR_RETURN(const FileDescriptor mount,
-                   system::make_detached_mount("ext4", {{"source", device.path}}));
-  RETURN_IF_ERROR(relay->start_holder(mount));
-  runtime.run_serialized([&] { relay->is_relaying_ = true; });
+  ASSIGN_OR_RETURN(relay->device_, system::attach_loop_device(image));
+  RETURN_IF_ERROR(relay->start_holder());
   return relay;
 }
 
-SyncRelay::SyncRelay(FuseAdapter& adapter) : adapter_(adapter), image_(kImageBytes, '\0') {}
-
 SyncRelay::~SyncRelay() {
+  adapter_ = nullptr;
+  // The mount can outlive the image, and the kernel logs a failed write-back.
+  fsync(device_.descriptor.get());
+  device_ = {};
   holder_pipe_ = FileDescriptor();
   if (holder_pid_ > 0) {
     waitpid(holder_pid_, nullptr, 0);
   }
+}
+
+Result<void> SyncRelay::start_relaying(FuseAdapter& adapter) {
+  adapter_ = &adapter;
+  return dirty_page();
 }
 
 fuse_lowlevel_ops SyncRelay::make_operations() {
@@ -60,37 +51,33 @@ fuse_lowlevel_ops SyncRelay::make_operations() {
     attributes.st_ino = inode_id;
     attributes.st_mode = S_IFREG | S_IRUSR | S_IWUSR;
     attributes.st_nlink = 1;
-    attributes.st_size = kImageBytes;
+    attributes.st_size = std::ssize(get_relay(handle).image_);
     fuse_reply_attr(handle, &attributes, 0);
   };
   operations.read = [](fuse_req_t handle, fuse_ino_t, size_t size_bytes, off_t offset,
                        fuse_file_info*) {
-    const size_t count = clamp_to_image(offset, size_bytes);
-    fuse_reply_buf(handle, count == 0 ? nullptr : &get_relay(handle).image_[offset], count);
+    const std::string_view image = get_relay(handle).image_;
+    const std::string_view data = image.substr(std::min<size_t>(offset, image.size()), size_bytes);
+    fuse_reply_buf(handle, data.data(), data.size());
   };
-  operations.write = [](fuse_req_t handle, fuse_ino_t, const char* data, size_t size_bytes,
-                        off_t offset, fuse_file_info*) {
-    const size_t count = clamp_to_image(offset, size_bytes);
-    if (count != 0) {
-      get_relay(handle).image_.replace(offset, count, data, count);
-    }
-    fuse_reply_write(handle, count);
-  };
-  operations.fsync = [](fuse_req_t handle, fuse_ino_t, int, fuse_file_info*) {
-    SyncRelay& relay = get_relay(handle);
-    if (relay.is_relaying_) {
-      save_all_files(relay.adapter_, handle);
-    } else {
-      fuse_reply_err(handle, 0);
-    }
+  operations.write = [](fuse_req_t handle, fuse_ino_t, const char*, size_t size_bytes, off_t,
+                        fuse_file_info*) {
+    get_relay(handle).pending_write_ = PendingWrite{handle, size_bytes};
   };
   return operations;
 }
 
 Result<FileDescriptor> SyncRelay::open_image(net::ThreadedRuntime& runtime) {
-  ASSIGN_OR_RETURN(channel_, FuseChannel::create(
-                                 std::bind_front(&net::ThreadedRuntime::run_serialized, &runtime),
-                                 make_operations(), {.mount_options = "rw"}));
+  // The kernel may throttle dirty_page, so it runs outside the lock.
+  const auto serializer = [this, &runtime](absl::FunctionRef<void()> run_handler) {
+    runtime.run_serialized(run_handler);
+    if (const std::optional<PendingWrite> write = std::exchange(pending_write_, std::nullopt)) {
+      const Result<void> dirtying_result = adapter_ != nullptr ? dirty_page() : Result<void>();
+      runtime.run_serialized([&] { answer_write(*write, dirtying_result); });
+    }
+  };
+  ASSIGN_OR_RETURN(channel_,
+                   FuseChannel::create(serializer, make_operations(), {.mount_options = "rw"}));
   const FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device.is_valid()) {
     return make_system_error("cannot open /dev/fuse");
@@ -113,9 +100,9 @@ Result<FileDescriptor> SyncRelay::open_image(net::ThreadedRuntime& runtime) {
   return image;
 }
 
-// Unmounting ext4 writes to the image. A killed daemon would wait forever for its own reply, so a
-// child process holds the mount, and exits when the pipe closes.
-Result<void> SyncRelay::start_holder(const FileDescriptor& mount) {
+// The last close of the device writes to the image. A killed daemon would wait forever for its own
+// reply, so a child process holds the device, and exits when the pipe closes.
+Result<void> SyncRelay::start_holder() {
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
     return make_system_error("cannot create a pipe");
@@ -127,13 +114,42 @@ Result<void> SyncRelay::start_holder(const FileDescriptor& mount) {
     return make_system_error("cannot start the holder of the sync relay");
   }
   if (holder_pid_ == 0) {
+    setsid();  // The daemon leaves the process group of the mount command too.
     dup2(read_end.get(), STDIN_FILENO);
-    dup2(mount.get(), STDOUT_FILENO);
+    dup2(device_.descriptor.get(), STDOUT_FILENO);
     close_range(STDERR_FILENO, UINT32_MAX, 0);
     char byte = 0;
     _exit(static_cast<int>(read(STDIN_FILENO, &byte, 1)));
   }
   return {};
+}
+
+// A write of the whole page reads nothing, so it cannot wait for the relay's own worker.
+Result<void> SyncRelay::dirty_page() const {
+  if (pwrite(device_.descriptor.get(), image_.data(), image_.size(), 0) < 0) {
+    return make_system_error(fmt::format("cannot write to {}", device_.path));
+  }
+  return {};
+}
+
+void SyncRelay::answer_write(const PendingWrite& write, const Result<void>& dirtying_result) {
+  FuseAdapter* const adapter = adapter_;
+  if (adapter == nullptr) {
+    fuse_reply_write(write.handle, write.size_bytes);
+    return;
+  }
+  if (is_stopped_) {
+    fuse_reply_err(write.handle, ENOTCONN);
+    return;
+  }
+  const auto save = [size_bytes = write.size_bytes, dirtying_result](
+                        FuseRequest& request, client::Operation& operation) -> Result<void> {
+    RETURN_IF_ERROR(operation.save_mutations());
+    RETURN_IF_ERROR(dirtying_result);
+    fuse_reply_write(request.handle, size_bytes);
+    return {};
+  };
+  adapter->run_after_write_back(kAllKeys, adapter->make_request(write.handle, save));
 }
 
 }  // namespace epochfs::fuse

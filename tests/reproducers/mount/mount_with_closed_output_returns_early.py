@@ -19,10 +19,10 @@ def run_case():
         command_line = read_file(f"/proc/{cluster.pids['mount-0']}/cmdline").decode()
         arguments = command_line.rstrip("\0").split("\0")[1:]
         arguments.remove("--foreground")
-        mount_path = cluster.directory + "/extra"
+        mount_path = f"{cluster.directory}/extra"
         os.mkdir(mount_path)
-        arguments[arguments.index(cluster.get_path(0))] = mount_path
-        arguments[arguments.index("--state-directory") + 1] = cluster.directory + "/data/extra"
+        arguments[arguments.index(str(cluster.mounts[0]))] = mount_path
+        arguments[arguments.index("--state-directory") + 1] = f"{cluster.directory}/data/extra"
         redirection = ">/dev/null 2>&1" if IS_CONTROL else ">&- 2>&-"
         result = subprocess.run(
             [

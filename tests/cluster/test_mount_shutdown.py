@@ -1,0 +1,81 @@
+"""Each way to stop or sync a mount saves its mutations, and affects no other mount."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from harness import wait_until
+from posix_support import get_mount_status, needs_root
+
+pytestmark = needs_root
+
+SMALL_CLUSTER = {"servers": 1, "shards": 1, "edges": 0, "rtt": "2ms", "lease": "2min"}
+
+
+def get_unsaved_count(path):
+    backlog = get_mount_status(path)["backlog"]
+    return backlog["accepted_sequence"] - backlog["saved_sequence"]
+
+
+def make_device_sync_command(mount):
+    """Repeats the last step of syncfs, which is all that Linux before 6.18 shows to the daemon."""
+    device = subprocess.check_output(["findmnt", "-no", "SOURCE", mount], text=True).strip()
+    return [sys.executable, "-c", f"import os; os.fsync(os.open({device!r}, os.O_RDONLY))"]
+
+
+def test_each_write_back_of_the_relay_device_saves(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER, mounts=1, mount_options="sync=relay,fold_time=1h")
+    command = make_device_sync_command(cluster.mounts[0])
+    for index in range(10):
+        (cluster.mounts[0] / str(index)).mkdir()
+        subprocess.run(command, check=True)
+        assert get_unsaved_count(cluster.mounts[0]) == 0
+
+
+@pytest.mark.parametrize("call", ["umount", "syncfs"])
+def test_call_with_a_relay_waits_for_the_save(start_cluster, call):
+    cluster = start_cluster(**SMALL_CLUSTER, mount_options="sync=relay,fold_time=1h")
+    mount = cluster.mounts[0]
+    command = ["umount", "-ic", mount] if call == "umount" else make_device_sync_command(mount)
+    (mount / "directory").mkdir()
+    cluster.partition("mount-0")
+
+    with subprocess.Popen(command) as process:
+        time.sleep(1)
+        early_status = process.poll()
+        cluster.heal()
+
+    assert (early_status, process.returncode) == (None, 0)
+    assert os.listdir(cluster.mounts[1]) == ["directory"]
+
+
+@pytest.mark.parametrize(
+    "initial_signals, later_signal, is_abandoned",
+    [
+        ([signal.SIGTERM, signal.SIGINT], signal.SIGHUP, False),
+        ([signal.SIGHUP], signal.SIGTERM, False),
+        ([signal.SIGTERM], signal.SIGTERM, True),
+    ],
+)
+def test_only_a_repeated_termination_signal_abandons_the_flush(
+    start_cluster, initial_signals, later_signal, is_abandoned
+):
+    options = SMALL_CLUSTER | ({"lease": "5s"} if is_abandoned else {})
+    cluster = start_cluster(**options, mount_options="fold_time=1h")
+    log_path = cluster.directory / "log/mount-0.log"
+    (cluster.mounts[0] / "directory").mkdir()
+    cluster.partition("mount-0")
+
+    for signal_number in (signal.SIGSTOP, *initial_signals, signal.SIGCONT):
+        cluster.signal_node("mount-0", signal_number)
+    wait_until(lambda: "abandon" in log_path.read_text())
+    cluster.signal_node("mount-0", later_signal)
+    if not is_abandoned:
+        cluster.heal()
+    wait_until(lambda: "mount-0" not in cluster.list_running_nodes())
+
+    assert ("a signal abandoned the flush" in log_path.read_text()) == is_abandoned
+    assert os.listdir(cluster.mounts[1]) == ([] if is_abandoned else ["directory"])
