@@ -1,9 +1,12 @@
 #include "admin/node_bundle.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <vector>
 
 #include "base/whole_file.h"
+#include "net/certificate_authority.h"
 #include "net/node_credentials.h"
 
 namespace epochfs::admin {
@@ -23,6 +26,15 @@ std::string format_listen_option(const std::string& address, bool is_required) {
   return is_required ? " --listen " + address : "";
 }
 
+// A host name can exceed the limits of a credential's name and of a file name.
+std::string shorten_name(const std::string& name) {
+  if (name.size() <= net::kMaxCredentialNameBytes) {
+    return name;
+  }
+  const std::string suffix = fmt::format("-{:016x}", XXH3_64bits(name.data(), name.size()));
+  return name.substr(0, net::kMaxCredentialNameBytes - suffix.size()) + suffix;
+}
+
 }  // namespace
 
 NodeBundle make_server_bundle(ServerId server_id, const std::string& address, bool is_added) {
@@ -35,7 +47,7 @@ NodeBundle make_edge_bundle(const std::string& site_name, uint32_t edge_id,
   // Indexes change as edges come and go, and scp takes a colon for the end of a host name.
   std::string suffix = is_added ? address : std::to_string(edge_id);
   std::ranges::replace(suffix, ':', '-');
-  return {fmt::format("edge-{}-{}", site_name, suffix), proto::ROLE_EDGE, address,
+  return {shorten_name(fmt::format("edge-{}-{}", site_name, suffix)), proto::ROLE_EDGE, address,
           fmt::format("--site {} --id {}{}", site_name, edge_id,
                       format_listen_option(address, is_added))};
 }

@@ -28,6 +28,8 @@ void configure_process() {
   const sigset_t signals = get_termination_signals();
   CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
   CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  // systemd counts an exit by SIGHUP as clean, and would not restart the node.
+  CHECK(std::signal(SIGHUP, SIG_IGN) != SIG_ERR);
   // Client connections and table files together exceed the usual soft limit of 1024 descriptors.
   raise_descriptor_limit();
 }

@@ -13,17 +13,16 @@ namespace {
 
 constexpr std::string_view kAuthorityFileName = "authority.pem";
 constexpr std::string_view kIssuedDirectoryName = "issued";
-constexpr size_t kMaxNameBytes = 64;  // The limit of an X.509 common name.
 // Keeps a certificate below the 100 KiB that OpenSSL accepts from a peer.
 constexpr int kMaxIdCount = 8192;
 
 Result<void> validate_credential(const proto::Credential& credential) {
   const std::string& name = credential.name();
-  if (name.empty() || name.size() > kMaxNameBytes ||
+  if (name.empty() || name.size() > kMaxCredentialNameBytes ||
       !std::ranges::all_of(name, absl::ascii_isgraph)) {
     return make_error(std::errc::invalid_argument,
                       "name={:?} must have 1 to {} printable ASCII characters and no space", name,
-                      kMaxNameBytes);
+                      kMaxCredentialNameBytes);
   }
   if (credential.role() == proto::Role{} || !proto::Role_IsValid(credential.role())) {
     return make_error(std::errc::invalid_argument, "role={} is not server, edge or client",

@@ -11,6 +11,8 @@ namespace epochfs::net {
 
 struct PemBundle;
 
+constexpr size_t kMaxCredentialNameBytes = 64;  // The limit of an X.509 common name.
+
 // Issues the credentials of one cluster. Its directory holds the key and certificate, and a copy of
 // every issued certificate. Thread-safe, and several processes may use one directory.
 class CertificateAuthority {

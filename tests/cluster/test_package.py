@@ -3,6 +3,8 @@
 import gzip
 import os
 import shlex
+import shutil
+import signal
 import socket
 import subprocess
 from contextlib import ExitStack, suppress
@@ -10,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import EPOCHFS, list_mount_points, run_epochfs, wait_until
+from posix_support import make_mount_command
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mount(8) needs root")
 
@@ -172,3 +175,42 @@ def test_deployed_cluster_mounts_through_a_server_without_shard_0(prefix, tmp_pa
         run_mount_helper("state-2")
         stack.callback(run_umount_helper)
         assert (mount_point / "file").read_text() == "content"
+
+
+def test_add_edge_accepts_names_beyond_the_limit_of_a_certificate(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, edges=0, mounts=0, rtt="0ms")
+    shutil.copytree(cluster.directory / "authority", tmp_path / "authority")
+    addresses = allocate_addresses(2)
+
+    cluster.run_admin("add-edge", "--site", "s" * 60, *addresses, "--setup", tmp_path)
+
+    assert len(list(tmp_path.glob("edge-*/credential.pem"))) == len(addresses)
+
+
+def test_nodes_ignore_sighup(start_cluster):
+    cluster = start_cluster(servers=1, edges=1, mounts=0, rtt="0ms")
+    for name in ("server-0", "edge-0"):
+        cluster.signal_node(name, signal.SIGHUP)
+        cluster.kill_node(name, signal.SIGTERM)
+        assert "stopping on signal=15" in (cluster.directory / f"log/{name}.log").read_text()
+
+
+@needs_root
+def test_shutdown_unit_flushes_and_ends_a_busy_mount(prefix, shared_cluster, tmp_path):
+    unit = (
+        prefix / "lib/systemd/system/multi-user.target.wants/epochfs-mounts.service"
+    ).read_text()
+    program = unit.split("ExecStop=/usr/")[1].split()[0]
+    mount = tmp_path / "with space"
+    mount.mkdir()
+    subprocess.run([*make_mount_command(shared_cluster, mount), "-o", "fold_time=1h"], check=True)
+    with ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "-icql", mount])
+        (mount / "directory").mkdir()
+        descriptor = os.open(mount, os.O_PATH)
+
+        subprocess.run([prefix / program, tmp_path], check=True)
+
+        os.close(descriptor)
+        assert list_daemons(tmp_path) == []
+    assert (shared_cluster.mounts[0] / "directory").is_dir()
