@@ -5,7 +5,6 @@ import stat
 import subprocess
 from contextlib import contextmanager
 
-import pytest
 from harness import run_epochfs
 from posix_support import (
     add_mount,

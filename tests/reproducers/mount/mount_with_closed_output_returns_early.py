@@ -21,7 +21,7 @@ def run_case():
         arguments.remove("--foreground")
         mount_path = f"{cluster.directory}/extra"
         os.mkdir(mount_path)
-        arguments[arguments.index(str(cluster.mounts[0]))] = mount_path
+        arguments[arguments.index(f"{cluster.directory}/mnt/0")] = mount_path
         arguments[arguments.index("--state-directory") + 1] = f"{cluster.directory}/data/extra"
         redirection = ">/dev/null 2>&1" if IS_CONTROL else ">&- 2>&-"
         result = subprocess.run(

@@ -32,7 +32,7 @@ def run_case():
         arguments.remove("--foreground")
         mount_path = f"{cluster.directory}/extra"
         os.mkdir(mount_path)
-        arguments[arguments.index(str(cluster.mounts[0]))] = mount_path
+        arguments[arguments.index(f"{cluster.directory}/mnt/0")] = mount_path
         arguments[arguments.index("--state-directory") + 1] = f"{cluster.directory}/data/extra"
         command = subprocess.Popen(
             [EPOCHFS, *arguments, "-o", "sync=relay,fold_time=1h"],
