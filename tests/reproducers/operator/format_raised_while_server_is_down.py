@@ -20,18 +20,7 @@ WRITER_COUNT = 3  # Their home shards cover both shards.
 
 
 def check_rollback():
-    options = [
-        "--servers",
-        5,
-        "--shards",
-        2,
-        "--mounts",
-        WRITER_COUNT + 1,
-        "--edges",
-        0,
-        "--rtt",
-        "2ms",
-    ]
+    options = ["--servers=5", "--shards=2", "--mounts", WRITER_COUNT + 1, "--edges=0", "--rtt=2ms"]
     with start_cluster(*options, binary=RELEASED_BINARY) as cluster:
         for server_id in range(4):
             cluster.restart_node(f"server-{server_id}", EPOCHFS)

@@ -20,18 +20,7 @@ MOUNT_COUNT = 5
 
 
 def check_retirement():
-    options = [
-        "--servers",
-        5,
-        "--replicas",
-        3,
-        "--mounts",
-        MOUNT_COUNT,
-        "--rtt",
-        "2ms",
-        "--lease",
-        "8s",
-    ]
+    options = ["--servers=5", "--replicas=3", "--mounts", MOUNT_COUNT, "--rtt=2ms", "--lease=8s"]
     with start_cluster(*options, "--spare-edges=3") as cluster:
         home_shard_ids = [
             cluster.get_status(index)["session"]["session_id"] >> 48 for index in range(MOUNT_COUNT)
