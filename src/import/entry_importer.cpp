@@ -1,15 +1,38 @@
 #include "import/entry_importer.h"
 
+#include <linux/magic.h>
+#include <sys/statfs.h>
+
+#include <algorithm>
 #include <filesystem>
 
 #include "client/attribute_conversion.h"
+#include "import/directory_access.h"
+#include "model/key.h"
 
 namespace epochfs::tree_import {
 namespace {
 
 constexpr uint64_t kChunkBytes = kMiB;
 
+ImportState::LinkKey get_link_key(const SourceObject& source) {
+  return {source.attributes.st_dev, source.attributes.st_ino};
+}
+
 }  // namespace
+
+Result<void> check_source_ancestors(const SourceAncestor& directory) {
+  for (const SourceAncestor* ancestor = &directory; ancestor != nullptr;
+       ancestor = ancestor->parent.get()) {
+    const Result<SourceObject> current = open_source_path(ancestor->path + "/.", S_IFDIR);
+    if (!current || !have_same_permissions(current->access, ancestor->access)) {
+      return make_error(std::errc::resource_unavailable_try_again,
+                        "directory {:?} was moved or changed its permissions during the import",
+                        ancestor->path);
+    }
+  }
+  return {};
+}
 
 std::string get_source_path(const TargetDirectory& parent, const std::string& name) {
   return std::filesystem::path(parent.source_path) / name;
@@ -23,6 +46,9 @@ Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, cons
   ASSIGN_OR_RETURN(const std::optional<TargetObject> existing, find_existing(parent, name));
   const auto target = std::make_shared<TargetDirectory>();
   target->source_path = get_source_path(parent, name);
+  target->source = std::make_shared<SourceAncestor>(
+      SourceAncestor{target->source_path, source.access, parent.source});
+  target->is_restricted = parent.is_restricted;
   target->is_new = !existing || existing->access.type() != proto::FILE_TYPE_DIRECTORY;
   target->is_set_group_id = (source.access.mode() & S_ISGID) != 0;
   target->access_time = source.attributes.st_atim;
@@ -36,7 +62,7 @@ Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, cons
     target->initial_entry_count = existing->entry_count;
     target->has_final_times =
         existing->modification_time_ns == client::get_time_ns(target->modification_time);
-    RETURN_IF_ERROR(writer_.replace_access(existing->inode_id, existing->access, source.access));
+    RETURN_IF_ERROR(update_directory_access(*target, *existing));
   }
   state_.count_entry(target->is_new);
   return EntryGroup{target, std::make_shared<FileDescriptor>(std::move(source.descriptor))};
@@ -44,31 +70,93 @@ Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, cons
 
 Result<void> EntryImporter::import_file(const std::shared_ptr<TargetDirectory>& parent,
                                         const std::string& name, const SourceObject& source) {
-  const ImportState::LinkKey key{source.attributes.st_dev, source.attributes.st_ino};
+  const ImportState::PendingLink link{parent, name, get_link_key(source)};
   const bool has_other_names = source.attributes.st_nlink > 1;
-  if (has_other_names && !state_.claim_file({parent, name, key}, worker_index_)) {
+  if (has_other_names && !state_.claim_file(link, worker_index_)) {
     return {};
   }
-  ASSIGN_OR_RETURN(const InodeId inode_id, copy_file(*parent, name, source));
+  ASSIGN_OR_RETURN(const std::optional<TargetObject> existing, find_existing(*parent, name));
+  ImportState::Copy copy;
+  if (existing && is_finished_copy(*existing, source)) {
+    state_.count_entry(/*is_copied=*/false);
+    copy = {.inode_id = existing->inode_id, .is_reused = true};
+  } else {
+    ASSIGN_OR_RETURN(copy.inode_id, replace_file(*parent, name, existing, source));
+  }
   if (has_other_names) {
-    state_.record_copy(key, inode_id);
+    state_.record_copy(link, copy);
   }
   return {};
 }
 
 Result<void> EntryImporter::create_links() {
-  for (const ImportState::PendingLink& link : state_.take_links(worker_index_)) {
-    if (state_.get_queue().is_stopped()) {
-      break;
+  std::vector<ImportState::PendingLink> links = state_.take_links(worker_index_);
+  for (ImportState::PendingLink& link : links) {
+    if (!state_.get_queue().is_stopped()) {
+      RETURN_IF_ERROR(replace_unconfirmed_copy(link));
     }
-    RETURN_IF_ERROR(create_link(link));
-    RETURN_IF_ERROR(finish_entry(*link.parent));
+  }
+  for (const ImportState::PendingLink& link : links) {
+    if (!state_.get_queue().is_stopped()) {
+      RETURN_IF_ERROR(link.is_finished ? Result<void>() : create_link(link));
+      RETURN_IF_ERROR(finish_entry(*link.parent));
+    }
+  }
+  return writer_.flush_mutations();
+}
+
+Result<void> EntryImporter::apply_deferred_accesses() {
+  for (const auto& [inode_id, source] : state_.take_deferred_accesses()) {
+    Result<void> result = check_source_ancestors(*source);
+    if (const std::optional<std::string> path = state_.find_difference(source->path)) {
+      result =
+          make_error(std::errc::permission_denied,
+                     "its copy stays restricted, because the copy of {:?} is outdated or has "
+                     "names that the source lacks. Remove those, or set the permissions yourself",
+                     *path);
+    }
+    if (!result) {
+      state_.report_failure(source->path, result.error());
+      continue;
+    }
+    ASSIGN_OR_RETURN(const TargetObject directory, writer_.get_object(inode_id));
+    RETURN_IF_ERROR(writer_.replace_access(inode_id, directory.access, source->access));
   }
   return {};
 }
 
+// Other file systems have the same inode numbers, so the change time must match too.
+bool EntryImporter::is_mount_of(const SourceObject& source, InodeId directory_id) {
+  struct statfs file_system{};
+  if (source.attributes.st_ino != directory_id || !S_ISDIR(source.attributes.st_mode) ||
+      fstatfs(source.descriptor.get(), &file_system) != 0 ||
+      file_system.f_type != FUSE_SUPER_MAGIC) {
+    return false;
+  }
+  struct stat attributes{};
+  const Result<TargetObject> before = writer_.get_object(directory_id);
+  const bool has_attributes = fstat(source.descriptor.get(), &attributes) == 0;
+  const Result<TargetObject> after = writer_.get_object(directory_id);
+  if (!before || !has_attributes || !after) {
+    return true;
+  }
+  const auto [min_time_ns, max_time_ns] =
+      std::minmax(before->change_time_ns, after->change_time_ns);
+  const int64_t time_ns = client::get_time_ns(attributes.st_ctim);
+  return min_time_ns <= time_ns && time_ns <= max_time_ns;
+}
+
 Result<void> EntryImporter::finish_entry(TargetDirectory& directory) {
-  if (--directory.unfinished_count != 0 || directory.has_final_times) {
+  if (--directory.unfinished_count != 0) {
+    return {};
+  }
+  if (directory.is_restricted && !directory.is_new) {
+    ASSIGN_OR_RETURN(const TargetObject object, writer_.get_object(directory.inode_id));
+    if (object.entry_count > directory.source_entry_count) {
+      state_.record_difference(directory.source_path);
+    }
+  }
+  if (directory.has_final_times) {
     return {};
   }
   return writer_.set_times(directory.inode_id, directory.access_time, directory.modification_time);
@@ -95,25 +183,54 @@ Result<bool> EntryImporter::prepare_name(TargetDirectory& parent, const std::str
   return result.map([] { return true; });
 }
 
-// A changed file is replaced and not overwritten, because it may have other names and readers.
-Result<InodeId> EntryImporter::copy_file(TargetDirectory& parent, const std::string& name,
-                                         const SourceObject& source) {
-  ASSIGN_OR_RETURN(const std::optional<TargetObject> existing, find_existing(parent, name));
-  if (existing && is_finished_copy(*existing, source)) {
-    state_.count_entry(/*is_copied=*/false);
-    return existing->inode_id;
+Result<void> EntryImporter::update_directory_access(TargetDirectory& target,
+                                                    const TargetObject& existing) {
+  const std::optional<proto::Access> interim_access =
+      existing.entry_count == 0 ? std::nullopt
+                                : make_interim_access(existing.access, target.source->access);
+  if (interim_access) {
+    target.is_restricted = true;
+    state_.defer_access({target.inode_id, target.source});
   }
-  ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(parent, name, existing));
-  if (!is_name_free) {
-    return 0;
+  const proto::Access& access = interim_access ? *interim_access : target.source->access;
+  RETURN_IF_ERROR(writer_.replace_access(target.inode_id, existing.access, access));
+  // Otherwise another session could commit a file beneath it, and a crash could lose this change.
+  return have_same_permissions(existing.access, access) ? Result<void>()
+                                                        : writer_.flush_mutations();
+}
+
+// A changed file is replaced and not overwritten, because it may have other names and readers. It
+// stays until the new copy is whole. A repeated import finds the temporary name of a killed one.
+Result<InodeId> EntryImporter::replace_file(TargetDirectory& parent, const std::string& name,
+                                            const std::optional<TargetObject>& existing,
+                                            const SourceObject& source) {
+  if (!existing || existing->access.type() == proto::FILE_TYPE_DIRECTORY) {
+    ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(parent, name, existing));
+    return is_name_free ? copy_file(parent, name, name, source) : 0;
   }
+  const std::string temporary_name =
+      fmt::format(".epochfs-import-{:016x}", get_entry_position(name));
+  ASSIGN_OR_RETURN(const std::optional<TargetObject> remainder,
+                   find_existing(parent, temporary_name));
+  ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(parent, temporary_name, remainder));
+  Result<InodeId> inode_id = is_name_free ? copy_file(parent, name, temporary_name, source) : 0;
+  if (!inode_id) {
+    std::ignore = writer_.remove_entry(parent.inode_id, temporary_name, {.access = source.access});
+  } else if (*inode_id != 0) {
+    RETURN_IF_ERROR(writer_.rename_entry(parent.inode_id, temporary_name, name));
+  }
+  return inode_id;
+}
+
+Result<InodeId> EntryImporter::copy_file(const TargetDirectory& parent, const std::string& name,
+                                         const std::string& copy_name, const SourceObject& source) {
   ASSIGN_OR_RETURN(
       const InodeId inode_id,
-      writer_.create_object(parent.inode_id, name, source.access, parent.is_set_group_id));
+      writer_.create_object(parent.inode_id, copy_name, source.access, parent.is_set_group_id));
   ASSIGN_OR_RETURN(const std::optional<Error> source_error, copy_data(inode_id, source));
   if (source_error) {
     state_.report_failure(get_source_path(parent, name), *source_error);
-    RETURN_IF_ERROR(writer_.remove_entry(parent.inode_id, name, {.access = source.access}));
+    RETURN_IF_ERROR(writer_.remove_entry(parent.inode_id, copy_name, {.access = source.access}));
     return 0;
   }
   RETURN_IF_ERROR(writer_.finish_object(inode_id, source));
@@ -140,8 +257,32 @@ Result<std::optional<Error>> EntryImporter::copy_data(InodeId inode_id,
   }
 }
 
+// An equal size and time show only that a name is unchanged. If the names of the file did not share
+// the copy already, that copy may be of another file.
+Result<void> EntryImporter::replace_unconfirmed_copy(ImportState::PendingLink& link) {
+  const ImportState::Copy copy = state_.find_copy(link.key);
+  if (!copy.is_reused) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::optional<TargetObject> existing,
+                   find_existing(*link.parent, link.name));
+  if (existing && existing->inode_id == copy.inode_id) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const TargetObject object, writer_.get_object(copy.inode_id));
+  const Result<SourceObject> source = open_source_path(get_source_path(*link.parent, link.name),
+                                                       client::get_type_bits(object.access.type()));
+  InodeId inode_id = 0;
+  if (source && get_link_key(*source) == link.key) {
+    ASSIGN_OR_RETURN(inode_id, replace_file(*link.parent, link.name, existing, *source));
+    link.is_finished = true;
+  }
+  state_.record_copy(link, {.inode_id = inode_id});
+  return {};
+}
+
 Result<void> EntryImporter::create_link(const ImportState::PendingLink& link) {
-  const InodeId inode_id = state_.find_copy(link.key);
+  const InodeId inode_id = state_.find_copy(link.key).inode_id;
   if (inode_id == 0) {
     state_.report_failure(get_source_path(*link.parent, link.name),
                           {std::errc::io_error, "it is a hard link to a file that failed"});
@@ -150,12 +291,16 @@ Result<void> EntryImporter::create_link(const ImportState::PendingLink& link) {
   ASSIGN_OR_RETURN(const std::optional<TargetObject> existing,
                    find_existing(*link.parent, link.name));
   if (existing && existing->inode_id == inode_id) {
-    state_.count_entry(/*is_copied=*/false);
+    if (!link.is_counted) {
+      state_.count_entry(/*is_copied=*/false);
+    }
     return {};
   }
   ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(*link.parent, link.name, existing));
   if (is_name_free) {
     RETURN_IF_ERROR(writer_.link_object(inode_id, link.parent->inode_id, link.name));
+  }
+  if (is_name_free && !link.is_counted) {
     state_.count_entry(/*is_copied=*/true);
   }
   return {};

@@ -25,7 +25,11 @@ class EntryImporter {
                            const SourceObject& source);
   // Must run after all sessions have flushed, so that its lease requests wait for no upload.
   Result<void> create_links();
+  // Must run after create_links has returned in all sessions.
+  Result<void> apply_deferred_accesses();
 
+  // Whether `source` is that directory of the target, seen through a mount. True if unsure.
+  [[nodiscard]] bool is_mount_of(const SourceObject& source, InodeId directory_id);
   // Counts down TargetDirectory::unfinished_count.
   Result<void> finish_entry(TargetDirectory& directory);
 
@@ -36,11 +40,17 @@ class EntryImporter {
   // with entries stays, and is reported.
   Result<bool> prepare_name(TargetDirectory& parent, const std::string& name,
                             const std::optional<TargetObject>& existing);
-  // Returns 0 if the file was reported.
-  Result<InodeId> copy_file(TargetDirectory& parent, const std::string& name,
-                            const SourceObject& source);
+  Result<void> update_directory_access(TargetDirectory& target, const TargetObject& existing);
+  // This function and the next return 0 if the file was reported.
+  Result<InodeId> replace_file(TargetDirectory& parent, const std::string& name,
+                               const std::optional<TargetObject>& existing,
+                               const SourceObject& source);
+  // `copy_name` is free, and stays so if the file is reported.
+  Result<InodeId> copy_file(const TargetDirectory& parent, const std::string& name,
+                            const std::string& copy_name, const SourceObject& source);
   // Returns the error of the source, if any.
   Result<std::optional<Error>> copy_data(InodeId inode_id, const SourceObject& source);
+  Result<void> replace_unconfirmed_copy(ImportState::PendingLink& link);
   Result<void> create_link(const ImportState::PendingLink& link);
 
   TargetWriter writer_;
@@ -49,6 +59,8 @@ class EntryImporter {
   std::string buffer_;
 };
 
+// Fails if the permissions of `directory` or of an ancestor have changed since it was opened.
+[[nodiscard]] Result<void> check_source_ancestors(const SourceAncestor& directory);
 [[nodiscard]] std::string get_source_path(const TargetDirectory& parent, const std::string& name);
 
 }  // namespace epochfs::tree_import

@@ -3,27 +3,33 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <filesystem>
 
 namespace epochfs::tree_import {
 
 bool ImportState::claim_file(const PendingLink& link, size_t worker_index) {
   const std::scoped_lock lock(mutex_);
-  const auto [copy, is_first] = copies_.try_emplace(link.key, Copy{.worker_index = worker_index});
+  const auto [claim, is_first] = claims_.try_emplace(link.key, Claim{.worker_index = worker_index});
   if (!is_first) {
     ++link.parent->unfinished_count;
-    links_by_worker_[copy->second.worker_index].push_back(link);
+    links_by_worker_[claim->second.worker_index].push_back(link);
   }
   return is_first;
 }
 
-void ImportState::record_copy(LinkKey key, InodeId inode_id) {
+void ImportState::record_copy(const PendingLink& link, Copy copy) {
   const std::scoped_lock lock(mutex_);
-  copies_[key].inode_id = inode_id;
+  Claim& claim = claims_[link.key];
+  claim.copy = copy;
+  if (copy.is_reused) {
+    ++link.parent->unfinished_count;
+    links_by_worker_[claim.worker_index].emplace_back(link).is_counted = true;
+  }
 }
 
-InodeId ImportState::find_copy(LinkKey key) {
+ImportState::Copy ImportState::find_copy(LinkKey key) {
   const std::scoped_lock lock(mutex_);
-  return copies_[key].inode_id;
+  return claims_[key].copy;
 }
 
 std::vector<ImportState::PendingLink> ImportState::take_links(size_t worker_index) {
@@ -36,7 +42,33 @@ std::vector<ImportState::PendingLink> ImportState::take_links(size_t worker_inde
   return links;
 }
 
+void ImportState::defer_access(DeferredAccess access) {
+  const std::scoped_lock lock(mutex_);
+  deferred_accesses_.push_back(std::move(access));
+}
+
+std::vector<DeferredAccess> ImportState::take_deferred_accesses() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(deferred_accesses_, {});
+}
+
+void ImportState::record_difference(const std::string& source_path) {
+  const std::scoped_lock lock(mutex_);
+  different_paths_.insert(std::filesystem::path(source_path) / "");
+}
+
+std::optional<std::string> ImportState::find_difference(const std::string& source_path) {
+  const std::string prefix = std::filesystem::path(source_path) / "";
+  const std::scoped_lock lock(mutex_);
+  const auto path = different_paths_.lower_bound(prefix);
+  if (path == different_paths_.end() || !path->starts_with(prefix)) {
+    return std::nullopt;
+  }
+  return std::filesystem::path(*path).parent_path();
+}
+
 void ImportState::report_failure(const std::string& source_path, const Error& error) {
+  record_difference(source_path);
   const std::scoped_lock lock(mutex_);
   ++failure_count_;
   on_failure_(source_path, error);

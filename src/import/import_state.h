@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <ctime>
 #include <functional>
 #include <mutex>
 #include <set>
@@ -21,6 +22,13 @@ struct ImportProgress {
   uint64_t failure_count = 0;
 };
 
+// Permissions that open an existing directory to further users. They wait until everything beneath
+// it is updated and committed, because the old permissions may have protected old entries.
+struct DeferredAccess {
+  InodeId inode_id = 0;
+  std::shared_ptr<const SourceAncestor> source;
+};
+
 // What the workers of one import share. Thread-safe.
 class ImportState {
  public:
@@ -30,6 +38,12 @@ class ImportState {
     std::shared_ptr<TargetDirectory> parent;
     std::string name;
     LinkKey key;
+    bool is_counted = false;
+    bool is_finished = false;
+  };
+  struct Copy {
+    InodeId inode_id = 0;    // 0 if the file has no copy.
+    bool is_reused = false;  // An earlier import made it.
   };
   // Called by one thread at a time.
   using FailureHandler = std::function<void(const std::string& source_path, const Error&)>;
@@ -44,11 +58,19 @@ class ImportState {
   // Returns true for the first name of a file. That worker copies the file, calls record_copy, and
   // later creates the further names, because its session holds the lease on the copy.
   [[nodiscard]] bool claim_file(const PendingLink& link, size_t worker_index);
-  void record_copy(LinkKey key, InodeId inode_id);
-  // Returns 0 if the file has no copy.
-  [[nodiscard]] InodeId find_copy(LinkKey key);
+  // A reused copy may be replaced later, so its first name becomes a pending link too.
+  void record_copy(const PendingLink& link, Copy copy);
+  [[nodiscard]] Copy find_copy(LinkKey key);
   // Returns the further names of the worker's files, grouped by directory.
   [[nodiscard]] std::vector<PendingLink> take_links(size_t worker_index);
+
+  void defer_access(DeferredAccess access);
+  [[nodiscard]] std::vector<DeferredAccess> take_deferred_accesses();
+  // Records that the copy of `source_path` differs from it, as report_failure does.
+  void record_difference(const std::string& source_path);
+  // Returns such a path at or beneath `source_path`, if any.
+  [[nodiscard]] std::optional<std::string> find_difference(const std::string& source_path);
+  [[nodiscard]] time_t get_start_time() const { return start_time_; }
 
   void count_entry(bool is_copied) { ++(is_copied ? copied_count_ : unchanged_count_); }
   void count_bytes(uint64_t size_bytes) { copied_bytes_ += size_bytes; }
@@ -60,11 +82,12 @@ class ImportState {
   }
 
  private:
-  struct Copy {
+  struct Claim {
     size_t worker_index = 0;
-    InodeId inode_id = 0;
+    Copy copy;
   };
 
+  const time_t start_time_ = time(nullptr);
   WorkQueue queue_;
   const FailureHandler on_failure_;
   std::atomic<uint64_t> copied_count_ = 0;
@@ -72,7 +95,9 @@ class ImportState {
   std::atomic<uint64_t> unchanged_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
   std::mutex mutex_;
-  absl::flat_hash_map<LinkKey, Copy> copies_;
+  absl::flat_hash_map<LinkKey, Claim> claims_;
+  std::vector<DeferredAccess> deferred_accesses_;
+  std::set<std::string> different_paths_;  // Each ends with a slash.
   std::vector<std::vector<PendingLink>> links_by_worker_;
   std::set<std::string> unsupported_attribute_names_;
 };

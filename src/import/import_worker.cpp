@@ -1,8 +1,5 @@
 #include "import/import_worker.h"
 
-#include <linux/magic.h>
-#include <sys/statfs.h>
-
 #include <algorithm>
 
 #include "model/key.h"
@@ -20,13 +17,7 @@ constexpr size_t kMaxCachedEntryCount = 20'000;
 constexpr size_t kMaxUnsampledEntryCount = 256;
 constexpr size_t kSampleEntryCount = 16;
 constexpr size_t kMinSharedSubtreeSize = 16;
-
-bool is_mounted_directory(const SourceObject& source, InodeId inode_id) {
-  struct statfs file_system{};
-  return source.attributes.st_ino == inode_id && S_ISDIR(source.attributes.st_mode) &&
-         fstatfs(source.descriptor.get(), &file_system) == 0 &&
-         file_system.f_type == FUSE_SUPER_MAGIC;
-}
+constexpr time_t kMaxClockSkewSeconds = 3600;  // Of a file server that holds the source.
 
 // Names the entry in an error of the target.
 template <typename Value>
@@ -86,6 +77,7 @@ Result<void> ImportWorker::import_listing(EntryGroup directory) {
     std::ranges::sort(*entries, {},
                       [](const SourceEntry& entry) { return get_entry_position(entry.name); });
   }
+  target.source_entry_count = entries->size();
   visited_count_ += entries->size();
   for (SourceEntry& entry : *entries) {
     if (state_.get_queue().is_stopped()) {
@@ -135,8 +127,14 @@ Result<std::optional<EntryGroup>> ImportWorker::import_postponed_entry(const Ent
 std::optional<SourceObject> ImportWorker::open_entry(const EntryGroup& group,
                                                      const SourceEntry& entry) {
   Result<SourceObject> source = open_source_object(group.source->get(), entry);
-  if (source && is_mounted_directory(*source, destination_id_)) {
+  if (source && importer_.is_mount_of(*source, destination_id_)) {
     source = make_error(std::errc::invalid_argument, "it is a mount of the destination");
+  }
+  // A new object may rely on permissions that an ancestor got after the import had read them.
+  if (source && source->attributes.st_ctime >= state_.get_start_time() - kMaxClockSkewSeconds) {
+    if (const Result<void> result = check_source_ancestors(*group.target->source); !result) {
+      source = tl::unexpected(result.error());
+    }
   }
   if (!source) {
     state_.report_failure(get_source_path(*group.target, entry.name), source.error());

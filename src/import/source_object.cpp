@@ -151,6 +151,21 @@ Result<SourceObject> open_source_object(int directory_descriptor, const SourceEn
   return object;
 }
 
+Result<SourceObject> open_source_path(std::string_view path, mode_t type_bits) {
+  FileDescriptor directory;
+  int directory_descriptor = AT_FDCWD;
+  while (path.size() >= PATH_MAX) {
+    const std::string prefix(path.substr(0, path.rfind('/', PATH_MAX - 2) + 1));
+    directory = FileDescriptor(openat(directory_descriptor, prefix.c_str(), O_PATH | O_CLOEXEC));
+    if (!directory.is_valid()) {
+      return make_system_error("cannot open an ancestor");
+    }
+    directory_descriptor = directory.get();
+    path.remove_prefix(prefix.size());
+  }
+  return open_source_object(directory_descriptor, {std::string(path), type_bits});
+}
+
 // A file of one block has no hole that epochfs could store.
 SourceReader::SourceReader(const SourceObject& file, std::string& buffer)
     : descriptor_(file.descriptor.get()),

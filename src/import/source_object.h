@@ -36,6 +36,10 @@ struct SourceObject {
 [[nodiscard]] Result<SourceObject> open_source_object(int directory_descriptor,
                                                       const SourceEntry& entry);
 
+// Opens an object again, by a path of any length. This follows symbolic links among its ancestors,
+// so the caller must compare the result with what it has opened before.
+[[nodiscard]] Result<SourceObject> open_source_path(std::string_view path, mode_t type_bits);
+
 // Reads the data of a regular file in order, up to the size that it had when it was opened.
 class SourceReader {
  public:

@@ -3,6 +3,7 @@
 #include "base/serialization.h"
 #include "client/attribute_conversion.h"
 #include "client/operation/privileges.h"
+#include "import/directory_access.h"
 #include "model/key.h"
 #include "model/posix_acl.h"
 
@@ -21,14 +22,18 @@ TargetObject copy_view(const client::InodeView& view) {
                       view.get_link_count(),
                       view.get_size_bytes(),
                       view.status->modification_time_ns(),
-                      view.status->entry_count()};
+                      view.status->entry_count(),
+                      view.status->change_time_ns()};
   object.access.clear_parent_ids();
   return object;
 }
 
 proto::Access get_unprivileged_access(proto::Access access) {
   client::remove_privileges(access, kSetIdBits);
-  return access;
+  access.set_user_id(0);
+  access.set_mode(access.mode() & ~uint32_t{S_IWGRP | S_IWOTH});
+  return find_extended_attribute(access, kAccessAclName) == nullptr ? access
+                                                                    : restrict_to_root(access);
 }
 
 bool is_privileged_file(const proto::Access& access) {
@@ -92,6 +97,14 @@ Result<void> TargetWriter::remove_entry(InodeId parent_id, std::string_view name
   });
 }
 
+Result<void> TargetWriter::rename_entry(InodeId parent_id, std::string_view name,
+                                        std::string_view new_name) {
+  return client_.run_attempt([&](client::Operation& operation) {
+    return operation.rename_entry(parent_id, name, parent_id, new_name,
+                                  client::RenameMode::kReplace);
+  });
+}
+
 Result<void> TargetWriter::link_object(InodeId inode_id, InodeId parent_id, std::string_view name) {
   return client_.run_attempt([&](client::Operation& operation) {
     return operation.link_object(inode_id, parent_id, name).map([](const client::InodeView&) {});
@@ -141,8 +154,13 @@ Result<void> TargetWriter::finish_object(InodeId inode_id, const SourceObject& s
     changes.size_bytes = attributes.st_size;  // The file may end with a hole.
   }
   if (is_privileged_file(source.access)) {
+    // A mutation changes one extended attribute, and a new size would remove the capabilities.
+    RETURN_IF_ERROR(set_attributes(
+        inode_id, {.size_bytes = std::exchange(changes.size_bytes, std::nullopt),
+                   .extended_attribute = copy_attribute(source.access, kCapabilityName)}));
+    changes.user_id = source.access.user_id();
     changes.mode = source.access.mode();
-    changes.extended_attribute = copy_attribute(source.access, kCapabilityName);
+    changes.extended_attribute = copy_attribute(source.access, kAccessAclName);
   }
   return set_attributes(inode_id, changes);
 }

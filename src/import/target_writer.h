@@ -16,6 +16,7 @@ struct TargetObject {
   uint64_t size_bytes = 0;
   int64_t modification_time_ns = 0;
   uint64_t entry_count = 0;
+  int64_t change_time_ns = 0;
 };
 
 // Whether `target` is a finished copy of `source`, which is not a directory. The modification time
@@ -33,9 +34,13 @@ class TargetWriter {
   Result<TargetObject> get_object(InodeId inode_id);
   // Fails with ENOTEMPTY for a directory that has entries.
   Result<void> remove_entry(InodeId parent_id, std::string_view name, const TargetObject& object);
+  // Replaces any file with `new_name`.
+  Result<void> rename_entry(InodeId parent_id, std::string_view name, std::string_view new_name);
+  Result<void> flush_mutations() { return client_.flush_mutations(); }
   Result<void> link_object(InodeId inode_id, InodeId parent_id, std::string_view name);
 
   // A regular file gets its set-id bits and capabilities only in finish_object, once it is whole.
+  // Until then only root can change it.
   Result<InodeId> create_object(InodeId parent_id, std::string_view name,
                                 const proto::Access& access, bool is_parent_set_group_id);
   Result<void> write_data(InodeId inode_id, uint64_t offset, std::string_view data);

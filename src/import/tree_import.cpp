@@ -89,7 +89,11 @@ class TreeImport {
     }));
     RETURN_IF_ERROR(run_phase([&](size_t index) { return run_worker(index, root); }));
     std::erase_if(sessions_, [](const ImportSession& session) { return !session.importer; });
-    return run_phase([this](size_t index) { return sessions_[index].importer->create_links(); });
+    RETURN_IF_ERROR(
+        run_phase([this](size_t index) { return sessions_[index].importer->create_links(); }));
+    return run_phase([this](size_t index) {
+      return index == 0 ? sessions_[index].importer->apply_deferred_accesses() : Result<void>();
+    });
   }
 
   // Flushes, and frees the leases. Fails if a session has lost epochs.

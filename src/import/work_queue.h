@@ -14,10 +14,21 @@
 
 namespace epochfs::tree_import {
 
+// A directory of the source, as it was when the import opened it.
+struct SourceAncestor {
+  std::string path;
+  proto::Access access;
+  std::shared_ptr<const SourceAncestor> parent;
+};
+
 // A directory whose entries are being imported, possibly by several workers.
 struct TargetDirectory {
   InodeId inode_id = 0;
   std::string source_path;
+  std::shared_ptr<const SourceAncestor> source;
+  // It or an ancestor gets its permissions at the end. See DeferredAccess.
+  bool is_restricted = false;
+  uint64_t source_entry_count = 0;
   bool is_new = false;               // This import created it, so no name in it needs a lookup.
   uint64_t initial_entry_count = 0;  // Before this import.
   bool is_set_group_id = false;

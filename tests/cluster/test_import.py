@@ -8,7 +8,7 @@ from uuid import uuid4
 
 import pytest
 from harness import EPOCHFS, run_epochfs, wait_until
-from posix_support import needs_root
+from posix_support import FILE_CAPABILITY, USER_ID, needs_root, run_as_user
 from sample_trees import MIB, create_files, create_sample_tree, describe_tree
 
 
@@ -189,3 +189,77 @@ def test_full_file_system_ends_the_import_and_leaves_no_privilege(start_cluster,
     assert f'cannot write the copy of "{source}/large"' in result.stderr
     assert stat.S_IMODE((cluster.mounts[0] / "copy/large").stat().st_mode) == 0o710
     cluster.check_file_system(0)
+
+
+@needs_root
+def test_unfinished_import_grants_no_access_early(start_cluster, source):
+    cluster = start_cluster(servers=1, edges=0, mounts=1, rtt="0ms", capacity="8MiB")
+    (source / "key").write_text("secret")
+    source.chmod(0o700)
+    import_tree(cluster, source, "copy")
+    program = source / "program"
+    program.write_bytes(os.urandom(12 * MIB))
+    for path in (source, program):
+        os.chown(path, USER_ID, 0)
+    program.chmod(0o2777)
+
+    assert import_tree(cluster, source, "copy", check=False).returncode == 1
+
+    assert "denied" in run_as_user(cluster.mounts[0], "chmod 700 copy; cat copy/key").stderr
+    status = (cluster.mounts[0] / "copy/program").stat()
+    assert (status.st_uid, stat.S_IMODE(status.st_mode)) == (0, 0o755)
+
+
+@needs_root
+def test_privileged_file_gets_its_owner_and_acl(shared_cluster, source, destination):
+    program = source / "program"
+    program.write_text("code")
+    os.chown(program, USER_ID, USER_ID)
+    program.chmod(0o6755)
+    subprocess.run(["setfacl", "-m", "u:1234:rwx", program], check=True)
+    os.setxattr(program, "security.capability", FILE_CAPABILITY)
+
+    import_tree(shared_cluster, source, destination.name)
+
+    assert describe_tree(destination) == describe_tree(source)
+    assert import_tree(shared_cluster, source, destination.name).stdout.startswith("0 copied")
+
+
+def test_directory_is_not_opened_above_a_name_that_the_source_lacks(
+    shared_cluster, source, destination
+):
+    (source / "keys").mkdir()
+    (source / "keys/key").write_text("secret")
+    source.chmod(0o700)
+    import_tree(shared_cluster, source, destination.name)
+    (source / "keys/key").unlink()
+    source.chmod(0o755)
+
+    result = import_tree(shared_cluster, source, destination.name, check=False)
+
+    assert stat.S_IMODE(destination.stat().st_mode) == 0o700
+    assert f'the copy of "{source}/keys"' in result.stderr
+    (destination / "keys/key").unlink()
+    import_tree(shared_cluster, source, destination.name)
+    assert describe_tree(destination) == describe_tree(source)
+
+
+@pytest.mark.parametrize(
+    "old_groups, new_groups",
+    [(["a", "b"], ["ab"]), (["a"], ["ab"]), (["b"], ["ab"]), (["ab", "cd"], ["ac", "bd"])],
+)
+def test_repeated_import_follows_regrouped_hard_links(
+    shared_cluster, source, destination, old_groups, new_groups
+):
+    for groups in (old_groups, new_groups):
+        for path in list(source.iterdir()):
+            path.unlink()
+        for names in groups:
+            (source / names[0]).write_text(names.ljust(2))
+            os.utime(source / names[0], (1, 1))
+            for name in names[1:]:
+                os.link(source / names[0], source / name)
+        import_tree(shared_cluster, source, destination.name)
+
+    assert describe_tree(destination) == describe_tree(source)
+    assert import_tree(shared_cluster, source, destination.name).stdout.startswith("0 copied")
