@@ -7,12 +7,10 @@ Expected: the waiting `fsync` succeeds, and the mount keeps its session and its 
 Control: those two servers are paused for as long instead. EDGE_COUNT=3 adds edges. LEASE_SECONDS=20
 uses the default lease.
 """
-import contextlib
 import fcntl
 import json
 import mmap
 import os
-import shutil
 import signal
 import subprocess
 import time
@@ -30,31 +28,18 @@ def get_status(cluster):
     return json.loads(run_epochfs("status", cluster.get_path(0), "--json", check=False).stdout)
 
 
-def restart_on_small_disk(cluster, node, cleanups):
+def restart_on_small_disk(cluster, node):
     """Moves the data directory of `node` to its own tmpfs, and returns its path."""
-    path, process_id = f"{cluster.directory}/data/{node}", cluster.pids[node]
-    with open(f"/proc/{process_id}/cmdline") as command_file:
-        command = command_file.read().split("\0")[:-1]
+    path, command = str(cluster.get_data_path(node)), cluster.command_lines[node]
     command[command.index("--disk-limit") + 1] = "256MiB"
-    os.kill(process_id, signal.SIGKILL)
-    time.sleep(0.5)
+    cluster.kill_node(node)
     os.rename(path, path + ".old")
     os.mkdir(path)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m,mode=700", "tmpfs", path], check=True)
-    cleanups.callback(subprocess.run, ["umount", "--lazy", path])
     subprocess.run(["cp", "-a", path + ".old/.", path], check=True)
-    with open(f"{cluster.directory}/log/{node}.log", "a") as log_file:
-        process = subprocess.Popen(command, stdout=log_file, stderr=log_file)
-    cleanups.callback(process.kill)
-    with open(f"{cluster.directory}/run/{node}.pid", "w") as pid_file:
-        pid_file.write(str(process.pid))
+    cluster.start_node(node)
     time.sleep(1.5)
     return path
-
-
-def remove_directory(cluster):
-    if not any(cluster.directory in line for line in open("/proc/self/mounts")):
-        shutil.rmtree(str(cluster.work_directory), ignore_errors=True)
 
 
 def fill_disk(path):
@@ -82,7 +67,7 @@ def overwrite_file(path, is_stopping):
 
 
 def run_case():
-    with contextlib.ExitStack() as cleanups, start_cluster(
+    with start_cluster(
         "--servers=3",
         "--shards=1",
         "--mounts=1",
@@ -90,8 +75,7 @@ def run_case():
         "--lease",
         f"{LEASE_SECONDS}s",
     ) as cluster:
-        cleanups.callback(remove_directory, cluster)
-        disk_paths = [restart_on_small_disk(cluster, node, cleanups) for node in FOLLOWERS]
+        disk_paths = [restart_on_small_disk(cluster, node) for node in FOLLOWERS]
         session_id, is_stopping = get_status(cluster)["session"]["session_id"], mmap.mmap(-1, 1)
         writer_id = cluster.start_caller(overwrite_file, cluster.get_path(0, "file"), is_stopping)
         time.sleep(1)

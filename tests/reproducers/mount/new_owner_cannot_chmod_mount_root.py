@@ -29,7 +29,7 @@ def run_case():
         os.mkdir(cluster.get_path(0, "home"))
         path = cluster.get_path(1, "home")
         if not IS_CONTROL:
-            path = cluster.directory + "/home"
+            path = f"{cluster.directory}/home"
             add_mount(cluster, path, "subdir=home")
         os.stat(path)
         os.chown(cluster.get_path(0, "home"), 1000, 1000)

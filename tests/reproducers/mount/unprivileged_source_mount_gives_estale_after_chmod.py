@@ -34,9 +34,9 @@ def start_poller(path):
 
 def run_case():
     with start_cluster("--servers=1", "--edges=0", "--mounts=1", "--rtt=2ms") as cluster:
-        add_mount(cluster, cluster.directory + "/sources", "ro,open_requests=off")
+        add_mount(cluster, f"{cluster.directory}/sources", "ro,open_requests=off")
         forbid_tracing()
-        source_path, path = cluster.get_path(0, "file"), cluster.directory + "/sources/file"
+        source_path, path = cluster.get_path(0, "file"), f"{cluster.directory}/sources/file"
         write_file(source_path, b"content")
         read_file(path)
         poller_id = start_poller(path)
