@@ -34,11 +34,11 @@ def make_mount_command(cluster, path):
 
 
 @contextmanager
-def add_mount(cluster, directory, options):
+def add_mount(cluster, directory, options, prefix=()):
     """Yields one more mount of `cluster`. Its mount point and state are in `directory`."""
     path = directory / "mount"
     path.mkdir(parents=True)
-    command = [*make_mount_command(cluster, path), "--foreground", "-o", options]
+    command = [*prefix, *make_mount_command(cluster, path), "--foreground", "-o", options]
     with subprocess.Popen(command) as daemon:
         try:
             wait_until(lambda: daemon.poll() is not None or list_mount_points(directory))

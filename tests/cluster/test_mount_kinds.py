@@ -114,10 +114,11 @@ def test_sendfile_finds_an_extension_without_open_requests(directories, read_onl
 
 
 def test_open_restarts_if_no_refresh_reaches_the_file(shared_cluster, directories, tmp_path):
-    """The daemon cannot reach its own inodes while another mount covers its mount point."""
+    """Without file handles, the daemon cannot reach its inodes while its mount point is covered."""
     (directories[0] / "file").write_text("data")
     options = f"ro,open_requests=off,allow_other,subdir={directories[0].name}"
-    with add_mount(shared_cluster, tmp_path, options) as mount:
+    prefix = ["setpriv", "--bounding-set=-dac_read_search"]
+    with add_mount(shared_cluster, tmp_path, options, prefix) as mount:
         descriptor = os.open(mount, os.O_PATH)
         inode_reference = os.open(mount / "file", os.O_PATH)
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mount], check=True)

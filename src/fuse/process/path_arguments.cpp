@@ -62,14 +62,13 @@ std::vector<PathArgument> load_path_arguments(pid_t thread_id, const std::string
 
 }  // namespace
 
-bool walk_path_arguments(const std::string& mount_path, pid_t thread_id,
-                         const std::string& registers) {
+bool walk_path_arguments(dev_t device_number, pid_t thread_id, const std::string& registers) {
   return std::ranges::any_of(load_path_arguments(thread_id, registers), [&](const auto& argument) {
     const int descriptor = argument.directory_descriptor;
     const std::string directory = argument.path.starts_with('/') ? "root"
                                   : descriptor == AT_FDCWD       ? "cwd"
                                                                  : fmt::format("fd/{}", descriptor);
-    return walk_path(mount_path, thread_id, directory, argument.path);
+    return walk_path(device_number, thread_id, directory, argument.path);
   });
 }
 

@@ -8,6 +8,7 @@
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <array>
@@ -24,9 +25,9 @@ namespace {
 
 constexpr int kMaxSymlinkCount = 40;  // The kernel's MAXSYMLINKS.
 
-struct statx read_cached_status(int descriptor, const char* path = "") {
+struct statx read_cached_status(int descriptor) {
   struct statx status{};
-  statx(descriptor, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_MNT_ID,
+  statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_MNT_ID,
         &status);
   return status;
 }
@@ -44,8 +45,8 @@ std::deque<std::string> split_path(std::string_view path) {
   return absl::StrSplit(std::string(path), '/', absl::SkipEmpty());
 }
 
-bool walk_components(const struct statx& mount, const FileDescriptor& root,
-                     FileDescriptor directory, std::deque<std::string> names) {
+bool walk_components(dev_t device_number, const FileDescriptor& root, FileDescriptor directory,
+                     std::deque<std::string> names) {
   const struct statx root_status = read_cached_status(root.get());
   for (int symlink_count = 0; !names.empty();) {
     const std::string name = std::move(names.front());
@@ -55,8 +56,7 @@ bool walk_components(const struct statx& mount, const FileDescriptor& root,
         status.stx_ino == root_status.stx_ino) {
       continue;
     }
-    const bool is_on_mount =
-        status.stx_dev_major == mount.stx_dev_major && status.stx_dev_minor == mount.stx_dev_minor;
+    const bool is_on_mount = makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
     const open_how options{
         .flags = O_PATH | O_NOFOLLOW | O_CLOEXEC,
         .resolve = static_cast<uint64_t>(is_on_mount ? RESOLVE_NO_XDEV : RESOLVE_CACHED)};
@@ -85,13 +85,12 @@ bool walk_components(const struct statx& mount, const FileDescriptor& root,
 
 }  // namespace
 
-bool walk_path(const std::string& mount_path, pid_t thread_id, std::string_view start_link,
+bool walk_path(dev_t device_number, pid_t thread_id, std::string_view start_link,
                std::string_view path) {
   const auto open_link = [thread_id](std::string_view name) {
     return FileDescriptor(
         open(system::get_thread_path(thread_id, name).c_str(), O_PATH | O_CLOEXEC));
   };
-  const struct statx mount = read_cached_status(AT_FDCWD, mount_path.c_str());
   const FileDescriptor root = open_link("root");
   FileDescriptor start = open_link(start_link);
   const std::optional<ThreadStatus> caller = read_thread_status(thread_id);
@@ -101,7 +100,7 @@ bool walk_path(const std::string& mount_path, pid_t thread_id, std::string_view 
   }
   set_file_system_credentials(*caller);
   const absl::Cleanup restore_credentials = [&] { set_file_system_credentials(*own_status); };
-  return walk_components(mount, root, std::move(start), split_path(path));
+  return walk_components(device_number, root, std::move(start), split_path(path));
 }
 
 }  // namespace epochfs::fuse

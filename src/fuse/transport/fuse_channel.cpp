@@ -120,6 +120,7 @@ Result<void> FuseChannel::mount_at(const std::string& mount_path, void* handler_
     return make_error(std::errc::io_error, "cannot mount {:?} with options {:?}", mount_path,
                       options_.mount_options);
   }
+  locator_ = MountLocator(mount_path, root_id);
   const int descriptor = fuse_session_fd(session_);
   const fuse_custom_io io{.writev = DispatchScope::write_message, .read = read_message};
   if (fuse_session_custom_io(session_, &io, descriptor) != 0 ||

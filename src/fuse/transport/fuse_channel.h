@@ -22,6 +22,7 @@
 #include "fuse/transport/cpu_workers.h"
 #include "fuse/transport/dispatch_delegate.h"
 #include "fuse/transport/libfuse.h"
+#include "fuse/transport/mount_locator.h"
 #include "fuse/transport/reply_writers.h"
 #include "model/file_allocation.h"
 
@@ -93,6 +94,7 @@ class FuseChannel {
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
   [[nodiscard]] const std::string& get_mount_path() const { return mount_path_; }
+  [[nodiscard]] const MountLocator& get_locator() const { return locator_; }
 
   [[nodiscard]] static void* get_handler_context(fuse_req_t handle);
   // Whether the OPEN, CREATE or WRITE that is being dispatched asks to clear set-id bits.
@@ -135,6 +137,7 @@ class FuseChannel {
   FuseChannelOptions options_;
   fuse_session* session_ = nullptr;
   std::string mount_path_;
+  MountLocator locator_;
   void* handler_context_ = nullptr;
   fuse_ino_t root_id_ = FUSE_ROOT_ID;
   std::atomic<bool> is_refusing_ = false;

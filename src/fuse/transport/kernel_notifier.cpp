@@ -198,9 +198,9 @@ void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
   submit_job(
       [=, this, on_done = std::move(on_done), on_returned = std::move(on_returned)]() -> Task {
         std::shared_future<void> call;
-        const std::optional<KernelAttributes> attributes =
-            refresh_cached_attributes(channel_.get_mount_path(), inode_id,
-                                      channel_.get_node_id(inode_id), thread_id, expected, call);
+        const std::optional<KernelAttributes> attributes = refresh_cached_attributes(
+            channel_.get_locator().open_inode(inode_id, channel_.get_node_id(inode_id), thread_id),
+            expected, call);
         return [=, this] {
           on_done(attributes);
           if (!call.valid()) {
@@ -218,7 +218,7 @@ void KernelNotifier::refresh_attributes(InodeId inode_id, pid_t thread_id,
 // The lookup stays on this mount, because another file system could return ESTALE for ever.
 void KernelNotifier::look_up_path(std::string path, PathCallback on_done) {
   submit_job([this, path = std::move(path), on_done = std::move(on_done)]() -> Task {
-    const FileDescriptor root(open(channel_.get_mount_path().c_str(), O_PATH | O_CLOEXEC));
+    const FileDescriptor root = channel_.get_locator().open_root();
     const open_how options{.flags = O_PATH | O_CLOEXEC,
                            .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
     const auto file = std::make_shared<FileDescriptor>();
@@ -249,8 +249,8 @@ void KernelNotifier::read_arguments(const SystemCall& call, PathListCallback on_
 
 void KernelNotifier::look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) {
   submit_job([this, call, on_done = std::move(on_done)]() -> Task {
-    return std::bind_front(
-        on_done, walk_path_arguments(channel_.get_mount_path(), call.thread_id, call.registers));
+    return std::bind_front(on_done, walk_path_arguments(channel_.get_locator().get_device_number(),
+                                                        call.thread_id, call.registers));
   });
 }
 

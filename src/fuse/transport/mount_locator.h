@@ -1,0 +1,39 @@
+#pragma once
+
+#include <sys/stat.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "model/identifiers.h"
+
+namespace epochfs::fuse {
+
+// Opens the daemon's own inodes with O_PATH. The daemon keeps no descriptor, which would prevent
+// the unmount. Its mount point can be covered, or unmounted while bind mounts remain. All methods
+// are thread-safe, can block, and return an invalid descriptor if the inode is unreachable.
+class MountLocator {
+ public:
+  MountLocator() = default;
+  // The file system must be mounted at `mount_path`. Sends no request.
+  MountLocator(std::string mount_path, InodeId root_id);
+
+  [[nodiscard]] dev_t get_device_number() const { return device_number_; }
+  [[nodiscard]] FileDescriptor open_root() const;
+  // `thread_id` is using the inode. Root reaches it through a file handle. Other users need a mount
+  // of it, or a descriptor or the working directory of that thread or of this process.
+  [[nodiscard]] FileDescriptor open_inode(InodeId inode_id, uint64_t node_id,
+                                          pid_t thread_id) const;
+
+ private:
+  std::string mount_path_;
+  InodeId root_id_ = 0;
+  dev_t device_number_ = 0;
+};
+
+// With AT_STATX_DONT_SYNC in `flags` this sends no request. All fields are 0 after an error.
+[[nodiscard]] struct statx read_status(int descriptor, int flags);
+
+}  // namespace epochfs::fuse
