@@ -55,6 +55,7 @@ struct EntryView {
   proto::FileType child_type = proto::FILE_TYPE_UNSPECIFIED;
   uint64_t position = 0;  // At least kFirstEntryPosition, and a function of the name alone.
   bool is_last_in_bucket = false;
+  bool is_last_at_position = true;  // Entries with equal positions are ordered by name.
 };
 
 struct CreateOptions {
@@ -87,6 +88,14 @@ struct AttributeChanges {
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
+
+// An entry that a removal or a rename is about to change.
+struct ChangedEntry {
+  InodeId parent_id = 0;
+  std::string_view name;
+  std::optional<InodeView> child;  // Absent for a new target of a rename.
+  InodeId new_parent_id = 0;       // 0 unless `child` is moved.
+};
 
 struct WriteOptions {
   bool is_append = false;           // Write at the end of the file instead of at `offset`.
@@ -127,6 +136,7 @@ class Operation {
  public:
   // Returns whether the listing continues.
   using EntryVisitor = std::function<bool(const EntryView&)>;
+  using EntryCheck = std::function<Result<void>(const ChangedEntry&)>;
 
   virtual ~Operation() = default;
 
@@ -151,6 +161,9 @@ class Operation {
   virtual void set_status_lease_optional(bool /*is_optional*/) {}
   // Whether the latest list_entries has visited a snapshot, which must not be cached.
   [[nodiscard]] virtual bool has_listed_snapshot() const { return false; }
+  // In this attempt, a removal or rename calls `check` for each of its entries once nothing else
+  // can fail it, and returns the first error. `check` may call the methods that only read.
+  virtual void set_entry_check(const EntryCheck& /*check*/) {}
 
   // Sees every change that returned before the operation started. For a hot object that takes a
   // round trip.

@@ -61,7 +61,6 @@ TEST_P(MountSimulation, GivesOnlyRightAnswers) {
                                  "fuse.system_call_restart",
                                  "fuse.truncation_raises_size",
                                  "kernel.attributes_ignored",
-                                 "kernel.cached_listing_used",
                                  "kernel.daemon_waited_for_directory",
                                  "kernel.daemon_waited_for_page",
                                  "kernel.daemon_waited_for_thread",

@@ -224,6 +224,16 @@ Result<void> OperationAttempt::remove_directory(InodeId parent_id, std::string_v
   return remove_entry(parent_id, name, true);
 }
 
+Result<void> OperationAttempt::run_entry_check(InodeId parent_id, std::string_view name,
+                                               const Inode* child, InodeId new_parent_id) {
+  if (!entry_check_) {
+    return {};
+  }
+  return entry_check_({parent_id, name,
+                       child == nullptr ? std::nullopt : std::optional(make_view(*child)),
+                       new_parent_id});
+}
+
 Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view name,
                                             bool is_directory_expected) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
@@ -240,6 +250,7 @@ Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view 
   ASSIGN_OR_RETURN(Inode* const child, get_inode(target.child_id));
   RETURN_IF_ERROR(authorize_removal(session_->rights, *parent, *child));
   RETURN_IF_ERROR(check_empty(*child));
+  RETURN_IF_ERROR(run_entry_check(parent_id, name, child, /*new_parent_id=*/0));
 
   Mutation mutation = begin_mutation(check);
   mutation.remove_link(*parent, entry_name, *child);
@@ -304,6 +315,9 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
       RETURN_IF_ERROR(check_empty(*displaced));
     }
   }
+  RETURN_IF_ERROR(run_entry_check(source_parent_id, source_name, moved, target_parent_id));
+  RETURN_IF_ERROR(run_entry_check(target_parent_id, target_name, displaced,
+                                  is_exchange ? source_parent_id : 0));
 
   Mutation mutation = begin_mutation(check, costs);
   mutation.remove_link(*source_parent, source_entry, *moved);

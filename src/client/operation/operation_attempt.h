@@ -56,6 +56,7 @@ class OperationAttempt final : public Operation {
     is_status_lease_optional_ = is_optional;
   }
   [[nodiscard]] bool has_listed_snapshot() const override { return has_listed_snapshot_; }
+  void set_entry_check(const EntryCheck& check) override { entry_check_ = check; }
   Result<InodeView> get_attributes(InodeId inode_id) override;
   Result<InodeView> get_access_attributes(InodeId inode_id) override;
   Result<const proto::Access*> get_access(InodeId inode_id) override;
@@ -133,6 +134,9 @@ class OperationAttempt final : public Operation {
                                            const EntryName& name, bool is_adding);
   Result<EntryTarget> read_entry(const LeaseCheck& check, InodeId parent_id, const EntryName& name);
   Result<void> remove_entry(InodeId parent_id, std::string_view name, bool is_directory_expected);
+  // `child` is null for an absent name; see ChangedEntry.
+  Result<void> run_entry_check(InodeId parent_id, std::string_view name, const Inode* child,
+                               InodeId new_parent_id);
 
   const ClientGate& gate_;
   ConditionQueues& conditions_;
@@ -140,6 +144,7 @@ class OperationAttempt final : public Operation {
   OperationState& state_;
   std::optional<Error> request_error_;
   absl::InlinedVector<WaitQueue*, 2> wait_queues_;
+  EntryCheck entry_check_;
   bool has_waited_;
   bool depends_on_other_clients_ = false;
   bool is_waiting_ = false;

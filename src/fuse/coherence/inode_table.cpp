@@ -1,5 +1,7 @@
 #include "fuse/coherence/inode_table.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -153,6 +155,30 @@ void InodeTable::mark_parent_unknown(InodeId directory_id) {
   if (const auto alias = aliases_.find(directory_id); alias != aliases_.end()) {
     alias->second.is_parent_unknown = true;
   }
+}
+
+std::vector<InodeId> InodeTable::list_parent_ids(InodeId inode_id) {
+  if (const auto alias = aliases_.find(inode_id); alias != aliases_.end()) {
+    return {alias->second.parent_id};
+  }
+  absl::btree_set<InodeId> parent_ids;
+  if (const KernelInode* inode = find_inode(inode_id)) {
+    for (const Key& key : inode->name_keys) {
+      parent_ids.insert(key.inode_id);
+    }
+  }
+  return {parent_ids.begin(), parent_ids.end()};
+}
+
+std::vector<InodeId> InodeTable::list_path_ids(InodeId directory_id) const {
+  std::vector ids{directory_id};
+  // Aliases that were recorded at different times can form a cycle.
+  for (auto alias = aliases_.find(directory_id);
+       alias != aliases_.end() && ids.size() <= aliases_.size();
+       alias = aliases_.find(ids.back())) {
+    ids.push_back(alias->second.parent_id);
+  }
+  return ids;
 }
 
 std::optional<std::string> InodeTable::find_path(InodeId inode_id) {

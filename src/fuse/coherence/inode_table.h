@@ -14,6 +14,7 @@
 #include "client/overlay/overlay_map.h"
 #include "fuse/coherence/kernel.h"
 #include "fuse/coherence/name_table.h"
+#include "fuse/coherence/recalled_ancestors.h"
 #include "model/key.h"
 
 namespace epochfs::fuse {
@@ -114,6 +115,10 @@ class InodeTable {
   [[nodiscard]] InodeId get_dentry_child(InodeId parent_id, std::string_view name);
   // Reports that the kernel may not have moved the directory's dentry to its last recorded name.
   void mark_parent_unknown(InodeId directory_id);
+  // Returns the directories that may hold a dentry of the inode.
+  [[nodiscard]] std::vector<InodeId> list_parent_ids(InodeId inode_id);
+  // Returns the directory and the ancestors of its dentry.
+  [[nodiscard]] std::vector<InodeId> list_path_ids(InodeId directory_id) const;
   // Returns the path of the inode's newest dentry, without a leading slash.
   [[nodiscard]] std::optional<std::string> find_path(InodeId inode_id);
 
@@ -132,6 +137,7 @@ class InodeTable {
   [[nodiscard]] NamesByDirectory take_evicted_names();
   void confirm_eviction(InodeId parent_id, const std::vector<std::string>& names);
 
+  [[nodiscard]] RecalledAncestors& get_recalled_ancestors() { return recalled_ancestors_; }
   [[nodiscard]] uint64_t get_inode_count() const { return inodes_.get_value_count(); }
   [[nodiscard]] uint64_t get_name_count() const { return names_.get_name_count(); }
 
@@ -154,6 +160,7 @@ class InodeTable {
   client::OverlayMap<KernelInode, KernelInodeCodec> inodes_;
   NameTable names_;
   absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;
+  RecalledAncestors recalled_ancestors_;
   Key sweep_key_;
   InodeId sweep_inode_id_ = 0;  // The sweep continues after it.
   uint32_t insertions_since_sweep_ = 0;

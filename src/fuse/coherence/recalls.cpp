@@ -263,6 +263,9 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       if (drops_listing && hidden_listing_ids_.erase(inode_id) != 0) {
         drop_stale_listing(inode_id);
       }
+      if (has_access && inode.is_directory) {
+        inodes_.get_recalled_ancestors().add_directory(inode_id);
+      }
       // For chmod, chown, utimensat and the sticky bit, the kernel uses its cached owner even after
       // the attributes were invalidated. An expired name makes the path walk refresh it.
       if (has_access) {

@@ -5,10 +5,30 @@
 #include <chrono>
 
 #include "client/attribute_conversion.h"
+#include "fuse/handlers/path_rechecks.h"
 #include "fuse/transport/fuse_channel.h"
+#include "model/credential_rights.h"
 #include "model/posix_acl.h"
 
 namespace epochfs::fuse {
+namespace {
+
+// Repeats mode_strip_sgid, which reads the kernel's copy of the parent before the permission check
+// refreshes it. For a caller with unknown groups, its decision stands if that copy never changed.
+bool must_strip_set_group_id(const FuseRequest& request, InodeId parent_id,
+                             const proto::Access& parent, const client::CreateOptions& options) {
+  if (options.type == proto::FILE_TYPE_DIRECTORY || !is_set_group_id_directory(parent) ||
+      (options.mode & (S_ISGID | S_IXGRP)) != (S_ISGID | S_IXGRP) ||
+      request.caller.may_keep_set_group_id(parent)) {
+    return false;
+  }
+  const KernelInode* inode =
+      get_adapter(request.handle).get_coherence().get_inodes().find_inode(parent_id);
+  return request.caller.is_inspectable() || inode == nullptr || inode->access_sequence != 0 ||
+         has_access_changed(request, parent_id, parent);
+}
+
+}  // namespace
 
 FuseAdapter& get_adapter(fuse_req_t handle) {
   return *static_cast<FuseAdapter*>(FuseChannel::get_handler_context(handle));
@@ -49,7 +69,11 @@ Result<client::InodeView> create_object(const FuseRequest& request, client::Oper
                                         InodeId parent_id, std::string_view name,
                                         client::CreateOptions options) {
   RETURN_IF_ERROR(recheck_access(request, operation, parent_id, W_OK | X_OK));
+  RETURN_IF_ERROR(recheck_paths(request, operation, {parent_id}));
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(parent_id));
+  if (must_strip_set_group_id(request, parent_id, *parent, options)) {
+    options.mode &= ~S_ISGID;
+  }
   InitialPermissions permissions =
       derive_permissions(*parent, options.type, options.mode, fuse_req_ctx(request.handle)->umask);
   options.mode = permissions.mode;

@@ -1,19 +1,44 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
+#include <string>
 
 #include "client/operation.h"
 
-// The offsets of a directory listing. glibc fails the readdir of a 32-bit program, and truncates
-// its telldir, at an offset above 31 bits. A request does not say which kind of program sent it, so
-// every listing gets short offsets, except where one would skip an entry. Offsets below
-// kFirstEntryPosition are left for "." and "..".
-
 namespace epochfs::fuse {
 
-// Returns the offset at which a listing continues after `entry`.
-[[nodiscard]] uint64_t get_next_offset(const client::EntryView& entry);
-// Returns the first position that a listing from `offset` visits.
-[[nodiscard]] uint64_t get_first_position(uint64_t offset);
+// Where a listing continues.
+struct ListingCursor {
+  uint64_t position = 0;
+  std::string previous_name;  // The listing skips the names at `position` up to this one.
+};
+
+// The offsets of directory listings. glibc fails the readdir of a 32-bit program, and truncates
+// its telldir, at an offset above 31 bits. A request does not say which kind of program sent it, so
+// every listing gets short offsets, except where one would skip an entry. An offset between two
+// names with equal hashes is valid only for its handle. Offsets below kFirstEntryPosition are left
+// for "." and "..". Not thread-safe.
+class ListingOffsets {
+ public:
+  [[nodiscard]] uint64_t open_handle() { return ++last_handle_; }
+  void close_handle(uint64_t handle) { handles_.erase(handle); }
+
+  // Returns the offset at which a listing continues after `entry`.
+  [[nodiscard]] uint64_t get_next_offset(uint64_t handle, const client::EntryView& entry);
+  // Fails with EINVAL for an offset that is valid only for another handle.
+  [[nodiscard]] Result<ListingCursor> get_cursor(uint64_t handle, uint64_t offset) const;
+
+ private:
+  struct NamedOffsets {
+    absl::flat_hash_map<std::string, uint64_t> offsets;
+    absl::flat_hash_map<uint64_t, ListingCursor> cursors;
+  };
+
+  absl::flat_hash_map<uint64_t, NamedOffsets> handles_;
+  uint64_t last_handle_ = 0;
+  uint64_t named_offset_count_ = 0;
+};
 
 }  // namespace epochfs::fuse

@@ -1,14 +1,17 @@
 // LOOKUP, FORGET, READLINK and directory listings.
 
+#include <absl/functional/function_ref.h>
 #include <unistd.h>
 
 #include <optional>
 #include <span>
 #include <string>
 
+#include "base/probe.h"
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/handlers/listing_offsets.h"
+#include "fuse/handlers/path_rechecks.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -49,14 +52,16 @@ class ListingBuilder {
     return true;
   }
 
-  // An empty reply ends the listing and completes the kernel's cache. One that is shorter than an
-  // entry only ends the listing.
+  [[nodiscard]] bool is_empty() const { return used_bytes_ == 0; }
+
   void send_reply() {
-    Coherence& coherence = get_adapter(request_.handle).get_coherence();
-    const bool is_cacheable =
-        coherence.record_listing(request_, directory_id_, operation_.has_listed_snapshot());
-    fuse_reply_buf(request_.handle, buffer_.data(),
-                   used_bytes_ == 0 && !is_cacheable ? 1 : used_bytes_);
+    if (operation_.has_listed_snapshot()) {
+      PROBE("fuse.snapshot_listed");
+    }
+    std::ignore = get_adapter(request_.handle)
+                      .get_coherence()
+                      .record_listing(request_, directory_id_, /*is_snapshot=*/false);
+    fuse_reply_buf(request_.handle, buffer_.data(), used_bytes_);
   }
 
  private:
@@ -86,6 +91,10 @@ Result<void> add_dot_entries(ListingBuilder& builder, client::Operation& operati
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(directory_id));
   const auto& parent_ids = access->parent_ids();
+  if (parent_ids.empty() && directory_id != kRootInodeId) {
+    return make_error(std::errc::no_such_file_or_directory, "directory_id={} was removed",
+                      directory_id);
+  }
   if (offset < kAfterSelfOffset) {
     builder.add_entry({".", directory_id, proto::FILE_TYPE_DIRECTORY}, kAfterSelfOffset);
   }
@@ -95,23 +104,42 @@ Result<void> add_dot_entries(ListingBuilder& builder, client::Operation& operati
   return {};
 }
 
+// Advances `cursor` if no entry is left at its position.
+Result<void> add_entries(ListingBuilder& builder, client::Operation& operation,
+                         InodeId directory_id, ListingCursor& cursor,
+                         absl::FunctionRef<uint64_t(const client::EntryView&)> get_next_offset) {
+  const auto add_entry = [&](const client::EntryView& entry) {
+    return (entry.position == cursor.position && entry.name <= cursor.previous_name) ||
+           builder.add_entry(entry, get_next_offset(entry));
+  };
+  RETURN_IF_ERROR(operation.list_entries(directory_id, cursor.position, add_entry));
+  if (!builder.is_empty() || cursor.previous_name.empty()) {
+    return {};
+  }
+  cursor = {.position = cursor.position + 1};
+  return operation.list_entries(directory_id, cursor.position, add_entry);
+}
+
 template <bool HasAttributes>
-void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_bytes, off_t offset,
-                    fuse_file_info* /*info*/) {
+void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_bytes, off_t raw_offset,
+                    fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
+  ListingOffsets& offsets = adapter.get_listing_offsets();
+  const auto offset = static_cast<uint64_t>(raw_offset);
   const FuseRequestPointer listing_request = adapter.make_request(
-      handle, [=, &adapter](FuseRequest& request, client::Operation& operation) -> Result<void> {
-        const auto position = static_cast<uint64_t>(offset);
-        if (position == 0 && adapter.get_coherence().has_uncertain_access(directory_id)) {
-          RETURN_IF_ERROR(recheck_access(request, operation, directory_id, R_OK));
+      handle,
+      [=, &offsets, directory_handle = info->fh, cursor = offsets.get_cursor(info->fh, offset)](
+          FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
+        if (!cursor) {
+          return tl::unexpected(cursor.error());
         }
         operation.set_status_lease_optional(true);
         ListingBuilder builder(request, operation, directory_id, size_bytes, HasAttributes);
-        RETURN_IF_ERROR(add_dot_entries(builder, operation, directory_id, position));
-        RETURN_IF_ERROR(operation.list_entries(
-            directory_id, get_first_position(position), [&](const client::EntryView& entry) {
-              return builder.add_entry(entry, get_next_offset(entry));
-            }));
+        RETURN_IF_ERROR(add_dot_entries(builder, operation, directory_id, offset));
+        RETURN_IF_ERROR(add_entries(builder, operation, directory_id, *cursor,
+                                    [&](const client::EntryView& entry) {
+                                      return offsets.get_next_offset(directory_handle, entry);
+                                    }));
         builder.send_reply();
         return {};
       });
@@ -119,9 +147,23 @@ void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_byte
   adapter.get_runner().run_request(listing_request);
 }
 
-// The kernel then stops sending OPENDIR and RELEASEDIR, and caches listings.
-void handle_opendir(fuse_req_t handle, fuse_ino_t /*inode_id*/, fuse_file_info* /*info*/) {
-  fuse_reply_err(handle, ENOSYS);
+// The reply lacks FOPEN_CACHE_DIR. A listing from the kernel's cache ends early if a second listing
+// has rebuilt that cache without the entry at its offset.
+void handle_opendir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_info* /*info*/) {
+  FuseAdapter& adapter = get_adapter(handle);
+  adapter.run_request(
+      handle,
+      [&adapter, directory_id](FuseRequest& request, client::Operation& operation) -> Result<void> {
+        RETURN_IF_ERROR(recheck_open(request, operation, directory_id, R_OK));
+        const fuse_file_info info{.fh = adapter.get_listing_offsets().open_handle()};
+        fuse_reply_open(request.handle, &info);
+        return {};
+      });
+}
+
+void handle_releasedir(fuse_req_t handle, fuse_ino_t /*directory_id*/, fuse_file_info* info) {
+  get_adapter(handle).get_listing_offsets().close_handle(info->fh);
+  fuse_reply_err(handle, 0);
 }
 
 void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
@@ -132,6 +174,7 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
         RETURN_IF_ERROR(
             recheck_access(request, operation, coherence.resolve_placeholder(parent_id), X_OK));
+        RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
         ASSIGN_OR_RETURN(const EntryReply reply,
                          coherence.look_up_entry(request, operation, parent_id, name));
         const fuse_entry_param entry = prepare_entry_reply(request, reply);
@@ -170,6 +213,7 @@ void add_lookup_handlers(fuse_lowlevel_ops& operations) {
   operations.forget_multi = handle_batch_forget;
   operations.readlink = handle_readlink;
   operations.opendir = handle_opendir;
+  operations.releasedir = handle_releasedir;
   operations.readdir = handle_listing<false>;
   operations.readdirplus = handle_listing<true>;
 }

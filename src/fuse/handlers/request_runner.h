@@ -61,6 +61,10 @@ class RequestRunner {
   // Keeps a request that will be run later, and makes it interruptible.
   void hold_request(const FuseRequestPointer& request);
   void fail_all_requests(std::errc code);
+  // Returns the highest `arrival_sequence` of a held request, or 0.
+  [[nodiscard]] uint64_t get_last_held_sequence() const {
+    return held_requests_.empty() ? 0 : held_requests_.rbegin()->first;
+  }
 
  private:
   static void handle_interrupt(fuse_req_t handle, void* runner);

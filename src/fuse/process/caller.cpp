@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <utility>
 #include <vector>
 
@@ -12,6 +13,16 @@
 #include "model/posix_acl.h"
 
 namespace epochfs::fuse {
+namespace {
+
+// Returns the strictest level if the setting cannot be read.
+int read_protection_level(const char* path) {
+  int level = 2;
+  std::ifstream(path) >> level;
+  return level;
+}
+
+}  // namespace
 
 Result<void> Caller::check_access(const proto::Access& access, uint32_t mask) const {
   const bool is_search_or_read =
@@ -36,6 +47,32 @@ Result<void> Caller::check_sticky_bit(const proto::Access& parent,
   }
   return make_error(std::errc::operation_not_permitted,
                     "user_id={} owns neither the sticky directory nor its entry", user_id_);
+}
+
+Result<void> Caller::check_link(const proto::Access& file) const {
+  const bool is_ordinary = file.type() == proto::FILE_TYPE_REGULAR &&
+                           (file.mode() & S_ISUID) == 0 &&
+                           (file.mode() & (S_ISGID | S_IXGRP)) != (S_ISGID | S_IXGRP);
+  if (is_owner(file) || (is_ordinary && check_access(file, R_OK | W_OK)) ||
+      read_protection_level("/proc/sys/fs/protected_hardlinks") == 0) {
+    return {};
+  }
+  return make_error(std::errc::operation_not_permitted,
+                    "user_id={} may not link to mode={:o} of user_id={}", user_id_, file.mode(),
+                    file.user_id());
+}
+
+Result<void> Caller::check_creating_open(const proto::Access& parent,
+                                         const proto::Access& file) const {
+  if ((parent.mode() & S_ISVTX) == 0 || (parent.mode() & (S_IWGRP | S_IWOTH)) == 0 ||
+      file.user_id() == parent.user_id() || file.user_id() == user_id_ ||
+      read_protection_level("/proc/sys/fs/protected_regular") <
+          ((parent.mode() & S_IWOTH) != 0 ? 1 : 2)) {
+    return {};
+  }
+  return make_error(std::errc::permission_denied,
+                    "the file of user_id={} in a sticky directory is protected from O_CREAT",
+                    file.user_id());
 }
 
 Result<void> Caller::check_changes(const proto::Access& access,
@@ -88,6 +125,10 @@ bool Caller::may_keep_set_group_id(const proto::Access& access) const {
 bool Caller::has_capability(int capability) const {
   const UserNamespace* scope = find_capability_scope(capability);
   return scope != nullptr && scope->is_own;
+}
+
+bool Caller::may_search_all_directories() const {
+  return is_root() && (has_capability(CAP_DAC_READ_SEARCH) || has_capability(CAP_DAC_OVERRIDE));
 }
 
 const std::optional<ThreadStatus>& Caller::get_thread_status() const {

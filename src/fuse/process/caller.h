@@ -43,12 +43,18 @@ class Caller {
   // Applies the sticky bit of `parent` to the removal of an entry for `child`. Fails with EPERM.
   [[nodiscard]] Result<void> check_sticky_bit(const proto::Access& parent,
                                               const proto::Access& child) const;
+  // Applies fs.protected_hardlinks to a new link of `file`. Fails with EPERM.
+  [[nodiscard]] Result<void> check_link(const proto::Access& file) const;
+  // Applies fs.protected_regular to an open of the existing `file` with O_CREAT. Fails with EACCES.
+  [[nodiscard]] Result<void> check_creating_open(const proto::Access& parent,
+                                                 const proto::Access& file) const;
   // Applies the rules of chmod, chown, truncate and utimensat.
   [[nodiscard]] Result<void> check_changes(const proto::Access& access,
                                            const client::AttributeChanges& changes) const;
   [[nodiscard]] bool is_owner(const proto::Access& access) const;
   // Whether the thread has the capability in the user namespace of this process.
   [[nodiscard]] bool has_capability(int capability) const;
+  [[nodiscard]] bool may_search_all_directories() const;
   // False if the thread is in another PID namespace, or if the kernel acts for it with other
   // credentials, as overlayfs does.
   [[nodiscard]] bool is_inspectable() const { return get_thread_status().has_value(); }

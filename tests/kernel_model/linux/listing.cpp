@@ -1,12 +1,9 @@
-// Directory listings and their cache (fs/fuse/readdir.c).
+// Directory listings without FOPEN_CACHE_DIR (fs/fuse/readdir.c).
 
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <optional>
-
-#include "base/probe.h"
+#include "base/check.h"
 #include "kernel_model/linux/attributes.h"
 #include "kernel_model/linux/dentry_cache.h"
 #include "kernel_model/linux/path_calls.h"
@@ -18,39 +15,6 @@ using Entries = std::vector<ListedEntry>;
 
 uint64_t get_end_offset(const Entries& entries) {
   return entries.empty() ? 0 : entries.back().next_offset;
-}
-
-// fuse_readdir_cached: returns nothing if the daemon must be asked. Only a listing that starts at
-// offset 0 compares the modification time and i_version.
-std::optional<Entries> read_cached_entries(Inode& directory, uint64_t offset) {
-  ListingCache& cache = directory.listing;
-  const bool has_changed = cache.change_count != directory.change_count ||
-                           !are_equal(cache.modification_time, directory.attributes.st_mtim);
-  if (cache.is_complete && (!cache.has_page || (offset == 0 && has_changed))) {
-    cache = {};
-  }
-  if (!cache.is_complete) {
-    if (offset == 0 && cache.entries.empty()) {
-      cache.modification_time = directory.attributes.st_mtim;
-      cache.change_count = directory.change_count;
-    }
-    return std::nullopt;
-  }
-  const auto previous = std::ranges::find(cache.entries, offset, &ListedEntry::next_offset);
-  if (offset != 0 && previous == cache.entries.end()) {
-    return std::nullopt;
-  }
-  PROBE("kernel.cached_listing_used");
-  return Entries(offset == 0 ? cache.entries.begin() : previous + 1, cache.entries.end());
-}
-
-// fuse_add_dirent_to_cache: the first entry creates the page, and later ones need it.
-void cache_entry(ListingCache& cache, uint64_t offset, const ListedEntry& entry) {
-  if (!cache.is_complete && offset == get_end_offset(cache.entries) &&
-      (cache.has_page || cache.entries.empty())) {
-    cache.has_page = true;
-    cache.entries.push_back(entry);
-  }
 }
 
 // fuse_direntplus_link. It can sleep between the entries of one reply.
@@ -89,11 +53,7 @@ Result<Entries> fetch_entries(const DentryPointer& dentry, uint64_t offset) {
                          (has_attributes ? operations.readdirplus : operations.readdir)(
                              request, directory_id, capacity, static_cast<off_t>(offset), &info);
                        }));
-  if (reply.data.empty() && offset == get_end_offset(directory.listing.entries)) {
-    directory.listing.is_complete = true;  // fuse_readdir_cache_end.
-  }
   for (const ListedEntry& entry : reply.listed_entries) {
-    cache_entry(directory.listing, std::exchange(offset, entry.next_offset), entry);
     if (entry.parameters.ino != 0) {
       link_entry({dentry, entry.name}, entry.parameters, request_version);
     }
@@ -105,12 +65,6 @@ Result<Entries> fetch_entries(const DentryPointer& dentry, uint64_t offset) {
 Result<Entries> read_entries(const DentryPointer& dentry, uint64_t offset) {
   Inode& directory = *dentry->inode;
   const Semaphore::Guard lock(directory.machine.scheduler, directory.lock, false);
-  if (offset == 0) {
-    RETURN_IF_ERROR(update_attributes(directory, kTimeFields));
-  }
-  if (std::optional<Entries> entries = read_cached_entries(directory, offset)) {
-    return *entries;
-  }
   return fetch_entries(dentry, offset);
 }
 
@@ -120,6 +74,15 @@ Result<Entries> list_directory(Machine& machine, std::string_view path) {
   const auto open_directory = [&](bool is_forced) -> Result<DentryPointer> {
     ASSIGN_OR_RETURN(DentryPointer dentry, walk_path(machine, path, is_forced));
     RETURN_IF_ERROR(check_permission(*dentry->inode, R_OK));
+    const InodeId directory_id = dentry->inode->id;
+    ASSIGN_OR_RETURN(
+        const FuseReply reply,
+        machine.connection.send_request(fmt::format("OPENDIR {:x}", directory_id),
+                                        [directory_id](const auto& operations, fuse_req_t request) {
+                                          fuse_file_info info{};
+                                          operations.opendir(request, directory_id, &info);
+                                        }));
+    CHECK(reply.info.cache_readdir == 0, "the model has no cache of listings");
     return dentry;
   };
   ASSIGN_OR_RETURN(const DentryPointer dentry, retry_if_stale(open_directory));

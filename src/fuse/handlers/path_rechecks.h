@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/types/span.h>
+
+#include <string_view>
+
+#include "fuse/handlers/request_runner.h"
+
+// The kernel checks each directory of a path once, and the walk can then wait for leases while
+// another client closes or moves that directory. A request does not show whether its walk has
+// passed an ancestor or has started beneath it. So if an ancestor was recalled and the caller may
+// not search one of the present ancestors, the request fails with ESTALE, and the kernel walks the
+// path again.
+
+namespace epochfs::fuse {
+
+// For a request whose call the kernel restarts. Its walk has searched `directory_ids` last.
+[[nodiscard]] Result<void> recheck_paths(const FuseRequest& request, client::Operation& operation,
+                                         absl::Span<const InodeId> directory_ids);
+// For an OPEN or OPENDIR. It also repeats the check of `mask` if the permissions have changed.
+[[nodiscard]] Result<void> recheck_open(const FuseRequest& request, client::Operation& operation,
+                                        InodeId inode_id, uint32_t mask);
+// For a LOOKUP.
+[[nodiscard]] Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operation,
+                                               InodeId parent_id, std::string_view name);
+
+}  // namespace epochfs::fuse
