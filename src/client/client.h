@@ -162,6 +162,10 @@ struct ClientCallbacks {
   std::function<void(SessionId)> on_session_opened;
   // The servers refused to open a session, for example for an unknown site. The client retries.
   std::function<void(const Error&)> on_session_refused;
+  // Discarded epochs had changed the permissions or links of these objects. Nothing through which a
+  // program has reached one of them, or anything beneath it, may give access afterwards. Runs after
+  // the invalidation of the UpperCache, and before the next session opens.
+  std::function<void(const absl::btree_set<InodeId>&)> on_access_discarded;
   // While this holds, the session stays on its home shard. By default each reference counts.
   std::function<bool()> has_open_files;
   // Runs the task later, once each unlock of the file that has completed for its program has

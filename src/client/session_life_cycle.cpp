@@ -296,6 +296,10 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
   }
   operations_.retry_operations();
   invalidate_upper_cache(lifetime_.guard_callback([this] {
+    if (const auto inode_ids = std::exchange(discarded_access_ids_, {});
+        !inode_ids.empty() && callbacks_.on_access_discarded) {
+      callbacks_.on_access_discarded(inode_ids);
+    }
     if (!gate_.is_shutting_down && !history_loss_) {
       open_session();
     }
@@ -317,6 +321,11 @@ void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
   spdlog::error("{}; first paths: {}", message,
                 std::span(report.paths).first(std::min(report.paths.size(), kMaxLoggedPathCount)));
   gate_.discarded_changes.emplace(lost, message);
+  for (const proto::ObjectChange& change : lost.objects()) {
+    if (change.has_access() && change.has_expected_version()) {
+      discarded_access_ids_.insert(change.inode_id());
+    }
+  }
   discarded_ = std::move(report);
   ++discard_count_;
 }

@@ -13,7 +13,6 @@
 #include "base/descriptor_limit.h"
 #include "fuse/handlers/sync_relay.h"
 #include "fuse/transport/kernel_notifier.h"
-#include "fuse/transport/thread_state.h"
 #include "monitor/metrics_server.h"
 #include "mount/control_handlers.h"
 #include "mount/disk_cache_settings.h"
@@ -165,7 +164,6 @@ Result<void> MountDaemon::start_client() {
   channel_options.is_request_expected =
       std::bind_front(&net::ThreadedRuntime::is_polling, runtime_);
   const fuse::CoherenceOptions coherence_options{
-      .entry_timeout = options_.mount.entry_timeout,
       .max_name_count = budget_.kernel_name_count,
       .page_bytes = static_cast<uint64_t>(getpagesize()),
       .has_open_requests = options_.mount.has_open_requests};
@@ -300,11 +298,6 @@ Result<fuse::FuseChannelOptions> MountDaemon::make_channel_options() {
   if (mount.sync_mode != SyncMode::kIgnore && geteuid() != 0) {
     return make_sync_error("that needs root");
   }
-  // Otherwise a fence may have to wait for that timeout.
-  if (mount.entry_timeout > Duration::zero() && !fuse::can_read_kernel_stacks()) {
-    return make_error(std::errc::operation_not_permitted,
-                      "mount option entry_timeout needs read access to /proc/PID/stack");
-  }
   if (mount.sync_mode != SyncMode::kIgnore) {
     const Result<std::string> device_path = attach_source_device();
     if (!device_path) {
@@ -344,23 +337,25 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
       waiter_.notify_waiter();
     }
   };
-  return {.upper_cache = &adapter_->get_coherence(),
-          .on_session_opened =
-              [this, report_session](SessionId session_id) {
-                if (const Result<void> result = state_.write_session_id(session_id); !result) {
-                  spdlog::warn("cannot record session {}: {}", session_id, result.error().message);
-                }
-                adapter_->get_process_checks().handle_new_session();
-                report_session({});
-              },
-          .on_session_refused =
-              [report_session](const Error& error) {
-                report_session(
-                    make_error(error.code, "the servers refused a session: {}", error.message));
-              },
-          .has_open_files = [this] { return adapter_->has_open_files(); },
-          .run_after_pending_unlocks =
-              std::bind_front(&fuse::KernelNotifier::run_after_queued_requests, notifier_.get())};
+  return {
+      .upper_cache = &adapter_->get_coherence(),
+      .on_session_opened =
+          [this, report_session](SessionId session_id) {
+            if (const Result<void> result = state_.write_session_id(session_id); !result) {
+              spdlog::warn("cannot record session {}: {}", session_id, result.error().message);
+            }
+            adapter_->get_process_checks().handle_new_session();
+            report_session({});
+          },
+      .on_session_refused =
+          [report_session](const Error& error) {
+            report_session(
+                make_error(error.code, "the servers refused a session: {}", error.message));
+          },
+      .on_access_discarded = std::bind_front(&fuse::FuseAdapter::revoke_subtrees, adapter_.get()),
+      .has_open_files = [this] { return adapter_->has_open_files(); },
+      .run_after_pending_unlocks =
+          std::bind_front(&fuse::KernelNotifier::run_after_queued_requests, notifier_.get())};
 }
 
 Result<void> MountDaemon::select_subdirectory() {

@@ -74,7 +74,7 @@ Result<void> apply_option(const std::string& option, MountOptions& options) {
   } else if (name == "fold_time") {
     ASSIGN_OR_RETURN(options.fold_duration, config::parse_duration(value));
   } else if (name == "entry_timeout") {
-    ASSIGN_OR_RETURN(options.entry_timeout, config::parse_duration(value));
+    RETURN_IF_ERROR(config::parse_duration(value));  // Accepted for the mount lines of 0.2.0.
   } else if (name == "busy_poll") {
     ASSIGN_OR_RETURN(options.busy_poll_duration, config::parse_duration(value));
   } else if (name == "local_replies") {
@@ -105,8 +105,6 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB,
                            or a tenth of its file system if that is less)
   fold_time=DURATION       How long epochs wait to be folded (default: 5s)
-  entry_timeout=DURATION   How long the kernel keeps names and the attributes of closed files.
-                           Needs root (default and minimum: the lease)
   busy_poll=DURATION       How long a thread polls for the next request (default: 1ms,
                            or 0 with fewer than 4 CPUs)
   local_replies=on|off     Whether idle-priority threads wake callers on their own CPUs.

@@ -31,11 +31,6 @@ struct MountOptions {
   uint64_t memory_limit_bytes = kGiB;
   std::optional<uint64_t> disk_cache_bytes;
   std::optional<Duration> fold_duration;
-  // If longer than the lease, the kernel keeps names and the attributes of closed files this long,
-  // and a path walk after a pause costs one request per directory instead of one per name. Off by
-  // default because `stat` on an O_PATH descriptor then outlasts the lease of a paused daemon. Use
-  // it for large, mostly idle trees. See journal/kernel-performance.md.
-  Duration entry_timeout{};
   std::optional<Duration> busy_poll_duration;
   bool has_local_replies = true;  // See ReplyWriters.
   std::optional<uint32_t> worker_count;

@@ -35,6 +35,7 @@ void visit_listed_entries(const EntryTable& entries, uint64_t first_position, ui
   const auto visit_previous = [&](uint64_t next_position) {
     previous->is_last_in_bucket =
         previous->position / kListingBucketSize < next_position / kListingBucketSize;
+    previous->is_last_at_position = previous->position != next_position;
     return visitor(*std::exchange(previous, std::nullopt));
   };
   entries.visit_entries(first_position, [&](const EntryTable::Entry& entry) {

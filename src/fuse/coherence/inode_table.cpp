@@ -1,7 +1,5 @@
 #include "fuse/coherence/inode_table.h"
 
-#include <absl/container/btree_set.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -179,6 +177,27 @@ std::vector<InodeId> InodeTable::list_path_ids(InodeId directory_id) const {
     ids.push_back(alias->second.parent_id);
   }
   return ids;
+}
+
+absl::btree_set<InodeId> InodeTable::list_subtree_ids(const absl::btree_set<InodeId>& top_ids) {
+  const auto may_be_top = [&](InodeId inode_id) {
+    const auto alias = aliases_.find(inode_id);
+    return top_ids.contains(inode_id) ||
+           (alias != aliases_.end() && alias->second.is_parent_unknown);
+  };
+  const auto may_be_in_subtree = [&](InodeId directory_id) {
+    return std::ranges::any_of(list_path_ids(directory_id), may_be_top);
+  };
+  absl::btree_set<InodeId> inode_ids;
+  for (const InodeId inode_id : list_inodes(kAllKeys)) {
+    if (may_be_top(inode_id) || std::ranges::any_of(list_parent_ids(inode_id), may_be_in_subtree)) {
+      inode_ids.insert(inode_id);
+    }
+    if (is_packing_due()) {
+      pack_idle_inodes();
+    }
+  }
+  return inode_ids;
 }
 
 std::optional<std::string> InodeTable::find_path(InodeId inode_id) {

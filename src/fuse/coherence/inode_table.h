@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -119,6 +120,8 @@ class InodeTable {
   [[nodiscard]] std::vector<InodeId> list_parent_ids(InodeId inode_id);
   // Returns the directory and the ancestors of its dentry.
   [[nodiscard]] std::vector<InodeId> list_path_ids(InodeId directory_id) const;
+  // Returns the known inodes among `top_ids`, and those that may have a dentry beneath one of them.
+  [[nodiscard]] absl::btree_set<InodeId> list_subtree_ids(const absl::btree_set<InodeId>& top_ids);
   // Returns the path of the inode's newest dentry, without a leading slash.
   [[nodiscard]] std::optional<std::string> find_path(InodeId inode_id);
 

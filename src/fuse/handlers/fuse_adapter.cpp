@@ -57,6 +57,7 @@ FuseRequestPointer FuseAdapter::make_request(fuse_req_t handle, FuseRequest::Bod
   auto request = std::make_shared<FuseRequest>(
       handle, Caller(context.uid, context.gid, context.pid), std::move(body));
   static_cast<RequestArguments&>(*request) = arguments;
+  request->addressed_inode_id = channel_.get_dispatched_inode_id();
   coherence_.start_request(*request);
   return request;
 }
@@ -101,12 +102,14 @@ tl::unexpected<Error> FuseAdapter::repeat_after_work(FuseRequest& request, Task 
 }
 
 void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info) {
+  inode_id = channel_.get_node_ids().get_inode_id(inode_id);
   const pid_t thread_id = fuse_req_ctx(handle)->pid;
   const KernelInode* inode = coherence_.get_inodes().find_inode(inode_id);
   const OpenFile file{.inode_id = inode_id,
                       .discard_count = client_->get_discard_count(),
                       .saved_change_count = inode == nullptr ? 0 : inode->change_count,
                       .mode = coherence_.open_file(thread_id, inode_id, info.flags),
+                      .node_id = channel_.get_node_id(inode_id),
                       .opener_thread_id = thread_id,
                       .may_change_file = (info.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY};
   info.fh = ++last_file_handle_;
@@ -115,9 +118,9 @@ void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info&
   open_files_.emplace(info.fh, file);
   process_checks_->add_handle(thread_id, file.inode_id, info);
   if (options_.page_expiry != nullptr) {
-    options_.page_expiry->add_handle(file.inode_id, file.mode.is_mappable
-                                                        ? PageExpiry::Pass::kMappableFiles
-                                                        : PageExpiry::Pass::kCleanFiles);
+    options_.page_expiry->add_handle(file.node_id, file.mode.is_mappable
+                                                       ? PageExpiry::Pass::kMappableFiles
+                                                       : PageExpiry::Pass::kCleanFiles);
   }
 }
 
@@ -127,9 +130,12 @@ void FuseAdapter::close_file(InodeId inode_id, uint64_t file_handle) {
   client_->unlock_file_handle(inode_id, file_handle);
   process_checks_->remove_handle(file_handle);
   if (const auto node = open_files_.extract(file_handle)) {
-    coherence_.close_file(inode_id, node.mapped().mode);
+    const OpenFile& file = node.mapped();
+    if (!channel_.get_node_ids().is_revoked(file.node_id)) {
+      coherence_.close_file(inode_id, file.mode);
+    }
     if (options_.page_expiry != nullptr) {
-      options_.page_expiry->remove_handle(inode_id);
+      options_.page_expiry->remove_handle(file.node_id);
     }
   }
 }
@@ -141,16 +147,34 @@ void FuseAdapter::record_read(InodeId inode_id) {
   }
 }
 
-void FuseAdapter::register_with_watchdog(InodeId inode_id, PageExpiry::Pass pass) const {
-  if (options_.page_expiry != nullptr && !options_.page_expiry->has_handle(inode_id)) {
-    options_.page_expiry->add_handle(inode_id, pass);
+void FuseAdapter::register_with_watchdog(uint64_t node_id, PageExpiry::Pass pass) const {
+  if (options_.page_expiry != nullptr && !options_.page_expiry->has_handle(node_id)) {
+    options_.page_expiry->add_handle(node_id, pass);
   }
 }
 
-void FuseAdapter::forget_inode(InodeId inode_id, uint64_t lookup_count) {
-  coherence_.forget_inode(inode_id, lookup_count);
-  if (options_.page_expiry != nullptr && coherence_.get_inodes().find_inode(inode_id) == nullptr) {
-    options_.page_expiry->remove_handle(inode_id);
+void FuseAdapter::forget_inode(uint64_t node_id, uint64_t lookup_count) {
+  if (!channel_.get_node_ids().is_revoked(node_id)) {
+    const InodeId inode_id = channel_.get_node_ids().get_inode_id(node_id);
+    coherence_.forget_inode(inode_id, lookup_count);
+    if (coherence_.get_inodes().find_inode(inode_id) != nullptr) {
+      return;
+    }
+  }
+  if (options_.page_expiry != nullptr) {
+    options_.page_expiry->remove_handle(node_id);
+  }
+}
+
+// Coherence forgets a revoked inode at once, because none of its requests can fill a cache again.
+void FuseAdapter::revoke_subtrees(const absl::btree_set<InodeId>& top_ids) {
+  absl::btree_set<InodeId> inode_ids = coherence_.get_inodes().list_subtree_ids(top_ids);
+  inode_ids.erase(kRootInodeId);
+  inode_ids.erase(coherence_.get_root_id());
+  runner_->fail_requests_for_inodes(inode_ids, std::errc::io_error);
+  for (const InodeId inode_id : inode_ids) {
+    channel_.get_node_ids().revoke_node_id(inode_id);
+    coherence_.forget_inode(inode_id, UINT64_MAX);
   }
 }
 
@@ -171,6 +195,7 @@ Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {
 }
 
 void FuseAdapter::record_change(InodeId inode_id) {
+  inode_id = channel_.get_node_ids().get_inode_id(inode_id);
   if (KernelInode* inode = coherence_.get_inodes().find_inode(inode_id)) {
     ++inode->change_count;
   }

@@ -32,6 +32,7 @@ struct OpenFile {
   uint64_t discard_count = 0;       // Client::get_discard_count() when it was opened.
   uint64_t saved_change_count = 0;  // KernelInode::change_count when it was opened or saved.
   OpenMode mode;
+  uint64_t node_id = 0;
   pid_t opener_thread_id = 0;
   bool may_change_file = false;  // Otherwise its close saves nothing.
 };
@@ -81,8 +82,11 @@ class FuseAdapter {
   void record_read(InodeId inode_id);
   // Until its FORGET, the watchdog invalidates the inode if this daemon is paused past its lease.
   // For a directory that stops each path walk, even if a thread has started a timeout late.
-  void register_with_watchdog(InodeId inode_id, PageExpiry::Pass pass) const;
-  void forget_inode(InodeId inode_id, uint64_t lookup_count);
+  void register_with_watchdog(uint64_t node_id, PageExpiry::Pass pass) const;
+  void forget_inode(uint64_t node_id, uint64_t lookup_count);
+  // Makes the kernel's present inodes of these objects, and of all beneath them, fail for good; see
+  // ClientCallbacks::on_access_discarded. The root stays, and is checked by its present mode.
+  void revoke_subtrees(const absl::btree_set<InodeId>& top_ids);
   // Always true on a mount without OPEN requests.
   [[nodiscard]] bool has_open_files();
   // Fails with EIO if epochs were discarded since the file was opened, or if its lock was lost.

@@ -93,7 +93,7 @@ void clear_set_id_bits(const Caller& caller, const proto::Access& access,
 fuse_entry_param prepare_entry_reply(const FuseRequest& request, const EntryReply& reply) {
   fuse_entry_param entry{};
   if (reply.child) {
-    entry.ino = reply.child->inode_id;
+    entry.ino = get_adapter(request.handle).get_channel().get_node_id(reply.child->inode_id);
     entry.attr = client::make_stat(*reply.child);
   }
   if (S_ISDIR(entry.attr.st_mode)) {

@@ -183,8 +183,8 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       });
 }
 
-void handle_forget(fuse_req_t handle, fuse_ino_t inode_id, uint64_t lookup_count) {
-  get_adapter(handle).forget_inode(inode_id, lookup_count);
+void handle_forget(fuse_req_t handle, fuse_ino_t node_id, uint64_t lookup_count) {
+  get_adapter(handle).forget_inode(node_id, lookup_count);
   fuse_reply_none(handle);
 }
 

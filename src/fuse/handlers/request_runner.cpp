@@ -55,6 +55,15 @@ void RequestRunner::fail_all_requests(std::errc code) {
   }
 }
 
+void RequestRunner::fail_requests_for_inodes(const absl::btree_set<InodeId>& inode_ids,
+                                             std::errc code) {
+  for (const auto& entry : absl::btree_map<uint64_t, FuseRequestPointer>(held_requests_)) {
+    if (inode_ids.contains(entry.second->addressed_inode_id)) {
+      fail_request(entry.second, code);
+    }
+  }
+}
+
 // libfuse holds the lock of the request during this call, so the reply is left to a task.
 void RequestRunner::handle_interrupt(fuse_req_t /*handle*/, void* runner) {
   auto* self = static_cast<RequestRunner*>(runner);

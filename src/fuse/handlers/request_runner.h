@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <functional>
 #include <memory>
@@ -30,7 +31,8 @@ struct FuseRequest : Request {
     return std::static_pointer_cast<FuseRequest>(shared_from_this());
   }
 
-  fuse_req_t handle;  // nullptr once answered.
+  fuse_req_t handle;               // nullptr once answered.
+  InodeId addressed_inode_id = 0;  // See FuseChannel::get_dispatched_inode_id.
   Caller caller;
   Body body;
   bool is_cancelled_by_any_signal = false;
@@ -61,6 +63,7 @@ class RequestRunner {
   // Keeps a request that will be run later, and makes it interruptible.
   void hold_request(const FuseRequestPointer& request);
   void fail_all_requests(std::errc code);
+  void fail_requests_for_inodes(const absl::btree_set<InodeId>& inode_ids, std::errc code);
   // Returns the highest `arrival_sequence` of a held request, or 0.
   [[nodiscard]] uint64_t get_last_held_sequence() const {
     return held_requests_.empty() ? 0 : held_requests_.rbegin()->first;

@@ -1,6 +1,7 @@
 #include "fuse/transport/fuse_channel.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
@@ -9,6 +10,8 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
+#include <cstddef>
+#include <cstring>
 #include <tuple>
 
 #include "base/cpu_count.h"
@@ -45,6 +48,12 @@ void wait_for_phase_end(const std::atomic<uint64_t>& phase) {
   for (const uint64_t value = phase; value % 2 == 1 && phase == value;) {
     std::this_thread::sleep_for(std::chrono::microseconds(20));
   }
+}
+
+void fail_revoked_request(int device_descriptor, const char* request) {
+  fuse_out_header reply{.len = sizeof(reply), .error = -EIO};
+  std::memcpy(&reply.unique, request + offsetof(fuse_in_header, unique), sizeof(reply.unique));
+  write_reply(device_descriptor, {reinterpret_cast<const char*>(&reply), sizeof(reply)});
 }
 
 ssize_t read_message(int descriptor, void* buffer, size_t size_bytes, void* /*context*/) {
@@ -106,7 +115,9 @@ FuseChannel::~FuseChannel() {
   }
   wait_for_replies();  // `reply_writers_` outlives the connection, for which an execve may wait.
   if (session_ != nullptr) {
-    fuse_session_unmount(session_);
+    if (is_unmount_enabled_) {
+      fuse_session_unmount(session_);
+    }
     fuse_session_destroy(session_);
   }
 }
@@ -352,8 +363,11 @@ void FuseChannel::dispatch_request(Worker& worker, DispatchScope& scope) {
     has_direct_mappings_ |= offers_direct_mappings(buffer);
     if (is_refusing_) {
       scope.refuse_request();
-    } else {
+    } else if (const std::optional<InodeId> inode_id = node_ids_->translate_request(buffer)) {
+      dispatched_inode_id_ = *inode_id;
       fuse_session_process_buf(session_, &request);
+    } else {
+      fail_revoked_request(fuse_session_fd(session_), buffer);
     }
   };
   const auto run_locked = [&] { scope.collect_replies([&] { serializer_(run_handler); }); };

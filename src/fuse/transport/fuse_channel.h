@@ -23,6 +23,7 @@
 #include "fuse/transport/dispatch_delegate.h"
 #include "fuse/transport/libfuse.h"
 #include "fuse/transport/mount_locator.h"
+#include "fuse/transport/node_id_table.h"
 #include "fuse/transport/reply_writers.h"
 #include "model/file_allocation.h"
 
@@ -75,8 +76,15 @@ class FuseChannel {
                                       fuse_ino_t root_id = FUSE_ROOT_ID);
   // Returns the kernel's id of an inode, for notifications and file handles.
   [[nodiscard]] fuse_ino_t get_node_id(fuse_ino_t inode_id) const {
-    return inode_id == root_id_ ? FUSE_ROOT_ID : inode_id;
+    return inode_id == root_id_ ? FUSE_ROOT_ID : node_ids_->get_node_id(inode_id);
   }
+  // Handlers receive inode ids, except those of FORGET and BATCH_FORGET. A request for a revoked
+  // node id fails with EIO instead, unless it closes a descriptor. Revoking requires the lock.
+  [[nodiscard]] NodeIdTable& get_node_ids() const { return *node_ids_; }
+  // Returns the inode to which the request that is being dispatched is addressed.
+  [[nodiscard]] InodeId get_dispatched_inode_id() const { return dispatched_inode_id_; }
+  // libfuse unmounts by path, so this is needed if the path now leads to another mount.
+  void disable_unmount() { is_unmount_enabled_ = false; }
   // Fails all further requests with ENOTCONN. Requires the lock.
   void refuse_requests() { is_refusing_ = true; }
   // Returns once every reply that a handler has made so far is written. The lock must not be held.
@@ -140,8 +148,11 @@ class FuseChannel {
   MountLocator locator_;
   void* handler_context_ = nullptr;
   fuse_ino_t root_id_ = FUSE_ROOT_ID;
+  std::unique_ptr<NodeIdTable> node_ids_ = std::make_unique<NodeIdTable>();
+  InodeId dispatched_inode_id_ = 0;
   std::atomic<bool> is_refusing_ = false;
   bool has_direct_mappings_ = false;
+  bool is_unmount_enabled_ = true;
   FileDescriptor stop_event_;
   std::deque<Worker> workers_;  // The polling ones, and then those of `cpu_workers_`.
   std::unique_ptr<CpuWorkers> cpu_workers_;
