@@ -19,16 +19,24 @@ constexpr uint64_t kBlobStepDivisor = 8;
 
 }  // namespace
 
-rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits) {
+rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits,
+                                                  bool has_range_tombstones) {
   const bool is_idle = written_bytes_.exchange(0) <= kMaxIdleWrittenBytes;
   // A compaction that does not fit would block with the disk full. A snapshot retains the garbage.
   if (get_property(Properties::kLiveSstFilesSize) > limits.temporary_bytes ||
       get_property(Properties::kNumSnapshots) != 0) {
     return rocksdb::Status::OK();
   }
-  const rocksdb::Status status = apply_tombstones(limits);
+  const rocksdb::Status status =
+      has_range_tombstones ? compact_all_tables(limits, 0) : apply_tombstones(limits);
   return status.ok() && (is_idle || limits.is_space_scarce) ? rewrite_oldest_blob_files(limits)
                                                             : status;
+}
+
+bool GarbageCollector::is_garbage_retained() const {
+  const uint64_t garbage_bytes =
+      (deletion_count_ * kAssumedBlobBytes) + get_property(Properties::kLiveBlobFileGarbageSize);
+  return get_property(Properties::kNumSnapshots) != 0 && garbage_bytes >= kMinCollectedBytes;
 }
 
 // Frees the blob files that become empty, and reveals the garbage in the others. Unless space is

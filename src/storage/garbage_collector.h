@@ -23,8 +23,11 @@ class GarbageCollector {
     written_bytes_ += size_bytes;
     deletion_count_ += deletion_count;
   }
-  // Implements DiskStore::collect_garbage.
-  [[nodiscard]] rocksdb::Status collect_garbage(const CollectionLimits& limits);
+  // These implement the methods of DiskStore. Range tombstones slow scans down, so they are applied
+  // whatever the gain.
+  [[nodiscard]] rocksdb::Status collect_garbage(const CollectionLimits& limits,
+                                                bool has_range_tombstones);
+  [[nodiscard]] bool is_garbage_retained() const;
 
  private:
   [[nodiscard]] rocksdb::Status apply_tombstones(const CollectionLimits& limits);

@@ -11,6 +11,7 @@
 #include <array>
 #include <atomic>
 #include <cstdio>
+#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -112,14 +113,15 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const std::filesystem::path& 
   return std::unique_ptr<rocksdb::DB>(database);
 }
 
-// The reads and the error handling that a store shares with its snapshots. Thread-safe.
+// The handle that a store shares with its snapshots, and its error handling. Thread-safe.
 class Database {
  public:
   Database(std::unique_ptr<rocksdb::Env> environment, std::unique_ptr<rocksdb::DB> database,
            std::function<void()> on_damage)
       : environment_(std::move(environment)),
         database_(std::move(database)),
-        on_damage_(std::move(on_damage)) {}
+        on_damage_(std::move(on_damage)),
+        has_range_tombstones_(find_range_tombstones()) {}
 
   [[nodiscard]] rocksdb::DB& get_handle() const { return *database_; }
 
@@ -141,25 +143,79 @@ class Database {
     return value;
   }
 
-  void scan_range(rocksdb::ReadOptions options, std::string_view begin, std::string_view end,
+  void scan_range(const rocksdb::ReadOptions& options, std::string_view begin, std::string_view end,
                   const KeyValueVisitor& visitor) const {
     const rocksdb::Slice upper_bound(end);
-    if (!end.empty()) {
-      options.iterate_upper_bound = &upper_bound;
-    }
-    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
-    iterator->Seek(begin);
-    while (iterator->Valid() &&
-           visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
-      iterator->Next();
+    const bool had_range_tombstones = has_range_tombstones_;
+    const auto iterator = create_iterator(options, end.empty() ? nullptr : &upper_bound);
+    const bool may_visit_erased_keys = had_range_tombstones || has_range_tombstones_;
+    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+      const std::string_view key = iterator->key().ToStringView();
+      if ((!may_visit_erased_keys || get_value(options, key)) &&
+          !visitor(key, iterator->value().ToStringView())) {
+        break;
+      }
     }
     abort_on_error(iterator->status());
   }
 
+  void write_without_log(rocksdb::WriteBatch& writes) {
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    abort_on_error(database_->Write(options, &writes));
+  }
+
+  void erase_all() {
+    const auto last = create_iterator({}, nullptr);
+    last->SeekToLast();
+    abort_on_error(last->status());
+    if (last->Valid()) {
+      rocksdb::WriteBatch writes;
+      abort_on_error(writes.DeleteRange("", last->key().ToString() + '\0'));
+      const std::scoped_lock lock(tombstone_mutex_);
+      has_range_tombstones_ = true;
+      write_without_log(writes);
+      flush_memory_tables();  // find_range_tombstones reads only the files.
+    }
+  }
+
+  void flush_memory_tables() {
+    rocksdb::FlushOptions options;
+    // Otherwise the flush waits for compactions, and the replica's log grows meanwhile.
+    options.allow_write_stall = true;
+    abort_on_error(database_->Flush(options));
+  }
+
+  // Returns whether range tombstones remain after the compactions so far.
+  bool update_range_tombstone_state() {
+    const std::scoped_lock lock(tombstone_mutex_);
+    return has_range_tombstones_ = has_range_tombstones_ && find_range_tombstones();
+  }
+
  private:
+  // The iterator also visits the keys that range tombstones cover. If it applied them, RocksDB
+  // before 8.7 would skip the rest of a level after a read error, and still report success.
+  [[nodiscard]] std::unique_ptr<rocksdb::Iterator> create_iterator(
+      rocksdb::ReadOptions options, const rocksdb::Slice* upper_bound) const {
+    options.ignore_range_deletions = true;
+    options.iterate_upper_bound = upper_bound;
+    return std::unique_ptr<rocksdb::Iterator>(database_->NewIterator(options));
+  }
+
+  // An unreadable table may have one. The first read of that table reports the error.
+  [[nodiscard]] bool find_range_tombstones() const {
+    rocksdb::TablePropertiesCollection tables;
+    return !database_->GetPropertiesOfAllTables(&tables).ok() ||
+           std::ranges::any_of(tables, [](const auto& table) {
+             return table.second == nullptr || table.second->num_range_deletions != 0;
+           });
+  }
+
   std::unique_ptr<rocksdb::Env> environment_;  // Null for the default one.
   std::unique_ptr<rocksdb::DB> database_;
   std::function<void()> on_damage_;
+  std::mutex tombstone_mutex_;  // Serializes the writers of `has_range_tombstones_`.
+  std::atomic<bool> has_range_tombstones_;
 };
 
 class RocksDbSnapshot final : public KeyValueReader {
@@ -186,7 +242,7 @@ class RocksDbSnapshot final : public KeyValueReader {
 
 class RocksDbStore final : public DiskStore {
  public:
-  explicit RocksDbStore(std::shared_ptr<const Database> database)
+  explicit RocksDbStore(std::shared_ptr<Database> database)
       : database_(std::move(database)), garbage_collector_(database_->get_handle()) {}
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
@@ -203,19 +259,23 @@ class RocksDbStore final : public DiskStore {
       database_->abort_on_error(write.has_value() ? writes.Put(write.key(), write.value())
                                                   : writes.Delete(write.key()));
     }
-    write_without_log(writes,
-                      std::ranges::count(batch.writes(), false, &proto::KeyValueWrite::has_value));
+    database_->write_without_log(writes);
+    garbage_collector_.record_writes(
+        writes.GetDataSize(),
+        std::ranges::count(batch.writes(), false, &proto::KeyValueWrite::has_value));
   }
 
   void collect_garbage(const CollectionLimits& limits) override {
-    database_->abort_on_error(garbage_collector_.collect_garbage(limits));
+    database_->abort_on_error(
+        garbage_collector_.collect_garbage(limits, database_->update_range_tombstone_state()));
+  }
+
+  [[nodiscard]] bool is_garbage_retained() const override {
+    return garbage_collector_.is_garbage_retained();
   }
 
   void flush_batches() override {
-    rocksdb::FlushOptions options;
-    // Otherwise the flush waits for compactions, and the replica's log grows meanwhile.
-    options.allow_write_stall = true;
-    database_->abort_on_error(database_->get_handle().Flush(options));
+    database_->flush_memory_tables();
     update_blob_garbage_collection();
   }
 
@@ -223,25 +283,9 @@ class RocksDbStore final : public DiskStore {
     return std::make_shared<RocksDbSnapshot>(database_);
   }
 
-  void erase_all() override {
-    const std::unique_ptr<rocksdb::Iterator> last(database_->get_handle().NewIterator({}));
-    last->SeekToLast();
-    database_->abort_on_error(last->status());
-    if (last->Valid()) {
-      rocksdb::WriteBatch writes;
-      database_->abort_on_error(writes.DeleteRange("", last->key().ToString() + '\0'));
-      write_without_log(writes, /*deletion_count=*/UINT32_MAX);
-    }
-  }
+  void erase_all() override { database_->erase_all(); }
 
  private:
-  void write_without_log(rocksdb::WriteBatch& writes, uint64_t deletion_count) {
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    database_->abort_on_error(database_->get_handle().Write(options, &writes));
-    garbage_collector_.record_writes(writes.GetDataSize(), deletion_count);
-  }
-
   void update_blob_garbage_collection() {
     rocksdb::DB& handle = database_->get_handle();
     uint64_t total_bytes = 0;
@@ -256,7 +300,7 @@ class RocksDbStore final : public DiskStore {
     }
   }
 
-  std::shared_ptr<const Database> database_;
+  std::shared_ptr<Database> database_;
   GarbageCollector garbage_collector_;
   std::atomic<bool> is_collecting_blobs_ = false;
 };

@@ -34,6 +34,8 @@ class DiskStore : public KeyValueStore {
   // Frees some of the disk space of deleted values, if that is worth its cost. Blocks. Meant to be
   // called about once a second, from one thread that runs concurrently with the other methods.
   virtual void collect_garbage(const CollectionLimits& limits) = 0;
+  // Whether a snapshot keeps collect_garbage from freeing much space. Thread-safe.
+  [[nodiscard]] virtual bool is_garbage_retained() const = 0;
 };
 
 // Creates an empty store in `directory`, which does not exist.

@@ -44,9 +44,19 @@ Result<void> SegmentWriter::resume_segment(const Segment& segment, Position end_
   segment_ = segment;
   file_bytes_ = segment.get_file_offset(end_position);
   ASSIGN_OR_RETURN(file_,
-                   File::open_path(get_segment_path(directory_, segment.start_position), O_WRONLY));
+                   File::open_path(get_segment_path(directory_, segment.start_position), O_RDWR));
   // Intact frames behind a torn one must not become part of the log later.
   RETURN_IF_ERROR(file_->truncate_to(file_bytes_));
+  // A failed sync leaves its pages in the page cache as clean ones, which no later sync writes.
+  ASSIGN_OR_RETURN(const std::string content, file_->read_range(0, file_bytes_));
+  ASSIGN_OR_RETURN(const Position content_end_position,
+                   scan_segment(segment, content, [](Position, std::string_view) {}));
+  if (content_end_position != end_position) {
+    return make_error(std::errc::io_error,
+                      "the log in directory={:?} has changed since it was verified",
+                      directory_.string());
+  }
+  RETURN_IF_ERROR(file_->write_range(0, content));
   RETURN_IF_ERROR(sync_directory(directory_));
   RETURN_IF_ERROR(file_->sync_data());
   open_direct_appender(file_bytes_);

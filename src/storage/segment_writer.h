@@ -36,8 +36,8 @@ class SegmentWriter {
 
   // Creates `segment` durably, and continues in it.
   [[nodiscard]] Result<void> create_segment(const Segment& segment);
-  // Continues in an existing segment: truncates it at `end_position`, syncs it, and adds a sync
-  // marker.
+  // Continues in an existing segment: truncates it at `end_position`, rewrites and syncs it, and
+  // adds a sync marker.
   [[nodiscard]] Result<void> resume_segment(const Segment& segment, Position end_position);
   // Writes and syncs the records, of which there is at least one, and adds a sync marker.
   [[nodiscard]] Result<void> write_group(const RecordGroup& group);

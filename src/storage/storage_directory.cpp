@@ -23,7 +23,6 @@ constexpr uint32_t kFormatVersion = 1;
 // In the storage directory. Renaming a subdirectory creates or retires all files at once.
 constexpr std::string_view kCurrentName = "current";
 constexpr std::string_view kNewName = "new";
-constexpr std::string_view kDamagedName = "damaged";
 // In each of these subdirectories.
 constexpr std::string_view kFormatName = "FORMAT";
 constexpr std::string_view kDamageFlagName = "DAMAGED";

@@ -13,6 +13,9 @@
 
 namespace epochfs::storage {
 
+// The subdirectory that holds the most recently damaged files.
+inline constexpr std::string_view kDamagedName = "damaged";
+
 struct StorageDirectoryOptions {
   std::filesystem::path path;
   // True for a shard replica. An edge has only a log.
