@@ -2,6 +2,7 @@
 
 #include "base/thread_name.h"
 #include "base/thread_scheduling.h"
+#include "base/thread_start.h"
 
 namespace epochfs::net {
 namespace {
@@ -15,8 +16,12 @@ void BackgroundPool::submit_job(Task job) {
     const std::scoped_lock lock(mutex_);
     jobs_.push_back(std::move(job));
     if (jobs_.size() > idle_thread_count_ && threads_.size() < kMaxThreadCount) {
-      threads_.emplace_back([this] { run_jobs(); });
-      return;
+      const ThreadFunction function = [this](const auto&) { run_jobs(); };
+      if (auto thread =
+              threads_.empty() ? start_required_thread(function) : try_start_thread(function)) {
+        threads_.push_back(*std::move(thread));
+        return;
+      }
     }
   }
   state_changed_.notify_one();

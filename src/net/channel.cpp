@@ -54,6 +54,7 @@ void Channel::start_transfer(Result<EstablishedStream> established) {
   stream_ = std::move(established->stream);
   counters_ = std::move(established->counters);
   decoder_ = std::move(established->decoder);
+  peer_role_ = established->peer_credential.role();
   if (is_closed_) {
     stream_->close();
     return;
@@ -154,7 +155,7 @@ void Channel::close_with_error(const Error& error) {
 }
 
 void Channel::receive_batch() {
-  ReceivedBatch batch = receive_message_batch(*stream_, decoder_);
+  ReceivedBatch batch = receive_message_batch(*stream_, decoder_, peer_role_);
   if (!batch.messages.empty() && !is_bulk_) {
     deliver_messages(batch.messages);
   } else if (!batch.messages.empty()) {

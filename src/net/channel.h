@@ -66,6 +66,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   const asio::any_io_executor executor_;
   const Callbacks callbacks_;
   std::shared_ptr<MessageWriter> writer_;
+  proto::Role peer_role_ = proto::ROLE_UNSPECIFIED;
   FrameDecoder decoder_;  // At most one call of receive_batch is running or due.
   // A call of write_queued_messages is due once the loop's mutex is released.
   std::atomic<bool> is_write_deferred_ = false;

@@ -3,16 +3,18 @@
 #include <boost/asio/executor_work_guard.hpp>
 
 #include "base/thread_name.h"
+#include "base/thread_start.h"
 
 namespace epochfs::net {
 
 IoThreads::IoThreads(const std::string& name, uint32_t thread_count)
     : asio::io_context(static_cast<int>(thread_count)) {
   for (uint32_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, name, work_guard = asio::make_work_guard(*this)] {
-      set_thread_name(name);
-      run_handlers();
-    });
+    threads_.push_back(
+        start_required_thread([this, name, work_guard = asio::make_work_guard(*this)](const auto&) {
+          set_thread_name(name);
+          run_handlers();
+        }));
   }
 }
 

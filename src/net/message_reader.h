@@ -15,7 +15,9 @@ struct ReceivedBatch {
   std::optional<Error> error;  // Follows `messages`, and ends the stream.
 };
 
-// The receiving half of a connection: reads and parses a bounded amount without blocking.
-[[nodiscard]] ReceivedBatch receive_message_batch(TlsStream& stream, FrameDecoder& decoder);
+// The receiving half of a connection: reads and parses a bounded amount without blocking. Unless
+// `peer_role` is that of a server, it also bounds the memory of each parsed message.
+[[nodiscard]] ReceivedBatch receive_message_batch(TlsStream& stream, FrameDecoder& decoder,
+                                                  proto::Role peer_role);
 
 }  // namespace epochfs::net

@@ -9,6 +9,7 @@
 #include <boost/asio/strand.hpp>
 #include <limits>
 
+#include "net/host_resolver.h"
 #include "net/socket_stream.h"
 
 namespace epochfs::net {
@@ -18,12 +19,14 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr auto kAcceptRetryInterval = std::chrono::milliseconds(200);
+// After this long, an attempt uses the addresses from the previous lookup of its host.
+constexpr auto kLookupTimeout = std::chrono::milliseconds(100);
 
 // Runs on one strand.
 class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
  public:
   ConnectAttempt(const asio::any_io_executor& strand, StreamHandler handler)
-      : resolver_(strand), socket_(strand), timer_(strand), handler_(std::move(handler)) {}
+      : lookup_timer_(strand), socket_(strand), timer_(strand), handler_(std::move(handler)) {}
 
   void start_connecting(const std::string& address, IoDeadline deadline) {
     const Result<HostAndPort> target = parse_address(address);
@@ -35,7 +38,6 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
     timer_.async_wait([self = shared_from_this()](error_code) {
       self->report_result(make_error(std::errc::timed_out, "cannot connect: timed out"));
     });
-    // The resolver has one thread, on which a literal address must not wait behind a host name.
     error_code error;
     const asio::ip::address literal_address = asio::ip::make_address(target->host, error);
     if (error) {
@@ -47,18 +49,36 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
 
  private:
   void resolve_host(const HostAndPort& target) {
-    resolver_.async_resolve(
-        target.host, std::to_string(target.port),
-        [self = shared_from_this()](error_code error, const tcp::resolver::results_type& results) {
-          if (error) {
-            self->report_result(make_socket_error("cannot resolve the host", error));
-          } else if (self->handler_) {
-            self->connect_socket({results.begin(), results.end()});
-          }
+    const asio::any_io_executor strand = timer_.get_executor();
+    auto& resolver = asio::use_service<HostResolver>(asio::query(strand, asio::execution::context));
+    previous_endpoints_ =
+        resolver.start_lookup(target, [strand, weak = weak_from_this()](const auto& result) {
+          asio::post(strand, [weak, result] {
+            if (const auto self = weak.lock()) {
+              self->handle_lookup_result(result);
+            }
+          });
         });
+    if (!previous_endpoints_.empty()) {
+      lookup_timer_.expires_after(kLookupTimeout);
+      lookup_timer_.async_wait([self = shared_from_this()](error_code) {
+        self->connect_socket(self->previous_endpoints_);
+      });
+    }
+  }
+
+  void handle_lookup_result(const Result<HostResolver::Endpoints>& result) {
+    if (result || !previous_endpoints_.empty()) {
+      connect_socket(result.value_or(previous_endpoints_));
+    } else {
+      report_result(tl::unexpected(result.error()));
+    }
   }
 
   void connect_socket(const std::vector<tcp::endpoint>& endpoints) {
+    if (!handler_ || std::exchange(is_connecting_, true)) {
+      return;
+    }
     asio::async_connect(socket_, endpoints,
                         [self = shared_from_this()](error_code error, const tcp::endpoint&) {
                           self->report_result(error ? make_socket_error("cannot connect", error)
@@ -69,13 +89,15 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
   void report_result(Result<std::unique_ptr<ByteStream>> result) {
     if (handler_) {
       timer_.cancel();
-      resolver_.cancel();
+      lookup_timer_.cancel();
       socket_ = tcp::socket(timer_.get_executor());
       std::exchange(handler_, nullptr)(std::move(result));
     }
   }
 
-  tcp::resolver resolver_;
+  asio::steady_timer lookup_timer_;
+  HostResolver::Endpoints previous_endpoints_;
+  bool is_connecting_ = false;
   tcp::socket socket_;
   asio::steady_timer timer_;
   StreamHandler handler_;  // Empty once it has run.

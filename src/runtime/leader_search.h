@@ -29,7 +29,7 @@ class LeaderSearch {
  public:
   struct Handlers {
     std::function<ShardServers()> get_servers;
-    // The total from the candidate, or std::nullopt if no request waits.
+    // Changes whenever the candidate makes progress. std::nullopt if no request waits.
     std::function<std::optional<uint64_t>()> get_received_bytes;
     // The candidate is silent, and the hint names another leader. Must call schedule_attempt.
     std::function<void(const proto::NotLeader&)> on_other_leader;

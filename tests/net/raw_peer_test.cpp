@@ -104,6 +104,26 @@ TEST_F(RawPeerTest, MalformedFrameClosesOnlyItsConnectionAfterTheEarlierMessages
   EXPECT_EQ(healthy_incoming.messages.wait_for_value().request_id(), 5);
 }
 
+TEST_F(RawPeerTest, MessageThatWouldExpandBeyondTheMemoryLimitIsNotParsed) {
+  // Concatenated messages are merged, and each empty lease has 2 bytes.
+  proto::Message message;
+  for (int index = 0; index < 100'000; ++index) {
+    message.mutable_shard_request()->mutable_acquire()->add_required();
+  }
+  const std::string part = message.SerializeAsString();
+  std::string payload;
+  while (payload.size() < 8 * kMiB) {
+    payload += part;
+  }
+  RawPeer peer(context, address);
+  peer.write_hello();
+  peer.write_bytes(build_frame(FrameType::kMessage, 0, part) +
+                   build_frame(FrameType::kMessage, 0, payload) + build_frame(FrameType{9}, 0, ""));
+  TestEndpoint& incoming = server.wait_for_connection();
+  EXPECT_EQ(incoming.errors.wait_for_value().code, std::errc::message_size);
+  EXPECT_EQ(incoming.messages.get_size(), 1);
+}
+
 TEST_F(RawPeerTest, PeerWithoutACertificateOfTheAuthorityIsRejected) {
   const TestNetwork other_network;
   TlsContext anonymous_context;

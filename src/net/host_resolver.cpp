@@ -1,0 +1,37 @@
+#include "net/host_resolver.h"
+
+#include <boost/asio/io_context.hpp>
+#include <utility>
+
+#include "net/socket_stream.h"
+
+namespace epochfs::net {
+
+HostResolver::Endpoints HostResolver::start_lookup(const HostAndPort& target, Handler handler) {
+  const std::scoped_lock lock(mutex_);
+  Host& host = hosts_[{target.host, target.port}];
+  host.handlers.push_back(std::move(handler));
+  if (host.handlers.size() == 1) {
+    pool_.submit_job([this, target, &host] { run_lookup(target, host); });
+  }
+  return host.endpoints;
+}
+
+void HostResolver::run_lookup(const HostAndPort& target, Host& host) {
+  asio::io_context context;
+  boost::system::error_code error;
+  const auto entries =
+      asio::ip::tcp::resolver(context).resolve(target.host, std::to_string(target.port), error);
+  const Result<Endpoints> result =
+      error ? make_socket_error("cannot resolve the host", error)
+            : Result<Endpoints>(Endpoints(entries.begin(), entries.end()));
+  std::unique_lock lock(mutex_);
+  host.endpoints = result.value_or(host.endpoints);
+  const std::vector<Handler> handlers = std::exchange(host.handlers, {});
+  lock.unlock();
+  for (const Handler& handler : handlers) {
+    handler(result);
+  }
+}
+
+}  // namespace epochfs::net
