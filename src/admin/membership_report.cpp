@@ -44,7 +44,8 @@ Json describe_server(const proto::MembershipStatus& status, int server_id) {
           {"replica_count", count_hosted_replicas(map, server_id)},
           {"leader_count", leader_count},
           {"used_bytes", used_bytes},
-          {"capacity_bytes", status.servers(server_id).capacity_bytes()}};
+          {"capacity_bytes", status.servers(server_id).capacity_bytes()},
+          {"max_format_version", status.servers(server_id).max_format_version()}};
 }
 
 std::string_view get_shard_state(const proto::MembershipStatus& status, ShardId shard_id) {
@@ -77,9 +78,12 @@ Json describe_shard(const proto::MembershipStatus& status, ShardId shard_id) {
           {"copied_bytes", report.copied_bytes()}};
 }
 
-// An edge that has left its site is retiring while sessions still depend on it.
+// An edge that has left its site is retiring while sessions may still depend on it.
 Json describe_edges(const proto::MembershipStatus& status) {
   std::map<std::string, uint64_t> session_counts;
+  for (const std::string& address : status.cluster_map().retiring_edge_addresses()) {
+    session_counts[address] = 0;
+  }
   for (const proto::ShardReport& report : status.shards()) {
     for (const proto::EdgeUsage& usage : report.edges()) {
       session_counts[usage.address()] += usage.session_count();
@@ -134,6 +138,7 @@ std::string format_shard(const Json& shard) {
 
 Json describe_cluster(const proto::MembershipStatus& status) {
   Json report = {{"map_version", status.cluster_map().version()},
+                 {"format_version", get_format_version(status.cluster_map())},
                  {"settled", status.is_settled()},
                  {"edges", describe_edges(status)}};
   for (const Json& edge : report["edges"]) {
@@ -146,6 +151,23 @@ Json describe_cluster(const proto::MembershipStatus& status) {
     report["shards"].push_back(describe_shard(status, shard_id));
   }
   return report;
+}
+
+std::string format_warnings(const Json& report) {
+  std::string text;
+  for (const Json& server : report["servers"]) {
+    if (server["max_format_version"] != 0 &&
+        server["max_format_version"] < report["format_version"]) {
+      text += fmt::format("\nServer {} does not support format version {}. Upgrade it.\n",
+                          format_value(server["id"]), format_value(report["format_version"]));
+    }
+  }
+  if (!report["edges"].empty() && std::ranges::any_of(report["shards"], [](const Json& shard) {
+        return shard["state"] == "leaderless";
+      })) {
+    text += "\nThe sessions of leaderless shards are not counted. Keep the data of all edges.\n";
+  }
+  return text;
 }
 
 std::string format_cluster(const Json& report) {
@@ -167,6 +189,7 @@ std::string format_cluster(const Json& report) {
                         format_value(edge["state"]), format_value(edge["session_count"]),
                         format_value(edge["address"]));
   }
+  text += format_warnings(report);
   return text + fmt::format("\nMap version {}: {}\n", format_value(report["map_version"]),
                             report["settled"] ? "settled" : "changes are in progress");
 }

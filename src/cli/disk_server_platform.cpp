@@ -92,6 +92,9 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
   const Storage storage{directory->get_log(), directory->get_store()};
   collector_ = {};
   storages_[options.shard_id] = std::move(directory);
+  if (get_placement(options.cluster_map, options.shard_id).server_ids_size() > 1) {
+    replicated_shard_ids_.insert(options.shard_id);
+  }
   start_collector();
   return storage;
 }
@@ -132,11 +135,18 @@ void DiskServerPlatform::collect_garbage(const std::stop_token& stop_token) {
     spdlog::error("cannot delete the files of an erased replica: {}", error.message());
   }
   const storage::DiskMonitor& disk = *daemon_.disk_monitor;
+  bool is_garbage_retained = false;
   for (const auto& [shard_id, directory] : storages_) {
+    // No budget covers the files of a damaged replica, and its new copy may need their space.
+    if (disk.is_space_scarce() && replicated_shard_ids_.contains(shard_id)) {
+      std::ignore = remove_tree(get_storage_path(shard_id) / storage::kDamagedName, stop_token);
+    }
+    is_garbage_retained = is_garbage_retained || directory->get_store().is_garbage_retained();
     directory->get_store().collect_garbage({.temporary_bytes = disk.get_free_bytes() / 2,
                                             .is_space_scarce = disk.is_space_scarce(),
                                             .stop_token = stop_token});
   }
+  is_freeing_disk_space_ = is_garbage_retained && disk.is_space_scarce();
 }
 
 }  // namespace epochfs::cli

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/thread_pool.hpp>
 #include <cstdint>
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <stop_token>
 #include <system_error>
 #include <thread>
@@ -29,6 +31,8 @@ class DiskServerPlatform final : public server::ServerPlatform {
 
   // Waits for the running task, drops the others, and stops the daemon's network.
   void stop_threads();
+  // Thread-safe. See ShardNodeOptions.
+  [[nodiscard]] bool is_freeing_disk_space() const { return is_freeing_disk_space_; }
 
   void post_task(Task task, Duration delay) override;
   void run_on_shard(ShardId shard_id, absl::FunctionRef<void(Runtime&)> function) override;
@@ -51,6 +55,8 @@ class DiskServerPlatform final : public server::ServerPlatform {
   std::map<ShardId, std::unique_ptr<storage::StorageDirectory>> storages_;
   std::error_code removal_error_;  // The latest, so that it is logged once. Used by `collector_`.
   std::jthread collector_;
+  std::atomic<bool> is_freeing_disk_space_ = false;
+  std::set<ShardId> replicated_shard_ids_;  // Those of `storages_` that other servers host too.
   boost::asio::thread_pool task_thread_{1};
 };
 

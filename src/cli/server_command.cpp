@@ -103,13 +103,15 @@ Result<void> run_server(const ServerOptions& options) {
   DiskServerPlatform platform(daemon, {.data_directory = options.daemon.data_directory,
                                        .cache_bytes = options.cache_bytes,
                                        .min_replica_count = replica_count});
-  server::ServerHost host(platform, {.cluster_map = stored_map.value_or(map),
-                                     .file_map = map,
-                                     .server_id = server_id,
-                                     .server_capacity_bytes = capacity_bytes,
-                                     .get_disk_headroom_bytes = [&disk = *daemon.disk_monitor] {
-                                       return disk.get_headroom_bytes();
-                                     }});
+  server::ServerHost host(
+      platform,
+      {.cluster_map = stored_map.value_or(map),
+       .file_map = map,
+       .server_id = server_id,
+       .server_capacity_bytes = capacity_bytes,
+       .get_disk_headroom_bytes = [&disk =
+                                       *daemon.disk_monitor] { return disk.get_headroom_bytes(); },
+       .is_freeing_disk_space = [&platform] { return platform.is_freeing_disk_space(); }});
   net::ThreadedRuntime& cache_runtime =
       daemon.network->create_runtime(shared_cache::kCacheServiceId);
   std::optional<shared_cache::CacheService> delta_cache;

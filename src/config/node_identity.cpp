@@ -6,6 +6,7 @@
 #include <limits>
 #include <string_view>
 
+#include "base/directory_size.h"
 #include "base/whole_file.h"
 #include "config/config_table.h"
 
@@ -31,7 +32,9 @@ Result<uint64_t> write_identity(const fs::path& path, const NodeIdentity& identi
   if (fs::create_directories(directory, error)) {
     fs::permissions(directory, fs::perms::owner_all, error);
   }
-  const uint64_t disk_bytes = error ? 0 : fs::space(directory, error).available;
+  // The directory is not empty if its identity file was damaged or deleted.
+  const uint64_t disk_bytes =
+      error ? 0 : fs::space(directory, error).available + measure_allocated_bytes(directory);
   if (error) {
     return make_error(static_cast<std::errc>(error.value()), "cannot use data directory {:?}: {}",
                       directory.string(), error.message());

@@ -30,9 +30,9 @@ std::string prepend_checksum(std::string_view body) {
 
 Result<void> store_cluster_map(const std::filesystem::path& data_directory,
                                const proto::ClusterMap& map) {
-  return replace_file(
-      data_directory / kFileName,
-      prepend_checksum(make_format_line(get_format_version(map)) + serialize_message(map)));
+  return replace_file(data_directory / kFileName,
+                      prepend_checksum(make_format_line(get_announced_format_version(map)) +
+                                       serialize_message(map)));
 }
 
 Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
@@ -52,12 +52,25 @@ Result<std::optional<proto::ClusterMap>> load_stored_cluster_map(
   }
   proto::ClusterMap map;
   const std::string format_line = body.substr(0, body.find('\n') + 1);
-  if (!map.ParseFromString(body.substr(format_line.size())) || !is_valid_cluster_map(map) ||
-      format_line != make_format_line(get_format_version(map)) ||
-      has_format_version(map, kLatestFormatVersion + 1)) {
+  bool is_known_line = false;
+  for (uint32_t format_version = 1; format_version <= kLatestFormatVersion; ++format_version) {
+    is_known_line = is_known_line || format_line == make_format_line(format_version);
+  }
+  if (!is_known_line || !map.ParseFromString(body.substr(format_line.size())) ||
+      !is_valid_cluster_map(map)) {
     return make_error(std::errc::not_supported,
                       "path={:?} has format={:?}, expected a version from 1 to {}", path.string(),
                       format_line, kLatestFormatVersion);
+  }
+  const uint32_t format_version = get_announced_format_version(map);
+  if (format_version > kLatestFormatVersion) {
+    return make_error(std::errc::not_supported,
+                      "path={:?} has format_version={}, expected a version from 1 to {}",
+                      path.string(), format_version, kLatestFormatVersion);
+  }
+  // An older release stores the map of a newer cluster under a line that it accepts itself.
+  if (format_line != make_format_line(format_version)) {
+    RETURN_IF_ERROR(store_cluster_map(data_directory, map));
   }
   return map;
 }

@@ -55,7 +55,7 @@ void ReplicaMonitor::request_status() {
   request.mutable_cluster_map_request();
   link_->send_request(request, client::Channel::kControl,
                       [this](const proto::Message& reply) { cluster_map_ = reply.cluster_map(); });
-  request.mutable_cluster_status_request();
+  request.mutable_cluster_status_request()->set_include_waiters(true);
   link_->send_request(std::move(request), client::Channel::kControl,
                       [this](const proto::Message& reply) {
                         status_ = reply.cluster_status_reply();

@@ -154,6 +154,15 @@ std::set<std::string> list_all_edge_addresses(const proto::ClusterMap& map) {
   return addresses;
 }
 
+void retire_removed_edges(proto::ClusterMap& map, const std::set<std::string>& previous_addresses) {
+  std::set<std::string> addresses = previous_addresses;
+  addresses.insert(map.retiring_edge_addresses().begin(), map.retiring_edge_addresses().end());
+  for (const std::string& address : list_all_edge_addresses(map)) {
+    addresses.erase(address);
+  }
+  map.mutable_retiring_edge_addresses()->Assign(addresses.begin(), addresses.end());
+}
+
 bool have_same_bootstrap(const proto::ClusterMap& map, const proto::ClusterMap& other) {
   return map.bootstrap_server_count() == other.bootstrap_server_count() &&
          map.bootstrap_shard_count() == other.bootstrap_shard_count() &&
@@ -168,6 +177,7 @@ proto::ClusterMap apply_cluster_file(proto::ClusterMap map, const proto::Cluster
   for (int server_id = 0; server_id < count; ++server_id) {
     map.set_server_addresses(server_id, file_map.server_addresses(server_id));
   }
+  const std::set<std::string> edge_addresses = list_all_edge_addresses(map);
   for (const proto::Site& file_site : file_map.sites()) {
     auto& sites = *map.mutable_sites();
     const auto site = std::ranges::find(sites, file_site.name(), &proto::Site::name);
@@ -179,6 +189,7 @@ proto::ClusterMap apply_cluster_file(proto::ClusterMap map, const proto::Cluster
       site->set_edge_replica_count(file_site.edge_replica_count());
     }
   }
+  retire_removed_edges(map, edge_addresses);
   return map;
 }
 

@@ -18,10 +18,14 @@ inline constexpr uint32_t kMaxShardCount = 1024;
 inline constexpr uint32_t kMaxEdgesPerSite = 9;
 inline constexpr size_t kMaxClusterNameLength = 63;
 // The newest version of the stored formats that this program reads and writes.
-inline constexpr uint32_t kLatestFormatVersion = 2;
+inline constexpr uint32_t kLatestFormatVersion = 3;
 
 [[nodiscard]] inline uint32_t get_format_version(const proto::ClusterMap& map) {
   return std::max(map.format_version(), 1U);
+}
+// The version that a server must support in order to start with `map`.
+[[nodiscard]] inline uint32_t get_announced_format_version(const proto::ClusterMap& map) {
+  return std::max(map.announced_format_version(), get_format_version(map));
 }
 // Whether every server of the cluster reads the records and log entries of `format_version`.
 [[nodiscard]] inline bool has_format_version(const proto::ClusterMap& map,
@@ -33,6 +37,9 @@ inline constexpr uint32_t kLatestFormatVersion = 2;
 [[nodiscard]] bool is_valid_cluster_name(std::string_view name);
 // HOST:PORT with a port from 1 to 65535.
 [[nodiscard]] bool is_valid_address(std::string_view address);
+
+// Lists the edges of `previous_addresses` that are in no site of `map` as retiring.
+void retire_removed_edges(proto::ClusterMap& map, const std::set<std::string>& previous_addresses);
 // Whether it has shards and a lease duration, and each placement lists distinct, known servers.
 [[nodiscard]] bool is_valid_cluster_map(const proto::ClusterMap& map);
 

@@ -18,6 +18,8 @@ class FollowerProgress {
   void advance_tick();
   // Forgets what an earlier process of the follower acknowledged: its disk may have changed.
   void record_process_id(uint64_t process_id);
+  // The follower has not caught up until it answers again.
+  void record_disconnection() { is_verified_ = false; }
   void receive_reply(const proto::RaftAppendReply& reply);
   // Queues the next request that is due, with about ReplicaOptions::fragment_bytes of entries at
   // most. A responsive follower receives every new `round` at once.

@@ -98,6 +98,9 @@ void RaftCore::send_messages() {
 }
 
 void RaftCore::suspect_peer(ServerId peer_id) {
+  if (FollowerProgress* follower = find_follower(peer_id)) {
+    follower->record_disconnection();
+  }
   if (!following_ || following_->get_leader_id() != peer_id || suspicion_ticks_) {
     return;
   }

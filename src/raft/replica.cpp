@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <utility>
 
 #include "base/check.h"
@@ -21,6 +22,8 @@ namespace {
 
 // One task reads about this many fragments' worth of batches, so that heartbeats can interleave.
 constexpr uint64_t kFragmentsPerApplyTask = 2;
+
+constexpr uint64_t kHealthCheckTicks = 10;
 
 // Connects the protocol to the runtime. Inputs only change state and schedule process_changes, so
 // all that arrive together share their messages and their sync.
@@ -135,12 +138,27 @@ class RaftReplica final : public Replica {
     return leadership != nullptr ? leadership->get_healthy_member_ids() : std::vector<ServerId>();
   }
 
+  void confirm_healthy_members(std::function<void(const std::vector<ServerId>&)> on_done) override {
+    CHECK(is_serving_, "confirm_healthy_members requires the leadership");
+    health_checks_.push_back({.round = core_.get_leadership()->request_round(),
+                              .deadline_tick = tick_count_ + kHealthCheckTicks,
+                              .on_done = std::move(on_done)});
+    schedule_processing();
+  }
+
  private:
+  struct HealthCheck {
+    uint64_t round = 0;
+    uint64_t deadline_tick = 0;
+    std::function<void(const std::vector<ServerId>&)> on_done;
+  };
+
   // The jitter of 10% keeps members that started together from campaigning together.
   void schedule_tick() {
     const auto percent = static_cast<int64_t>(90 + (context_.generate_random_number() % 21));
     tick_timer_.start_once(kRaftTickInterval * percent / 100, [this] {
       schedule_tick();
+      ++tick_count_;
       store_.advance_tick();
       core_.advance_tick();
       snapshot_sender_.advance_tick();
@@ -162,7 +180,7 @@ class RaftReplica final : public Replica {
   // Messages and the sync start before the store is written, and run in parallel with it.
   void process_changes() {
     Leadership* leadership = core_.get_leadership();
-    if (leadership != nullptr) {
+    if (leadership != nullptr && !snapshot_sender_.needs_write_pause()) {
       proposals_.submit_proposals(*leadership);
     }
     context_.set_store_backlogged(store_.is_backlogged());
@@ -255,6 +273,26 @@ class RaftReplica final : public Replica {
     }
     proposals_.finish_proposals(store_.get_submitted_index(), applied.index,
                                 leadership->get_confirmed_round());
+    finish_health_checks(*leadership);
+  }
+
+  void finish_health_checks(const Leadership& leadership) {
+    while (!health_checks_.empty()) {
+      const HealthCheck& check = health_checks_.front();
+      std::vector<ServerId> member_ids = leadership.get_healthy_member_ids();
+      const size_t silent_count = std::erase_if(member_ids, [&](ServerId member_id) {
+        return member_id != context_.get_server_id() &&
+               leadership.get_followers().at(member_id).get_acknowledged_round() < check.round;
+      });
+      if (silent_count != 0 && tick_count_ < check.deadline_tick) {
+        return;
+      }
+      std::erase_if(member_ids, [this](ServerId member_id) {
+        return contains_server(get_committed_membership().absent_ids(), member_id);
+      });
+      check.on_done(member_ids);
+      health_checks_.pop_front();
+    }
   }
 
   // Runs after every input of the core. No single input both ends and begins a leadership.
@@ -262,6 +300,7 @@ class RaftReplica final : public Replica {
     if (is_serving_ && core_.get_leadership() == nullptr) {
       is_serving_ = false;
       proposals_ = {};
+      health_checks_.clear();
       update_stall_messages();
       callbacks_.on_leadership_lost();
     }
@@ -278,6 +317,8 @@ class RaftReplica final : public Replica {
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;
   ProposalQueue proposals_;
+  std::deque<HealthCheck> health_checks_;
+  uint64_t tick_count_ = 0;
   bool is_serving_ = false;  // Between on_leadership_acquired and on_leadership_lost.
   bool is_processing_scheduled_ = false;
   Timer tick_timer_;

@@ -78,7 +78,7 @@ class Replica {
   [[nodiscard]] virtual uint64_t find_last_index(uint64_t term) const = 0;
 
   // Reports that a connection from `peer_id` has closed. If that is the leader, the election does
-  // not wait for the timeout.
+  // not wait for the timeout. A follower is no longer healthy.
   virtual void suspect_peer(ServerId peer_id) = 0;
   // Hands the leadership to a healthy voter, if there is one, and never campaigns again.
   virtual void begin_shutdown() = 0;
@@ -89,6 +89,11 @@ class Replica {
   [[nodiscard]] virtual std::optional<ServerId> get_leader_id() const = 0;
   // On a leader: the members, itself included, that answer and have caught up.
   [[nodiscard]] virtual std::vector<ServerId> get_healthy_member_ids() const = 0;
+  // Only where propose_batch is allowed, and dropped like its callbacks. Within about a second,
+  // `on_done` receives the healthy members that have answered since this call and are not absent.
+  // An earlier answer may come from a process whose disk has been replaced since.
+  virtual void confirm_healthy_members(
+      std::function<void(const std::vector<ServerId>&)> on_done) = 0;
 };
 
 // Whether `message` is large, or must stay behind large ones. Other messages should overtake those.

@@ -10,12 +10,14 @@ namespace {
 // A chunk is repeated only while heartbeats are answered, so repeats do not queue up behind it.
 constexpr uint64_t kChunkTimeoutTicks = 5;
 constexpr uint64_t kLargeChunksPerWindow = 4;
+constexpr uint64_t kMaxWritePauseTicks = 10;
 
 }  // namespace
 
 void SnapshotSender::advance_tick() {
   for (auto& [follower_id, transfer] : transfers_) {
     ++transfer.elapsed_ticks;
+    ++transfer.idle_ticks;
     transfer.tick_bytes = 0;
   }
 }
@@ -41,6 +43,16 @@ uint64_t SnapshotSender::get_copied_bytes() const {
   return size_bytes;
 }
 
+bool SnapshotSender::needs_write_pause() const {
+  const RaftLog& log = context_.get_log();
+  return std::ranges::any_of(transfers_, [&](const auto& element) {
+    const Transfer& transfer = element.second;
+    return transfer.is_restarted && transfer.idle_ticks < kMaxWritePauseTicks &&
+           log.get_range_bytes(transfer.stream.get_position().index, log.get_last_index()) >
+               context_.get_options().max_log_bytes / 4 * 3;
+  });
+}
+
 void SnapshotSender::receive_reply(Leadership& leadership, ServerId follower_id,
                                    const proto::RaftSnapshotReply& reply) {
   const auto found = transfers_.find(follower_id);
@@ -55,6 +67,7 @@ void SnapshotSender::receive_reply(Leadership& leadership, ServerId follower_id,
     transfers_.erase(found);
   } else if (transfer.batch && reply.next_sequence() == transfer.sequence + 1) {
     ++transfer.sequence;
+    transfer.idle_ticks = 0;
     transfer.batch.reset();
   }
 }
@@ -66,6 +79,7 @@ void SnapshotSender::update_transfer(ServerId follower_id, FollowerProgress& fol
     return;
   }
   auto found = transfers_.find(follower_id);
+  const bool was_running = found != transfers_.end();
   if (found != transfers_.end() &&
       found->second.stream.get_position().index < context_.get_log().get_base_position().index) {
     PROBE("raft.snapshot_restarted");
@@ -75,7 +89,8 @@ void SnapshotSender::update_transfer(ServerId follower_id, FollowerProgress& fol
   if (found == transfers_.end()) {
     found = transfers_
                 .emplace(follower_id, Transfer{.transfer_id = ++transfer_count_,
-                                               .stream = {context_, store_, on_ready_}})
+                                               .stream = {context_, store_, on_ready_},
+                                               .is_restarted = was_running})
                 .first;
   }
   Transfer& transfer = found->second;

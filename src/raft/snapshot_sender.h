@@ -26,6 +26,9 @@ class SnapshotSender {
   void update_transfers(Leadership* leadership);
   // The size of the chunks that the running transfers have sent.
   [[nodiscard]] uint64_t get_copied_bytes() const;
+  // Whether the leader must append nothing for now, because the log would outrun a transfer for the
+  // second time. A transfer that makes no progress delays nothing.
+  [[nodiscard]] bool needs_write_pause() const;
   void receive_reply(Leadership& leadership, ServerId follower_id,
                      const proto::RaftSnapshotReply& reply);
 
@@ -33,6 +36,8 @@ class SnapshotSender {
   struct Transfer {
     uint64_t transfer_id = 0;
     SnapshotStream stream;
+    bool is_restarted = false;
+    uint64_t idle_ticks = 0;  // Since the last acknowledged chunk.
     uint64_t sent_bytes = 0;
     uint64_t tick_bytes = 0;  // Sent since the last tick.
     // Of the current chunk.

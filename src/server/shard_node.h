@@ -32,6 +32,9 @@ struct ShardNodeOptions {
   // Polled. Returns how much further file data the server's disk can take now. A shard's unused
   // grants stay within the lowest result of its connected replicas. Null sets no limit.
   std::function<uint64_t()> get_disk_headroom_bytes;
+  // Polled with it. Whether space is scarce while a snapshot retains deleted data. Requests then
+  // wait for that space. May be null.
+  std::function<bool()> is_freeing_disk_space;
   uint64_t cache_bytes = 128 * kMiB;
   // The objects, entries and writes of a batch that one task validates or applies, in some
   // milliseconds. The task also ends once it has written 512 bytes for each of these, and a batch

@@ -15,6 +15,9 @@ class OldServers : public testing::Test {
           if (!is_upgraded_ && message.has_server_report()) {
             message.mutable_server_report()->clear_max_format_version();
           }
+          if (message.has_format_version_request()) {
+            message.mutable_format_version_request()->clear_min_format_version();
+          }
           inspect_change_set(message.commit_request().change_set());
           for (const proto::EdgeEpoch& epoch : message.edge_append().epochs()) {
             inspect_change_set(epoch.change_set());

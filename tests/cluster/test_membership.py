@@ -128,10 +128,11 @@ def test_replica_with_a_corrupt_table_block_is_rebuilt_without_an_operator(start
 
 
 def test_leader_that_reads_a_corrupt_log_record_is_rebuilt_without_an_operator(start_cluster):
-    cluster = start_cluster(servers=3, shards=1, edges=0, rtt="2ms")
+    cluster = start_cluster(servers=3, shards=1, edges=0, rtt="2ms", **{"rebuild-delay": "6s"})
     get_membership(cluster, "--wait", "1min")
     cluster.kill_node("server-2")
-    wait_until(lambda: get_membership(cluster)["shards"][0]["state"] == "degraded")
+    # From then on the leader caches no entry for it.
+    wait_until(lambda: get_membership(cluster)["shards"][0]["absent_servers"] == [2])
     content = Random(0).randbytes(900)
     (cluster.mounts[0] / "file").write_bytes(content)
     cluster.flush(0)

@@ -46,4 +46,4 @@ def test_new_cluster_adopts_the_latest_format_version(start_cluster):
     for name in SERVER_NAMES:
         path = cluster.directory / "data" / name / "cluster-map"
         wait_until(path.exists)
-        assert path.read_bytes().splitlines()[1] == b"epochfs cluster map version 2"
+        assert path.read_bytes().splitlines()[1] == b"epochfs cluster map version 3"

@@ -24,6 +24,20 @@ TEST(StoredClusterMap, UnknownVersionIsRefused) {
   EXPECT_THAT(map.error().message, testing::HasSubstr("cluster map version 77"));
 }
 
+TEST(StoredClusterMap, NewerMapUnderTheLineOfAnOlderReleaseIsAcceptedAndRewritten) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "cluster-map";
+  proto::ClusterMap map = load_cluster_config(EXAMPLE_CONFIG_PATH).value().cluster_map;
+  map.set_format_version(2);
+  map.set_announced_format_version(3);
+  const std::string body = "epochfs cluster map version 1\n" + map.SerializeAsString();
+  ASSERT_TRUE(
+      replace_file(path, fmt::format("{:016x}\n{}", XXH3_64bits(body.data(), body.size()), body)));
+
+  EXPECT_TRUE(load_stored_cluster_map(directory.get_path()));
+  EXPECT_THAT(read_whole_file(path).value(), testing::HasSubstr("cluster map version 3\n"));
+}
+
 TEST(StoredClusterMap, FormatLineNamesTheFormatVersionOfTheMap) {
   const TemporaryDirectory directory;
   proto::ClusterMap map = load_cluster_config(EXAMPLE_CONFIG_PATH).value().cluster_map;

@@ -43,6 +43,21 @@ TEST_P(Failover, SilentLeaderIsLeftWithoutIdleTimeout) {
   EXPECT_LT(stall / 1ms, 2000);
 }
 
+TEST(BrokenLink, FollowerRelaysTheCallsBetweenTwoLeaders) {
+  SimulatedCluster cluster({.server_count = 5, .edge_count = 0});
+  TestClient& writer = cluster.add_client({.client = {.home_shard_id = 1}});
+  TestClient& reader = cluster.add_client({.client = {.home_shard_id = 0}});
+  cluster.run_for(10s);
+  cluster.get_network().cut_one_way(cluster.get_server(1).get_address(),
+                                    cluster.get_server(0).get_address());
+  for (ServerId server_id = 2; server_id < 5; ++server_id) {
+    const std::string path = fmt::format("/file-{}", server_id);
+    ASSERT_TRUE(writer.create_file(path, "content"));
+    ASSERT_EQ(reader.read_file(path), "content");
+    cluster.get_network().reset_connections(cluster.get_server(server_id).get_address());
+  }
+}
+
 TEST(DeposedLeader, RefusesNoRequestThatItsSuccessorMayAccept) {
   SimulatedCluster cluster({.shard_count = 1, .edge_count = 0});
   TestClient& client = cluster.add_client();

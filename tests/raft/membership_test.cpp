@@ -222,6 +222,22 @@ TEST(RaftMembership, CopyFinishesAlthoughLogTurnsOverSeveralTimes) {
   EXPECT_LT(peak_log_bytes, options.max_log_bytes + (2 * options.flush_interval_bytes));
 }
 
+TEST(RaftMembership, CopyFinishesAlthoughTheShardIsWrittenFasterThanItIsCopied) {
+  ReplicaGroup group({.spare_count = 1, .replica = make_small_replica_options()});
+  ASSERT_TRUE(group.commit_batches(100, 4000));
+  uint64_t chunk_count = 0;
+  bool is_finished = false;
+  group.set_message_filter([&](ServerId, proto::RaftMessage& message) {
+    is_finished = is_finished || message.snapshot_reply().is_finished();
+    return !message.has_snapshot_chunk() || ++chunk_count % 32 != 0;
+  });
+  group.move_replicas({0, 1, 3});
+  for (int count = 0; count < 5000 && !is_finished; ++count) {
+    ASSERT_TRUE(group.commit_batches(1, 1000));
+  }
+  EXPECT_TRUE(is_finished);
+}
+
 TEST(RaftMembership, RenewedSnapshotReadsOneFragmentOfTheLogPerTask) {
   ReplicaOptions options = make_small_replica_options();
   options.window_bytes = 32 * kKiB;

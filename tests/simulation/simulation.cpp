@@ -52,6 +52,10 @@ class Simulation {
           if (message.has_server_report() && world_.get_elapsed_time() < scenario_.upgrade_time) {
             message.mutable_server_report()->clear_max_format_version();
           }
+          // The clients stand in for the mounts of the previous release too.
+          if (message.has_format_version_request()) {
+            message.mutable_format_version_request()->clear_min_format_version();
+          }
           return true;
         });
     recording_.on_edge_save = std::bind_front(&FaultInjector::observe_edge_save, &injector_);

@@ -14,6 +14,7 @@ namespace {
 // One TCP stream does not fill a 1 Gbit/s link at 40 ms.
 constexpr size_t kBulkConnectionCount = 3;
 constexpr Duration kRefusalRetryDelay = std::chrono::seconds(2);
+constexpr Duration kFormatPollInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -55,8 +56,10 @@ void SessionOpener::request_cluster_map() {
           handle_refusal(get_reply_error(reply));
         } else if (const Result<void> result = adopt_cluster_map(reply.cluster_map()); !result) {
           handle_refusal(result.error());
-        } else if (options_.home_shard_id) {
-          open_session(*options_.home_shard_id);
+        } else if (!has_format_version(session_.cluster_map, kLatestFormatVersion)) {
+          session_.link = std::make_unique<ShardLink>(
+              runtime_, make_link_options(session_.cluster_map, kRootShardId));
+          request_format_version();
         } else {
           request_home_shard();
         }
@@ -78,7 +81,39 @@ Result<void> SessionOpener::adopt_cluster_map(const proto::ClusterMap& cluster_m
   return {};
 }
 
+// Any shard may receive the session's epochs, and an older release would reject some of them.
+void SessionOpener::request_format_version() {
+  proto::Message request;
+  request.mutable_format_version_request()->set_min_format_version(kLatestFormatVersion);
+  session_.link->send_request(std::move(request), Channel::kControl,
+                              std::bind_front(&SessionOpener::handle_format_version_reply, this));
+}
+
+void SessionOpener::handle_format_version_reply(const proto::Message& reply) {
+  const proto::FormatVersionReply& answer = reply.format_version_reply();
+  if (reply.failure().error_number() == EINVAL) {
+    handle_refusal(
+        {std::errc::protocol_not_supported,
+         "the leader of shard 0 runs an older release; upgrade all servers before this mount"});
+  } else if (!reply.has_format_version_reply()) {
+    handle_refusal(get_reply_error(reply));
+  } else if (!answer.has_cluster_map()) {
+    if (std::exchange(refusal_, answer.wait_reason()) != answer.wait_reason()) {
+      spdlog::info("waiting to open a session: {}", refusal_);
+    }
+    retry_timer_.start_once(kFormatPollInterval, [this] { request_format_version(); });
+  } else if (const Result<void> result = adopt_cluster_map(answer.cluster_map()); !result) {
+    handle_refusal(result.error());
+  } else {
+    request_home_shard();
+  }
+}
+
 void SessionOpener::request_home_shard() {
+  if (options_.home_shard_id) {
+    open_session(*options_.home_shard_id);
+    return;
+  }
   session_.link =
       std::make_unique<ShardLink>(runtime_, make_link_options(session_.cluster_map, kRootShardId));
   proto::Message request;

@@ -37,6 +37,8 @@ class SessionOpener {
  private:
   void request_cluster_map();
   Result<void> adopt_cluster_map(const proto::ClusterMap& cluster_map);
+  void request_format_version();
+  void handle_format_version_reply(const proto::Message& reply);
   void request_home_shard();
   void open_session(ShardId shard_id);
   void handle_open_reply(const proto::Message& reply);

@@ -312,7 +312,10 @@ void ShardLink::confirm_leader() {
 }
 
 void ShardLink::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
-  if (!options_.map_version || cluster_map.version() <= *options_.map_version ||
+  // The cluster file changes the address of a bootstrap server within one version.
+  if (!options_.map_version || cluster_map.version() < *options_.map_version ||
+      (cluster_map.version() == *options_.map_version &&
+       std::ranges::equal(cluster_map.server_addresses(), options_.servers.addresses)) ||
       !is_valid_cluster_map(cluster_map) || options_.shard_id >= count_placements(cluster_map) ||
       std::cmp_less(cluster_map.server_addresses_size(), options_.servers.addresses.size())) {
     return;

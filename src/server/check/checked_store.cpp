@@ -74,6 +74,13 @@ class CheckedStore::Check {
     serve_requests();
   }
 
+  void release_idle_snapshot() {
+    if (!is_scanning_ && !scan_->report.digest().empty()) {
+      const std::scoped_lock lock(scan_->mutex);
+      scan_->snapshot.reset();
+    }
+  }
+
  private:
   struct Scan {
     std::mutex mutex;
@@ -87,13 +94,21 @@ class CheckedStore::Check {
     }
     const bool needs_records = std::ranges::any_of(
         requests_, [](const auto& element) { return element.first.includes_records(); });
-    if (!requests_.empty() &&
+    if (!requests_.empty() && scan_->snapshot != nullptr &&
         (scan_->report.digest().empty() || (needs_records && !has_records_))) {
       start_scan(needs_records);
       return;
     }
     for (const auto& [request, requester] : std::exchange(requests_, {})) {
-      requester.send_reply(build_reply(request.first_link_index()));
+      if (request.includes_records() && !has_records_) {
+        requester.send_failure(
+            {std::errc::timed_out, "the replica has released the check's snapshot"});
+      } else {
+        requester.send_reply(build_reply(request.first_link_index()));
+      }
+    }
+    if (has_records_) {
+      release_idle_snapshot();
     }
     timer_.start_once(kRetentionDuration, on_expired_);
   }
@@ -172,6 +187,12 @@ void CheckedStore::start_marked_checks() {
   lock.unlock();
   for (auto& [check_id, snapshot] : snapshots) {
     get_check(check_id).set_snapshot(std::move(snapshot));
+  }
+}
+
+void CheckedStore::release_idle_snapshots() {
+  for (const auto& [check_id, check] : checks_) {
+    check->release_idle_snapshot();
   }
 }
 

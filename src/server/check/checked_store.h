@@ -24,6 +24,8 @@ class CheckedStore final : public storage::KeyValueStore {
   void handle_check_request(const proto::ReplicaCheckRequest& request, const Requester& requester);
   // Must be called in a task after apply_batch, which may run in the background.
   void start_marked_checks();
+  // Lets the store collect garbage. A check that still needs one of the snapshots starts again.
+  void release_idle_snapshots();
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
     return store_.get_value(key);

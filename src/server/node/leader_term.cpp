@@ -108,7 +108,8 @@ void LeaderTerm::handle_client_message(proto::Message message, const proto::Cred
                                        const Requester& requester) {
   allow_proposal_split(0);
   if (controller_ != nullptr &&
-      (message.has_home_shard_request() || message.has_membership_request())) {
+      (message.has_home_shard_request() || message.has_membership_request() ||
+       message.has_format_version_request())) {
     if (const Result<void> result = call_controller(message, credential, requester); !result) {
       send_reply_after_commit(*this, requester, make_failure_reply(result.error()));
     }
@@ -126,6 +127,10 @@ Result<void> LeaderTerm::call_controller(const proto::Message& message,
   RETURN_IF_ERROR(check_credential(credential));
   if (message.has_membership_request()) {
     return controller_->handle_request(message.membership_request(), credential, requester);
+  }
+  if (message.has_format_version_request()) {
+    return controller_->check_format_version(message.format_version_request().min_format_version(),
+                                             requester);
   }
   controller_->assign_home_shard(message.home_shard_request(), requester);
   return {};
@@ -170,9 +175,9 @@ void LeaderTerm::skip_terms(uint64_t term) {
 }
 
 void LeaderTerm::report_server_limits(const std::vector<uint64_t>& capacity_bytes,
-                                      uint64_t disk_headroom_bytes) {
-  is_disk_full_ = disk_headroom_bytes == 0;
-  ledger_->report_server_limits(capacity_bytes, disk_headroom_bytes);
+                                      const DiskState& fullest_disk) {
+  is_disk_full_ = fullest_disk.headroom_bytes == 0;
+  ledger_->report_server_limits(capacity_bytes, fullest_disk);
 }
 
 void LeaderTerm::run_after_commit(Task task) { group_commit_.run_after_commit(std::move(task)); }
@@ -224,6 +229,15 @@ void LeaderTerm::dispatch_peer_request(proto::PeerRequest request, PeerResponder
         });
   } else if (request.has_reclaim()) {
     ledger_->handle_reclaim_request(request.reclaim(), std::move(responder));
+  } else if (request.status().include_waiters() || request.shard_probe().confirms_health()) {
+    replica_.confirm_healthy_members([this, request = std::move(request),
+                                      responder = std::move(responder)](const auto& member_ids) {
+      proto::PeerReply reply = execute_peer_request(request);
+      (reply.has_status() ? reply.mutable_status()->mutable_healthy_server_ids()
+                          : reply.mutable_shard_report()->mutable_healthy_server_ids())
+          ->Assign(member_ids.begin(), member_ids.end());
+      responder(std::move(reply));
+    });
   } else {
     responder(execute_peer_request(request));
   }

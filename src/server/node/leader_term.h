@@ -38,7 +38,7 @@ class LeaderTerm final : public LeaderContext {
   void handle_peer_message(proto::PeerRequest request, const Requester& requester);
   // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
   void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
-                            uint64_t disk_headroom_bytes);
+                            const DiskState& fullest_disk);
   [[nodiscard]] proto::ShardStatus get_status(const proto::ClusterStatusRequest& request) const;
 
   [[nodiscard]] const ShardHistory& get_history() const { return history_; }

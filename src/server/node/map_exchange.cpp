@@ -47,6 +47,7 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
     report.set_server_id(options.server_id);
     report.set_map_version(options.cluster_map.version());
     report.set_max_format_version(kLatestFormatVersion);
+    report.set_announced_format_version(get_announced_format_version(options.cluster_map));
     report.set_capacity_bytes(options.server_capacity_bytes);
   } else {
     if (is_from_server && message.has_replica_hello()) {

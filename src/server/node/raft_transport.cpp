@@ -5,6 +5,8 @@
 #include "raft/replica.h"
 #include "server/node/map_exchange.h"
 
+#include "model/cluster_map.h"
+
 namespace epochfs::server {
 
 void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_message) {
@@ -34,8 +36,8 @@ void RaftTransport::set_stall_messages(
   }
 }
 
-void RaftTransport::announce_disk_headroom(uint64_t headroom_bytes) {
-  disk_headroom_bytes_ = headroom_bytes;
+void RaftTransport::announce_disk_state(const DiskState& disk) {
+  disk_ = disk;
   announce_cluster_map();
 }
 
@@ -52,9 +54,11 @@ void RaftTransport::send_hello(Connection& connection) const {
   proto::ReplicaHello& hello = *message.mutable_replica_hello();
   hello.set_server_id(options_.server_id);
   hello.set_server_capacity_bytes(options_.server_capacity_bytes);
+  hello.set_max_format_version(kLatestFormatVersion);
   *hello.mutable_cluster_map() = options_.cluster_map;
-  if (disk_headroom_bytes_) {
-    hello.set_disk_headroom_bytes(*disk_headroom_bytes_);
+  if (disk_) {
+    hello.set_disk_headroom_bytes(disk_->headroom_bytes);
+    hello.set_is_freeing_disk_space(disk_->is_freeing_space);
   }
   connection.send_message(std::move(message));
 }

@@ -8,6 +8,7 @@
 #include "proto/raft.pb.h"
 #include "runtime/runtime.h"
 #include "server/shard_node.h"
+#include "server/space/disk_state.h"
 
 namespace epochfs::server {
 
@@ -24,7 +25,7 @@ class RaftTransport {
   // See raft::Replica::Callbacks.
   void set_stall_messages(const std::map<ServerId, proto::RaftMessage>& raft_messages);
   // Each tells the other replicas, now and on each new connection.
-  void announce_disk_headroom(uint64_t headroom_bytes);
+  void announce_disk_state(const DiskState& disk);
   void announce_cluster_map();
 
  private:
@@ -35,7 +36,7 @@ class RaftTransport {
 
   Runtime& runtime_;
   const ShardNodeOptions& options_;
-  std::optional<uint64_t> disk_headroom_bytes_;
+  std::optional<DiskState> disk_;
   std::map<ConnectionKey, std::unique_ptr<Connection>> connections_;
 };
 

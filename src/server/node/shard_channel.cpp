@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kHelloTimeout = std::chrono::seconds(1);
 constexpr Duration kRetryDelayStep = std::chrono::milliseconds(5);
+// Longer than a failover, so that no follower relays to a leader that has died.
+constexpr Duration kRelayDelay = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -47,14 +49,20 @@ LeaderSearch::Handlers ShardChannel::make_search_handlers() {
             if (requests_.empty()) {
               return std::nullopt;
             }
-            return leader_connection_ == nullptr ? 0 : leader_connection_->get_received_bytes();
+            // Not the bytes: the network threads of a hung leader still send keepalives.
+            return reply_count_;
           },
           .on_other_leader =
-              [this](const proto::NotLeader& hint) { schedule_hello(hint.leader_server_id()); },
+              [this](const proto::NotLeader& hint) {
+                if (hint.leader_server_id() != relayed_leader_id_) {
+                  schedule_hello(hint.leader_server_id());
+                }
+              },
           .on_attempt =
               [this] {
                 if (requests_.empty()) {
                   search_connections_.clear();
+                  first_hello_times_.clear();
                 } else {
                   send_hello();
                 }
@@ -79,12 +87,19 @@ void ShardChannel::send_hello() {
     proto::PeerHello& hello = *message.mutable_peer_request()->mutable_hello() =
         handlers_.make_hello();
     hello.set_connection_number(++hello_count_);
+    first_hello_times_.try_emplace(server_id, runtime_.get_time());
+    for (const auto& [member_id, time] : first_hello_times_) {
+      if (runtime_.get_time() - time >= kRelayDelay) {
+        hello.add_unreachable_server_ids(member_id);
+      }
+    }
     connection->send_message(std::move(message));
   }
   hello_timer_.start_once(kHelloTimeout, [this] { schedule_hello(std::nullopt); });
 }
 
 void ShardChannel::handle_message(ServerId sender_id, proto::Message message) {
+  first_hello_times_.erase(sender_id);
   if (!message.has_peer_reply()) {
     if (leader_connection_ == nullptr) {
       search_connections_.at(sender_id).is_hello_pending = false;
@@ -98,11 +113,15 @@ void ShardChannel::handle_message(ServerId sender_id, proto::Message message) {
     handlers_.on_hello_reply(message.peer_reply().hello());
     if (message.peer_reply().hello().later_term() == 0) {
       confirm_leader(sender_id);
+      if (message.peer_reply().hello().has_relayed_leader_id()) {
+        relayed_leader_id_ = message.peer_reply().hello().relayed_leader_id();
+      }
     } else {
       search_connections_.erase(sender_id);
       schedule_hello(sender_id);
     }
   } else if (const auto request = requests_.extract(message.request_id())) {
+    ++reply_count_;
     search_.reset_delay();
     handlers_.on_reply(request.mapped()->peer_request(), std::move(message));
   }
@@ -111,6 +130,7 @@ void ShardChannel::handle_message(ServerId sender_id, proto::Message message) {
 void ShardChannel::confirm_leader(ServerId leader_id) {
   search_.confirm_leader(leader_id);
   leader_connection_ = std::move(search_connections_.at(leader_id).connection);
+  first_hello_times_.clear();
   search_connections_.clear();
   hello_timer_.cancel();
   for (const auto& [request_id, request] : requests_) {
@@ -128,6 +148,7 @@ void ShardChannel::close_connection(ServerId server_id) {
 void ShardChannel::schedule_hello(std::optional<ServerId> leader_id) {
   PROBE("node.peer_reconnection");
   leader_connection_.reset();
+  relayed_leader_id_.reset();
   hello_timer_.cancel();
   search_.schedule_attempt(leader_id);
 }

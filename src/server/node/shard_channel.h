@@ -22,6 +22,9 @@ namespace epochfs::server {
 //
 // The search for the leader opens at most one connection to each member. A TLS handshake for each
 // hello would take the CPU time that an overloaded cluster needs for its elections.
+//
+// If the leader stays unreachable while its followers still have it, one of them relays the
+// connection until that leader's term ends.
 class ShardChannel {
  public:
   struct Handlers {
@@ -58,6 +61,9 @@ class ShardChannel {
   const ShardId shard_id_;
   Handlers handlers_;
   uint64_t hello_count_ = 0;
+  uint64_t reply_count_ = 0;
+  std::map<ServerId, TimePoint> first_hello_times_;  // Of the members that have not answered since.
+  std::optional<ServerId> relayed_leader_id_;
   std::map<uint64_t, std::shared_ptr<const proto::Message>> requests_;  // Unanswered, by id.
   std::unique_ptr<Connection> leader_connection_;
   std::map<ServerId, MemberConnection> search_connections_;  // Empty once a leader is confirmed.

@@ -18,6 +18,7 @@
 #include "server/message_record.h"
 #include "server/node/leader_term.h"
 #include "server/node/map_exchange.h"
+#include "server/node/peer_relay.h"
 #include "server/node/raft_transport.h"
 #include "server/requester.h"
 
@@ -25,6 +26,8 @@ namespace epochfs::server {
 namespace {
 
 constexpr Duration kDiskPollInterval = std::chrono::milliseconds(200);
+// The releases up to this format version do not report theirs in a ReplicaHello.
+constexpr uint32_t kUnreportedFormatVersion = 2;
 
 // Returns the only role that may send `message`. The coordinator refuses what no client may send.
 proto::Role get_required_role(const proto::Message& message) {
@@ -110,6 +113,7 @@ class RoutingShardNode final : public ShardNode {
     for (const auto& [connection_id, inbound] : connections_) {
       if (inbound->replica_server_id) {
         send_newer_map(options_, previous_version, Requester(inbound, 0));
+        exclude_outdated_peer(*inbound);
       }
     }
     if (term_ != nullptr) {
@@ -141,7 +145,9 @@ class RoutingShardNode final : public ShardNode {
     std::optional<proto::HistoryPosition> client_position;  // From its HistoryCheck.
     bool is_history_lost = false;
     std::optional<ServerId> replica_server_id;  // From its ReplicaHello.
-    std::optional<uint64_t> disk_headroom_bytes;
+    DiskState disk;
+    uint32_t max_format_version = 0;
+    std::unique_ptr<Connection> relay;  // To the leader, which the sender cannot reach.
   };
 
   void start_term(uint64_t term) {
@@ -153,8 +159,13 @@ class RoutingShardNode final : public ShardNode {
 
   void poll_disk_headroom() {
     const uint64_t headroom_bytes = options_.get_disk_headroom_bytes();
-    if (std::exchange(disk_headroom_bytes_, headroom_bytes) != headroom_bytes) {
-      transport_.announce_disk_headroom(headroom_bytes);
+    const bool is_freeing = options_.is_freeing_disk_space && options_.is_freeing_disk_space();
+    if (is_freeing) {
+      store_.release_idle_snapshots();
+    }
+    const DiskState disk{.headroom_bytes = headroom_bytes, .is_freeing_space = is_freeing};
+    if (std::exchange(disk_, disk) != disk) {
+      transport_.announce_disk_state(disk);
       report_server_limits();
     }
   }
@@ -164,11 +175,11 @@ class RoutingShardNode final : public ShardNode {
     if (term_ == nullptr) {
       return;
     }
-    uint64_t headroom_bytes = disk_headroom_bytes_;
+    DiskState fullest_disk = disk_;
     for (const auto& [connection_id, inbound] : connections_) {
-      headroom_bytes = std::min(headroom_bytes, inbound->disk_headroom_bytes.value_or(UINT64_MAX));
+      fullest_disk = std::min(fullest_disk, inbound->disk);
     }
-    term_->report_server_limits(server_capacity_bytes_, headroom_bytes);
+    term_->report_server_limits(server_capacity_bytes_, fullest_disk);
   }
 
   // Closing the connections makes their senders repeat the requests that the term left unanswered.
@@ -257,6 +268,8 @@ class RoutingShardNode final : public ShardNode {
           {std::errc::operation_not_permitted,
            fmt::format("role={} may not send message body={}", proto::Role_Name(credential.role()),
                        static_cast<int>(message.body_case()))});
+    } else if (is_relayed(*inbound, message)) {
+      inbound->relay->send_message(std::move(message));
     } else if (message.has_raft()) {
       if (message.raft().sender_id() == inbound->replica_server_id) {
         replica_->receive_message(std::move(*message.mutable_raft()));
@@ -288,6 +301,19 @@ class RoutingShardNode final : public ShardNode {
         term_->handle_client_message(std::move(message), credential, requester);
       }
     }
+  }
+
+  // Starts the relay if `message` asks for one.
+  bool is_relayed(Inbound& inbound, const proto::Message& message) {
+    const auto& unreachable_ids = message.peer_request().hello().unreachable_server_ids();
+    if (inbound.relay == nullptr && !unreachable_ids.empty()) {
+      const ServerId leader_id = replica_->get_leader_id().value_or(options_.server_id);
+      if (leader_id != options_.server_id && contains_server(unreachable_ids, leader_id) &&
+          std::cmp_less(leader_id, options_.cluster_map.server_addresses_size())) {
+        inbound.relay = open_peer_relay(runtime_, options_, leader_id, inbound);
+      }
+    }
+    return inbound.relay != nullptr;
   }
 
   [[nodiscard]] proto::NotLeader make_leader_hint() const {
@@ -334,6 +360,21 @@ class RoutingShardNode final : public ShardNode {
     return false;
   }
 
+  // A replica that cannot read the stored formats gets no answer, so it neither votes nor leads.
+  void exclude_outdated_peer(Inbound& inbound) {
+    const uint32_t format_version = get_format_version(options_.cluster_map);
+    if (!inbound.replica_server_id || inbound.max_format_version >= format_version) {
+      return;
+    }
+    if (outdated_peer_ids_.insert(*inbound.replica_server_id).second) {
+      PROBE("node.outdated_peer_ignored");
+      spdlog::error("shard_id={}: ignoring server_id={}, which lacks format_version={}; upgrade it",
+                    options_.shard_id, *inbound.replica_server_id, format_version);
+    }
+    inbound.replica_server_id.reset();
+    inbound.disk = {};
+  }
+
   void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello) {
     if (hello.server_id() >= kMaxServerCount) {
       return;
@@ -346,8 +387,11 @@ class RoutingShardNode final : public ShardNode {
     }
     inbound.replica_server_id = hello.server_id();
     if (hello.has_disk_headroom_bytes()) {
-      inbound.disk_headroom_bytes = hello.disk_headroom_bytes();
+      inbound.disk = {.headroom_bytes = hello.disk_headroom_bytes(),
+                      .is_freeing_space = hello.is_freeing_disk_space()};
     }
+    inbound.max_format_version = std::max(hello.max_format_version(), kUnreportedFormatVersion);
+    exclude_outdated_peer(inbound);
     report_server_limits();
   }
 
@@ -355,12 +399,13 @@ class RoutingShardNode final : public ShardNode {
   CheckedStore store_;
   ShardNodeOptions options_;
   std::vector<uint64_t> server_capacity_bytes_;  // Indexed by server_id. 0 if unknown.
-  uint64_t disk_headroom_bytes_ = UINT64_MAX;
+  DiskState disk_;
   RaftTransport transport_;
   Timer disk_timer_;
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
   uint64_t last_connection_id_ = 0;
   std::set<ServerId> ignored_peer_ids_;
+  std::set<ServerId> outdated_peer_ids_;  // Those that have been logged.
   std::unique_ptr<raft::Replica> replica_;
   std::unique_ptr<LeaderTerm> term_;
   Lifetime lifetime_;

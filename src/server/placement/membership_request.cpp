@@ -97,7 +97,9 @@ Result<proto::ClusterMap> apply_membership_request(proto::ClusterMap map,
   RETURN_IF_ERROR(change_servers(map, request));
   if (!request.site_name().empty() || !request.added_edge_addresses().empty() ||
       !request.removed_edge_addresses().empty()) {
+    const std::set<std::string> edge_addresses = list_all_edge_addresses(map);
     RETURN_IF_ERROR(change_edges(map, request));
+    retire_removed_edges(map, edge_addresses);
   }
   return map;
 }

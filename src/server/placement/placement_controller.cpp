@@ -1,5 +1,6 @@
 #include "server/placement/placement_controller.h"
 
+#include <fmt/ranges.h>
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
@@ -15,6 +16,33 @@ namespace {
 
 constexpr Duration kIdleInterval = std::chrono::seconds(1);
 constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
+
+// Mounts wait for the format version, so the interval restarts here after its announcement.
+constexpr Duration kMinInterval = std::chrono::milliseconds(10);
+
+// Returns why `status` lacks `format_version`, or fails if that is the release of a running server.
+Result<std::string> explain_missing_format_version(const proto::MembershipStatus& status,
+                                                   uint32_t format_version) {
+  std::vector<int> outdated_ids;
+  std::vector<int> silent_ids;
+  for (int server_id = 0; server_id < status.servers_size(); ++server_id) {
+    const uint32_t max_version = status.servers(server_id).max_format_version();
+    if (max_version < format_version &&
+        !contains_server(status.cluster_map().removed_server_ids(), server_id)) {
+      (max_version == 0 ? silent_ids : outdated_ids).push_back(server_id);
+    }
+  }
+  if (!outdated_ids.empty()) {
+    return make_error(std::errc::protocol_not_supported,
+                      "server_ids={} run an older release; upgrade them before this mount",
+                      outdated_ids);
+  }
+  if (silent_ids.empty()) {
+    return fmt::format("the servers are adopting format_version={}", format_version);
+  }
+  return fmt::format("format_version={} waits for server_ids={}; start, drain or replace them",
+                     format_version, silent_ids);
+}
 
 bool has_running_steps(const proto::ClusterMap& map) {
   return std::ranges::any_of(map.shards(), is_moving) || !map.forming_shards().empty() ||
@@ -62,12 +90,35 @@ Result<void> PlacementController::handle_request(const proto::MembershipRequest&
     dependencies_.set_map(std::move(map));
     schedule_round(kBusyInterval);
   }
+  shards_.request_current_reports([this, requester](std::vector<proto::ShardReport> reports) {
+    send_status(std::move(reports), requester);
+  });
+  return {};
+}
+
+void PlacementController::send_status(std::vector<proto::ShardReport> reports,
+                                      const Requester& requester) {
   proto::Message reply;
   proto::MembershipStatus& status = *reply.mutable_membership_status() = collect_status();
+  reports.resize(status.shards_size());
+  status.mutable_shards()->Assign(reports.begin(), reports.end());
   status.set_is_settled(!has_running_steps(map_) && map_.draining_server_ids().empty() &&
                         have_preferred_leaders(status) && !plan_step(status));
   dependencies_.context.run_after_commit(
       [requester, reply = std::move(reply)]() mutable { requester.send_reply(std::move(reply)); });
+}
+
+Result<void> PlacementController::check_format_version(uint32_t format_version,
+                                                       const Requester& requester) const {
+  proto::Message message;
+  proto::FormatVersionReply& reply = *message.mutable_format_version_reply();
+  if (has_format_version(dependencies_.options.cluster_map, format_version)) {
+    *reply.mutable_cluster_map() = dependencies_.options.cluster_map;
+  } else {
+    ASSIGN_OR_RETURN(*reply.mutable_wait_reason(),
+                     explain_missing_format_version(collect_status(), format_version));
+  }
+  requester.send_reply(std::move(message));
   return {};
 }
 
@@ -91,8 +142,10 @@ void PlacementController::raise_format_version_early() {
     return;
   }
   std::optional<proto::ClusterMap> map = plan_step(collect_status());
-  if (map && map->format_version() > map_.format_version()) {
+  if (map && (map->format_version() > map_.format_version() ||
+              map->announced_format_version() > map_.announced_format_version())) {
     dependencies_.set_map(*std::move(map));
+    schedule_round(kMinInterval);
   }
 }
 
@@ -113,7 +166,7 @@ void PlacementController::run_round(Duration interval) {
   }
   servers_.send_probes(interval);
   shards_.send_probes(interval);
-  schedule_round(is_busy ? kBusyInterval : kIdleInterval);
+  schedule_round(is_busy ? std::clamp(2 * interval, kMinInterval, kBusyInterval) : kIdleInterval);
 }
 
 proto::MembershipStatus PlacementController::collect_status() const {

@@ -32,9 +32,12 @@ class PlacementController {
   [[nodiscard]] Result<void> handle_request(const proto::MembershipRequest& request,
                                             const proto::Credential& credential,
                                             const Requester& requester);
+  [[nodiscard]] Result<void> check_format_version(uint32_t format_version,
+                                                  const Requester& requester) const;
   void assign_home_shard(const proto::HomeShardRequest& request, const Requester& requester);
 
  private:
+  void send_status(std::vector<proto::ShardReport> reports, const Requester& requester);
   void schedule_round(Duration interval);
   void raise_format_version_early();
   void run_round(Duration interval);

@@ -62,18 +62,48 @@ class PlacementPlanner {
   }
 
   // A server that is down may return with an older release, so it must report or be removed first.
+  // Once it has stored the announcement, an older release no longer starts on its disk.
   void raise_format_version() {
-    uint32_t format_version = kLatestFormatVersion;
+    uint32_t supported_version = kLatestFormatVersion;
+    uint32_t stored_version = kLatestFormatVersion;
     for (int server_id = 0; server_id < map_.server_addresses_size(); ++server_id) {
       if (!contains_server(map_.removed_server_ids(), server_id)) {
-        format_version = std::min(format_version, status_.servers(server_id).max_format_version());
+        const proto::ServerStatus& server = status_.servers(server_id);
+        supported_version = std::min(supported_version, server.max_format_version());
+        stored_version = std::min(
+            {stored_version, server.max_format_version(), server.announced_format_version()});
       }
     }
-    if (!has_format_version(map_, format_version)) {
-      PROBE("placement.format_version_raised");
-      map_.set_format_version(format_version);
+    if (supported_version == kLatestFormatVersion &&
+        get_announced_format_version(map_) < supported_version) {
+      PROBE("placement.format_version_announced");
+      map_.set_announced_format_version(supported_version);
       is_changed_ = true;
     }
+    if (!has_format_version(map_, stored_version)) {
+      PROBE("placement.format_version_raised");
+      map_.set_format_version(stored_version);
+      is_changed_ = true;
+    }
+  }
+
+  // A shard that has the current map attaches no session to an edge that has left its site.
+  void release_retiring_edges() {
+    std::set<std::string> used_addresses;
+    for (int shard_id = 0; shard_id < map_.shards_size(); ++shard_id) {
+      const proto::ShardReport& report = status_.shards(shard_id);
+      if (!report.has_leader_server_id() ||
+          report.map_version() != status_.cluster_map().version()) {
+        return;
+      }
+      for (const proto::EdgeUsage& usage : report.edges()) {
+        used_addresses.insert(usage.address());
+      }
+    }
+    map_.clear_retiring_edge_addresses();
+    retire_removed_edges(map_, used_addresses);
+    is_changed_ |= !std::ranges::equal(map_.retiring_edge_addresses(),
+                                       status_.cluster_map().retiring_edge_addresses());
   }
 
   void record_progress() {
@@ -82,6 +112,7 @@ class PlacementPlanner {
                                              status_.shards(shard_id).membership());
     }
     advance_new_shards();
+    release_retiring_edges();
     demote_lost_initial_voters();
     auto& draining_ids = *map_.mutable_draining_server_ids();
     for (const ServerId server_id : status_.cluster_map().draining_server_ids()) {

@@ -18,7 +18,7 @@ void ServerMonitor::send_probes(Duration interval) {
   servers_.resize(map_.server_addresses_size());
   for (ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
     MonitoredServer& server = servers_[server_id];
-    const bool has_current_map = server.report && server.report->map_version() >= map_.version();
+    const bool has_current_map = server.report.map_version() >= map_.version();
     if (contains_server(map_.removed_server_ids(), server_id) &&
         (has_current_map || server.silence >= kRemovalNoticeTimeout)) {
       server.connection.reset();
@@ -30,7 +30,7 @@ void ServerMonitor::send_probes(Duration interval) {
     }
     proto::Message message;
     proto::ServerProbe& probe = *message.mutable_server_probe();
-    if (!has_current_map) {
+    if (!has_current_map || !server.is_connected) {
       *probe.mutable_cluster_map() = map_;
     }
     server.connection->send_message(std::move(message));
@@ -44,13 +44,14 @@ proto::ServerStatus ServerMonitor::get_status(ServerId server_id) const {
   }
   const MonitoredServer& server = servers_[server_id];
   const Duration rebuild_delay = std::chrono::milliseconds(map_.rebuild_delay_ms());
-  status.set_max_format_version(server.report ? std::max(server.report->max_format_version(), 1U)
-                                              : 0);
+  if (server.is_connected && server.silence < kUnreachableTimeout) {
+    status.set_max_format_version(std::max(server.report.max_format_version(), 1U));
+    status.set_announced_format_version(server.report.announced_format_version());
+  }
   // A server of an older release than the stored formats must not receive a replica.
-  status.set_is_reachable(status.max_format_version() >= get_format_version(map_) &&
-                          server.silence < kUnreachableTimeout);
+  status.set_is_reachable(status.max_format_version() >= get_format_version(map_));
   status.set_is_lost(server.silence >= std::max(rebuild_delay, kUnreachableTimeout));
-  status.set_capacity_bytes(server.report ? server.report->capacity_bytes() : 0);
+  status.set_capacity_bytes(server.report.capacity_bytes());
   return status;
 }
 
@@ -58,16 +59,21 @@ void ServerMonitor::connect_to_server(ServerId server_id) {
   MonitoredServer& server = servers_[server_id];
   server.connection = runtime_.connect(
       {.address = map_.server_addresses(static_cast<int>(server_id)), .service_id = kRootShardId});
-  server.connection->set_handlers(
-      {.on_message =
-           [this, &server, server_id](const proto::Message& message) {
-             if (message.has_server_report() && message.server_report().server_id() == server_id) {
-               server.report = message.server_report();
-               server.silence = {};
-               on_report_();
-             }
-           },
-       .on_closed = [&server](const Error&) { server.connection.reset(); }});
+  server.connection->set_handlers({.on_message =
+                                       [this, &server, server_id](const proto::Message& message) {
+                                         if (message.has_server_report() &&
+                                             message.server_report().server_id() == server_id) {
+                                           server.report = message.server_report();
+                                           server.silence = {};
+                                           server.is_connected = true;
+                                           on_report_();
+                                         }
+                                       },
+                                   .on_closed =
+                                       [&server](const Error&) {
+                                         server.is_connected = false;
+                                         server.connection.reset();
+                                       }});
 }
 
 }  // namespace epochfs::server

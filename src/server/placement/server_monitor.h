@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
-#include <optional>
 #include <utility>
 
 #include "model/identifiers.h"
@@ -28,7 +27,9 @@ class ServerMonitor {
  private:
   struct MonitoredServer {
     std::unique_ptr<Connection> connection;
-    std::optional<proto::ServerReport> report;
+    proto::ServerReport report;
+    bool is_connected =
+        false;  // `report` is from the current connection, and so the current process.
     Duration silence{0};
   };
 

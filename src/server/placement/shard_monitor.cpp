@@ -36,6 +36,32 @@ void ShardMonitor::send_probes(Duration interval) {
   }
 }
 
+void ShardMonitor::request_current_reports(
+    std::function<void(std::vector<proto::ShardReport>)> on_done) {
+  shards_.resize(count_placements(context_.get_cluster_map()));
+  const auto survey = surveys_.emplace(surveys_.end(), context_.get_runtime());
+  survey->reports.resize(shards_.size());
+  const Task finish_survey = [this, survey, on_done = std::move(on_done)] {
+    on_done(std::move(survey->reports));
+    surveys_.erase(survey);
+  };
+  proto::PeerRequest request;
+  request.mutable_shard_probe()->set_confirms_health(true);
+  for (ShardId shard_id = 0; shard_id < shards_.size(); ++shard_id) {
+    survey->unanswered_calls[shard_id] = context_.call_shard(
+        shard_id, request, [this, survey, shard_id, finish_survey](proto::PeerReply reply) {
+          survey->reports[shard_id] = std::move(*reply.mutable_shard_report());
+          survey->unanswered_calls.erase(shard_id);
+          if (std::ranges::all_of(survey->unanswered_calls, [this](const auto& element) {
+                return shards_[element.first].silence >= kReportTimeout;
+              })) {
+            finish_survey();
+          }
+        });
+  }
+  survey->timer.start_once(kReportTimeout, finish_survey);
+}
+
 proto::ShardReport ShardMonitor::get_report(ShardId shard_id) const {
   return shard_id < shards_.size() && shards_[shard_id].silence < kReportTimeout
              ? shards_[shard_id].report

@@ -2,10 +2,13 @@
 
 #include <cstdint>
 #include <deque>
+#include <list>
+#include <map>
 #include <memory>
 #include <span>
 
 #include "proto/placement.pb.h"
+#include "runtime/timer.h"
 #include "server/shard_context.h"
 
 namespace epochfs::server {
@@ -18,6 +21,10 @@ class ShardMonitor {
 
   // `interval` is the nominal time since the previous call.
   void send_probes(Duration interval);
+  // Probes the shards again. `on_done` receives, by shard_id, the reports that were made after this
+  // call, and an empty one for each shard that does not answer.
+  void request_current_reports(std::function<void(std::vector<proto::ShardReport>)> on_done);
+
   // Empty if the shard has not answered for some seconds.
   [[nodiscard]] proto::ShardReport get_report(ShardId shard_id) const;
 
@@ -35,11 +42,20 @@ class ShardMonitor {
     uint64_t assigned_count = 0;  // Since the report.
   };
 
+  struct Survey {
+    explicit Survey(Runtime& runtime) : timer(runtime) {}
+
+    std::map<ShardId, std::unique_ptr<PeerCall>> unanswered_calls;
+    std::vector<proto::ShardReport> reports;
+    Timer timer;
+  };
+
   static void record_report(MonitoredShard& shard, proto::ShardReport report);
 
   ShardContext& context_;
   std::deque<MonitoredShard> shards_;  // By shard_id.
-  ShardId next_home_shard_id_ = 0;     // Wins a tie.
+  std::list<Survey> surveys_;
+  ShardId next_home_shard_id_ = 0;  // Wins a tie.
 };
 
 }  // namespace epochfs::server

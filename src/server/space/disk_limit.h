@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
+#include "base/units.h"
 #include "model/space.h"
-#include "runtime/timer.h"
+#include "server/space/disk_state.h"
 
 namespace epochfs::server {
 
@@ -11,45 +13,35 @@ namespace epochfs::server {
 // matters when something else fills a disk, or while deleted data is not yet compacted away.
 class DiskLimit {
  public:
-  // `on_timeout` runs when is_exhausted() becomes true.
-  DiskLimit(Runtime& runtime, Task on_timeout)
-      : timer_(runtime), on_timeout_(std::move(on_timeout)) {}
+  // A request that exceeds the limit waits this long for compactions and recalls.
+  static constexpr Duration kShortageTimeout = std::chrono::seconds(10);
 
-  void set_headroom(uint64_t headroom_bytes) { headroom_bytes_ = headroom_bytes; }
+  void set_disk_state(const DiskState& disk) { disk_ = disk; }
+  [[nodiscard]] bool is_freeing_space() const { return disk_.is_freeing_space; }
   [[nodiscard]] bool is_exceeded(const Space& granted) const {
-    return granted.bytes > headroom_bytes_;
+    return granted.bytes > disk_.headroom_bytes;
   }
   // What may be granted in addition to `granted`.
   [[nodiscard]] Space get_grantable_space(const Space& granted) const {
-    return Space{headroom_bytes_, UINT64_MAX} - granted;
+    return Space{disk_.headroom_bytes, UINT64_MAX} - granted;
   }
 
-  // Records that a request exceeds the limit. Returns whether this starts a shortage.
-  bool start_shortage() {
-    if (is_exhausted_ || timer_.is_pending()) {
-      return false;
-    }
-    timer_.start_once(kShortageTimeout, [this] {
-      is_exhausted_ = true;
-      on_timeout_();
-    });
-    return true;
+  void record_refusal(uint64_t size_bytes) {
+    refused_bytes_ = std::min(refused_bytes_, size_bytes);
   }
   // After a grant or a deletion, the next request that exceeds the limit waits again.
-  void end_shortage() {
-    is_exhausted_ = false;
-    timer_.cancel();
+  void end_shortage() { refused_bytes_ = UINT64_MAX; }
+  // Whether a request of `size_bytes` that exceeds the limit is refused without a wait, because a
+  // comparable one has waited in vain.
+  [[nodiscard]] bool is_exhausted(uint64_t size_bytes) const {
+    return std::max(size_bytes, kSmallRequestBytes) >= refused_bytes_;
   }
-  // Whether requests have waited long enough for compactions and recalls, and are refused.
-  [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
 
  private:
-  static constexpr Duration kShortageTimeout = std::chrono::seconds(10);
+  static constexpr uint64_t kSmallRequestBytes = 2 * kMiB;
 
-  uint64_t headroom_bytes_ = UINT64_MAX;
-  bool is_exhausted_ = false;
-  Timer timer_;
-  Task on_timeout_;
+  DiskState disk_;
+  uint64_t refused_bytes_ = UINT64_MAX;  // The smallest refused request of this shortage.
 };
 
 }  // namespace epochfs::server

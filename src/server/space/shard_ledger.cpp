@@ -30,8 +30,8 @@ ShardLedger::ShardLedger(ShardContext& context)
       accounts_(context.get_records()),
       pool_(context, accounts_, [this] { handle_completed_exchange(); }),
       reclaimer_(context, accounts_, pool_, [this] { schedule_update(); }),
-      disk_limit_(context.get_runtime(), [this] { update_waiters(); }),
-      pool_timer_(context.get_runtime()) {
+      pool_timer_(context.get_runtime()),
+      disk_timer_(context.get_runtime()) {
   // The previous leader may have missed a loan, or failed to report a return.
   pool_.request_exchange();
   schedule_update();
@@ -50,10 +50,10 @@ void ShardLedger::handle_reclaim_request(const proto::ReclaimRequest& request,
 }
 
 void ShardLedger::report_server_limits(const std::vector<uint64_t>& capacity_bytes,
-                                       uint64_t disk_headroom_bytes) {
+                                       const DiskState& fullest_disk) {
   pool_.set_server_capacities(capacity_bytes);
-  pool_.set_disk_headroom(disk_headroom_bytes);
-  disk_limit_.set_headroom(disk_headroom_bytes);
+  pool_.set_disk_headroom(fullest_disk.headroom_bytes);
+  disk_limit_.set_disk_state(fullest_disk);
   if (disk_limit_.is_exceeded(accounts_.get_granted_space())) {
     recall_all_grants();
   }
@@ -68,6 +68,7 @@ void ShardLedger::handle_space_request(SessionId session_id, const proto::SpaceR
   Waiter waiter{.session_id = session_id,
                 .required_total = decode_space(request.required_total()),
                 .desired_total = decode_space(request.desired_total()),
+                .reservation_bytes = request.reservation_bytes(),
                 .responder = std::move(responder)};
   if (!request.flush_ids().empty() || !kMaxRequiredSpace.covers(get_required_space(waiter))) {
     answer_waiter(waiter);
@@ -92,7 +93,7 @@ void ShardLedger::consume_grant(SessionId session_id, const Space& charge) {
 
 void ShardLedger::update_usage(const Space& added, const Space& removed) {
   accounts_.update_usage(added, removed);
-  if (removed.bytes > added.bytes && disk_limit_.is_exhausted()) {
+  if (removed.bytes > added.bytes) {
     disk_limit_.end_shortage();
   }
   schedule_update();
@@ -134,6 +135,13 @@ Space ShardLedger::get_speculative_space(const Waiter& waiter) const {
 
 Space ShardLedger::get_grantable_disk_space() const {
   return disk_limit_.get_grantable_space(accounts_.get_granted_space());
+}
+
+// The headroom allows for a second copy of the data in the log, which a reservation does not have.
+bool ShardLedger::fits_on_disk(const Waiter& waiter) const {
+  const Space required = get_required_space(waiter);
+  return get_grantable_disk_space().covers(
+      required - Space{std::min(waiter.reservation_bytes, required.bytes) / 2});
 }
 
 Space ShardLedger::get_obtainable_space() const {
@@ -182,19 +190,37 @@ void ShardLedger::handle_completed_exchange() {
 }
 
 void ShardLedger::enforce_disk_limit() {
+  const TimePoint now = context_.get_runtime().get_time();
+  const bool was_waiting = std::ranges::any_of(
+      waiters_, [](const Waiter& waiter) { return waiter.disk_deadline.has_value(); });
+  std::optional<TimePoint> next_deadline;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-    if (get_grantable_disk_space().covers(get_required_space(*waiter))) {
-      ++waiter;
-    } else if (disk_limit_.is_exhausted()) {
+    if (fits_on_disk(*waiter)) {
+      waiter++->disk_deadline.reset();
+      continue;
+    }
+    const uint64_t required_bytes = get_required_space(*waiter).bytes;
+    const bool is_freeing = disk_limit_.is_freeing_space();
+    const TimePoint full_deadline = now + DiskLimit::kShortageTimeout;
+    const TimePoint deadline =
+        is_freeing ? full_deadline : waiter->disk_deadline.value_or(full_deadline);
+    if (now >= deadline || (!is_freeing && disk_limit_.is_exhausted(required_bytes))) {
       PROBE("space.refused_for_disk");
+      disk_limit_.record_refusal(required_bytes);
       answer_waiter(*waiter);
       waiter = waiters_.erase(waiter);
     } else {
-      if (disk_limit_.start_shortage()) {
-        recall_all_grants();
-      }
-      ++waiter;
+      next_deadline = std::min(deadline, next_deadline.value_or(deadline));
+      waiter++->disk_deadline = deadline;
     }
+  }
+  if (!next_deadline) {
+    disk_timer_.cancel();
+    return;
+  }
+  disk_timer_.start_once(*next_deadline - now, [this] { update_waiters(); });
+  if (!was_waiting) {
+    recall_all_grants();
   }
 }
 
@@ -237,7 +263,7 @@ void ShardLedger::grant_free_space(bool may_wait_for_pool) {
     const Space free = get_minimum(accounts_.get_free_space(), get_grantable_disk_space());
     const bool awaits_pool = may_wait_for_pool && !reclaimer_.has_requests() &&
                              !pool_.is_completed(waiter->exchange_number);
-    if (!free.covers(required) || awaits_pool) {
+    if (!accounts_.get_free_space().covers(required) || !fits_on_disk(*waiter) || awaits_pool) {
       ++waiter;
       continue;
     }
@@ -257,11 +283,10 @@ void ShardLedger::grant_free_space(bool may_wait_for_pool) {
 void ShardLedger::escalate_waiters() {
   Reclaimed least_reclaimed = Reclaimed::kGrants;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-    if (!pool_.is_completed(waiter->exchange_number) ||
-        !get_grantable_disk_space().covers(get_required_space(*waiter))) {
+    const bool is_obtainable = get_obtainable_space().covers(get_required_space(*waiter));
+    if (!pool_.is_completed(waiter->exchange_number) || (is_obtainable && !fits_on_disk(*waiter))) {
       ++waiter;
-    } else if (get_obtainable_space().covers(get_required_space(*waiter)) ||
-               waiter->exchange_number == 0) {
+    } else if (is_obtainable || waiter->exchange_number == 0) {
       waiter->exchange_number = pool_.request_exchange();
       ++waiter;
     } else if (waiter->reclaimed == Reclaimed::kGrants) {

@@ -26,7 +26,7 @@ class ShardLedger final : public SpaceLedger {
   void handle_reclaim_request(const proto::ReclaimRequest& request, PeerResponder responder);
   // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
   void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
-                            uint64_t disk_headroom_bytes);
+                            const DiskState& fullest_disk);
 
   void handle_space_request(SessionId session_id, const proto::SpaceRequest& request,
                             PeerResponder responder) override;
@@ -47,16 +47,19 @@ class ShardLedger final : public SpaceLedger {
     SessionId session_id = 0;
     Space required_total;
     Space desired_total;
+    uint64_t reservation_bytes = 0;
     PeerResponder responder;
     uint64_t exchange_number = 0;  // The exchange with the pool that it waits for, if any.
     Reclaimed reclaimed = Reclaimed::kNothing;
     bool is_in_round = false;
+    std::optional<TimePoint> disk_deadline;  // Set while it exceeds the disk limit.
   };
 
   [[nodiscard]] Space get_required_space(const Waiter& waiter) const;
   // What the waiter asks for beyond the required space.
   [[nodiscard]] Space get_speculative_space(const Waiter& waiter) const;
   [[nodiscard]] Space get_grantable_disk_space() const;
+  [[nodiscard]] bool fits_on_disk(const Waiter& waiter) const;
   [[nodiscard]] Space get_obtainable_space() const;
   [[nodiscard]] bool has_excess_allowance() const;
   [[nodiscard]] PoolClient::Demand get_demand() const;
@@ -82,6 +85,7 @@ class ShardLedger final : public SpaceLedger {
   std::unique_ptr<ReclaimRound> early_round_;  // No request waits for it.
   Reclaimed round_target_ = Reclaimed::kNothing;
   Timer pool_timer_;
+  Timer disk_timer_;
   bool is_update_scheduled_ = false;
   Lifetime lifetime_;
 };

@@ -10,7 +10,12 @@ Result<void> QuorumChecker::check_send(const Transmission& transmission) {
     return {};
   }
   const auto request = requests_.extract({transmission.connection_id, reply.request_id()});
-  if (request && request.mapped() == append_reply_counts_[&transmission.sender]) {
+  // The leader's reply was checked on its way to the follower that relays it.
+  if (reply.peer_reply().hello().has_relayed_leader_id()) {
+    relayed_connection_ids_.insert(transmission.connection_id);
+  }
+  if (request && !relayed_connection_ids_.contains(transmission.connection_id) &&
+      request.mapped() == append_reply_counts_[&transmission.sender]) {
     return make_violation("no follower has answered the leader since the request arrived");
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "simulation/invariants/message_checker.h"
@@ -18,6 +19,7 @@ class QuorumChecker final : public MessageChecker {
   void observe_delivery(const Transmission& transmission) override;
 
  private:
+  std::set<uint64_t> relayed_connection_ids_;
   // The append replies that each process has received. Only looked up, never iterated.
   std::map<const SimulatedProcess*, uint64_t> append_reply_counts_;
   // The receiver's count when each unanswered request arrived, by connection id and request id.

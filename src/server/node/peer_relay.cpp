@@ -1,0 +1,37 @@
+#include "server/node/peer_relay.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/probe.h"
+
+namespace epochfs::server {
+
+std::unique_ptr<Connection> open_peer_relay(Runtime& runtime, const ShardNodeOptions& options,
+                                            ServerId leader_id, InboundConnection& inbound) {
+  PROBE("node.peer_relayed");
+  spdlog::warn("shard_id={}: relaying for credential name={:?}, which cannot reach server_id={}",
+               options.shard_id, inbound.connection->get_peer_credential().name(), leader_id);
+  std::unique_ptr<Connection> connection =
+      runtime.connect({.address = options.cluster_map.server_addresses(static_cast<int>(leader_id)),
+                       .service_id = options.shard_id,
+                       .is_bulk = true});
+  connection->set_handlers(
+      {.on_message =
+           [&inbound, leader_id, close = inbound.close](proto::Message message) {
+             if (message.has_not_leader()) {
+               close();
+               return;
+             }
+             // Only a PeerHello has no request id.
+             if (message.has_peer_reply() && message.request_id() == 0) {
+               message.mutable_peer_reply()->mutable_hello()->set_relayed_leader_id(leader_id);
+             }
+             inbound.connection->send_message(std::move(message));
+           },
+       .on_closed = [close = inbound.close](const Error&) { close(); }});
+  return connection;
+}
+
+}  // namespace epochfs::server

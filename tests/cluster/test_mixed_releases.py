@@ -1,0 +1,110 @@
+"""Clusters in which the binaries of earlier releases run beside the current one."""
+
+import json
+import os
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import REPOSITORY, TIMEOUT_SECONDS, wait_until
+from posix_support import make_mount_command, needs_root
+from test_upgrade import Workload
+
+pytestmark = needs_root
+
+
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def old_binary(request):
+    path = REPOSITORY / "build-releases" / request.param / "epochfs"
+    if not path.exists():
+        pytest.skip(f"{path} is not built")
+    return path
+
+
+@pytest.fixture
+def old_cluster(old_binary, start_cluster, tmp_path):
+    options = ["--servers=3", "--shards=2", "--rtt=4ms"]
+    command = [old_binary, "cluster", "up", tmp_path / "cluster", *options]
+    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
+    return start_cluster(tmp_path / "cluster")
+
+
+def get_membership(cluster):
+    return json.loads(cluster.run_admin("status", "--json").stdout)
+
+
+def test_rolling_upgrade_under_load_causes_no_error(old_cluster):
+    cluster = old_cluster
+    first, second = cluster.mounts
+    workload = Workload(first / "a", second / "a")
+    stop_event = threading.Event()
+
+    def wait_for_progress():
+        target_count = workload.completed_count + 8
+        wait_until(lambda: result.done() or workload.completed_count >= target_count)
+
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(workload.run_until, stop_event)
+        try:
+            for name in [f"{role}-{index}" for role in ("server", "edge") for index in range(3)]:
+                wait_for_progress()
+                cluster.kill_node(name, signal.SIGTERM)
+                cluster.up()
+            wait_until(lambda: get_membership(cluster)["format_version"] == 3)
+            wait_for_progress()
+        finally:
+            stop_event.set()
+    result.result()
+
+    # An old and a new mount take turns at changing one file.
+    cluster.kill_node("mount-1", signal.SIGTERM)
+    cluster.up()
+    for index in range(4):
+        with open(cluster.mounts[1 - index % 2] / "reserved", "r+b" if index else "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, (index + 1) << 20)
+            os.pwrite(file.fileno(), b"x", index)
+    assert (second / "reserved").read_bytes() == b"xxxx".ljust(4 << 20, b"\0")
+
+    cluster.kill_node("mount-0", signal.SIGTERM)
+    cluster.up()
+    numbers = (first / "a/journal").read_text().split()
+    assert numbers == [str(number) for number in range(workload.completed_count)]
+    cluster.check_file_system(0)
+
+
+@pytest.mark.parametrize("old_server_id", [0, 1])
+def test_mount_is_refused_while_one_server_is_not_upgraded(old_cluster, tmp_path, old_server_id):
+    for server_id in {0, 1, 2} - {old_server_id}:
+        old_cluster.kill_node(f"server-{server_id}", signal.SIGTERM)
+    old_cluster.up()
+    path = tmp_path / "mount"
+    path.mkdir()
+
+    result = subprocess.run(make_mount_command(old_cluster, path), capture_output=True, text=True)
+
+    if result.returncode == 0:
+        subprocess.run(["umount", path], check=True)
+    assert result.returncode != 0 and "older release" in result.stderr
+
+
+def test_old_server_with_an_empty_disk_takes_no_part(old_binary, start_cluster, tmp_path):
+    cluster = start_cluster(tmp_path / "cluster", servers=3, shards=1, edges=0, rtt="2ms")
+    with open(f"/proc/{cluster.get_pid('server-0')}/cmdline") as file:
+        arguments = file.read().split("\0")[1:-1]
+    cluster.kill_node("server-0", signal.SIGTERM)
+    cluster.delete_node_state("server-0")
+    log_path = cluster.directory / "log/server-1.log"
+
+    with subprocess.Popen([old_binary, *arguments]) as server:
+        try:
+            wait_until(lambda: "ignoring server_id=0" in log_path.read_text())
+            wait_until(lambda: "Server 0 does not support" in cluster.run_admin("status").stdout)
+            wait_until((cluster.directory / "data/server-0/cluster-map").exists)
+            assert 0 not in get_membership(cluster)["shards"][0]["healthy_servers"]
+        finally:
+            server.kill()
+
+    cluster.up()
+    wait_until(lambda: get_membership(cluster)["shards"][0]["state"] == "healthy")
