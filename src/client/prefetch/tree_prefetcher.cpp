@@ -8,7 +8,7 @@ namespace epochfs::client {
 namespace {
 
 // A window may fill this fraction of the metadata cache.
-constexpr uint64_t kCacheDivisor = 5;
+constexpr uint64_t kCacheDivisor = 4;
 constexpr uint64_t kMinWindowLimit = 16;
 // Each round walks its window while it holds the client.
 constexpr uint64_t kMaxWindowLimit = 131072;
