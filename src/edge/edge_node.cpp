@@ -139,6 +139,7 @@ class EdgeService final : public EdgeNode {
       RETURN_IF_ERROR(check_capacity(0));
     }
     SessionLog& log = store_.find_or_create_log(key);
+    EpochStore::advance_history_position(log, request.history_position());
     peer.attached_log = &log;
     ++log.connection_count;
     log.sealed_sequence =
@@ -152,6 +153,7 @@ class EdgeService final : public EdgeNode {
       return make_error(std::errc::protocol_error, "append without an attached session");
     }
     SessionLog& log = *peer.attached_log;
+    EpochStore::advance_history_position(log, request.history_position());
     store_.advance_watermark(log, request.committed_sequence());
     if (log.is_fenced) {
       PROBE("edge.append_after_fence");
@@ -218,6 +220,13 @@ class EdgeService final : public EdgeNode {
   }
 
   void recover_session(Peer& peer, uint64_t request_id, const proto::EdgeRecoverRequest& request) {
+    if (request.has_listed_shard_id()) {
+      proto::Message reply;
+      reply.set_request_id(request_id);
+      store_.list_logs(request.listed_shard_id(), *reply.mutable_edge_recover_reply());
+      peer.connection->send_message(std::move(reply));
+      return;
+    }
     PROBE("edge.recover");
     const SessionLogKey key{request.session_id(), request.credential_id()};
     store_.fence_log(store_.find_or_create_log(key));

@@ -79,6 +79,14 @@ void EpochStore::advance_watermark(SessionLog& log, Sequence committed_sequence)
   }
 }
 
+void EpochStore::advance_history_position(SessionLog& log, const proto::HistoryPosition& position) {
+  const proto::HistoryPosition& known =
+      log.history_position ? *log.history_position : proto::HistoryPosition::default_instance();
+  if (std::pair(position.term(), position.index()) > std::pair(known.term(), known.index())) {
+    log.history_position = position;
+  }
+}
+
 void EpochStore::fence_log(SessionLog& log) {
   if (!std::exchange(log.is_fenced, true)) {
     write_state(log);
@@ -106,6 +114,22 @@ void EpochStore::sync_changes(Task on_synced) {
         append_log_.trim_records(trim_position_);
         on_synced();
       }));
+}
+
+void EpochStore::list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) const {
+  for (auto entry = logs_.lower_bound({make_id(shard_id, 1), 0});
+       entry != logs_.end() && get_shard_id(entry->first.session_id) == shard_id &&
+       std::cmp_less(reply.logs_size(), options_.retained_log_count);
+       ++entry) {
+    if (const SessionLog& log = entry->second; !log.is_discarded) {
+      proto::EdgeLogSummary& summary = *reply.add_logs();
+      summary.set_session_id(log.key.session_id);
+      summary.set_credential_id(log.key.credential_id);
+      if (log.history_position) {
+        *summary.mutable_history_position() = *log.history_position;
+      }
+    }
+  }
 }
 
 std::vector<proto::EdgeEpoch> EpochStore::read_epochs(const SessionLog& log,
@@ -139,6 +163,7 @@ void EpochStore::replay_record(Position position, std::string_view bytes) {
   log.committed_sequence = std::max(log.committed_sequence, record.committed_sequence());
   log.is_fenced |= record.is_fenced();
   log.is_discarded |= record.is_discarded();
+  advance_history_position(log, record.history_position());
   if (record.is_revoked()) {
     revoked_ids_.insert(key.credential_id);
   }
@@ -177,6 +202,9 @@ void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
   record.set_committed_sequence(log.committed_sequence);
   record.set_is_fenced(log.is_fenced);
   record.set_is_discarded(log.is_discarded);
+  if (log.history_position) {
+    *record.mutable_history_position() = *log.history_position;
+  }
   record.set_is_revoked(stores_revocation(log));
   std::string bytes = serialize_message(record);
   const uint64_t size_bytes = bytes.size();

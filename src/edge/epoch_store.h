@@ -40,6 +40,7 @@ struct SessionLog {
   Sequence committed_sequence = 0;
   bool is_fenced = false;
   bool is_discarded = false;
+  std::optional<proto::HistoryPosition> history_position;
   std::map<Sequence, StoredEpoch> epochs;  // By first sequence.
   // The latest record without an epoch.
   std::optional<storage::AppendLog::Position> state_position;
@@ -73,6 +74,8 @@ class EpochStore {
   void append_epoch(SessionLog& log, proto::EdgeEpoch epoch);
   // Drops the epochs up to `committed_sequence`.
   void advance_watermark(SessionLog& log, Sequence committed_sequence);
+  // The next record of `log` stores it.
+  static void advance_history_position(SessionLog& log, const proto::HistoryPosition& position);
   void fence_log(SessionLog& log);
   // Fences `log` and drops its epochs.
   void discard_log(SessionLog& log);
@@ -80,6 +83,8 @@ class EpochStore {
   [[nodiscard]] const std::set<uint64_t>& get_revoked_ids() const { return revoked_ids_; }
   void sync_changes(Task on_synced);
 
+  // Adds the logs of the shard's sessions that are not discarded, up to `retained_log_count`.
+  void list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) const;
   // Returns a run from `after_sequence` + 1, bounded by `recover_reply_bytes`.
   [[nodiscard]] std::vector<proto::EdgeEpoch> read_epochs(const SessionLog& log,
                                                           Sequence after_sequence) const;

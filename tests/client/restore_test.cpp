@@ -260,5 +260,23 @@ TEST_F(Restore, ClientContinuesIfCopyHasEverythingThatItUsed) {
   EXPECT_EQ(writer.get_status().history_loss, std::nullopt);
 }
 
+TEST_F(Restore, ACopyDoesNotDiscardTheEdgeLogOfASessionThatUsedALaterState) {
+  TestClient& writer = add_writer(cluster_, "/d");
+  copy_servers();
+  write_file(writer, "/d/committed");
+  ASSERT_OK(writer.create_file("/d/saved", "content"));
+  ASSERT_OK(writer.save_mutations());
+  writer.crash_client();
+  const auto backup = copies_;
+  copy_servers();
+  const auto original = std::exchange(copies_, backup);
+
+  restore_servers();
+  cluster_.run_for(200s);
+  copies_ = original;
+  restore_servers();
+  EXPECT_EQ(cluster_.add_client().read_file("/d/saved"), "content");
+}
+
 }  // namespace
 }  // namespace epochfs::client

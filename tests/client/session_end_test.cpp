@@ -133,6 +133,21 @@ TEST_F(SessionEnd, AnEvictionIsRefusedDuringASlowTransfer) {
   EXPECT_EQ(reader_.read_file("/d/saved"), content_);
 }
 
+TEST_F(SessionEnd, ARestoredEdgeDiscardsTheLogOfAnEndedSessionAgain) {
+  save_file_on_edges();
+  cluster_.run_for(100ms);
+  const SimulatedHost::Disk copy = get_edge(0).back_up_disk();
+  ASSERT_OK(writer_.shut_down());
+  cluster_.run_for(5s);
+  get_edge(0).crash_host();
+  get_edge(0).replace_disk(copy);
+  get_edge(0).restart_host();
+  cluster_.run_for(1s);
+  ASSERT_GT(get_edge(0).get_edge_node().get_stored_bytes(), content_.size());
+  cluster_.run_for(70s);
+  EXPECT_LT(get_edge(0).get_edge_node().get_stored_bytes(), kKiB);
+}
+
 TEST(SlowHandshake, AnIsolationShorterThanTheLeaseKeepsTheSession) {
   SimulatedCluster cluster({.lease_duration = 4s, .wan_link = {.latency = 350ms}});
   TestClient& client = add_writer(cluster, "/d");

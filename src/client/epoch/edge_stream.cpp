@@ -39,6 +39,9 @@ void EdgeStream::connect_to_edge() {
   proto::EdgeAttachRequest& request = *message.mutable_edge_attach();
   request.set_session_id(context_.session_id);
   request.set_committed_sequence(sent_committed_sequence_);
+  if (const auto& position = context_.link.get_history_position()) {
+    *request.mutable_history_position() = *position;
+  }
   request.set_sealed_sequence(backlog_.get_sealed_sequence());
   connection_->send_message(std::move(message));
 }
@@ -88,6 +91,9 @@ EdgeStream::SharedAppend EdgeStream::build_append() const {
   auto message = std::make_shared<proto::Message>();
   proto::EdgeAppendRequest& request = *message->mutable_edge_append();
   request.set_committed_sequence(backlog_.get_committed_sequence());
+  if (const auto& position = context_.link.get_history_position()) {
+    *request.mutable_history_position() = *position;
+  }
   // Each edge may hold its own copy of the message and of its encoding.
   const uint64_t append_bytes = std::min(kAppendBytes, context_.get_backlog_limit_bytes() / 32);
   const auto first = backlog_.find_epoch_after(sent_sequence_);

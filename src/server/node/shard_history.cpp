@@ -6,7 +6,7 @@
 
 #include "base/probe.h"
 #include "base/serialization.h"
-#include "server/message_record.h"
+#include "server/history_records.h"
 
 namespace epochfs::server {
 
@@ -42,12 +42,7 @@ std::optional<proto::HistoryPosition> ShardHistory::get_position() const {
 }
 
 bool ShardHistory::contains_position(const proto::HistoryPosition& position) const {
-  if (position.term() == term_.term()) {
-    return position.term_id() == term_.term_id();
-  }
-  const auto end = load_message_record<proto::HistoryPosition>(
-      context_.get_records(), encode_record_key(RecordPrefix::kHistory, {position.term()}));
-  return end && end->term_id() == position.term_id() && position.index() <= end->index();
+  return contains_history_position(context_.get_records(), position);
 }
 
 Result<void> ShardHistory::check_client_position(const proto::HistoryPosition& position) const {
