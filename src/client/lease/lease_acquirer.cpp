@@ -38,6 +38,31 @@ KeyRange find_first_gap(const RangeMap<LeaseMode>& leases, const KeyRange& range
   return gap;
 }
 
+// Returns how many entries the ranges of several names in `request` may hold, as far as that is
+// known.
+uint64_t estimate_entry_count(const ObjectCache& cache, const proto::AcquireRequest& request) {
+  uint64_t entry_count = 0;
+  const auto add_directory = [&](InodeId directory_id) {
+    if (const Inode* directory = cache.peek_inode(directory_id)) {
+      entry_count += directory->status.entry_count();
+    }
+  };
+  for (const auto* leases : {&request.required(), &request.desired()}) {
+    for (const proto::Lease& lease : *leases) {
+      const KeyRange range = get_range(lease);
+      if (range.end >
+          make_key_range(range.begin.inode_id, std::max(range.begin.position, kFirstEntryPosition))
+              .end) {
+        add_directory(range.begin.inode_id);
+      }
+    }
+  }
+  if (request.has_listing_read()) {
+    add_directory(request.listing_read().directory_id());
+  }
+  return std::min<uint64_t>(entry_count, kMaxGrantRecordCount);
+}
+
 // Whether a need other than a status read covers the status or an entry of the object.
 bool needs_content_lease(const LeaseNeedList& needs, InodeId inode_id) {
   return std::ranges::any_of(needs, [&](const LeaseNeed& need) {
@@ -270,7 +295,8 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
     request->after_sequence =
         std::max(request->after_sequence, get_released_sequence(make_object_range(inode_id)));
   }
-  const uint32_t record_limit = message.prefetch().record_limit();
+  const uint64_t record_limit =
+      message.prefetch().record_limit() + estimate_entry_count(cache_, message);
   proto::ShardRequest shard_request;
   shard_request.set_may_free_space(
       is_exclusive(message.prefetch().mode()) ||
