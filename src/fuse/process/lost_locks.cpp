@@ -1,6 +1,9 @@
 #include "fuse/process/lost_locks.h"
 
 #include <fmt/core.h>
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -40,7 +43,8 @@ bool is_epochfs_mount(pid_t process_id, std::string_view mount_id) {
 
 // Reads fdinfo, because a stat of a descriptor could wait for its file system. Returns nothing
 // if the process may not be inspected.
-std::optional<bool> has_descriptor(pid_t process_id, InodeId inode_id) {
+std::optional<std::vector<int>> list_descriptors(pid_t process_id, InodeId inode_id) {
+  std::vector<int> descriptors;
   const std::string inode_number = std::to_string(inode_id);
   std::error_code error;
   for (std::filesystem::directory_iterator entry(system::get_thread_path(process_id, "fdinfo"),
@@ -53,11 +57,31 @@ std::optional<bool> has_descriptor(pid_t process_id, InodeId inode_id) {
         mount_id = value;
       } else if (field == "ino:" && value == inode_number &&
                  is_epochfs_mount(process_id, mount_id)) {
+        descriptors.push_back(std::stoi(entry->path().filename()));
+        break;
+      }
+    }
+  }
+  return error == std::errc::permission_denied ? std::nullopt : std::optional(descriptors);
+}
+
+std::optional<bool> has_descriptor(pid_t process_id, InodeId inode_id) {
+  const auto descriptors = list_descriptors(process_id, inode_id);
+  return descriptors ? std::optional(!descriptors->empty()) : std::nullopt;
+}
+
+// Whether both processes have the same open file description of the inode. True if they have the
+// inode open and the kernel cannot compare them.
+bool has_shared_descriptor(pid_t process_id, pid_t other_id, InodeId inode_id) {
+  for (const int descriptor : list_descriptors(process_id, inode_id).value_or(std::vector<int>())) {
+    for (const int other_descriptor :
+         list_descriptors(other_id, inode_id).value_or(std::vector<int>())) {
+      if (syscall(SYS_kcmp, process_id, other_id, KCMP_FILE, descriptor, other_descriptor) <= 0) {
         return true;
       }
     }
   }
-  return error == std::errc::permission_denied ? std::nullopt : std::optional(false);
+  return false;
 }
 
 // Returns the process that opened the handle, unless it has exited or closed the file.
@@ -74,7 +98,12 @@ bool may_rely_on_handle(const std::vector<pid_t>& process_ids, const FileHandle&
     return handle.opener_thread_id == 0;  // No process descends from one of an inner namespace.
   }
   if (opener_id) {
-    return std::ranges::count(process_ids, *opener_id) != 0;
+    // A descendant whose parent has exited still has the inherited descriptor.
+    return std::ranges::count(process_ids, *opener_id) != 0 ||
+           std::ranges::any_of(process_ids, [&](pid_t process_id) {
+             return has_shared_descriptor(process_id, *opener_id, handle.inode_id) &&
+                    std::ranges::count(list_process_and_ancestors(*opener_id), process_id) == 0;
+           });
   }
   // Without the opener, only the descriptors identify the holders.
   return std::ranges::any_of(process_ids, [&](pid_t process_id) {
