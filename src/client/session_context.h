@@ -38,6 +38,7 @@ struct SessionContext {
   Task retry_operations;
   uint64_t standing_credit_bytes = kMinStandingCreditBytes;  // As of the latest renewal.
   std::string delta_secret{};                                // The same.
+  bool is_uploading = false;                                 // A batch is not committed yet.
 
   // The shares of the memory limit. The remainder covers batches and replies in flight.
   [[nodiscard]] uint64_t get_metadata_limit_bytes() const { return options.memory_limit_bytes / 2; }

@@ -156,6 +156,7 @@ void Reintegrator::start_batch(const EpochIterator& first, const BatchSelection&
   const Sequence first_sequence = first->first_sequence;
   const uint64_t upload_bytes = backlog_.mark_epochs_sent(std::prev(end)->last_sequence);
   batches_.push_back({first_sequence, backlog_.get_sent_sequence(), selection, upload_bytes});
+  context_.is_uploading = true;
   in_flight_upload_bytes_ += upload_bytes;
   in_flight_bytes_ += selection.folded_bytes;
   if (selection.epoch_count == 1 && !is_compressed_data(*first->change_set)) {
@@ -196,6 +197,7 @@ void Reintegrator::receive_reply(const Batch& batch, const proto::Message& reply
     link_estimator_.record_commit(committed.size_bytes, committed.send_time);
     batches_.pop_front();
   }
+  context_.is_uploading = !batches_.empty();
   backlog_.set_sent_sequence(std::max(backlog_.get_sent_sequence(), committed_sequence));
   handlers_.on_committed(committed_sequence);
   if (batch.last_sequence > committed_sequence) {

@@ -11,6 +11,8 @@ namespace {
 // The client gives up this fraction of the lease, for clock drift and kernel timer granularity.
 constexpr int kMarginDivisor = 10;
 constexpr Duration kOutcomePollInterval = std::chrono::milliseconds(200);
+// Renewals also fetch the cluster map and the revocations.
+constexpr Duration kMaxRenewalInterval = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -45,6 +47,7 @@ proto::Message SessionLease::make_renewal() const {
   request.mutable_renew_session()->set_map_version(context_.link.get_map_version());
   request.mutable_renew_session()->set_round_trip_ms(
       static_cast<uint32_t>(context_.clock.get_min_round_trip() / std::chrono::milliseconds(1)));
+  request.mutable_renew_session()->set_is_uploading(context_.is_uploading);
   request.mutable_renew_session()->set_revocation_count(
       context_.link.get_revocations().get_count());
   return request;
@@ -89,7 +92,8 @@ void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_
     }
     context_.standing_credit_bytes = reply.session_state().standing_credit_bytes();
     context_.delta_secret = reply.session_state().delta_secret();
-    const TimePoint next_time = request_time + get_renewal_interval(lease_duration_);
+    const TimePoint next_time =
+        request_time + std::min(get_renewal_interval(lease_duration_), kMaxRenewalInterval);
     timer_.start_once(std::max(next_time - context_.runtime.get_time(), Duration::zero()),
                       [this] { renew_session(); });
     if (!was_valid) {

@@ -29,6 +29,7 @@ bool has_other_waiter(const proto::ShardNotification& notification) {
 ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTracker& recalls,
                              Task on_expired)
     : session_(session),
+      outbox_(outbox),
       recalls_(recalls),
       on_expired_(std::move(on_expired)),
       committer_(session, outbox),
@@ -51,7 +52,14 @@ void ActiveSession::renew_lease(const proto::RenewSessionRequest& request,
                                 const Requester& requester) {
   if (!is_renewal_refused_) {
     round_trip_ = std::chrono::milliseconds(request.round_trip_ms());
-    restart_lease_timer();
+    is_client_uploading_ = request.is_uploading();
+    // The client awaits this reply before its next renewal, however long the shard cannot commit.
+    lease_timer_.cancel();
+    session_.leader.run_after_commit(lifetime_.guard_callback([this, number = ++renewal_count_] {
+      if (number == renewal_count_) {
+        restart_lease_timer();
+      }
+    }));
     recalls_.record_renewal(get_time());
     proto::Message reply = make_state_reply(session_.record.state());
     reply.mutable_session_state()->set_standing_credit_bytes(
@@ -79,12 +87,13 @@ void ActiveSession::forward_notification(const proto::ShardNotification& notific
   if (has_other_waiter(notification)) {
     commit_queue_.promote_backlog();
   }
-  if (commit_queue_.has_ready_batch()) {
+  if (commit_queue_.has_ready_batch() || !outbox_.is_empty() || relay_.is_awaiting_shard()) {
     // The client is not responsible for the time that the servers take.
     recalls_.record_progress(get_time());
   }
   if (notification.has_recall() &&
-      recalls_.record_recall(recall_id, get_time(), relay_.has_held_requests()) &&
+      recalls_.record_recall(recall_id, get_time(),
+                             relay_.has_held_requests() || is_client_uploading_) &&
       !std::exchange(is_renewal_refused_, true)) {
     PROBE("coordinator.renewal_refused");
     spdlog::warn("session_id={} is no longer renewed: its recall on shard_id={} makes no progress",

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 
+#include "base/lifetime.h"
 #include "runtime/timer.h"
 #include "server/coordinator/batch_committer.h"
 #include "server/coordinator/commit_queue.h"
@@ -39,12 +40,15 @@ class ActiveSession {
   [[nodiscard]] TimePoint get_time() const { return session_.leader.get_runtime().get_time(); }
 
   SessionContext& session_;
+  const Outbox& outbox_;
   RecallTracker& recalls_;
   Task on_expired_;
   BatchCommitter committer_;
   CommitQueue commit_queue_;
   RequestRelay relay_;
-  Duration round_trip_{};  // As of the latest renewal.
+  Duration round_trip_{};             // As of the latest renewal.
+  bool is_client_uploading_ = false;  // The same.
+  uint64_t renewal_count_ = 0;
   Timer lease_timer_;
   Requester latest_renewer_;
   // The latest notifications that found no connection. A space recall has generation 0.
@@ -52,6 +56,7 @@ class ActiveSession {
   // A recall made no progress for a lease period, so the current lease is the last.
   bool is_renewal_refused_ = false;
   std::map<uint64_t, RequesterGroup> refused_renewers_;  // By request_id.
+  Lifetime lifetime_;
 };
 
 }  // namespace epochfs::server

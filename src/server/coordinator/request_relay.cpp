@@ -71,6 +71,11 @@ void RequestRelay::relay_request(uint64_t request_id) {
   if (request.held_request.has_release()) {
     on_release_relayed_(shard_id, request.held_request.release().generation());
   }
+  // The path check of a restricted session may recall leases.
+  request.is_immediate =
+      request.held_request.has_relinquish() ||
+      (request.held_request.has_read_blocks() && session_.record.credential().may_act_as_root());
+  immediate_request_count_ += request.is_immediate ? 1 : 0;
   proto::PeerRequest peer_request;
   proto::RelayedRequest& relayed = *peer_request.mutable_relayed();
   *relayed.mutable_request() = std::move(request.held_request);
@@ -104,6 +109,7 @@ void RequestRelay::forward_reply(uint64_t request_id, proto::PeerReply reply) {
     *message.mutable_shard_reply() = std::move(*reply.mutable_shard());
   }
   if (const auto request = requests_.extract(request_id)) {
+    immediate_request_count_ -= request.mapped().is_immediate ? 1 : 0;
     request.mapped().requesters.send_reply(std::move(message));
   }
 }
