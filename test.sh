@@ -79,6 +79,8 @@ cluster_count=$((job_count < 8 ? 2 : job_count / 4))
 run_check "Format and script linters" scripts/lint.sh
 announce_step "Release build"
 configure_and_build build -DCMAKE_BUILD_TYPE=Release
+announce_step "Builds of earlier releases"
+scripts/build_releases.sh
 # With job control the job has its own process group, so an early exit can end all of it.
 set -m
 build_and_analyze_sanitized </dev/null &>build/background.log &
@@ -89,6 +91,7 @@ trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
 run_check "Unit and simulation tests" run_ctest build
 run_check "Cluster tests" run_pytest pytest -m "not calls_sync" -n "$cluster_count" --dist loadfile
 run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
+run_check "Reproducers" run_pytest pytest-reproducers tests/reproducers -n "$((2 * cluster_count))"
 run_check "Sanitized builds and clang-tidy" finish_background_job
 trap - EXIT
 run_check "Unit and simulation tests under ASan and UBSan" run_ctest build-sanitized

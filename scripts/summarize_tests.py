@@ -12,6 +12,8 @@ def get_outcome(test_case: ElementTree.Element) -> str:
     tags = {child.tag for child in test_case}
     if tags & {"failure", "error"}:
         return "failed"
+    if test_case.find("skipped[@type='pytest.xfail']") is not None:
+        return "xfailed"
     return "skipped" if "skipped" in tags else "passed"
 
 
@@ -23,7 +25,7 @@ def print_summary(elapsed_seconds: str, *report_paths: str) -> None:
     )
     totals = ", ".join(
         f"{counts[outcome]} {outcome}"
-        for outcome in ("failed", "passed", "skipped")
+        for outcome in ("failed", "passed", "skipped", "xfailed")
         if counts[outcome]
     )
     print(f"===== {totals} in {elapsed_seconds}.00s =====")
