@@ -6,21 +6,15 @@ Expected: calls may wait meanwhile; afterwards the daemon runs, and the file has
 With --control, the cgroup has no limit.
 """
 
-import os
-import pathlib
 import time
 
 from support.cluster import Cluster
-from support.processes import is_process_running, wait_until
+from support.processes import create_pids_cgroup, is_process_running, wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
 
 def run_case():
-    root_path = pathlib.Path("/sys/fs/cgroup")
-    group_path = (
-        root_path / "pids" if (root_path / "pids").is_dir() else root_path
-    ) / f"epochfs-{os.getpid()}"
-    group_path.mkdir()
+    group_path = create_pids_cgroup()
     try:
         with Cluster() as cluster:
             cluster.start_nodes(

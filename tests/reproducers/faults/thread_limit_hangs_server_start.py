@@ -5,21 +5,15 @@ Expected: the server exits, so that its supervisor restarts it, or it serves.
 With --control, the cgroup has no limit.
 """
 
-import os
-import pathlib
 import time
 
 from support.cluster import Cluster
-from support.processes import wait_until
+from support.processes import create_pids_cgroup, wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
 
 def run_case():
-    root_path = pathlib.Path("/sys/fs/cgroup")
-    group_path = (
-        root_path / "pids" if (root_path / "pids").is_dir() else root_path
-    ) / f"epochfs-{os.getpid()}"
-    group_path.mkdir()
+    group_path = create_pids_cgroup()
     try:
         with Cluster() as cluster:
             cluster.start_nodes(

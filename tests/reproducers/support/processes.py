@@ -88,3 +88,9 @@ def read_status_field(pid, field_name):
 def read_kernel_stack(thread_id):
     with contextlib.suppress(OSError), open(f"/proc/{thread_id}/stack") as stack_file:
         return " < ".join(line.split()[1].split("+")[0] for line in stack_file.readlines()[:7])
+
+
+def create_pids_cgroup():
+    root_path = Path("/sys/fs/cgroup")
+    parent_path = root_path / "pids" if (root_path / "pids").is_dir() else root_path
+    return Path(tempfile.mkdtemp(prefix="epochfs-", dir=parent_path))
