@@ -57,6 +57,13 @@ bool has_syncfs_support() {
   return release >= kFirstSyncfsRelease;
 }
 
+// False once `mount` is detached, moved or covered.
+bool is_topmost_mount(const system::MountEntry& mount) {
+  const Result<system::MountEntry> current = system::find_epochfs_mount(mount.mount_path);
+  return current && current->device_number == mount.device_number &&
+         current->mount_path == mount.mount_path;
+}
+
 bool is_timeout(const Result<void>& result) {
   return !result && result.error().code == std::errc::timed_out;
 }
@@ -119,6 +126,7 @@ class MountDaemon {
   StateDirectory state_;
   EventWaiter waiter_;
   system::LoopDevice source_device_;
+  std::optional<system::MountEntry> mount_;
   std::unique_ptr<fuse::PageExpiry> page_expiry_;
   std::unique_ptr<Watchdog> watchdog_;
   std::unique_ptr<net::NetworkNode> network_;
@@ -148,6 +156,9 @@ MountDaemon::~MountDaemon() {
   }
   if (network_) {
     network_->stop();
+  }
+  if (mount_ && !is_topmost_mount(*mount_)) {
+    channel_->disable_unmount();
   }
   watchdog_.reset();  // The unmount needs the last descriptor of the FUSE device to be closed.
   channel_.reset();
@@ -227,6 +238,7 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
   RETURN_IF_ERROR(
       channel_->mount_at(mount_path, adapter_.get(), adapter_->get_coherence().get_root_id()));
   ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(mount_path));
+  mount_ = mount;
   if (Result<std::unique_ptr<Watchdog>> watchdog =
           Watchdog::start(mount, fuse_session_fd(channel_->get_session()), *page_expiry_)) {
     watchdog_ = std::move(*watchdog);

@@ -7,8 +7,8 @@ import sys
 import time
 
 import pytest
-from harness import wait_until
-from posix_support import get_mount_status, needs_root
+from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
+from posix_support import add_mount, get_mount_status, needs_root
 
 pytestmark = needs_root
 
@@ -79,3 +79,14 @@ def test_only_a_repeated_termination_signal_abandons_the_flush(
 
     assert ("a signal abandoned the flush" in log_path.read_text()) == is_abandoned
     assert os.listdir(cluster.mounts[1]) == ([] if is_abandoned else ["directory"])
+
+
+def test_daemon_leaves_a_mount_that_covers_its_own(shared_cluster, tmp_path):
+    try:
+        with add_mount(shared_cluster, tmp_path, "rw") as mount:
+            subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mount], check=True)
+            (mount / "file").write_text("content")
+        assert (mount / "file").read_text() == "content"
+    finally:
+        for path in list_mount_points(tmp_path):
+            subprocess.run(["umount", "-icl", path], check=True, timeout=TIMEOUT_SECONDS)
