@@ -6,6 +6,7 @@
 
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
+#include "runtime/revocation_set.h"
 
 namespace epochfs::admin {
 namespace {
@@ -52,13 +53,55 @@ AdminConnection::~AdminConnection() {
   network_->stop();
 }
 
-Result<proto::Message> AdminConnection::call_shard(ShardId shard_id, proto::Message request) {
+Result<client::ShardLinkOptions> AdminConnection::make_link_options(ShardId shard_id) const {
   if (std::cmp_greater_equal(shard_id, cluster_map_.shards_size())) {
     return make_error(std::errc::invalid_argument, "shard_id={} is not below shard_count={}",
                       shard_id, cluster_map_.shards_size());
   }
-  return send_request(client::make_link_options(cluster_map_, shard_id), std::move(request),
-                      kTimeout);
+  return client::make_link_options(cluster_map_, shard_id);
+}
+
+Result<proto::Message> AdminConnection::call_shard(ShardId shard_id, proto::Message request) {
+  ASSIGN_OR_RETURN(client::ShardLinkOptions options, make_link_options(shard_id));
+  return send_request(std::move(options), std::move(request), kTimeout);
+}
+
+Result<proto::Message> AdminConnection::call_shard_while_connected(ShardId shard_id,
+                                                                   proto::Message request) {
+  ASSIGN_OR_RETURN(client::ShardLinkOptions options, make_link_options(shard_id));
+  return send_request(std::move(options), std::move(request), kTimeout,
+                      /*waits_while_connected=*/true);
+}
+
+Result<ServerCredentialReport> AdminConnection::query_credentials(
+    const std::string& server_address) {
+  std::promise<Result<ServerCredentialReport>> promise;
+  std::future<Result<ServerCredentialReport>> future = promise.get_future();
+  std::unique_ptr<Connection> connection;
+  const auto finish_query = [&](Result<ServerCredentialReport> result) {
+    promise.set_value(std::move(result));
+    connection.reset();
+  };
+  const auto handle_reply = [&](const proto::Message& reply) {
+    finish_query(ServerCredentialReport{connection->get_peer_credential().credential_id(),
+                                        reply.revocations()});
+  };
+  runtime_.run_serialized([&] {
+    connection = runtime_.connect({.address = server_address, .service_id = kRevocationServiceId});
+    connection->set_handlers({.on_message = handle_reply, .on_closed = [&](const Error& error) {
+                                finish_query(tl::unexpected(error));
+                              }});
+    proto::Message request;
+    request.mutable_revocations();
+    connection->send_message(std::move(request));
+  });
+  future.wait_for(kTimeout);
+  runtime_.run_serialized([&] {
+    if (connection != nullptr) {
+      finish_query(make_error(std::errc::timed_out, "{} does not answer", server_address));
+    }
+  });
+  return future.get();
 }
 
 std::vector<client::ReplicaReply> AdminConnection::survey_replicas(const proto::Message& request) {
@@ -89,7 +132,8 @@ bool AdminConnection::is_server_answering(ServerId server_id) {
 }
 
 Result<proto::Message> AdminConnection::send_request(client::ShardLinkOptions options,
-                                                     proto::Message request, Duration timeout) {
+                                                     proto::Message request, Duration timeout,
+                                                     bool waits_while_connected) {
   std::promise<proto::Message> promise;
   std::future<proto::Message> future = promise.get_future();
   std::unique_ptr<client::ShardLink> link;
@@ -98,7 +142,15 @@ Result<proto::Message> AdminConnection::send_request(client::ShardLinkOptions op
     link->send_request(std::move(request), client::Channel::kControl,
                        [&](proto::Message reply) { promise.set_value(std::move(reply)); });
   });
-  const bool has_reply = future.wait_for(timeout) == std::future_status::ready;
+  const auto has_leader = [&] {
+    proto::Message probe;
+    probe.mutable_leader_request();
+    return client::has_leader_replied(survey_replicas(probe), options.shard_id);
+  };
+  bool has_reply = future.wait_for(timeout) == std::future_status::ready;
+  while (!has_reply && waits_while_connected && has_leader()) {
+    has_reply = future.wait_for(timeout) == std::future_status::ready;
+  }
   std::string connection_error;
   runtime_.run_serialized([&] {
     connection_error = link->get_connection_error();

@@ -13,6 +13,11 @@
 
 namespace epochfs::admin {
 
+struct ServerCredentialReport {
+  uint64_t credential_id = 0;  // The one that the server uses.
+  proto::CredentialRevocations revocations;
+};
+
 // Blocking access to a cluster for an administrative command. Used from one thread, which is not a
 // task of any runtime. Every call fails with ETIMEDOUT if the cluster does not answer.
 class AdminConnection {
@@ -25,6 +30,9 @@ class AdminConnection {
   [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
   // Sends an idempotent request to the shard's leader. Returns a Failure as an error.
   Result<proto::Message> call_shard(ShardId shard_id, proto::Message request);
+  // The same, but it waits for as long as the leader answers other requests.
+  Result<proto::Message> call_shard_while_connected(ShardId shard_id, proto::Message request);
+  Result<ServerCredentialReport> query_credentials(const std::string& server_address);
   // See ReplicaSurvey. Adopts the newest cluster map of the replies.
   [[nodiscard]] std::vector<client::ReplicaReply> survey_replicas(const proto::Message& request);
   [[nodiscard]] bool is_server_answering(ServerId server_id);
@@ -35,7 +43,8 @@ class AdminConnection {
   AdminConnection(proto::ClusterMap cluster_map, std::unique_ptr<net::NetworkNode> network);
 
   Result<proto::Message> send_request(client::ShardLinkOptions options, proto::Message request,
-                                      Duration timeout);
+                                      Duration timeout, bool waits_while_connected = false);
+  Result<client::ShardLinkOptions> make_link_options(ShardId shard_id) const;
 
   proto::ClusterMap cluster_map_;
   std::unique_ptr<net::NetworkNode> network_;

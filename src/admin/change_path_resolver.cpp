@@ -9,13 +9,11 @@ namespace epochfs::admin {
 
 ChangePathResolver::ChangePathResolver(AdminConnection& connection, const proto::ChangeSet& changes)
     : connection_(connection) {
-  // An object that only lost its entry keeps its former name.
-  for (const auto get_child_id :
-       {&proto::EntryChange::child_id, &proto::EntryChange::expected_child_id}) {
-    for (const proto::ObjectChange& change : changes.objects()) {
-      for (const proto::EntryChange& entry : change.entries()) {
-        add_link((entry.*get_child_id)(), change.inode_id(), entry.name());
-      }
+  for (const proto::ObjectChange& change : changes.objects()) {
+    for (const proto::EntryChange& entry : change.entries()) {
+      add_link(entry.child_id(), change.inode_id(), entry.name());
+      removed_links_.try_emplace(entry.expected_child_id(), Link{change.inode_id(), entry.name()});
+      changed_entries_.emplace(change.inode_id(), entry.name());
     }
   }
 }
@@ -30,6 +28,10 @@ std::filesystem::path ChangePathResolver::resolve_path(InodeId inode_id) {
     if (!links_.contains(inode_id)) {
       if (const Result<void> result = load_committed_links(inode_id); !result) {
         spdlog::warn("inode_id={} has no known path: {}", inode_id, result.error().message);
+      }
+      // An object that has no other name keeps its former one.
+      if (const auto removed = removed_links_.find(inode_id); removed != removed_links_.end()) {
+        add_link(inode_id, removed->second.parent_id, removed->second.name);
       }
       add_link(inode_id, kRootInodeId, fmt::format("inode-{}", inode_id));
     }
@@ -52,20 +54,31 @@ void ChangePathResolver::add_link(InodeId child_id, InodeId parent_id, std::stri
 }
 
 Result<void> ChangePathResolver::load_committed_links(InodeId inode_id) {
-  InodeId parent_id = 0;
+  std::vector<InodeId> parent_ids;
   RETURN_IF_ERROR(connection_.run_operation([&](client::Operation& operation) -> Result<void> {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-    parent_id = access->parent_ids().empty() ? 0 : access->parent_ids(0);
+    parent_ids.assign(access->parent_ids().begin(), access->parent_ids().end());
     return {};
   }));
-  if (parent_id == 0 || !listed_directory_ids_.insert(parent_id).second) {
+  for (const InodeId parent_id : parent_ids) {
+    if (!links_.contains(inode_id)) {
+      RETURN_IF_ERROR(load_directory(parent_id));
+    }
+  }
+  return {};
+}
+
+Result<void> ChangePathResolver::load_directory(InodeId parent_id) {
+  if (!listed_directory_ids_.insert(parent_id).second) {
     return {};
   }
   for (uint64_t position = kFirstEntryPosition, previous = 0; position != previous;) {
     previous = position;
     RETURN_IF_ERROR(connection_.run_operation([&](client::Operation& operation) {
       return operation.list_entries(parent_id, position, [&](const client::EntryView& entry) {
-        add_link(entry.child_id, parent_id, entry.name);
+        if (!changed_entries_.contains({parent_id, std::string(entry.name)})) {
+          add_link(entry.child_id, parent_id, entry.name);
+        }
         position = entry.position + 1;
         return true;
       });

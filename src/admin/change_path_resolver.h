@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "admin/admin_connection.h"
 
@@ -26,11 +27,14 @@ class ChangePathResolver {
   };
 
   void add_link(InodeId child_id, InodeId parent_id, std::string_view name);
-  // Adds the links of the committed parent of `inode_id`.
+  // Adds the links of the committed parents of `inode_id`, until one is its own.
   Result<void> load_committed_links(InodeId inode_id);
+  Result<void> load_directory(InodeId parent_id);
 
   AdminConnection& connection_;
   std::map<InodeId, Link> links_;
+  std::map<InodeId, Link> removed_links_;
+  std::set<std::pair<InodeId, std::string>> changed_entries_;  // As parent and name.
   std::set<InodeId> listed_directory_ids_;
 };
 

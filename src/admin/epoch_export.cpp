@@ -9,6 +9,8 @@
 #include <utility>
 
 #include "admin/change_path_resolver.h"
+#include "model/block_set.h"
+#include "model/file_allocation.h"
 #include "storage/file.h"
 
 namespace epochfs::admin {
@@ -17,11 +19,67 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
+constexpr uint64_t kChunkBlockCount = kMiB / kBlockBytes;
+
 bool has_new_content(const proto::ObjectChange& change) {
   const bool is_new_file =
       !change.has_expected_version() && change.access().type() == proto::FILE_TYPE_REGULAR;
   const bool is_deleted = change.has_access() && change.access().parent_ids().empty();
-  return !is_deleted && (is_new_file || change.has_truncation_offset() || !change.writes().empty());
+  return !is_deleted && (is_new_file || change.has_truncation_offset() ||
+                         !change.writes().empty() || !change.punched_blocks().empty());
+}
+
+// As offset and length. They precede the writes.
+json list_erased_ranges(const proto::ObjectChange& change) {
+  json ranges = json::array();
+  const auto add_range = [&](uint64_t offset, uint64_t end_offset) {
+    end_offset = std::min(end_offset, change.status().size_bytes());
+    if (offset < end_offset) {
+      ranges.push_back({offset, end_offset - offset});
+    }
+  };
+  for (int index = 0; index < get_run_count(change.punched_blocks()); ++index) {
+    const BlockRun run = get_run(change.punched_blocks(), index);
+    add_range(run.begin * kBlockBytes, run.end * kBlockBytes);
+  }
+  if (change.has_truncation_offset()) {
+    add_range(change.truncation_offset(), UINT64_MAX);
+  }
+  return ranges;
+}
+
+struct DataChunk {
+  uint64_t offset = 0;
+  std::string data;  // Empty at the end of the file.
+};
+
+// Reads the next committed data from `offset` on that `change` has not erased. Fails if the file no
+// longer has the version that `change` modifies.
+Result<DataChunk> read_base_chunk(client::Operation& operation, const proto::ObjectChange& change,
+                                  uint64_t offset, uint64_t base_bytes) {
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(change.inode_id()));
+  if (!google::protobuf::util::MessageDifferencer::Equals(view.status->version(),
+                                                          change.expected_version())) {
+    return make_error(std::errc::invalid_argument, "the file has another version");
+  }
+  const BlockSet& punched_blocks = change.punched_blocks();
+  for (uint64_t previous = UINT64_MAX; std::exchange(previous, offset) != offset;) {
+    offset =
+        std::max(offset, find_block(punched_blocks, offset / kBlockBytes, false) * kBlockBytes);
+    offset = find_data_offset(*view.status, offset).value_or(base_bytes);
+    if (offset >= base_bytes) {
+      return DataChunk{.offset = base_bytes};
+    }
+  }
+  const uint64_t block_index = offset / kBlockBytes;
+  const uint64_t end_index =
+      std::min(find_block(punched_blocks, block_index, true), block_index + kChunkBlockCount);
+  const uint64_t end_offset =
+      std::min({base_bytes, end_index * kBlockBytes,
+                find_hole_offset(*view.status, offset).value_or(base_bytes)});
+  ASSIGN_OR_RETURN(std::string data,
+                   operation.read_data(change.inode_id(), offset, end_offset - offset));
+  return DataChunk{offset, std::move(data)};
 }
 
 json describe_access(const proto::Access& access) {
@@ -78,9 +136,10 @@ class ChangeExporter {
     const fs::path temporary_path = directory_ / "content.tmp";
     ASSIGN_OR_RETURN(const storage::File file,
                      storage::File::open_path(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
-    const bool is_complete = copy_base_content(change, file).has_value();
+    ASSIGN_OR_RETURN(const bool is_complete, copy_base_content(change, file));
     if (!is_complete) {
       RETURN_IF_ERROR(file.truncate_to(0));
+      description["erased_ranges"] = list_erased_ranges(change);
     }
     for (const proto::DataWrite& write : change.writes()) {
       RETURN_IF_ERROR(file.write_range(write.offset(), write.data()));
@@ -106,29 +165,28 @@ class ChangeExporter {
     return make_system_error(fmt::format("cannot export path={:?}", path.string()));
   }
 
-  // Fails if the committed file no longer has the version that `change` modifies.
-  Result<void> copy_base_content(const proto::ObjectChange& change, const storage::File& file) {
+  // Returns false if the committed content cannot be read. An error concerns `file`.
+  Result<bool> copy_base_content(const proto::ObjectChange& change, const storage::File& file) {
     uint64_t base_bytes = change.has_expected_version() ? change.status().size_bytes() : 0;
     if (change.has_truncation_offset()) {
       base_bytes = std::min(base_bytes, change.truncation_offset());
     }
-    for (uint64_t offset = 0; offset < base_bytes; offset += client::kMaxTransferBytes) {
-      std::string data;
-      RETURN_IF_ERROR(connection_.run_operation([&](client::Operation& operation) -> Result<void> {
-        ASSIGN_OR_RETURN(const client::InodeView view, operation.get_attributes(change.inode_id()));
-        if (!google::protobuf::util::MessageDifferencer::Equals(view.status->version(),
-                                                                change.expected_version())) {
-          return make_error(std::errc::invalid_argument, "the file has another version");
-        }
-        base_bytes = std::min(base_bytes, std::max(view.status->size_bytes(), offset));
-        ASSIGN_OR_RETURN(
-            data, operation.read_data(change.inode_id(), offset,
-                                      std::min(client::kMaxTransferBytes, base_bytes - offset)));
-        return {};
-      }));
-      RETURN_IF_ERROR(file.write_range(offset, data));
+    for (uint64_t offset = 0; offset < base_bytes;) {
+      DataChunk chunk;
+      const Result<void> result =
+          connection_.run_operation([&](client::Operation& operation) -> Result<void> {
+            ASSIGN_OR_RETURN(chunk, read_base_chunk(operation, change, offset, base_bytes));
+            return {};
+          });
+      if (!result) {
+        return false;
+      }
+      if (chunk.data.find_first_not_of('\0') != std::string::npos) {
+        RETURN_IF_ERROR(file.write_range(chunk.offset, chunk.data));
+      }
+      offset = chunk.offset + chunk.data.size();
     }
-    return {};
+    return true;
   }
 
   AdminConnection& connection_;

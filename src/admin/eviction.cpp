@@ -18,8 +18,11 @@ Result<proto::Message> send_request(AdminConnection& connection, SessionId sessi
                                     proto::EvictionRequest request) {
   request.set_session_id(session_id);
   proto::Message message;
+  const bool is_transfer = request.has_read_after_sequence();
   *message.mutable_eviction_request() = std::move(request);
-  return connection.call_shard(get_shard_id(session_id), std::move(message));
+  const ShardId shard_id = get_shard_id(session_id);
+  return is_transfer ? connection.call_shard_while_connected(shard_id, std::move(message))
+                     : connection.call_shard(shard_id, std::move(message));
 }
 
 }  // namespace

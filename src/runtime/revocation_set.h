@@ -8,6 +8,8 @@
 
 namespace epochfs {
 
+inline constexpr uint32_t kRevocationServiceId = (1U << 16U) + 1;  // Follows kCacheServiceId.
+
 // The ids of the revoked credentials, as far as a server or a client knows them. It only grows.
 class RevocationSet {
  public:

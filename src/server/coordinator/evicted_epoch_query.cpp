@@ -1,11 +1,12 @@
 #include "server/coordinator/evicted_epoch_query.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace epochfs::server {
 namespace {
 
-constexpr Duration kEdgeTimeout = std::chrono::seconds(15);
+constexpr Duration kReachabilityCheckInterval = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -25,7 +26,14 @@ EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const RevocationSet&
       handle_reply(edge_index, link.get_credential_id(), std::move(reply));
     });
   }
-  timer_.start_once(kEdgeTimeout, [this] { finish_query({}); });
+  timer_.start_periodic(kReachabilityCheckInterval, [this] {
+    const auto may_answer = [](const EdgeLink& link) {
+      return link.is_waiting() && !link.is_unreachable();
+    };
+    if (!requester_.is_connected() || std::ranges::none_of(links_, may_answer)) {
+      finish_query({});
+    }
+  });
 }
 
 void EvictedEpochQuery::handle_reply(size_t edge_index, uint64_t credential_id,
