@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <regex>
 #include <vector>
 
 #include "base/whole_file.h"
@@ -35,6 +36,37 @@ std::string shorten_name(const std::string& name) {
   return name.substr(0, net::kMaxCredentialNameBytes - suffix.size()) + suffix;
 }
 
+// An address that is added again has the directory of its earlier node.
+void remove_revoked_credential(const fs::path& authority_directory, const fs::path& path) {
+  const Result<net::CertificateAuthority> authority =
+      net::CertificateAuthority::open(authority_directory);
+  const Result<proto::Credential> credential = net::read_credential(path);
+  if (authority && credential && authority->is_revoked(credential->credential_id())) {
+    fs::remove(path);
+  }
+}
+
+// Keeps the administrator's edits, except for --listen if the cluster file has a new address.
+Result<std::string> make_options_text(const fs::path& path, const NodeBundle& bundle,
+                                      const std::string& config_text) {
+  if (!fs::exists(path / "options")) {
+    return fmt::format("# Further options of {}; see `man epochfs`.\nOPTIONS=\"{}\"\n", bundle.name,
+                       bundle.arguments);
+  }
+  ASSIGN_OR_RETURN(std::string text, read_whole_file(path / "options"));
+  const auto has_address = [&](const std::string& config) {
+    return config.find(fmt::format("\"{}\"", bundle.address)) != std::string::npos ||
+           config.find(fmt::format("'{}'", bundle.address)) != std::string::npos;
+  };
+  if (has_address(config_text) &&
+      !has_address(read_whole_file(path / "cluster.toml").value_or(config_text))) {
+    text = std::regex_replace(text, std::regex(R"( *--listen[ =][^\s"']+)"), "");
+    text = std::regex_replace(text, std::regex("--id[ =][0-9]+"),
+                              "$&" + format_listen_option(bundle.address, /*is_required=*/false));
+  }
+  return text;
+}
+
 }  // namespace
 
 NodeBundle make_server_bundle(ServerId server_id, const std::string& address, bool is_added) {
@@ -59,6 +91,7 @@ Result<void> write_node_bundles(const fs::path& directory, const fs::path& confi
       {"admin", proto::ROLE_CLIENT, directory / "admin.pem"}};
   for (const NodeBundle& bundle : bundles) {
     credentials.push_back({bundle.name, bundle.role, directory / bundle.name / "credential.pem"});
+    remove_revoked_credential(directory / "authority", credentials.back().path);
   }
   RETURN_IF_ERROR(net::issue_missing_credentials(directory / "authority", credentials));
 
@@ -66,13 +99,9 @@ Result<void> write_node_bundles(const fs::path& directory, const fs::path& confi
     const fs::path path = directory / bundle.name;
     // The service user reads the cluster file, whatever the umask is here.
     fs::permissions(path, fs::perms::others_read | fs::perms::others_exec, fs::perm_options::add);
+    ASSIGN_OR_RETURN(const std::string options_text, make_options_text(path, bundle, config_text));
+    RETURN_IF_ERROR(replace_file(path / "options", options_text));
     RETURN_IF_ERROR(replace_file(path / "cluster.toml", config_text));
-    if (!fs::exists(path / "options")) {
-      RETURN_IF_ERROR(
-          replace_file(path / "options",
-                       fmt::format("# Further options of {}; see `man epochfs`.\nOPTIONS=\"{}\"\n",
-                                   bundle.name, bundle.arguments)));
-    }
     fmt::print("Copy {}/ to /etc/epochfs/{}/ on {}\n", path.string(),
                bundle.role == proto::ROLE_SERVER ? "server" : "edge",
                bundle.address.substr(0, bundle.address.rfind(':')));

@@ -5,7 +5,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_connection.h"
+#include "admin/revocation.h"
 #include "cli/command.h"
 #include "config/cluster_config.h"
 #include "model/cluster_map.h"
@@ -24,16 +24,18 @@ struct IssueOptions {
   std::vector<uint32_t> group_ids;
 };
 
-struct ListOptions {
+struct AuthorityOptions {
   std::string authority_directory;
+  std::filesystem::path config_path;
+  std::filesystem::path credential_path;
+};
+
+struct ListOptions : AuthorityOptions {
   bool is_json = false;
 };
 
-struct RevokeOptions {
-  std::string authority_directory;
+struct RevokeOptions : AuthorityOptions {
   uint64_t credential_id = 0;
-  std::filesystem::path config_path;
-  std::filesystem::path credential_path;
 };
 
 constexpr std::string_view kRolePrefix = "ROLE_";
@@ -72,13 +74,13 @@ Result<void> issue_credential(const IssueOptions& options) {
   return {};
 }
 
-void print_table(const net::CertificateAuthority& authority,
+void print_table(const std::set<uint64_t>& revoked_ids,
                  const std::vector<proto::Credential>& credentials) {
   constexpr std::string_view kRowFormat = "{:<19}  {:<6}  {:<20}  {}\n";
   fmt::print(kRowFormat, "ID", "ROLE", "NAME", "ACTS FOR");
   for (const proto::Credential& credential : credentials) {
     std::string principals = "-";
-    if (authority.is_revoked(credential.credential_id())) {
+    if (revoked_ids.contains(credential.credential_id())) {
       principals = "nobody (revoked)";
     } else if (credential.may_act_as_root()) {
       principals = "root and everyone";
@@ -91,7 +93,7 @@ void print_table(const net::CertificateAuthority& authority,
   }
 }
 
-void print_json(const net::CertificateAuthority& authority,
+void print_json(const std::set<uint64_t>& revoked_ids,
                 const std::vector<proto::Credential>& credentials) {
   nlohmann::json rows = nlohmann::json::array();
   for (const proto::Credential& credential : credentials) {
@@ -103,17 +105,53 @@ void print_json(const net::CertificateAuthority& authority,
         {"may_act_as_root", credential.may_act_as_root()},
         {"user_ids", credential.user_ids()},
         {"group_ids", credential.group_ids()},
-        {"is_revoked", authority.is_revoked(credential.credential_id())},
+        {"is_revoked", revoked_ids.contains(credential.credential_id())},
     });
   }
   fmt::print("{}\n", rows.dump());
+}
+
+std::set<uint64_t> list_revoked_ids(const net::CertificateAuthority& authority,
+                                    const std::vector<proto::Credential>& credentials) {
+  std::set<uint64_t> revoked_ids;
+  for (const proto::Credential& credential : credentials) {
+    if (authority.is_revoked(credential.credential_id())) {
+      revoked_ids.insert(credential.credential_id());
+    }
+  }
+  return revoked_ids;
+}
+
+// A credential admits only servers of its own authority.
+Result<std::unique_ptr<admin::AdminConnection>> connect_to_cluster(
+    const AuthorityOptions& options, const net::CertificateAuthority& authority) {
+  ASSIGN_OR_RETURN(const bool is_issuer, authority.is_issuer_of(options.credential_path));
+  if (!is_issuer) {
+    return make_error(std::errc::invalid_argument,
+                      "--credential {:?} is for another cluster than the authority in {:?}",
+                      options.credential_path.string(), options.authority_directory);
+  }
+  ASSIGN_OR_RETURN(config::ClusterConfig config, config::load_cluster_config(options.config_path));
+  return admin::AdminConnection::create(std::move(config.cluster_map), options.credential_path);
 }
 
 Result<void> list_credentials(const ListOptions& options) {
   ASSIGN_OR_RETURN(const auto authority,
                    net::CertificateAuthority::open(options.authority_directory));
   ASSIGN_OR_RETURN(const auto credentials, authority.list_credentials());
-  (options.is_json ? print_json : print_table)(authority, credentials);
+  std::set<uint64_t> revoked_ids = list_revoked_ids(authority, credentials);
+  if (!options.config_path.empty() && !options.credential_path.empty() && !revoked_ids.empty()) {
+    ASSIGN_OR_RETURN(const auto connection, connect_to_cluster(options, authority));
+    ASSIGN_OR_RETURN(const std::set<uint64_t> refused_ids,
+                     admin::send_revocations(*connection, {}));
+    if (!std::ranges::includes(refused_ids, revoked_ids)) {
+      fmt::print(stderr,
+                 "epochfs: warning: the cluster has lost revocations; any `credential revoke` "
+                 "repeats all of them\n");
+    }
+    revoked_ids = refused_ids;
+  }
+  (options.is_json ? print_json : print_table)(revoked_ids, credentials);
   return {};
 }
 
@@ -127,26 +165,30 @@ Result<void> revoke_credential(const RevokeOptions& options) {
     return make_error(std::errc::invalid_argument, "the authority in {:?} never issued ID {}",
                       options.authority_directory, options.credential_id);
   }
+  ASSIGN_OR_RETURN(const auto connection, connect_to_cluster(options, authority));
   if (revoked->role() == proto::ROLE_SERVER) {
-    return make_error(
-        std::errc::invalid_argument,
-        "ID {} has the role {}, and only a client's or an edge's credential can be revoked",
-        options.credential_id, format_role(revoked->role()));
+    RETURN_IF_ERROR(admin::check_no_server_uses(*connection, options.credential_id));
   }
-  ASSIGN_OR_RETURN(config::ClusterConfig config, config::load_cluster_config(options.config_path));
-  ASSIGN_OR_RETURN(
-      const std::unique_ptr<admin::AdminConnection> connection,
-      admin::AdminConnection::create(std::move(config.cluster_map), options.credential_path));
   if (revoked->role() == proto::ROLE_EDGE &&
       !has_format_version(connection->get_cluster_map(), 2)) {
     return make_error(
         std::errc::protocol_not_supported,
         "servers of version 0.1.0 ignore the revocation of an edge; upgrade them first");
   }
-  proto::Message request;
-  request.mutable_revocations()->add_credential_ids(options.credential_id);
-  RETURN_IF_ERROR(connection->call_shard(kRootShardId, std::move(request)));
+  // A cluster that was restored onto other machines lacks the earlier revocations. It may have
+  // regained a server that was removed after the backup.
+  std::set<uint64_t> revoked_ids = list_revoked_ids(authority, credentials);
+  for (const proto::Credential& credential : credentials) {
+    if (credential.role() == proto::ROLE_SERVER &&
+        revoked_ids.contains(credential.credential_id()) &&
+        !admin::check_no_server_uses(*connection, credential.credential_id())) {
+      revoked_ids.erase(credential.credential_id());
+    }
+  }
+  revoked_ids.insert(options.credential_id);
+  RETURN_IF_ERROR(admin::send_revocations(*connection, revoked_ids));
   RETURN_IF_ERROR(authority.record_revocation(options.credential_id));
+  RETURN_IF_ERROR(admin::wait_for_revocation(*connection, options.credential_id));
   fmt::print("Revoked credential {} of {:?}.\n", options.credential_id, revoked->name());
   return {};
 }
@@ -193,12 +235,17 @@ void add_list_command(CLI::App& parent) {
   const auto options = std::make_shared<ListOptions>();
   add_directory_argument(command, options->authority_directory);
   command.add_flag("--json", options->is_json, "Print a JSON array");
+  command.footer("With --config and --credential, the cluster says which credentials are revoked.");
+  add_administrator_options(command, options->config_path, options->credential_path);
+  for (const char* name : {"--config", "--credential"}) {
+    command.get_option(name)->required(false);
+  }
   set_command_action(command, [options] { return list_credentials(*options); });
 }
 
 void add_revoke_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
-      "revoke", "Make the cluster refuse a client's or an edge's credential");
+      "revoke", "Make the cluster refuse a credential that none of its servers uses");
   const auto options = std::make_shared<RevokeOptions>();
   add_directory_argument(command, options->authority_directory);
   command.add_option("ID", options->credential_id, "As `credential list` prints it")->required();

@@ -102,6 +102,7 @@ Result<void> run_edge(const EdgeOptions& options) {
   });
   // In the background, so that no save waits for a task of the cache.
   node_options.on_revocations = [&](const proto::CredentialRevocations& revocations) {
+    daemon.network->add_revocations(revocations);
     runtime.run_in_background(
         [&, revocations] {
           cache_runtime.run_serialized([&] { cache->add_revocations(revocations); });

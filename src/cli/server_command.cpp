@@ -12,6 +12,8 @@
 #include "config/cluster_config.h"
 #include "config/quantity.h"
 #include "config/stored_cluster_map.h"
+#include "runtime/revocation_set.h"
+#include "server/host/revocation_service.h"
 #include "server/host/server_host.h"
 #include "server/shard_metrics.h"
 #include "shared_cache/cache_service.h"
@@ -119,6 +121,9 @@ Result<void> run_server(const ServerOptions& options) {
     delta_cache.emplace(cache_runtime, fit_delta_cache_to_disk(options, config.name,
                                                                daemon.disk_bytes - capacity_bytes));
   });
+  net::ThreadedRuntime& revocation_runtime = daemon.network->create_runtime(kRevocationServiceId);
+  std::optional<server::RevocationService> revocation_service;
+  revocation_runtime.run_serialized([&] { revocation_service.emplace(revocation_runtime); });
   const absl::Cleanup stop_threads = [&platform] { platform.stop_threads(); };
   RETURN_IF_ERROR(host.start_nodes());
   RETURN_IF_ERROR(daemon.network->start_listening());
@@ -144,7 +149,18 @@ void add_server_command(CLI::App& parent) {
   add_size_option(command, "--delta-cache", options->delta_cache_limit_bytes,
                   "Disk space for the bases of uploaded deltas, or 0 for none")
       ->default_str("64GiB");
-  set_command_action(command, [options] { return run_server(*options); });
+  net::NetworkNodeOptions& network = options->daemon.network;
+  command
+      .add_option("--revocation-file", network.revocation_path,
+                  "Keeps the revocations across a restore of the data directory (default: the "
+                  "credential's path with the suffix .revocations)")
+      ->type_name("FILE");
+  set_command_action(command, [options, &network] {
+    if (network.revocation_path.empty()) {
+      network.revocation_path = network.credential_path.string() + ".revocations";
+    }
+    return run_server(*options);
+  });
 }
 
 }  // namespace epochfs::cli

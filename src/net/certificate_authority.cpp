@@ -109,6 +109,12 @@ Result<std::vector<proto::Credential>> CertificateAuthority::list_credentials() 
   return credentials;
 }
 
+Result<bool> CertificateAuthority::is_issuer_of(
+    const std::filesystem::path& credential_path) const {
+  ASSIGN_OR_RETURN(const PemBundle bundle, read_pem_bundle(credential_path));
+  return X509_verify(bundle.certificates.front().get(), bundle_->key.get()) == 1;
+}
+
 Result<void> CertificateAuthority::record_revocation(uint64_t credential_id) const {
   return replace_file(get_revocation_path(credential_id), "");
 }

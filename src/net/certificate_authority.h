@@ -31,6 +31,8 @@ class CertificateAuthority {
   // Returns the issued credentials, ordered by name and credential_id.
   [[nodiscard]] Result<std::vector<proto::Credential>> list_credentials() const;
 
+  [[nodiscard]] Result<bool> is_issuer_of(const std::filesystem::path& credential_path) const;
+
   // Notes in the directory that the cluster refuses the credential. It may be noted already.
   [[nodiscard]] Result<void> record_revocation(uint64_t credential_id) const;
   [[nodiscard]] bool is_revoked(uint64_t credential_id) const;

@@ -2,10 +2,11 @@
 
 namespace epochfs::net {
 
-NetworkConnection::NetworkConnection(EventLoop& loop, std::string peer_address,
-                                     proto::Credential peer_credential,
+NetworkConnection::NetworkConnection(EventLoop& loop, RevocationRegistry& revocations,
+                                     std::string peer_address, proto::Credential peer_credential,
                                      std::shared_ptr<TrafficCounters> counters)
     : loop_(loop),
+      revocations_(revocations),
       peer_address_(std::move(peer_address)),
       peer_credential_(std::move(peer_credential)),
       counters_(std::move(counters)) {}
@@ -36,7 +37,7 @@ void NetworkConnection::set_handlers(Handlers handlers) {
 }
 
 void NetworkConnection::send_shared_message(std::shared_ptr<const proto::Message> message) {
-  if (const std::shared_ptr<Channel> channel = find_channel()) {
+  if (const std::shared_ptr<Channel> channel = find_channel(); channel && !is_peer_revoked()) {
     channel->send_message(std::move(message));
   }
 }
@@ -53,7 +54,24 @@ std::shared_ptr<Channel> NetworkConnection::find_channel() const {
   return loop_.check_is_running() ? channel_.lock() : nullptr;
 }
 
+bool NetworkConnection::is_peer_revoked() {
+  const Result<void> result = revocations_.check_peer(peer_credential_);
+  if (const std::shared_ptr<Channel> channel = result ? nullptr : find_channel()) {
+    channel->request_close();
+    channel_.reset();
+    loop_.post_task(
+        lifetime_.guard_callback([this, error = result.error()] { handle_close(error); }));
+  }
+  return !result;
+}
+
 void NetworkConnection::handle_message(proto::Message message) {
+  if (is_peer_revoked()) {
+    return;
+  }
+  if (message.has_revocations() && peer_credential_.role() == proto::ROLE_SERVER) {
+    revocations_.add_revocations(message.revocations());
+  }
   if (const auto handlers = handlers_; handlers->on_message) {
     handlers->on_message(std::move(message));
   }

@@ -5,6 +5,7 @@
 
 #include "base/lifetime.h"
 #include "net/channel.h"
+#include "net/revocation_registry.h"
 #include "runtime/connection.h"
 
 namespace epochfs::net {
@@ -12,8 +13,8 @@ namespace epochfs::net {
 // The runtime's side of a connection. Its methods require the loop's mutex.
 class NetworkConnection final : public Connection {
  public:
-  NetworkConnection(EventLoop& loop, std::string peer_address, proto::Credential peer_credential,
-                    std::shared_ptr<TrafficCounters> counters);
+  NetworkConnection(EventLoop& loop, RevocationRegistry& revocations, std::string peer_address,
+                    proto::Credential peer_credential, std::shared_ptr<TrafficCounters> counters);
   ~NetworkConnection() override;
 
   // Creates the I/O side, which the caller must start. Called at most once.
@@ -29,10 +30,13 @@ class NetworkConnection final : public Connection {
 
  private:
   [[nodiscard]] std::shared_ptr<Channel> find_channel() const;
+  // If so, it closes the connection.
+  [[nodiscard]] bool is_peer_revoked();
   void handle_message(proto::Message message);
   void handle_close(const Error& error);
 
   EventLoop& loop_;
+  RevocationRegistry& revocations_;
   const std::string peer_address_;
   proto::Credential peer_credential_;
   const std::shared_ptr<TrafficCounters> counters_;

@@ -45,6 +45,10 @@ class AsioNetworkNode final : public NetworkNode {
     return {};
   }
 
+  Result<void> use_revocation_file(const std::filesystem::path& path) {
+    return resources_.revocations.use_file(path);
+  }
+
   Result<void> bind_listener(const std::string& address) {
     listener_ = std::make_unique<TcpListener>(
         resources_.bulk_threads, std::bind_front(&AsioNetworkNode::authenticate_stream, this));
@@ -63,6 +67,10 @@ class AsioNetworkNode final : public NetworkNode {
 
   void stop() override {
     std::call_once(stop_flag_, [this] { stop_threads(); });
+  }
+
+  void add_revocations(const proto::CredentialRevocations& revocations) override {
+    resources_.revocations.add_revocations(revocations);
   }
 
   const proto::Credential& get_credential() const override {
@@ -84,6 +92,12 @@ class AsioNetworkNode final : public NetworkNode {
   void route_stream(const std::string& peer_address, Result<EstablishedStream> established) {
     if (!established) {
       log_refusal(peer_address, established.error());
+      return;
+    }
+    if (const Result<void> result = resources_.revocations.check_peer(established->peer_credential);
+        !result) {
+      log_refusal(peer_address, result.error());
+      refuse_stream(*established->stream, result.error().message);
       return;
     }
     const uint32_t service_id = established->hello.service_id();
@@ -132,6 +146,9 @@ Result<std::unique_ptr<NetworkNode>> NetworkNode::create(const NetworkNodeOption
   ASSIGN_OR_RETURN(TlsContext tls_context, load_tls_context(options.credential_path));
   auto node =
       std::make_unique<AsioNetworkNode>(std::move(tls_context), choose_bulk_thread_count(options));
+  if (!options.revocation_path.empty()) {
+    RETURN_IF_ERROR(node->use_revocation_file(options.revocation_path));
+  }
   if (!options.link_conditions_path.empty()) {
     RETURN_IF_ERROR(node->enable_link_emulation(options.link_conditions_path, options.node_name));
   }

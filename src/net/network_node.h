@@ -19,6 +19,7 @@ struct NetworkNodeOptions {
   bool is_listening_deferred = false;
   // Threads for bulk connections and handshakes. 0 derives the number from the core count.
   uint32_t bulk_thread_count = 0;
+  std::filesystem::path revocation_path;  // Optional. See RevocationRegistry::use_file.
 
   // If set, outgoing connections are shaped as this LinkConditions file says.
   std::filesystem::path link_conditions_path;
@@ -52,6 +53,9 @@ class NetworkNode {
   // joins all threads. Afterwards no callback runs, and Runtime and Connection methods have no
   // effect. Idempotent. Must not be called from a task.
   virtual void stop() = 0;
+
+  // No message passes to or from a revoked server. Those that a server sends need no call.
+  virtual void add_revocations(const proto::CredentialRevocations& revocations) = 0;
 
   [[nodiscard]] virtual const proto::Credential& get_credential() const = 0;
   // Returns the bound HOST:PORT, or an empty string without a listener.

@@ -30,9 +30,16 @@ void establish_channel(NodeResources& resources, const ConnectOptions& options,
   const asio::any_io_executor strand = asio::make_strand(resources.bulk_threads.get_executor());
   const IoDeadline deadline =
       std::chrono::steady_clock::now() + std::min(options.idle_timeout, kMaxConnectTimeout);
-  const HandshakeHandler on_established = [channel](Result<EstablishedStream> established) {
-    channel->start_transfer(std::move(established));
-  };
+  const HandshakeHandler on_established =
+      [channel, &revocations = resources.revocations](Result<EstablishedStream> established) {
+        if (const Result<void> result =
+                established ? revocations.check_peer(established->peer_credential) : Result<void>();
+            !result) {
+          established->stream->close();
+          established = tl::unexpected(result.error());
+        }
+        channel->start_transfer(std::move(established));
+      };
   resources.connect_stream(
       strand, options.address, deadline,
       [=, &context = resources.tls_context](Result<std::unique_ptr<ByteStream>> stream) {
@@ -69,8 +76,9 @@ void ServiceRuntime::run_accept_handler(EstablishedStream established, std::stri
                   fmt::format("service_id={} accepts no connections", service_id_));
     return;
   }
-  auto connection = std::make_unique<NetworkConnection>(
-      loop_, std::move(peer_address), established.peer_credential, established.counters);
+  auto connection =
+      std::make_unique<NetworkConnection>(loop_, resources_.revocations, std::move(peer_address),
+                                          established.peer_credential, established.counters);
   const std::shared_ptr<Channel> channel =
       connection->create_channel(resources_.bulk_threads, established.hello);
   channel->start_transfer(std::move(established));
@@ -130,8 +138,8 @@ void ServiceRuntime::run_in_background(Task work, Task on_done) {
 
 std::unique_ptr<Connection> ServiceRuntime::connect(const ConnectOptions& options) {
   const auto counters = std::make_shared<TrafficCounters>();
-  auto connection =
-      std::make_unique<NetworkConnection>(loop_, options.address, proto::Credential(), counters);
+  auto connection = std::make_unique<NetworkConnection>(
+      loop_, resources_.revocations, options.address, proto::Credential(), counters);
   if (loop_.check_is_running()) {
     establish_channel(resources_, options, counters,
                       connection->create_channel(resources_.bulk_threads, make_hello(options)));

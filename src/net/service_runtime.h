@@ -3,6 +3,7 @@
 #include "net/background_pool.h"
 #include "net/event_loop.h"
 #include "net/handshake.h"
+#include "net/revocation_registry.h"
 #include "net/threaded_runtime.h"
 #include "net/timer_queue.h"
 
@@ -13,6 +14,7 @@ struct NodeResources {
   TlsContext tls_context;
   IoThreads bulk_threads;  // They also run the listener and all handshakes.
   StreamConnector connect_stream;
+  RevocationRegistry revocations;
 };
 
 // The runtime of one service id.
@@ -40,6 +42,9 @@ class ServiceRuntime final : public ThreadedRuntime {
   void run_in_background(Task work, Task on_done) override;
   [[nodiscard]] std::unique_ptr<Connection> connect(const ConnectOptions& options) override;
   void set_accept_handler(AcceptHandler handler) override { accept_handler_ = std::move(handler); }
+  [[nodiscard]] std::optional<proto::CredentialRevocations> list_revocations() const override {
+    return resources_.revocations.list_revocations();
+  }
 
  private:
   void run_accept_handler(EstablishedStream established, std::string peer_address);

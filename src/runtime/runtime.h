@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/units.h"
@@ -42,6 +43,11 @@ class Runtime {
   [[nodiscard]] virtual std::unique_ptr<Connection> connect(const ConnectOptions& options) = 0;
   // Receives the authenticated connections that name this runtime's service id.
   virtual void set_accept_handler(AcceptHandler handler) = 0;
+  // Those that servers have sent to any service of this node. A server keeps them across a restore.
+  // Absent if the runtime's servers have no RevocationService, as in the simulator.
+  [[nodiscard]] virtual std::optional<proto::CredentialRevocations> list_revocations() const {
+    return {};
+  }
 };
 
 }  // namespace epochfs

@@ -220,7 +220,7 @@ def test_revocation_ends_a_mount_and_outlasts_a_restart(workstation):
     authority, restricted = cluster.directory / "authority", cluster.directory / "workstation"
     ids = {name: row["credential_id"] for name, row in list_credentials(authority).items()}
     assert "never issued" in revoke_credential(cluster, 1).stderr
-    assert "only a client's" in revoke_credential(cluster, ids["server-0"]).stderr
+    assert "uses ID" in revoke_credential(cluster, ids["server-0"]).stderr
     assert "may act as root" in revoke_credential(cluster, ids["admin"], "alice.pem").stderr
     assert not is_listing_denied(restricted)
 

@@ -113,6 +113,26 @@ TEST_P(ConnectionTest, PeerWithAnotherRoleIsRejected) {
               HasSubstr("has role ROLE_SERVER; expected ROLE_EDGE"));
 }
 
+TEST_P(ConnectionTest, RevokedServerLosesItsConnectionsAndGetsNoNewOne) {
+  TestNode other(network.make_node_options("other", proto::ROLE_SERVER));
+  ConnectOptions reverse_options = options;
+  reverse_options.address = other.get_node().get_listen_address();
+  TestEndpoint& outgoing = other.connect(options);
+  outgoing.send_message({});
+  TestEndpoint& incoming = server.wait_for_connection();
+  incoming.messages.wait_for_value();
+
+  proto::CredentialRevocations revocations;
+  revocations.add_credential_ids(other.get_node().get_credential().credential_id());
+  server.get_node().add_revocations(revocations);
+
+  outgoing.send_message({});
+  EXPECT_THAT(incoming.errors.wait_for_value().message, HasSubstr("is revoked"));
+  EXPECT_THAT(other.connect(options).errors.wait_for_value().message, HasSubstr("is revoked"));
+  EXPECT_THAT(server.connect(reverse_options).errors.wait_for_value().message,
+              HasSubstr("is revoked"));
+}
+
 TEST_P(ConnectionTest, PeerOfAnotherAuthorityIsRejected) {
   const TestNetwork other_network;
   TestNode other_client(other_network.make_node_options("client", proto::ROLE_CLIENT));

@@ -13,7 +13,7 @@
 namespace epochfs::server {
 namespace {
 
-constexpr Duration kEdgeRetryDelay = std::chrono::seconds(1);
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -22,6 +22,10 @@ RevocationList::RevocationList(ShardContext& context, Task on_revoked)
   if (const auto stored = load_message_record<proto::CredentialRevocations>(
           context.get_records(), encode_record_key(RecordPrefix::kRevocations))) {
     revocations_.add_revocations(*stored);
+  }
+  if (const auto kept = context.get_runtime().list_revocations();
+      kept && revocations_.add_revocations(*kept)) {
+    context.get_runtime().post_task(lifetime_.guard_callback([this] { store_list(); }));
   }
   handle_map_change();
 }
@@ -32,14 +36,27 @@ void RevocationList::handle_map_change() {
   }
   const proto::ClusterMap& map = context_.get_cluster_map();
   std::set<std::string> new_addresses = list_all_edge_addresses(map);
-  edge_feeds_.remove_if(
-      [&](const EdgeFeed& feed) { return new_addresses.erase(feed.address) == 0; });
+  std::set<std::string> server_addresses;
+  for (int server_id = 0; server_id < map.server_addresses_size(); ++server_id) {
+    if (!contains_server(map.removed_server_ids(), server_id)) {
+      server_addresses.insert(map.server_addresses(server_id));
+    }
+  }
+  new_addresses.insert(server_addresses.begin(), server_addresses.end());
+  feeds_.remove_if([&](const NodeFeed& feed) { return new_addresses.erase(feed.address) == 0; });
   for (const std::string& address : new_addresses) {
-    edge_feeds_.emplace_back(context_.get_runtime(), address);
+    feeds_.emplace_back(context_.get_runtime(), address).is_server =
+        server_addresses.contains(address);
   }
   const bool has_new_shards = std::exchange(shard_count_, map.shards_size()) != map.shards_size();
   if (revocations_.get_count() != 0 && (has_new_shards || !new_addresses.empty())) {
     distribute_list();
+  } else if (context_.get_runtime().list_revocations()) {
+    for (NodeFeed& feed : feeds_) {
+      if (feed.is_server && new_addresses.contains(feed.address)) {
+        send_list_to_node(feed);
+      }
+    }
   }
 }
 
@@ -54,10 +71,21 @@ Result<void> RevocationList::check_credential(uint64_t credential_id) const {
 
 void RevocationList::add_revocations(const proto::CredentialRevocations& revocations) {
   if (revocations_.add_revocations(revocations)) {
-    context_.get_records().put_record(
-        encode_record_key(RecordPrefix::kRevocations),
-        serialize_message(revocations_.make_list_message().revocations()));
-    on_revoked_();
+    store_list();
+  }
+}
+
+void RevocationList::store_list() {
+  context_.get_records().put_record(
+      encode_record_key(RecordPrefix::kRevocations),
+      serialize_message(revocations_.make_list_message().revocations()));
+  on_revoked_();
+}
+
+void RevocationList::adopt_list_of_server(const proto::CredentialRevocations& revocations) {
+  if (revocations_.add_revocations(revocations)) {
+    store_list();
+    distribute_list();
   }
 }
 
@@ -110,25 +138,30 @@ void RevocationList::distribute_list() {
         });
   }
   context_.run_after_commit(lifetime_.guard_callback([this] {
-    for (EdgeFeed& feed : edge_feeds_) {
-      send_list_to_edge(feed);
+    for (NodeFeed& feed : feeds_) {
+      send_list_to_node(feed);
     }
   }));
 }
 
-void RevocationList::send_list_to_edge(EdgeFeed& feed) {
+void RevocationList::send_list_to_node(NodeFeed& feed) {
   if (feed.connection == nullptr) {
     feed.retry_timer.cancel();
-    feed.connection =
-        context_.get_runtime().connect({.address = feed.address, .peer_role = proto::ROLE_EDGE});
-    feed.connection->set_handlers({.on_message = [](const proto::Message&) {},
-                                   .on_closed =
-                                       [this, &feed](const Error&) {
-                                         feed.retry_timer.start_once(
-                                             kEdgeRetryDelay,
-                                             [this, &feed] { send_list_to_edge(feed); });
-                                         feed.connection.reset();
-                                       }});
+    feed.connection = context_.get_runtime().connect(
+        feed.is_server ? ConnectOptions{.address = feed.address, .service_id = kRevocationServiceId}
+                       : ConnectOptions{.address = feed.address, .peer_role = proto::ROLE_EDGE});
+    feed.connection->set_handlers(
+        {.on_message =
+             [this, &feed](const proto::Message& reply) {
+               if (feed.is_server) {
+                 adopt_list_of_server(reply.revocations());
+               }
+             },
+         .on_closed =
+             [this, &feed](const Error&) {
+               feed.retry_timer.start_once(kRetryDelay, [this, &feed] { send_list_to_node(feed); });
+               feed.connection.reset();
+             }});
   }
   feed.connection->send_message(revocations_.make_list_message());
 }

@@ -1,0 +1,77 @@
+#include "admin/revocation.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "model/cluster_map.h"
+
+namespace epochfs::admin {
+namespace {
+
+constexpr Duration kDistributionTimeout = std::chrono::seconds(30);
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+
+// Asks the leader of the root shard, because the map of another server may be outdated.
+Result<std::vector<std::string>> list_member_addresses(AdminConnection& connection) {
+  proto::Message request;
+  request.mutable_membership_request();
+  ASSIGN_OR_RETURN(const proto::Message reply, connection.call_shard(kRootShardId, request));
+  const proto::ClusterMap& map = reply.membership_status().cluster_map();
+  std::vector<std::string> addresses;
+  for (int server_id = 0; server_id < map.server_addresses_size(); ++server_id) {
+    if (!contains_server(map.removed_server_ids(), server_id)) {
+      addresses.push_back(map.server_addresses(server_id));
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Result<void> check_no_server_uses(AdminConnection& connection, uint64_t credential_id) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> addresses, list_member_addresses(connection));
+  for (const std::string& address : addresses) {
+    const Result<ServerCredentialReport> report = connection.query_credentials(address);
+    if (!report) {
+      return make_error(report.error().code,
+                        "server {} may use ID {}; start, upgrade or drain it first: {}", address,
+                        credential_id, report.error().message);
+    }
+    if (report->credential_id == credential_id) {
+      return make_error(std::errc::device_or_resource_busy,
+                        "server {} uses ID {}; drain it, or restart it with another credential",
+                        address, credential_id);
+    }
+  }
+  return {};
+}
+
+Result<std::set<uint64_t>> send_revocations(AdminConnection& connection,
+                                            const std::set<uint64_t>& credential_ids) {
+  proto::Message request;
+  request.mutable_revocations()->mutable_credential_ids()->Add(credential_ids.begin(),
+                                                               credential_ids.end());
+  ASSIGN_OR_RETURN(const proto::Message reply, connection.call_shard(kRootShardId, request));
+  const auto& all_ids = reply.revocations().credential_ids();
+  return std::set<uint64_t>(all_ids.begin(), all_ids.end());
+}
+
+Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credential_id) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> addresses, list_member_addresses(connection));
+  const auto is_awaited = [&](const std::string& address) {
+    const Result<ServerCredentialReport> report = connection.query_credentials(address);
+    return report && std::ranges::count(report->revocations.credential_ids(), credential_id) == 0;
+  };
+  for (const std::string& address : addresses) {
+    const auto deadline = std::chrono::steady_clock::now() + kDistributionTimeout;
+    for (; is_awaited(address); std::this_thread::sleep_for(kPollInterval)) {
+      if (std::chrono::steady_clock::now() >= deadline) {
+        return make_error(std::errc::timed_out, "server {} has not received the revocation yet",
+                          address);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace epochfs::admin

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <set>
+
+#include "admin/admin_connection.h"
+
+namespace epochfs::admin {
+
+// Fails if a server of the cluster uses `credential_id`, or does not prove that it uses another.
+[[nodiscard]] Result<void> check_no_server_uses(AdminConnection& connection,
+                                                uint64_t credential_id);
+
+// Adds `credential_ids`, which may be empty, to the cluster's revocations, and returns all of
+// those.
+[[nodiscard]] Result<std::set<uint64_t>> send_revocations(AdminConnection& connection,
+                                                          const std::set<uint64_t>& credential_ids);
+
+// Returns once each server that answers knows of the revocation.
+[[nodiscard]] Result<void> wait_for_revocation(AdminConnection& connection, uint64_t credential_id);
+
+}  // namespace epochfs::admin

@@ -1,0 +1,90 @@
+#include "net/revocation_registry.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include <cerrno>
+#include <sstream>
+
+#include "base/whole_file.h"
+
+namespace epochfs::net {
+namespace {
+
+constexpr std::string_view kFormatLine = "epochfs revocations version 1\n";
+
+std::string encode_revocations(const proto::CredentialRevocations& revocations) {
+  const std::string body =
+      fmt::format("{}{}\n", kFormatLine, fmt::join(revocations.credential_ids(), "\n"));
+  return fmt::format("{}checksum {:016x}\n", body, XXH3_64bits(body.data(), body.size()));
+}
+
+}  // namespace
+
+Result<void> RevocationRegistry::use_file(const std::filesystem::path& path) {
+  proto::CredentialRevocations revocations;
+  if (std::error_code error; std::filesystem::exists(path, error)) {
+    ASSIGN_OR_RETURN(const std::string text, read_whole_file(path));
+    std::istringstream stream(text);
+    stream.ignore(kFormatLine.size());
+    for (uint64_t credential_id = 0; stream >> credential_id;) {
+      revocations.add_credential_ids(credential_id);
+    }
+    if (text != encode_revocations(revocations)) {
+      return make_error(
+          std::errc::bad_message,
+          "{:?} is damaged or has another format than {:?}; replace it with that of another server",
+          path.string(), kFormatLine);
+    }
+  }
+  add_revocations(revocations);
+  const std::scoped_lock lock(file_mutex_);
+  path_ = path;
+  stored_count_ = revocations.credential_ids_size();
+  return {};
+}
+
+void RevocationRegistry::add_revocations(const proto::CredentialRevocations& revocations) {
+  {
+    const std::scoped_lock lock(mutex_);
+    credential_ids_.insert(revocations.credential_ids().begin(),
+                           revocations.credential_ids().end());
+    is_empty_ = credential_ids_.empty();
+  }
+  store_revocations();
+}
+
+proto::CredentialRevocations RevocationRegistry::list_revocations() const {
+  const std::scoped_lock lock(mutex_);
+  proto::CredentialRevocations revocations;
+  revocations.mutable_credential_ids()->Add(credential_ids_.begin(), credential_ids_.end());
+  return revocations;
+}
+
+Result<void> RevocationRegistry::check_peer(const proto::Credential& credential) const {
+  if (is_empty_ || credential.role() != proto::ROLE_SERVER) {
+    return {};
+  }
+  const std::scoped_lock lock(mutex_);
+  if (credential_ids_.contains(credential.credential_id())) {
+    return make_error(static_cast<std::errc>(EKEYREVOKED),
+                      "the server's credential_id={} is revoked", credential.credential_id());
+  }
+  return {};
+}
+
+// The shards store the list too, so a failure matters only for a later restore.
+void RevocationRegistry::store_revocations() {
+  const std::scoped_lock lock(file_mutex_);
+  const proto::CredentialRevocations revocations = list_revocations();
+  if (path_.empty() || revocations.credential_ids_size() == stored_count_) {
+    return;
+  }
+  if (const Result<void> result = replace_file(path_, encode_revocations(revocations)); !result) {
+    spdlog::error("cannot write the --revocation-file: {}", result.error().message);
+    return;
+  }
+  stored_count_ = revocations.credential_ids_size();
+}
+
+}  // namespace epochfs::net

@@ -1,0 +1,23 @@
+#include "server/host/revocation_service.h"
+
+#include <utility>
+
+namespace epochfs::server {
+
+RevocationService::RevocationService(Runtime& runtime) {
+  runtime.set_accept_handler([this, &runtime](std::unique_ptr<Connection> connection) {
+    const auto position = connections_.insert(connections_.end(), std::move(connection));
+    const auto send_list = [&runtime, position](const proto::Message& request) {
+      proto::Message reply;
+      reply.set_request_id(request.request_id());
+      *reply.mutable_revocations() =
+          runtime.list_revocations().value_or(proto::CredentialRevocations());
+      (*position)->send_message(std::move(reply));
+    };
+    (*position)->set_handlers(
+        {.on_message = send_list,
+         .on_closed = [this, position](const Error&) { connections_.erase(position); }});
+  });
+}
+
+}  // namespace epochfs::server

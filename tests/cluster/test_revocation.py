@@ -1,0 +1,67 @@
+"""Revocations of servers' credentials, and revocations across a restore."""
+
+import json
+import shutil
+
+import pytest
+from harness import run_epochfs, wait_until
+from test_trust import issue_credential, list_credentials, revoke_credential
+
+
+def get_cluster_options(cluster, credential="credentials/admin.pem"):
+    return [
+        f"--config={cluster.directory / 'cluster.toml'}",
+        f"--credential={cluster.directory / credential}",
+    ]
+
+
+def test_credential_of_a_removed_server_can_be_revoked(start_cluster):
+    cluster = start_cluster(
+        servers=2, shards=1, replicas=1, edges=0, mounts=0, **{"spare-servers": 1}
+    )
+    credentials = cluster.directory / "credentials"
+    credential_id = list_credentials(cluster.directory / "authority")["server-1"]["credential_id"]
+    assert "uses ID" in revoke_credential(cluster, credential_id).stderr
+    cluster.kill_node("server-1")
+    assert "may use ID" in revoke_credential(cluster, credential_id).stderr
+    cluster.run_admin("drain-server", 1)
+
+    wait_until(lambda: revoke_credential(cluster, credential_id).returncode == 0)
+
+    cluster.down()
+    shutil.copy(credentials / "server-1.pem", credentials / "server-2.pem")
+    cluster.up()
+    cluster.run_admin("add-server", cluster.get_address("server-2"))
+    status = json.loads(cluster.run_admin("status", "--json", "--wait=3s", check=False).stdout)
+    assert status["servers"][2]["state"] == "down"
+
+
+@pytest.mark.parametrize("has_same_machines", [True, False])
+def test_revocation_survives_a_restore(start_cluster, tmp_path, has_same_machines):
+    cluster = start_cluster(servers=3, shards=1, edges=0, mounts=0)
+    authority = cluster.directory / "authority"
+    for name in ("stolen", "other"):
+        issue_credential(authority, name, "--role", "client", "--root")
+    ids = {name: row["credential_id"] for name, row in list_credentials(authority).items()}
+
+    def is_refused():
+        options = get_cluster_options(cluster, "stolen.pem")
+        return "revoked" in run_epochfs("admin", "sessions", *options, check=False).stderr
+
+    cluster.down()
+    shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    cluster.up()
+    assert revoke_credential(cluster, ids["stolen"]).returncode == 0
+    cluster.down()
+    shutil.rmtree(cluster.directory / "data")
+    shutil.copytree(tmp_path / "backup", cluster.directory / "data")
+    # One server's list is enough.
+    for index in range(2 if has_same_machines else 3):
+        (cluster.directory / f"credentials/server-{index}.pem.revocations").unlink(missing_ok=True)
+    cluster.up()
+
+    if not has_same_machines:
+        result = run_epochfs("credential", "list", authority, *get_cluster_options(cluster))
+        assert "revoked" not in result.stdout and "lost revocations" in result.stderr
+        assert revoke_credential(cluster, ids["other"]).returncode == 0
+    wait_until(is_refused, timeout_seconds=30)
