@@ -92,6 +92,11 @@ bool CredentialRights::may_write(const proto::Access& access) const {
   return has_permissions(access, ACL_WRITE);
 }
 
+uint32_t CredentialRights::get_foreign_set_id_bits(const proto::Access& access) const {
+  return (is_owner(access) ? 0 : access.mode() & S_ISUID) |
+         (runs_as_group(access) && !has_group(access.group_id()) ? uint32_t{S_ISGID} : 0);
+}
+
 bool CredentialRights::must_own_removed_child(const proto::Access& directory) const {
   return (directory.mode() & S_ISVTX) != 0 && !is_owner(directory);
 }
@@ -117,8 +122,7 @@ Result<void> CredentialRights::authorize_update(const ObjectUpdate& update) cons
                       ? authorize_owner_update(update)
                       : authorize_non_owner_update(update));
   // A local write removes these privileges, so new code never runs with them.
-  if (update.changes_data && (((after.mode() & S_ISUID) != 0 && !is_owner(after)) ||
-                              (runs_as_group(after) && !has_group(after.group_id())) ||
+  if (update.changes_data && (get_foreign_set_id_bits(after) != 0 ||
                               find_extended_attribute(after, kCapabilityName) != nullptr)) {
     return make_error(kDenied, "the credential may not write a privileged program with mode={:o}",
                       after.mode());

@@ -36,6 +36,8 @@ class CredentialRights {
   // One entry of a directory, by name, and the object that it names.
   [[nodiscard]] bool may_search(const proto::Access& access) const;
   [[nodiscard]] bool may_write(const proto::Access& access) const;
+  // Returns the set-id bits of other users and groups, which a write must clear.
+  [[nodiscard]] uint32_t get_foreign_set_id_bits(const proto::Access& access) const;
   // Whether a sticky bit lets it remove only the entries of its own objects from `directory`.
   [[nodiscard]] bool must_own_removed_child(const proto::Access& directory) const;
 

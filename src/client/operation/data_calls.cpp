@@ -158,7 +158,8 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   }
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
-  RETURN_IF_ERROR(authorize_write(session_->rights, inode->access, 0));
+  RETURN_IF_ERROR(authorize_write(session_->rights, inode->access,
+                                  session_->rights.get_foreign_set_id_bits(inode->access)));
 
   // Only a cached block has a known stored length.
   const bool is_in_file = offset < inode->status.size_bytes();
@@ -217,8 +218,13 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
                       data.size(), kMaxTransferBytes);
   }
   ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
-  const bool is_access_changed =
-      has_privileges(session_->cache.find_inode(inode_id), options.mode_bits_to_clear);
+  const Inode* cached = session_->cache.find_inode(inode_id);
+  // The kernel clears no bit for a store to a mapping, but the servers require it.
+  const uint32_t mode_bits_to_clear =
+      options.mode_bits_to_clear | (options.is_write_back && cached != nullptr
+                                        ? session_->rights.get_foreign_set_id_bits(cached->access)
+                                        : 0);
+  const bool is_access_changed = has_privileges(cached, mode_bits_to_clear);
   if (options.is_write_back) {
     check.require_write_back(inode_id, is_access_changed);
     check.skip_commit_wait();
@@ -228,7 +234,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   session_->grants.prepare_space(get_shard_id(inode_id), get_block_cost(data.size()));
   RETURN_IF_ERROR(wait_for_leases(check));
   ASSIGN_OR_RETURN(Inode* const inode, get_regular_file(inode_id));
-  RETURN_IF_ERROR(authorize_write(session_->rights, inode->access, options.mode_bits_to_clear));
+  RETURN_IF_ERROR(authorize_write(session_->rights, inode->access, mode_bits_to_clear));
   const uint64_t file_bytes = inode->status.size_bytes();
   offset = options.is_append ? file_bytes : offset;
   if (options.is_write_back) {
@@ -271,7 +277,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   change.apply_change(session_->grants, reservation - cost);
 
   Mutation mutation = begin_mutation(check, costs);
-  mutation.drop_privileges(*inode, options.mode_bits_to_clear);
+  mutation.drop_privileges(*inode, mode_bits_to_clear);
   mutation.write_data(*inode, offset, data);
   inode->status.set_reserved_bytes((reservation - cost).bytes);
   return finish_mutation(mutation, offset);
