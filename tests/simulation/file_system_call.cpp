@@ -11,6 +11,8 @@ Result<void> store_attributes(const Result<client::InodeView>& result, CallOutco
   ASSIGN_OR_RETURN(const client::InodeView view, result);
   outcome.inode_id = view.inode_id;
   outcome.attributes = {view.inode_id, *view.access, *view.status};
+  // No call returns this field, and the reference model has no permissions.
+  outcome.attributes->access.clear_former_ancestors();
   outcome.is_status_leased = view.is_status_leased;
   return {};
 }

@@ -58,5 +58,45 @@ TEST_F(ReachedObject, IsNotWritableBeneathAClosedAncestorDespiteAnExclusiveLease
   }
 }
 
+TEST_F(ReachedObject, IsReadableAfterItsUnlinkOnlyIfItWasReachableThen) {
+  for (const char* directory : {"/open", "/closed", "/moved"}) {
+    commit_directory(0, directory, 0755);
+    commit_file(1, fmt::format("{}/file", directory), 0644, "public");
+  }
+  ASSERT_OK(owner.set_attributes("/open", {.mode = 0750, .group_id = kGroupId}));
+  const InodeId open_id = open_file("/open/file");
+  const InodeId closed_id = open_file("/closed/file");
+  const InodeId moved_id = open_file("/moved/file");
+
+  ASSERT_OK(owner.write_file("/open/file", 0, "latest"));
+  ASSERT_OK(owner.unlink_file("/open/file"));
+  ASSERT_OK(owner.remove_directory("/open"));
+  ASSERT_OK(owner.set_attributes("/closed", {.mode = 0700}));
+  ASSERT_OK(owner.write_file("/closed/file", 0, "secret"));
+  ASSERT_OK(owner.rename_path("/moved/file", "/closed/file"));
+  ASSERT_OK(owner.write_file("/closed/file", 0, "secret"));
+  ASSERT_OK(owner.unlink_file("/closed/file"));
+  ASSERT_OK(owner.remove_directory("/closed"));
+
+  EXPECT_EQ(read_by_id(user, open_id), "latest");
+  EXPECT_THAT(read_by_id(user, closed_id), FailsWith(kEacces));
+  EXPECT_THAT(read_by_id(user, moved_id), FailsWith(kEacces));
+  expect_clean_file_system();
+}
+
+TEST_F(ReachedObject, LosesAnotherUsersSetIdBitsInAWriteBack) {
+  commit_file(0, "/program", 06777, "old");
+  const InodeId file_id = open_file("/program");
+  ASSERT_OK(user.run_attempt(
+      [&](client::Operation& operation) { return operation.reserve_pages(file_id, 0, 4096); }));
+  ASSERT_OK(user.run_attempt([&](client::Operation& operation) {
+    return operation.write_data(file_id, 0, "new", {.is_write_back = true});
+  }));
+  ASSERT_OK(user.flush_mutations());
+  user.get_client().release_pages(file_id);
+  EXPECT_EQ(owner.read_file("/program"), "new");
+  EXPECT_EQ(owner.get_attributes("/program")->access.mode(), 0777);
+}
+
 }  // namespace
 }  // namespace epochfs

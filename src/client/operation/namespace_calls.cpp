@@ -1,9 +1,11 @@
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
 #include "client/operation/extended_attributes.h"
+#include "client/operation/former_ancestors.h"
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
 #include "model/limits.h"
@@ -66,6 +68,12 @@ Result<void> authorize_creation(CredentialRights rights, const proto::Access& pa
 }
 
 Result<void> authorize_removal(CredentialRights rights, const Inode& parent, const Inode& child) {
+  // Shards that were restored from different copies can disagree.
+  if (!std::ranges::binary_search(child.access.parent_ids(), parent.inode_id)) {
+    return make_error(std::errc::io_error,
+                      "inode_id={} lacks the link to parent_id={}; run `epochfs fsck`",
+                      child.inode_id, parent.inode_id);
+  }
   RETURN_IF_ERROR(rights.authorize_entry_change(parent.access));
   if (rights.must_own_removed_child(parent.access) && !rights.is_owner(child.access)) {
     return make_error(std::errc::operation_not_permitted,
@@ -80,6 +88,15 @@ Result<void> authorize_rename(CredentialRights rights, const Inode& source_paren
   RETURN_IF_ERROR(authorize_removal(rights, source_parent, moved));
   RETURN_IF_ERROR(rights.authorize_entry_change(target_parent.access));
   return &source_parent == &target_parent ? Result<void>() : rights.authorize_move(moved.access);
+}
+
+void finish_removal(const Session& session, Mutation& mutation, const Inode& parent, Inode& child) {
+  // No other session can have opened an object whose creation has not been sent.
+  if (child.is_orphan() &&
+      child.creation_sequence <= session.pipeline.get_backlog().get_sent_sequence()) {
+    record_former_ancestors(session.cache, parent, child.access);
+  }
+  mutation.destroy_if_unused(child);
 }
 
 Result<proto::Access> build_access(const CreateOptions& options) {
@@ -254,7 +271,7 @@ Result<void> OperationAttempt::remove_entry(InodeId parent_id, std::string_view 
 
   Mutation mutation = begin_mutation(check);
   mutation.remove_link(*parent, entry_name, *child);
-  mutation.destroy_if_unused(*child);
+  finish_removal(*session_, mutation, *parent, *child);
   return finish_mutation(mutation);
 }
 
@@ -326,7 +343,7 @@ Result<void> OperationAttempt::rename_entry(InodeId source_parent_id, std::strin
     if (is_exchange) {
       mutation.add_link(*source_parent, source_entry, *displaced);
     }
-    mutation.destroy_if_unused(*displaced);
+    finish_removal(*session_, mutation, *target_parent, *displaced);
   }
   mutation.add_link(*target_parent, target_entry, *moved);
   return finish_mutation(mutation);

@@ -105,7 +105,10 @@ AncestorWalk::Node AncestorWalk::load_node(InodeId inode_id) {
       .is_searchable = access.type() == proto::FILE_TYPE_DIRECTORY && rights_.may_search(access),
       .is_listable = rights_.may_read(access)};
   if (inode_id == kRootInodeId ||
-      (access.parent_ids().empty() && get_access_mode(inode_id) != proto::LEASE_MODE_NONE)) {
+      (access.parent_ids().empty() && get_access_mode(inode_id) != proto::LEASE_MODE_NONE &&
+       std::ranges::all_of(access.former_ancestors(), [&](const proto::Access& ancestor) {
+         return rights_.may_search(ancestor);
+       }))) {
     node.verdict = Verdict::kReachable;
   } else {
     node.pending_parent_ids.assign(access.parent_ids().begin(), access.parent_ids().end());

@@ -38,7 +38,8 @@ class AncestorWalk {
   // If `range` is a name that the session holds, its child needs no search of the directory's
   // leases.
   void add_known_name(const KeyRange& range);
-  // An id without an object is reachable, and so is an orphan that the session has open.
+  // An id without an object is reachable, and so is an orphan that the session has open and
+  // could reach at its unlink.
   Verdict judge_object(InodeId inode_id);
   // Whether an earlier judgment found the object reachable.
   [[nodiscard]] bool has_reached(InodeId inode_id) const;

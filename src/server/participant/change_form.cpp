@@ -64,6 +64,22 @@ Result<void> check_parents(InodeId inode_id, const proto::Access& access) {
   return {};
 }
 
+Result<void> check_former_ancestors(const proto::Access& access) {
+  uint64_t total_bytes = 0;
+  for (const proto::Access& ancestor : access.former_ancestors()) {
+    total_bytes += ancestor.ByteSizeLong();
+    if (total_bytes > kMaxFormerAncestorBytes || !access.parent_ids().empty() ||
+        ancestor.type() != proto::FILE_TYPE_DIRECTORY || !ancestor.former_ancestors().empty() ||
+        has_unknown_fields(ancestor)) {
+      return make_error(kInvalid,
+                        "former_ancestors must be directories of an orphan, within {} bytes",
+                        kMaxFormerAncestorBytes);
+    }
+    RETURN_IF_ERROR(check_extended_attributes(ancestor));
+  }
+  return {};
+}
+
 Result<void> check_access(InodeId inode_id, const proto::Access& access) {
   if (!is_valid_file_type(access.type()) || (access.mode() & ~kModeMask) != 0) {
     return make_error(kInvalid, "type={} or mode={:o} is invalid", static_cast<int>(access.type()),
@@ -79,6 +95,7 @@ Result<void> check_access(InodeId inode_id, const proto::Access& access) {
                       static_cast<int>(access.type()));
   }
   RETURN_IF_ERROR(check_parents(inode_id, access));
+  RETURN_IF_ERROR(check_former_ancestors(access));
   return check_extended_attributes(access);
 }
 

@@ -1,0 +1,50 @@
+#include "client/operation/former_ancestors.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "model/limits.h"
+#include "model/posix_acl.h"
+
+namespace epochfs::client {
+
+void record_former_ancestors(const ObjectCache& cache, const Inode& parent, proto::Access& orphan) {
+  uint64_t total_bytes = 0;
+  for (const Inode* directory = &parent; directory != nullptr;
+       directory = cache.find_inode(directory->get_parent_id())) {
+    const proto::Access& access = directory->access;
+    const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
+    if ((access.mode() & S_IXOTH) != 0 && acl == nullptr) {
+      continue;
+    }
+    const auto is_equal = [&](const proto::Access& other) {
+      return other.mode() == access.mode() && other.user_id() == access.user_id() &&
+             other.group_id() == access.group_id() &&
+             (other.extended_attributes().empty()
+                  ? acl == nullptr
+                  : acl != nullptr && other.extended_attributes(0).value() == acl->value());
+    };
+    if (std::ranges::any_of(orphan.former_ancestors(), is_equal)) {
+      continue;
+    }
+    proto::Access& ancestor = *orphan.add_former_ancestors();
+    ancestor.set_type(proto::FILE_TYPE_DIRECTORY);
+    ancestor.set_mode(access.mode());
+    ancestor.set_user_id(access.user_id());
+    ancestor.set_group_id(access.group_id());
+    if (acl != nullptr) {
+      *ancestor.add_extended_attributes() = *acl;
+    }
+    total_bytes += ancestor.ByteSizeLong();
+    if (total_bytes > kMaxFormerAncestorBytes) {
+      orphan.clear_former_ancestors();
+      proto::Access& owner_only = *orphan.add_former_ancestors();
+      owner_only.set_type(proto::FILE_TYPE_DIRECTORY);
+      owner_only.set_user_id(orphan.user_id());
+      return;
+    }
+  }
+}
+
+}  // namespace epochfs::client

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/cache/object_cache.h"
+
+namespace epochfs::client {
+
+// Sets `orphan.former_ancestors` from `parent` and its ancestors, which must be pinned. If they
+// exceed kMaxFormerAncestorBytes, the result admits only the orphan's owner.
+void record_former_ancestors(const ObjectCache& cache, const Inode& parent, proto::Access& orphan);
+
+}  // namespace epochfs::client
