@@ -19,6 +19,8 @@
 #include "model/limits.h"
 #include "mount/control_socket.h"
 
+#include "base/thread_start.h"
+
 namespace epochfs::mount {
 namespace {
 
@@ -42,10 +44,11 @@ class Warmup {
     RETURN_IF_ERROR(list_tree());
     RETURN_IF_ERROR(check_data_capacity());
     {
-      std::array<std::jthread, kThreadCount> threads;
+      std::array<std::jthread, kThreadCount - 1> threads;
       for (std::jthread& thread : threads) {
-        thread = std::jthread([this] { load_batches(); });
+        thread = try_start_thread([this](const auto&) { load_batches(); }).value_or(std::jthread());
       }
+      load_batches();
     }
     if (load_error_) {
       return tl::unexpected(*load_error_);

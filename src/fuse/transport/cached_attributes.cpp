@@ -16,6 +16,8 @@
 #include "model/limits.h"
 #include "system/thread_files.h"
 
+#include "base/thread_start.h"
+
 namespace epochfs::fuse {
 namespace {
 
@@ -62,11 +64,11 @@ std::optional<KernelAttributes> refresh_cached_attributes(FileDescriptor descrip
   // After it has stored another size or modification time, the kernel drops the pages of the file.
   // That waits for each pending READ, which in turn waits for this function.
   const auto is_revoked = std::make_shared<std::atomic<bool>>(false);
-  std::packaged_task<void()> call([file, is_revoked] {
+  const auto call = std::make_shared<std::packaged_task<void()>>([file, is_revoked] {
     *is_revoked = read_status(file->get(), AT_STATX_FORCE_SYNC).stx_mask == 0 && errno == EIO;
   });
-  const std::shared_future<void> result = call.get_future();
-  std::thread(std::move(call)).detach();
+  const std::shared_future<void> result = call->get_future();
+  start_required_thread([call](const auto&) { (*call)(); }).detach();
   while (true) {
     const bool has_returned = result.wait_for(kPollInterval) == std::future_status::ready;
     pending_call = has_returned ? std::shared_future<void>() : result;

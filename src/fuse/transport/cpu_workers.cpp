@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "base/thread_name.h"
 #include "base/thread_scheduling.h"
+#include "base/thread_start.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -46,6 +47,14 @@ void CpuWorkers::review_load() {
   if (is_stopping_ || is_loaded == is_active_) {
     return;
   }
+  while (is_loaded && threads_.size() < cpu_indexes_.size()) {
+    auto thread =
+        try_start_thread([this, index = threads_.size()](const auto&) { run_worker(index); });
+    if (!thread) {
+      return;
+    }
+    threads_.push_back(*std::move(thread));
+  }
   set_active(is_loaded);
   if (!is_loaded) {
     PROBE("fuse.cpu_workers_deactivated");
@@ -53,9 +62,6 @@ void CpuWorkers::review_load() {
     return;
   }
   PROBE("fuse.cpu_workers_activated");
-  while (threads_.size() < cpu_indexes_.size()) {
-    threads_.emplace_back(&CpuWorkers::run_worker, this, threads_.size());
-  }
 }
 
 void CpuWorkers::request_stop() {

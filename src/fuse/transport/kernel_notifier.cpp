@@ -16,6 +16,7 @@
 #include "base/file_descriptor.h"
 #include "base/thread_name.h"
 #include "base/thread_scheduling.h"
+#include "base/thread_start.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/path_arguments.h"
 #include "fuse/transport/cached_attributes.h"
@@ -67,7 +68,7 @@ void KernelNotifier::stop_threads() {
   state_changed_.notify_all();
   job_added_.notify_all();
   completion_thread_.join();
-  for (std::thread& thread : job_threads_) {
+  for (std::jthread& thread : job_threads_) {
     thread.join();
   }
 }
@@ -314,10 +315,14 @@ void KernelNotifier::start_lock_job(InodeId inode_id, Job job) {
   });
 }
 
+// After a failure the job stays queued, and the completion thread tries again.
 void KernelNotifier::start_thread() {
-  if (!is_stopping_) {
+  if (auto thread =
+          is_stopping_ ? std::nullopt : try_start_thread([this](const auto&) { run_jobs(); })) {
     ++idle_thread_count_;
-    job_threads_.emplace_back([this] { run_jobs(); });
+    job_threads_.push_back(*std::move(thread));
+  } else {
+    state_changed_.notify_one();
   }
 }
 

@@ -79,7 +79,7 @@ class KernelNotifier final : public Kernel {
   size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t started_job_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::atomic<bool> is_stopping_ = false;
-  std::vector<std::thread> job_threads_;
+  std::vector<std::jthread> job_threads_;
   std::thread completion_thread_;
 };
 

@@ -10,6 +10,7 @@
 
 #include "base/thread_name.h"
 #include "base/thread_scheduling.h"
+#include "base/thread_start.h"
 #include "fuse/transport/thread_state.h"
 
 namespace epochfs::fuse {
@@ -193,9 +194,11 @@ bool ReplyWriters::is_host_busy() const {
 void ReplyWriters::activate_writer(int cpu_index) {
   Writer& writer = writers_[cpu_index];
   if (!writer.thread.joinable()) {
-    writer.thread = std::thread([this, &writer, cpu_index] { run_writer(writer, cpu_index); });
+    writer.thread = try_start_thread([this, &writer, cpu_index](const auto&) {
+                      run_writer(writer, cpu_index);
+                    }).value_or(std::jthread());
   }
-  if (change_state(writer, State::kParked, State::kPolling)) {
+  if (writer.thread.joinable() && change_state(writer, State::kParked, State::kPolling)) {
     writer.state.notify_one();
   }
 }

@@ -65,7 +65,7 @@ class ReplyWriters {
 
     alignas(64) std::mutex mutex;  // Never taken by `thread`.
     Clock::time_point claim_time;
-    std::thread thread;
+    std::jthread thread;
   };
 
   // What is known about the threads whose ids have one remainder. Races cost only time.
