@@ -113,6 +113,12 @@ LimitsByHolder HotObjectPolicy::find_prepared_statuses(const proto::AcquireReque
 }
 
 void HotObjectPolicy::narrow_request(proto::AcquireRequest& request) {
+  // Release 0.1.0 returns from a merged change before its commit, so a snapshot could miss it.
+  if (!request.waits_for_merged_commits()) {
+    for (const InodeId inode_id : request.mergeable_inode_ids()) {
+      contention_.forbid_hot_state(inode_id, context_.get_runtime().get_time());
+    }
+  }
   const auto is_hot = [&](const proto::Lease& lease) {
     return tables_.hot_objects.contains(lease.begin_inode_id());
   };
