@@ -80,6 +80,7 @@ TEST(ShardNode, LeaderWithoutQuorumConfirmsNoRenewalAndClosesTheConnection) {
   SingleConnection leader(cluster.add_raw_client(), cluster.get_server(leader_id));
   proto::Message request;
   request.mutable_renew_session()->set_session_id(session.get_session_id());
+  request.mutable_renew_session()->set_map_version(UINT64_MAX);
   leader.connection->send_message(request);
   ASSERT_TRUE(cluster.get_world().run_until([&] { return leader.is_closed; }));
   EXPECT_FALSE(leader.reply.has_value());

@@ -1,6 +1,7 @@
 #include <cerrno>
 #include <numeric>
 
+#include "model/map_history.h"
 #include "placement/placement_fixture.h"
 
 namespace epochfs {
@@ -10,6 +11,12 @@ using namespace std::chrono_literals;
 using testing::Each;
 using testing::ElementsAre;
 using testing::HasSubstr;
+
+// Each term of the root shard adds a version without a change.
+uint64_t count_map_changes(SimulatedCluster& cluster) {
+  const proto::ClusterMap map = cluster.change_membership({}).value().cluster_map();
+  return map.version() - map.origins_size();
+}
 
 TEST(ServerChange, GrowthFromFiveToTwentyServersSpreadsReplicasLeadersAndSessions) {
   SimulatedCluster cluster({.server_count = 5, .shard_count = 5, .spare_server_count = 15});
@@ -116,7 +123,7 @@ TEST(ServerChange, ReplicasOfLostServerAreRebuiltOnlyAfterRebuildDelay) {
   ASSERT_TRUE(client.flush_mutations());
   cluster.get_server(0).crash_host(CrashKind::kPowerLoss);
   cluster.run_for(50s);
-  EXPECT_EQ(cluster.change_membership({})->cluster_map().version(), 0);
+  EXPECT_EQ(count_map_changes(cluster), 0);
   cluster.run_for(20s);
   EXPECT_THAT(count_replicas(cluster, wait_for_settled_map(cluster)), ElementsAre(0, 4, 4, 4));
 
@@ -236,7 +243,7 @@ TEST(ServerChange, InvalidRequestNamesItsCauseAndChangesNothing) {
                 request.set_site_name("two words");
               }),
               HasSubstr("site_name=\"two words\""));
-  EXPECT_EQ(cluster.change_membership({})->cluster_map().version(), 0);
+  EXPECT_EQ(count_map_changes(cluster), 0);
 }
 
 TEST(ServerChange, OnlyRootCredentialMayChangeMembershipAndOnlyServersSpreadMaps) {
@@ -263,7 +270,7 @@ TEST(ServerChange, OnlyRootCredentialMayChangeMembershipAndOnlyServersSpreadMaps
   EXPECT_THAT(errors,
               testing::UnorderedElementsAre(testing::Pair(1, EPERM), testing::Pair(2, EINVAL),
                                             testing::Pair(3, EPERM)));
-  EXPECT_EQ(cluster.change_membership({})->cluster_map().version(), 0);
+  EXPECT_EQ(count_map_changes(cluster), 0);
 }
 
 TEST(HomeShard, NewSessionsGoToShardWithFewestSessions) {
@@ -288,6 +295,26 @@ TEST(HomeShard, NewSessionsAvoidShardOnFullServer) {
     ASSERT_TRUE(client.get_attributes("/"));
     EXPECT_EQ(get_shard_id(client.get_status().session_id), 1);
   }
+}
+
+TEST(MapHistory, DivergesOnlyAfterARestoreOrInAnotherFileSystem) {
+  proto::ClusterMap backup;
+  proto::ClusterMap other;
+  add_map_origin(backup, 10);
+  add_map_origin(other, 20);
+  proto::ClusterMap abandoned = backup;
+  add_map_origin(abandoned, 30);
+  std::vector<proto::ClusterMap> maps = {{}, backup};
+  for (uint64_t term = 0; term < 150; ++term) {
+    proto::ClusterMap map = maps.back();
+    add_map_origin(map, 100 + (2 * term));
+    map.set_version(map.version() + (term % 3));
+    EXPECT_TRUE(std::ranges::none_of(maps, std::bind_front(have_diverged, map)));
+    EXPECT_TRUE(have_diverged(other, map));
+    EXPECT_TRUE(term > 120 || have_diverged(map, abandoned));
+    maps.push_back(map);
+  }
+  EXPECT_EQ(maps.back().origins_size(), 128);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "client/link/reply_error.h"
 #include "model/cluster_map.h"
+#include "model/map_history.h"
 
 namespace epochfs::client {
 namespace {
@@ -50,20 +51,32 @@ void SessionOpener::request_cluster_map() {
 
   proto::Message request;
   request.mutable_cluster_map_request();
-  session_.link->send_request(
-      std::move(request), Channel::kControl, [this](const proto::Message& reply) {
-        if (!reply.has_cluster_map()) {
-          handle_refusal(get_reply_error(reply));
-        } else if (const Result<void> result = adopt_cluster_map(reply.cluster_map()); !result) {
-          handle_refusal(result.error());
-        } else if (!has_format_version(session_.cluster_map, kLatestFormatVersion)) {
-          session_.link = std::make_unique<ShardLink>(
-              runtime_, make_link_options(session_.cluster_map, kRootShardId));
-          request_format_version();
-        } else {
-          request_home_shard();
-        }
-      });
+  session_.link->send_request(std::move(request), Channel::kControl,
+                              [this](const proto::Message& reply) {
+                                if (!reply.has_cluster_map()) {
+                                  handle_refusal(get_reply_error(reply));
+                                } else {
+                                  handle_cluster_map(reply.cluster_map());
+                                }
+                              });
+}
+
+void SessionOpener::handle_cluster_map(const proto::ClusterMap& cluster_map) {
+  if (const Result<void> result = adopt_cluster_map(cluster_map); !result) {
+    handle_refusal(result.error());
+  } else if (!has_format_version(cluster_map, kLatestFormatVersion)) {
+    connect_to_shard(kRootShardId, /*bulk_connection_count=*/0);
+    request_format_version();
+  } else {
+    request_home_shard();
+  }
+}
+
+void SessionOpener::connect_to_shard(ShardId shard_id, size_t bulk_connection_count) {
+  ShardLinkOptions link_options = make_link_options(session_.cluster_map, shard_id);
+  link_options.bulk_connection_count = bulk_connection_count;
+  link_options.bootstrap_addresses = options_.server_addresses;
+  session_.link = std::make_unique<ShardLink>(runtime_, std::move(link_options));
 }
 
 Result<void> SessionOpener::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
@@ -114,19 +127,25 @@ void SessionOpener::request_home_shard() {
     open_session(*options_.home_shard_id);
     return;
   }
-  session_.link =
-      std::make_unique<ShardLink>(runtime_, make_link_options(session_.cluster_map, kRootShardId));
+  connect_to_shard(kRootShardId, /*bulk_connection_count=*/0);
   proto::Message request;
   request.mutable_home_shard_request()->set_shard_count(session_.cluster_map.shards_size());
+  request.mutable_home_shard_request()->set_map_origin_id(get_origin_id(session_.cluster_map));
   session_.link->send_request(std::move(request), Channel::kControl,
-                              [this](const proto::Message& reply) {
-                                if (reply.has_home_shard_reply()) {
-                                  session_.root_position = session_.link->get_history_position();
-                                  open_session(reply.home_shard_reply().shard_id());
-                                } else {
-                                  handle_refusal(get_reply_error(reply));
-                                }
-                              });
+                              std::bind_front(&SessionOpener::handle_home_shard_reply, this));
+}
+
+void SessionOpener::handle_home_shard_reply(const proto::Message& reply) {
+  // The first map may be from a server that the cluster excludes.
+  const proto::ClusterMap& map = reply.home_shard_reply().cluster_map();
+  if (!reply.has_home_shard_reply()) {
+    handle_refusal(get_reply_error(reply));
+  } else if (have_diverged(map, session_.cluster_map)) {
+    handle_cluster_map(map);
+  } else {
+    session_.root_position = session_.link->get_history_position();
+    open_session(reply.home_shard_reply().shard_id());
+  }
 }
 
 void SessionOpener::open_session(ShardId shard_id) {
@@ -136,9 +155,7 @@ void SessionOpener::open_session(ShardId shard_id) {
                                                   shard_id, session_.cluster_map.shards_size())});
     return;
   }
-  ShardLinkOptions link_options = make_link_options(session_.cluster_map, shard_id);
-  link_options.bulk_connection_count = kBulkConnectionCount;
-  session_.link = std::make_unique<ShardLink>(runtime_, std::move(link_options));
+  connect_to_shard(shard_id, kBulkConnectionCount);
   session_.link->set_handlers({.on_newer_map = [this](const proto::ClusterMap& cluster_map) {
     session_.cluster_map = cluster_map;
   }});

@@ -36,10 +36,13 @@ class SessionOpener {
 
  private:
   void request_cluster_map();
+  void handle_cluster_map(const proto::ClusterMap& cluster_map);
+  void connect_to_shard(ShardId shard_id, size_t bulk_connection_count);
   Result<void> adopt_cluster_map(const proto::ClusterMap& cluster_map);
   void request_format_version();
   void handle_format_version_reply(const proto::Message& reply);
   void request_home_shard();
+  void handle_home_shard_reply(const proto::Message& reply);
   void open_session(ShardId shard_id);
   void handle_open_reply(const proto::Message& reply);
   void handle_refusal(const Error& error);

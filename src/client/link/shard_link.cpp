@@ -10,6 +10,7 @@
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "model/map_history.h"
 
 namespace epochfs::client {
 namespace {
@@ -21,6 +22,7 @@ constexpr Duration kBulkIdleTimeout = std::chrono::seconds(20);
 // An attempt to connect may take this many times as long as a probe. On a link with much jitter,
 // one handshake can take three times as long as another.
 constexpr int kAttemptDurationFactor = 4;
+constexpr uint64_t kFailuresPerBootstrapRequest = 4;
 
 std::optional<ServerId> get_hinted_leader_id(const proto::NotLeader& hint) {
   return hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt;
@@ -38,8 +40,10 @@ ShardLinkOptions make_link_options(const proto::ClusterMap& cluster_map, ShardId
       servers.fallback_ids.push_back(server_id);
     }
   }
-  return {
-      .servers = std::move(servers), .shard_id = shard_id, .map_version = cluster_map.version()};
+  return {.servers = std::move(servers),
+          .shard_id = shard_id,
+          .map_version = cluster_map.version(),
+          .map_origin_id = get_origin_id(cluster_map)};
 }
 
 ShardLinkOptions make_bootstrap_options(std::vector<std::string> server_addresses) {
@@ -304,6 +308,7 @@ void ShardLink::confirm_leader() {
     return;
   }
   search_.reset_delay();
+  failure_count_ = 0;
   connection_error_.clear();
   awaited_ids_.clear();
   for (auto& [request_id, request] : requests_) {
@@ -316,17 +321,43 @@ void ShardLink::adopt_cluster_map(const proto::ClusterMap& cluster_map) {
   if (!options_.map_version || cluster_map.version() < *options_.map_version ||
       (cluster_map.version() == *options_.map_version &&
        std::ranges::equal(cluster_map.server_addresses(), options_.servers.addresses)) ||
+      !may_follow_from(cluster_map, *options_.map_version, options_.map_origin_id) ||
       !is_valid_cluster_map(cluster_map) || options_.shard_id >= count_placements(cluster_map) ||
       std::cmp_less(cluster_map.server_addresses_size(), options_.servers.addresses.size())) {
     return;
   }
   PROBE("client.newer_map");
-  const size_t bulk_connection_count = options_.bulk_connection_count;
-  options_ = make_link_options(cluster_map, options_.shard_id);
-  options_.bulk_connection_count = bulk_connection_count;
+  ShardLinkOptions options = make_link_options(cluster_map, options_.shard_id);
+  options.bulk_connection_count = options_.bulk_connection_count;
+  options.bootstrap_addresses = std::move(options_.bootstrap_addresses);
+  options_ = std::move(options);
   if (handlers_.on_newer_map) {
     handlers_.on_newer_map(cluster_map);
   }
+}
+
+// All servers of the link's map may have been replaced.
+void ShardLink::request_bootstrap_map() {
+  std::vector<std::string> addresses = options_.bootstrap_addresses;
+  for (const ServerId member_id : options_.servers.member_ids) {
+    std::erase(addresses, options_.servers.addresses[member_id]);
+  }
+  if (addresses.empty() || bootstrap_connection_ != nullptr) {
+    return;
+  }
+  PROBE("client.bootstrap_map_requested");
+  bootstrap_connection_ = runtime_.connect(
+      {.address = addresses[runtime_.generate_random_number() % addresses.size()]});
+  bootstrap_connection_->set_handlers(
+      {.on_message =
+           [this](const proto::Message& reply) {
+             adopt_cluster_map(reply.cluster_map());
+             bootstrap_connection_.reset();
+           },
+       .on_closed = [this](const Error&) { bootstrap_connection_.reset(); }});
+  proto::Message request;
+  request.mutable_cluster_map_request();
+  bootstrap_connection_->send_message(std::move(request));
 }
 
 LeaderSearch::Handlers ShardLink::make_search_handlers() {
@@ -378,6 +409,9 @@ void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader
     request.lane_index.reset();
   }
 
+  if (++failure_count_ % kFailuresPerBootstrapRequest == 0) {
+    request_bootstrap_map();
+  }
   if (search_.schedule_attempt(leader_id)) {
     probe_target_id_ = leader_id;
   }

@@ -24,6 +24,8 @@ struct ShardLinkOptions {
   size_t bulk_connection_count = 0;
   // Of the map that the servers come from. If it is set, the link follows newer maps.
   std::optional<uint64_t> map_version;
+  uint64_t map_origin_id = 0;
+  std::vector<std::string> bootstrap_addresses;  // Asked for a newer map while no member leads.
 };
 
 // `shard_id` must be in `cluster_map`.
@@ -111,6 +113,7 @@ class ShardLink {
   void receive_message(proto::Message message);
   void confirm_leader();
   [[nodiscard]] LeaderSearch::Handlers make_search_handlers();
+  void request_bootstrap_map();
   void adopt_cluster_map(const proto::ClusterMap& cluster_map);
   ReplyHandler remove_request(uint64_t request_id);
   void handle_failure(std::string error, std::optional<ServerId> leader_id);
@@ -121,6 +124,8 @@ class ShardLink {
   RevocationSet revocations_;
   std::function<void(const std::string&)> on_history_lost_;
   std::optional<proto::HistoryPosition> history_position_;
+  uint64_t failure_count_ = 0;  // Since a leader last answered.
+  std::unique_ptr<Connection> bootstrap_connection_;
   LeaderSearch search_;
   std::vector<Lane> lanes_;  // Empty between connection attempts.
   std::vector<std::unique_ptr<Connection>> probe_connections_;

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "model/cluster_map.h"
+#include "model/map_history.h"
 
 namespace epochfs::server {
 namespace {
@@ -40,7 +41,7 @@ void ServerHost::visit_replicas(absl::FunctionRef<void(ShardId, ShardNode&)> vis
 // The sender repeats a map that could not be stored.
 void ServerHost::adopt_map(proto::ClusterMap map) {
   const std::scoped_lock lock(mutex_);
-  if (map.version() <= options_.cluster_map.version()) {
+  if (map.version() <= options_.cluster_map.version() || have_diverged(map, options_.cluster_map)) {
     return;
   }
   map = apply_cluster_file(std::move(map), options_.file_map);

@@ -5,18 +5,24 @@
 #include <utility>
 
 #include "model/cluster_map.h"
+#include "model/map_history.h"
 
 namespace epochfs::server {
 
-bool offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map) {
-  if (map.version() <= options.cluster_map.version()) {
-    return true;
-  }
+const char* find_map_conflict(const ShardNodeOptions& options, const proto::ClusterMap& map) {
   if (!is_valid_cluster_map(map) || !have_same_bootstrap(map, options.file_map)) {
-    return false;
+    return "the cluster files differ in the number of servers, shard_count or replica_count";
   }
-  options.on_newer_map(map);
-  return true;
+  return have_diverged(map, options.cluster_map)
+             ? "one data directory is from another file system, or from before a restore that "
+               "undid its changes"
+             : nullptr;
+}
+
+void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map) {
+  if (map.version() > options.cluster_map.version() && find_map_conflict(options, map) == nullptr) {
+    options.on_newer_map(map);
+  }
 }
 
 void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
@@ -36,13 +42,17 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
     *reply.mutable_cluster_map() = options.cluster_map;
   } else if (is_from_server && message.has_server_probe()) {
     // Such a server has bootstrapped groups of its own, so it must stay down and get no replica.
-    if (const auto& map = message.server_probe().cluster_map(); !offer_cluster_map(options, map)) {
+    const proto::ClusterMap& map = message.server_probe().cluster_map();
+    if (const char* conflict =
+            message.server_probe().has_cluster_map() ? find_map_conflict(options, map) : nullptr) {
       spdlog::error(
-          "the cluster was bootstrapped with server_count={} shard_count={}, but the cluster file "
-          "here has another placement. Restore the original file, and empty the data directory",
-          map.bootstrap_server_count(), map.bootstrap_shard_count());
+          "this server cannot join the cluster, which was bootstrapped with server_count={} "
+          "shard_count={}: {}. "
+          "Start it with the original cluster file and an empty data directory",
+          map.bootstrap_server_count(), map.bootstrap_shard_count(), conflict);
       return true;
     }
+    offer_cluster_map(options, map);
     proto::ServerReport& report = *reply.mutable_server_report();
     report.set_server_id(options.server_id);
     report.set_map_version(options.cluster_map.version());

@@ -7,9 +7,12 @@
 // the map reaches a restarted server through its Raft connections even while no shard has a leader.
 namespace epochfs::server {
 
-// Passes `map` to the server if it is newer than the node's. Returns false if the server must
-// refuse it, because it is malformed or the server was started with another cluster file.
-bool offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map);
+// Returns why a server with `map` belongs to another file system, or null if it does not.
+[[nodiscard]] const char* find_map_conflict(const ShardNodeOptions& options,
+                                            const proto::ClusterMap& map);
+
+// Passes `map` to the server if it is newer than the node's and has no conflict.
+void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap& map);
 // Sends the node's map as a notification if it is newer than `known_version`.
 void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
                     const Requester& requester);

@@ -113,7 +113,7 @@ class RoutingShardNode final : public ShardNode {
     for (const auto& [connection_id, inbound] : connections_) {
       if (inbound->replica_server_id) {
         send_newer_map(options_, previous_version, Requester(inbound, 0));
-        exclude_outdated_peer(*inbound);
+        admit_replica(*inbound);
       }
     }
     if (term_ != nullptr) {
@@ -146,7 +146,7 @@ class RoutingShardNode final : public ShardNode {
     bool is_history_lost = false;
     std::optional<ServerId> replica_server_id;  // From its ReplicaHello.
     DiskState disk;
-    uint32_t max_format_version = 0;
+    proto::ReplicaHello hello;
     std::unique_ptr<Connection> relay;  // To the leader, which the sender cannot reach.
   };
 
@@ -343,45 +343,28 @@ class RoutingShardNode final : public ShardNode {
     return {};
   }
 
-  // A server with another cluster file belongs to other groups, whatever its shard ids are.
-  bool check_bootstrap(ServerId peer_id, const proto::ClusterMap& map) {
-    if (is_valid_cluster_map(map) && have_same_bootstrap(map, options_.file_map)) {
-      ignored_peer_ids_.erase(peer_id);
-      return true;
+  [[nodiscard]] const char* find_exclusion_reason(const proto::ReplicaHello& hello) const {
+    if (std::max(hello.max_format_version(), kUnreportedFormatVersion) <
+        get_format_version(options_.cluster_map)) {
+      return "its release cannot read the cluster's format version; upgrade it";
     }
-    if (ignored_peer_ids_.insert(peer_id).second) {
-      PROBE("node.foreign_peer_ignored");
-      spdlog::error(
-          "shard_id={}: ignoring server_id={}, whose cluster file differs from this server's in "
-          "the "
-          "number of servers, shard_count or replica_count",
-          options_.shard_id, peer_id);
-    }
-    return false;
+    return hello.has_cluster_map() ? find_map_conflict(options_, hello.cluster_map()) : nullptr;
   }
 
-  // A replica that cannot read the stored formats gets no answer, so it neither votes nor leads.
-  void exclude_outdated_peer(Inbound& inbound) {
-    const uint32_t format_version = get_format_version(options_.cluster_map);
-    if (!inbound.replica_server_id || inbound.max_format_version >= format_version) {
+  // An excluded replica gets no answer, so it neither votes nor leads.
+  void admit_replica(Inbound& inbound) {
+    const proto::ReplicaHello& hello = inbound.hello;
+    if (const char* reason = find_exclusion_reason(hello)) {
+      if (ignored_peer_ids_.insert(hello.server_id()).second) {
+        PROBE("node.foreign_peer_ignored");
+        spdlog::error("shard_id={}: ignoring server_id={}: {}", options_.shard_id,
+                      hello.server_id(), reason);
+      }
+      inbound.replica_server_id.reset();
+      inbound.disk = {};
       return;
     }
-    if (outdated_peer_ids_.insert(*inbound.replica_server_id).second) {
-      PROBE("node.outdated_peer_ignored");
-      spdlog::error("shard_id={}: ignoring server_id={}, which lacks format_version={}; upgrade it",
-                    options_.shard_id, *inbound.replica_server_id, format_version);
-    }
-    inbound.replica_server_id.reset();
-    inbound.disk = {};
-  }
-
-  void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello) {
-    if (hello.server_id() >= kMaxServerCount) {
-      return;
-    }
-    if (hello.has_cluster_map() && !check_bootstrap(hello.server_id(), hello.cluster_map())) {
-      return;
-    }
+    ignored_peer_ids_.erase(hello.server_id());
     if (hello.server_id() < server_capacity_bytes_.size()) {
       server_capacity_bytes_[hello.server_id()] = hello.server_capacity_bytes();
     }
@@ -390,9 +373,14 @@ class RoutingShardNode final : public ShardNode {
       inbound.disk = {.headroom_bytes = hello.disk_headroom_bytes(),
                       .is_freeing_space = hello.is_freeing_disk_space()};
     }
-    inbound.max_format_version = std::max(hello.max_format_version(), kUnreportedFormatVersion);
-    exclude_outdated_peer(inbound);
-    report_server_limits();
+  }
+
+  void handle_replica_hello(Inbound& inbound, const proto::ReplicaHello& hello) {
+    if (hello.server_id() < kMaxServerCount) {
+      inbound.hello = hello;
+      admit_replica(inbound);
+      report_server_limits();
+    }
   }
 
   Runtime& runtime_;
@@ -405,7 +393,6 @@ class RoutingShardNode final : public ShardNode {
   std::map<uint64_t, std::shared_ptr<Inbound>> connections_;
   uint64_t last_connection_id_ = 0;
   std::set<ServerId> ignored_peer_ids_;
-  std::set<ServerId> outdated_peer_ids_;  // Those that have been logged.
   std::unique_ptr<raft::Replica> replica_;
   std::unique_ptr<LeaderTerm> term_;
   Lifetime lifetime_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "model/cluster_map.h"
+#include "model/map_history.h"
 #include "server/placement/membership_request.h"
 #include "server/placement/placement_planner.h"
 
@@ -71,8 +72,15 @@ PlacementController::PlacementController(Dependencies dependencies)
       servers_(dependencies_.context.get_runtime(), dependencies_.options.cluster_map,
                [this] { raise_format_version_early(); }),
       shards_(dependencies_.context),
-      timer_(dependencies_.context.get_runtime()) {
-  schedule_round(Duration::zero());
+      timer_(dependencies_.context.get_runtime()),
+      origin_timer_(dependencies_.context.get_runtime()) {
+  // Until then the term may adopt a newer map of its server.
+  origin_timer_.start_once(Duration::zero(), [this] {
+    proto::ClusterMap map = map_;
+    add_map_origin(map, dependencies_.context.get_runtime().generate_random_number());
+    dependencies_.set_map(std::move(map));
+    run_round(Duration::zero());
+  });
 }
 
 Result<void> PlacementController::handle_request(const proto::MembershipRequest& request,
@@ -128,6 +136,10 @@ void PlacementController::assign_home_shard(const proto::HomeShardRequest& reque
   proto::Message reply;
   reply.mutable_home_shard_reply()->set_shard_id(shards_.assign_home_shard(
       std::min(limit, count_open_shards(map_)), dependencies_.pool.list_creation_shards()));
+  if (const proto::ClusterMap& map = dependencies_.options.cluster_map;
+      request.has_map_origin_id() && request.map_origin_id() != get_origin_id(map)) {
+    *reply.mutable_home_shard_reply()->mutable_cluster_map() = map;
+  }
   requester.send_reply(std::move(reply));
 }
 

@@ -51,6 +51,7 @@ class PlacementController {
   ServerMonitor servers_;
   ShardMonitor shards_;
   Timer timer_;
+  Timer origin_timer_;
 };
 
 }  // namespace epochfs::server

@@ -1,0 +1,45 @@
+#include "model/map_history.h"
+
+#include <algorithm>
+
+namespace epochfs {
+namespace {
+
+constexpr int kMaxOriginCount = 128;
+
+}  // namespace
+
+void add_map_origin(proto::ClusterMap& map, uint64_t random_number) {
+  map.set_version(map.version() + 1);
+  proto::MapOrigin& origin = *map.add_origins();
+  origin.set_first_version(map.version());
+  origin.set_origin_id(random_number | 1U);
+  if (map.origins_size() > kMaxOriginCount) {
+    map.mutable_origins(1)->clear_origin_id();
+    map.mutable_origins()->DeleteSubrange(2, 1);
+  }
+}
+
+uint64_t get_origin_id(const proto::ClusterMap& map) {
+  return map.origins().empty() ? 0 : map.origins().rbegin()->origin_id();
+}
+
+bool may_follow_from(const proto::ClusterMap& map, uint64_t version, uint64_t origin_id) {
+  const auto next =
+      std::ranges::upper_bound(map.origins(), version, {}, &proto::MapOrigin::first_version);
+  if (origin_id == 0 || next == map.origins().begin()) {
+    return origin_id == 0;
+  }
+  const uint64_t expected_id = std::prev(next)->origin_id();
+  return expected_id == 0 || expected_id == origin_id;
+}
+
+bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other) {
+  const proto::ClusterMap& older = map.version() < other.version() ? map : other;
+  const proto::ClusterMap& newer = map.version() < other.version() ? other : map;
+  return !older.origins().empty() &&
+         !(may_follow_from(newer, older.version(), get_origin_id(older)) &&
+           may_follow_from(newer, older.origins(0).first_version(), older.origins(0).origin_id()));
+}
+
+}  // namespace epochfs

@@ -1,0 +1,25 @@
+// Map versions, terms and log indexes repeat after a restore, and in a new file system with the
+// same cluster file. Each leader of the root shard therefore adds a random id to the map, by which
+// two maps show whether one follows from the other.
+#pragma once
+
+#include <cstdint>
+
+#include "proto/cluster.pb.h"
+
+namespace epochfs {
+
+// Gives `map` its next version. It keeps the first origin and the latest ones.
+void add_map_origin(proto::ClusterMap& map, uint64_t random_number);
+
+// Returns 0 for a map without an origin.
+[[nodiscard]] uint64_t get_origin_id(const proto::ClusterMap& map);
+
+// Whether `map` may follow from a map of `version` and `origin_id`, which is not newer.
+[[nodiscard]] bool may_follow_from(const proto::ClusterMap& map, uint64_t version,
+                                   uint64_t origin_id);
+
+// Whether neither map can follow from the other.
+[[nodiscard]] bool have_diverged(const proto::ClusterMap& map, const proto::ClusterMap& other);
+
+}  // namespace epochfs
