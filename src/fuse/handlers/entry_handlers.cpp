@@ -6,6 +6,7 @@
 #include <string>
 
 #include "client/attribute_conversion.h"
+#include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
 #include "model/limits.h"
 #include "model/range_map.h"
@@ -79,6 +80,19 @@ void handle_symlink(fuse_req_t handle, const char* target, fuse_ino_t parent_id,
 }
 
 // A new link can loosen access to the file, so its mapped pages are written back first.
+// Another mount may have replaced the name since, so it gets no timeout.
+Result<void> reply_to_earlier_link(InodeId inode_id, const EntryName& entry, FuseRequest& request,
+                                   client::Operation& operation) {
+  Coherence& coherence = get_adapter(request.handle).get_coherence();
+  RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
+  ASSIGN_OR_RETURN(const client::InodeView child, operation.get_access_attributes(inode_id));
+  EntryReply reply = coherence.make_entry(request, entry.parent_id, entry.name, child);
+  reply.entry_timeout = Duration::zero();
+  const fuse_entry_param parameters = prepare_entry_reply(request, reply);
+  fuse_reply_entry(request.handle, &parameters);
+  return {};
+}
+
 void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, const char* name) {
   const FuseRequestPointer link_request = get_adapter(handle).make_mutation_request(
       handle,
@@ -90,6 +104,8 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
         RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,
                          operation.link_object(inode_id, entry.parent_id, entry.name));
+        RETURN_IF_ERROR(
+            save_descriptor_link(request, std::bind_front(reply_to_earlier_link, inode_id, entry)));
         return reply_with_entry(request, entry, child);
       });
   get_adapter(handle).run_after_write_back(make_object_range(inode_id), link_request);
