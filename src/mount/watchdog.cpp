@@ -102,6 +102,7 @@ bool is_dumping_core(int status_descriptor) {
     }
   }
   reset_idle_policies(daemon_id);
+  page_expiry.drop_all_pages(STDERR_FILENO);
   _exit(write(STDOUT_FILENO, "1", 1) == 1 ? 0 : 1);
 }
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <thread>
 #include <utility>
 
 #include "base/file_descriptor.h"
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 constexpr uint32_t kMaxSlotCount = 1U << 24U;
 constexpr uint32_t kPassCount = 3;
 constexpr Duration kBlockedFileTimeout = 5ms;
+constexpr Duration kBlockedChildTimeout = 500ms;
 constexpr Duration kDeadlinePollInterval = 100ms;
 
 }  // namespace
@@ -80,12 +82,14 @@ void PageExpiry::remove_handle(InodeId inode_id) {
 
 void PageExpiry::set_deadline(TimePoint deadline) { state_->deadline = deadline; }
 
-// An invalidation blocks at a page whose READ or write-back waits for the daemon. So it runs in
-// child processes, whose number doubles whenever none of them makes progress.
-Duration PageExpiry::drop_expired_pages(int device_descriptor) {
+void PageExpiry::reap_children() {
   while (waitpid(-1, nullptr, WNOHANG) > 0) {
     --child_count_;
   }
+}
+
+Duration PageExpiry::drop_expired_pages(int device_descriptor) {
+  reap_children();
   const TimePoint deadline = state_->deadline;
   if (const Duration remaining = deadline - net::get_boot_time(); remaining > Duration::zero()) {
     return remaining;
@@ -93,12 +97,30 @@ Duration PageExpiry::drop_expired_pages(int device_descriptor) {
   if (std::exchange(expired_deadline_, deadline) != deadline) {
     state_->next_index = observed_index_ = 0;
   }
+  return continue_invalidation(device_descriptor) ? kBlockedFileTimeout : kDeadlinePollInterval;
+}
+
+void PageExpiry::drop_all_pages(int device_descriptor) {
+  state_->next_index = observed_index_ = 0;
+  for (Duration idle_time{}; idle_time < kBlockedChildTimeout; idle_time += kBlockedFileTimeout) {
+    if (state_->next_index != observed_index_) {
+      idle_time = {};
+    }
+    if (!continue_invalidation(device_descriptor) && child_count_ == 0) {
+      return;
+    }
+    std::this_thread::sleep_for(kBlockedFileTimeout);
+    reap_children();
+  }
+}
+
+// An invalidation blocks at a page whose READ or write-back waits for the daemon. So it runs in
+// child processes, whose number doubles whenever none of them makes progress. Returns false once it
+// has started for every file.
+bool PageExpiry::continue_invalidation(int device_descriptor) {
   const uint32_t next_index = state_->next_index;
   const uint32_t end_index = kPassCount * state_->slot_count;
-  if (next_index >= end_index) {
-    return kDeadlinePollInterval;
-  }
-  if (std::exchange(observed_index_, next_index) == next_index) {
+  if (std::exchange(observed_index_, next_index) == next_index && next_index < end_index) {
     for (uint32_t count = std::clamp(child_count_, 1U, end_index - next_index); count != 0;
          --count) {
       const pid_t child_id = _Fork();
@@ -108,7 +130,7 @@ Duration PageExpiry::drop_expired_pages(int device_descriptor) {
       child_count_ += child_id > 0 ? 1 : 0;
     }
   }
-  return kBlockedFileTimeout;
+  return next_index < end_index;
 }
 
 void PageExpiry::invalidate_files(int device_descriptor) const {

@@ -35,6 +35,9 @@ class PageExpiry {
   // deadline has passed, and returns the delay until the next call. Async-signal-safe, and never
   // blocks.
   [[nodiscard]] Duration drop_expired_pages(int device_descriptor);
+  // For the same process, after the daemon has died. Returns once the invalidation of each file has
+  // ended or is blocked. The abort of the connection completes a blocked one. Async-signal-safe.
+  void drop_all_pages(int device_descriptor);
 
  private:
   struct SharedState;
@@ -44,6 +47,8 @@ class PageExpiry {
   };
 
   explicit PageExpiry(SharedState* state) : state_(state) {}
+  void reap_children();
+  bool continue_invalidation(int device_descriptor);
   [[noreturn]] void invalidate_files(int device_descriptor) const;
 
   SharedState* state_;
