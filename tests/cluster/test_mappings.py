@@ -182,11 +182,15 @@ def test_dirty_page_of_an_expired_session_is_discarded_with_an_error(start_clust
     first, second = (mount / "file" for mount in cluster.mounts)
     first.write_bytes(b"0 secret")
     command = ["sh", "-ec", REPLACE_DURING_PARTITION, EPOCHFS, cluster.directory, second]
-    with subprocess.Popen(command, stdin=subprocess.PIPE) as other, map_file(first) as mapping:
-        mapping[0:1] = b"1"
-        other.communicate(b"\n")
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as other:
+        descriptor = os.open(first, os.O_RDWR)
+        with mmap.mmap(descriptor, 0) as mapping:
+            mapping[0:1] = b"1"
+            other.communicate(b"\n")
+            with expect_errno(errno.EIO):
+                mapping.flush()
         with expect_errno(errno.EIO):
-            mapping.flush()
+            os.close(descriptor)
     assert first.read_bytes() == second.read_bytes() == b"public text"
     with expect_errno(errno.EIO):
         first.chmod(0o666)

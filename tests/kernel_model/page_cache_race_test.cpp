@@ -103,6 +103,12 @@ class PageCacheRace : public testing::TestWithParam<int> {
     });
   }
 
+  void pause_before_setattr() {
+    ASSERT_TRUE(cluster_.get_world().run_until(
+        [&] { return file_.get_inode().is_write_back_blocked; }, 5s));
+    mount_.set_paused(true);
+  }
+
   // Reads while the truncating thread has received its reply and has not applied it.
   void check_read_during_truncation(bool is_hidden) {
     start_thread(0ms, [&](Thread& thread) {
@@ -273,10 +279,10 @@ TEST_P(PageCacheRace, AWriteBackDuringAnExtendingWriteIsNotCroppedAtAnOutdatedSi
 TEST_P(PageCacheRace, AWriteBackIsNotCroppedAtTheSizeOfARefreshThatHasNotReturned) {
   ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
   // The refresh sleeps on this page, as on that of a preempted reader, and outlasts its session.
-  bool is_written_back = false;
+  bool has_faulted = false;
   start_thread(0ms, [&](Thread&) {
     const PagePointer page = grab_page(file_.get_inode(), 1);
-    get_scheduler().wait_until("write-back", [&] { return is_written_back; });
+    get_scheduler().wait_until("fault", [&] { return has_faulted; });
     page->is_locked = false;
   });
   start_thread(1ms, [&](Thread&) { ASSERT_OK(stat_file(file_)); });
@@ -285,10 +291,13 @@ TEST_P(PageCacheRace, AWriteBackIsNotCroppedAtTheSizeOfARefreshThatHasNotReturne
   cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
   ASSERT_OK(remote_.write_file("/d/file", 1, "bb"));
   mount_.set_paused(false);
+  // The daemon cannot know that the refresh has passed the first page.
   start_thread(1s, [&](Thread&) {
+    EXPECT_THAT(access_mapping(file_, 0, /*is_store=*/true), FailsWith(std::errc::io_error));
+    has_faulted = true;
+    get_scheduler().sleep_for(kSchedulingDelay);
     store_byte(1, 'c');
     write_back_pages(file_.get_inode(), kAllPageIndexes);
-    is_written_back = true;
   });
   join_threads();
   EXPECT_EQ(remote_.read_file("/d/file").value(), "acb");
@@ -733,11 +742,11 @@ TEST_P(PageCacheRace, AWriteBackBehindATruncationDoesNotReachTheNextSession) {
     invalidate_pages(file_.get_inode(), {1, 1});
   });
   join_threads();
-  mount_.set_paused(true);
   start_thread(0ms, [&](Thread& thread) {
     thread.scheduling_delay = kSchedulingDelay;
     std::ignore = truncate_file(file_, 3 * kPageBytes);
   });
+  pause_before_setattr();
   start_thread(1ms, [&](Thread&) { write_back_pages(file_.get_inode(), kAllPageIndexes); });
   // This fill reserves the file in the next session.
   start_thread(1ms, [&](Thread&) { std::ignore = access_mapping(file_, 1, /*is_store=*/false); });
@@ -752,8 +761,13 @@ TEST_P(PageCacheRace, AWriteBackBehindATruncationDoesNotReachTheNextSession) {
 TEST_P(PageCacheRace, AStoreToThePageOfAHeldWriteDoesNotReachTheNextSession) {
   start_thread(0ms, [&](Thread&) { store_byte(0, 'b'); });
   join_threads();
+  start_thread(0ms, [&](Thread& thread) {
+    thread.scheduling_delay = 100us;
+    std::ignore = write_file(file_, 1, "w");
+  });
+  ASSERT_TRUE(cluster_.get_world().run_until(
+      [&] { return file_.get_inode().pages.at(0)->data[1] == 'w'; }, 5s));
   mount_.set_paused(true);
-  start_thread(0ms, [&](Thread&) { std::ignore = write_file(file_, 1, "w"); });
   // This lock keeps the background write-back from cleaning the page.
   bool is_resumed = false;
   start_thread(1ms, [&](Thread&) {
@@ -776,10 +790,8 @@ TEST_P(PageCacheRace, ATruncationInTheNextSessionDoesNotHideALostStore) {
   start_thread(
       0ms, [&](Thread&) { access_mapping(file_, 1, /*is_store=*/true).value()->data[0] = 'b'; });
   join_threads();
-  mount_.set_paused(true);
-  start_thread(0ms, [&](Thread&) {
-    EXPECT_THAT(truncate_file(file_, kPageBytes), FailsWith(std::errc::io_error));
-  });
+  start_thread(0ms, [&](Thread&) { std::ignore = truncate_file(file_, kPageBytes); });
+  pause_before_setattr();
   start_thread(1ms, [&](Thread&) { write_back_pages(file_.get_inode(), kAllPageIndexes); });
   cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
   EXPECT_EQ(remote_.read_file("/d/file").value().at(kPageBytes), 'a');
@@ -789,23 +801,93 @@ TEST_P(PageCacheRace, ATruncationInTheNextSessionDoesNotHideALostStore) {
   EXPECT_THAT(take_write_back_error(file_.get_inode()), FailsWith(std::errc::io_error));
 }
 
-TEST_P(PageCacheRace, AWriteBackStopsWaitingForTheLeaseWhenItsWriteFails) {
+TEST_P(PageCacheRace, ATruncationOfCleanPagesSucceedsInTheNextSession) {
+  fill_first_page();
+  start_thread(0ms, [&](Thread&) { ASSERT_OK(truncate_file(file_, 1)); });
+  pause_before_setattr();
+  cluster_.run_for(2 * get_session_timeout(cluster_.get_options().lease_duration));
+  mount_.set_paused(false);
+  join_threads();
+  start_thread(0ms, [&](Thread&) {
+    EXPECT_EQ(read_file(file_, 0, 4), "a");
+    ASSERT_OK(sync_file(file_));
+  });
+  join_threads();
+}
+
+TEST_P(PageCacheRace, AWriteThatIsKilledWhileItWaitsForTheLeaseChangesNoPage) {
   cluster_.isolate_host(mount_.get_client().get_address());
   Thread* writer = nullptr;
   start_thread(0ms, [&](Thread& thread) {
     writer = &thread;
     EXPECT_FALSE(write_file(file_, 0, std::string(kPageBytes, 'b')));
   });
-  start_thread(kSchedulingDelay, [&](Thread&) {
-    access_mapping(file_, 0, /*is_store=*/true).value()->data[0] = 'c';
+  start_thread(kSchedulingDelay, [&](Thread&) { writer->signal = Signal::kFatal; });
+  join_threads();
+  EXPECT_THAT(file_.get_inode().pages, testing::IsEmpty());
+  cluster_.heal_all_cuts();
+}
+
+TEST_P(PageCacheRace, AWriteBeyondAnOutdatedSizeZeroesNoDataOfAHeldFill) {
+  extend_on_other_mount();
+  mount_.set_paused(true);
+  start_thread(0ms, [&](Thread&) { EXPECT_EQ(load_byte(0), 'a'); });
+  start_thread(1ms, [&](Thread&) {
+    ASSERT_OK(write_file(file_, kPageBytes, "d"));
+    store_byte(0, 'c');
+  });
+  cluster_.run_for(5ms);
+  mount_.set_paused(false);
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value().substr(0, 3), "cbb");
+}
+
+TEST_P(PageCacheRace, AStoreDoesNotUndoAWriteThatRefilledItsOwnPage) {
+  fill_first_page();
+  Thread* writer = nullptr;
+  start_thread(0ms, [&](Thread& thread) {
+    ASSERT_OK(write_file(file_, 0, "a"));
+    get_scheduler().sleep_for(kSchedulingDelay);
+    EXPECT_EQ(load_byte(0), 'a');
+    writer = &thread;
+    thread.scheduling_delay = kSchedulingDelay;
+    ASSERT_OK(write_file(file_, 0, "b"));
+    store_byte(1, 'c');
+  });
+  // The READ carries the id of the writer, as for a fault in its buffer.
+  start_thread(kSchedulingDelay * 3 / 2, [&](Thread&) {
+    Inode& inode = file_.get_inode();
+    invalidate_pages(inode, kAllPageIndexes);
+    inode.machine.connection.send_background_request(
+        "READ by the writer", writer, make_read(inode.id, file_.handle->info, 0, kPageBytes),
+        [page = grab_page(inode, 0)](const Result<FuseReply>& reply) {
+          page->data = reply.value().data;
+          page->is_valid = true;
+          page->is_locked = false;
+        });
+  });
+  join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file").value().substr(0, 3), "bca");
+}
+
+TEST_P(PageCacheRace, AStoreOfZerosIsKeptBesideAStalledRefresh) {
+  ASSERT_OK(remote_.set_attributes("/d/file", {.size_bytes = 1}));
+  start_thread(0ms, [&](Thread&) {
+    const PagePointer page = grab_page(file_.get_inode(), 1);
+    get_scheduler().sleep_for(2s);
+    page->is_locked = false;
+  });
+  start_thread(1ms, [&](Thread&) {
+    ASSERT_OK(stat_file(file_));
+    ASSERT_OK(write_file(open_file(mount_.get_machine(), "d/file", O_WRONLY).value(), 1, "s"));
+    while (!access_mapping(file_, 0, /*is_store=*/true)) {
+      get_scheduler().sleep_for(kSchedulingDelay);
+    }
+    store_byte(1, '\0');
     write_back_pages(file_.get_inode(), kAllPageIndexes);
   });
-  start_thread(2 * kSchedulingDelay, [&](Thread&) { writer->signal = Signal::kFatal; });
-  cluster_.run_for(1s);
-  EXPECT_FALSE(has_write_back(file_.get_inode(), kAllPageIndexes));
-  EXPECT_THAT(take_write_back_error(file_.get_inode()), FailsWith(std::errc::io_error));
-  cluster_.heal_all_cuts();
   join_threads();
+  EXPECT_EQ(remote_.read_file("/d/file"), std::string("a\0", 2));
 }
 
 TEST_P(PageCacheRace, ARefreshForAFillZeroesNoAppendedData) {

@@ -172,20 +172,6 @@ void RecordingProcess::record_data(Call& call, uint64_t first_index, std::string
   }
 }
 
-void RecordingProcess::record_zeroed_ranges(const Call& call, Inode& inode) {
-  for (const ByteRange& zeroed : std::exchange(inode.zeroed_ranges, {})) {
-    PROBE("check.excluded_gap");
-    Call gap{.mount_index = call.mount_index,
-             .start = call.start,
-             .description = call.description,
-             .is_unordered = true};
-    for (uint64_t offset = zeroed.begin; offset < zeroed.end; offset += kCellBytes) {
-      gap.writes.push_back({{Kind::kContent, call.inode_id, offset / kCellBytes}, 0});
-    }
-    mount_.finish_call(std::move(gap));
-  }
-}
-
 void RecordingProcess::stat_entry(const std::string& path, std::string_view child_name) {
   const std::string full_path = child_name.empty() ? path : fmt::format("{}/{}", path, child_name);
   Call call = start_call(SYS_statx, fmt::format("stat {}", full_path));
@@ -367,7 +353,6 @@ bool RecordingProcess::truncate_descriptor(Descriptor& descriptor, uint64_t cell
       start_call(SYS_ftruncate, fmt::format("truncate to {} cells", cell_count), descriptor);
   record_truncation(call, cell_count);
   const Result<void> result = truncate_file(descriptor.file, cell_count * kCellBytes);
-  record_zeroed_ranges(call, descriptor.file.get_inode());
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
 }
@@ -415,7 +400,6 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
   }
   const Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
   call.may_be_split = state_.may_lack_space || mount_.has_failed_since(call.start);
-  record_zeroed_ranges(call, descriptor.file.get_inode());
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
 }

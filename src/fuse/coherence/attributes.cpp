@@ -191,6 +191,13 @@ AttributeReply Coherence::make_setattr_reply(const Request& request,
       revalidated_files_.try_emplace(view.inode_id);  // Its thread will truncate the pages.
     }
   }
+  // At the new size, the kernel would crop the write-back of lost stores without a request, and
+  // their loss would go unreported. So it keeps its size until a refresh.
+  if (view.get_size_bytes() < request.lost_stores_end_offset) {
+    PROBE("fuse.truncation_would_hide_lost_pages");
+    record_failed_truncation(request);
+    return AttributeReply{.inode = view, .kernel_size_bytes = request.lost_stores_end_offset};
+  }
   record_reply(request, 0, view.inode_id);
   return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
 }

@@ -256,7 +256,8 @@ void Coherence::update_activity(InodeId inode_id) {
   Activity& activity = activities_.at(inode_id);
   resume_requests(activity.waiters);
   if (activity.held_requests.empty() && activity.refresh_call_count == 0 &&
-      !activity.is_raising_size && activity.job_id == 0 && activity.fence_count == 0) {
+      !activity.is_raising_size && activity.job_id == 0 && activity.fence_count == 0 &&
+      !activity.erased_page) {
     activities_.erase(inode_id);
   }
   if (!drains_.empty()) {
@@ -344,17 +345,33 @@ void Coherence::invalidate_attributes(InodeId inode_id, bool drops_listing) {
 // Returns how long the kernel may rely on the lease for a reply that is made now.
 Duration Coherence::begin_lease_timeout() {
   const Duration remaining = client_->get_remaining_lease_duration();
+  write_back_margin_ = std::max(write_back_margin_, remaining / 3);
   if (!lease_timer_.is_pending()) {
-    lease_timer_.start_once(remaining, [this] { check_lease(); });
+    lease_timer_.start_once(std::max(remaining, write_back_margin_) - write_back_margin_,
+                            [this] { check_lease(); });
   }
   return std::max(remaining, kTimeoutMargin) - kTimeoutMargin;
+}
+
+bool Coherence::is_lease_ending() const {
+  const Duration remaining = client_->get_remaining_lease_duration();
+  return remaining > Duration::zero() && remaining <= write_back_margin_;
 }
 
 // Timeouts do not cover mapped pages, and the kernel does not count them down during a suspend.
 void Coherence::check_lease() {
   if (const Duration remaining = client_->get_remaining_lease_duration();
-      remaining > Duration::zero()) {
-    lease_timer_.start_once(remaining, [this] { check_lease(); });
+      remaining > write_back_margin_) {
+    lease_timer_.start_once(remaining - write_back_margin_, [this] { check_lease(); });
+  } else if (remaining > Duration::zero()) {
+    // The edges can save a store only while the lease allows its write-back.
+    PROBE("fuse.lease_ending");
+    for (const InodeId file_id : find_reserved_files({kAllKeys})) {
+      if (!is_draining(file_id, Drain::Phase::kResizes)) {
+        write_back_ranges({make_attribute_range(file_id)}, [] {});
+      }
+    }
+    lease_timer_.start_once(std::min(remaining, write_back_margin_ / 4), [this] { check_lease(); });
   } else {
     PROBE("fuse.lease_lapsed");
     drop_all_caches();

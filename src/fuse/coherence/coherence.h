@@ -35,6 +35,7 @@ struct CoherenceOptions {
 struct AttributeReply {
   client::InodeView inode;
   Duration timeout{};
+  std::optional<uint64_t> kernel_size_bytes;  // Replaces the size of `inode`.
 };
 
 struct EntryReply {
@@ -171,6 +172,18 @@ class Coherence final : public client::UpperCache {
   void run_after_lookups(InodeId inode_id, const Task& task);
   // Must succeed between get_attributes and the reply to a GETATTR without a file handle.
   Result<void> check_implicit_open(const Request& request, InodeId inode_id);
+  // Must succeed before the reply to a GETXATTR for the size of the file capabilities. If it
+  // returns false, the reply must claim that they exist, and take_refusal recognizes their
+  // REMOVEXATTR.
+  Result<bool> announce_write(Request& request, client::Operation& operation, InodeId inode_id);
+  [[nodiscard]] bool take_refusal(InodeId inode_id, pid_t thread_id);
+  [[nodiscard]] bool may_have_mappings() const { return mapped_file_count_ != 0; }
+  // Applies `data` like a store to `request.range` of a mapping of `request.file_id`.
+  Result<void> store_data(Request& request, client::Operation& operation, std::string_view data);
+  // Postpones `request` until its thread is asleep or has returned from its call.
+  Result<void> follow_caller(Request& request) {
+    return follow_threads(request, {request.thread_id});
+  }
   // Each serves `request.range` of `request.file_id`, for a handle that was opened with `mode`.
   Result<std::string> read_data(Request& request, client::Operation& operation,
                                 const OpenMode& mode);
@@ -201,14 +214,15 @@ class Coherence final : public client::UpperCache {
     bool is_raising_size = false;
     bool has_raised_size = false;  // The last refresh began with raise_size.
 
-    std::vector<ByteRange> stale_ranges;  // To be dropped by the next job.
-    std::vector<ByteRange> job_ranges;    // Being dropped by the current job.
-    uint64_t job_id = 0;                  // 0 if no job is awaited.
-    bool is_job_complete = false;         // It still waits for write-back requests.
-    std::vector<Task> stale_callbacks;    // Run after the next job.
-    std::vector<Task> job_callbacks;      // Run after the current job.
-    bool has_lost_reservation = false;    // Since the last time that no range was left to drop.
-    bool has_wrong_pages = false;         // Reads must wait until no range is left to drop.
+    std::vector<ByteRange> stale_ranges;   // To be dropped by the next job.
+    std::vector<ByteRange> job_ranges;     // Being dropped by the current job.
+    uint64_t job_id = 0;                   // 0 if no job is awaited.
+    bool is_job_complete = false;          // It still waits for write-back requests.
+    std::vector<Task> stale_callbacks;     // Run after the next job.
+    std::vector<Task> job_callbacks;       // Run after the current job.
+    bool has_lost_reservation = false;     // Since the last time that no range was left to drop.
+    bool has_wrong_pages = false;          // Reads must wait until no range is left to drop.
+    std::optional<ByteRange> erased_page;  // See fill_during_punch.
 
     uint32_t fence_count = 0;
     uint32_t move_count = 0;           // The fences that only await the move of a dentry.
@@ -273,6 +287,13 @@ class Coherence final : public client::UpperCache {
     [[nodiscard]] bool contains_inode(InodeId inode_id) const;
   };
 
+  // A fallocate that zeroes a range of a file with mappings.
+  struct Punch {
+    ByteRange range;
+    uint64_t erased_offset = 0;
+    std::string erased_data;  // The previous content of some whole pages in `range`.
+  };
+
   // A system call that may still change the kernel's size or truncate its pages; see resizes.cpp.
   struct Resize {
     RequestKind kind = RequestKind::kOther;
@@ -282,17 +303,28 @@ class Coherence final : public client::UpperCache {
     uint64_t request_sequence = sequence;     // Of its last request.
     bool is_applied = true;                   // The mutation of that request is.
     std::function<bool()> is_lock_contended;  // Set while the lock is awaited; see pass_inode_lock.
-    uint64_t continued_bytes = 0;             // Of the requests that have joined it since then.
     bool has_lost_session = false;            // Its request may then wait for a lease again.
     std::optional<KernelAttributes> attributes;  // In the reply to a SETATTR.
+    bool is_misplaced = false;                   // It is an announced append at an outdated size.
+    std::shared_ptr<const Punch> punch;
     uint64_t stall_sequence = 0;  // The drains that started before this no longer wait for it.
   };
   using Resizes = absl::btree_map<InodeId, Resize>;
 
+  // What decides whether a cached append to a mappable file can proceed.
+  struct AppendState {
+    uint64_t raise_sequence = 0;  // Of the last raise_size, until the inode's lock has been free.
+    std::vector<pid_t> informed_thread_ids;  // They were in another call after that raise_size.
+    bool has_size_waiter = false;     // A misplaced append has delayed the refresh of the size.
+    pid_t refused_thread_id = 0;      // Its next append precedes a drain.
+    bool is_refusal_pending = false;  // That thread has yet to send its REMOVEXATTR.
+  };
+
   // The page fills of a mappable file since its last cached WRITE.
   struct RecentFills {
-    ByteRange range;      // Contains all of them.
-    pid_t thread_id = 0;  // 0 for several.
+    ByteRange range;             // Contains all of them.
+    pid_t thread_id = 0;         // 0 for several.
+    bool precede_write = false;  // That thread has announced a write since.
   };
 
   // The last reply to one thread, which that thread may not have applied yet.
@@ -329,6 +361,7 @@ class Coherence final : public client::UpperCache {
   void record_notification(InodeId inode_id);
   void invalidate_attributes(InodeId inode_id, bool drops_listing = false);
   [[nodiscard]] Duration begin_lease_timeout();
+  [[nodiscard]] bool is_lease_ending() const;
   void check_lease();
 
   // recalls.cpp
@@ -448,14 +481,34 @@ class Coherence final : public client::UpperCache {
                                     std::string_view data);
   Result<void> drop_refilled_pages(Request& write, const ByteRange& last_page,
                                    std::string_view data);
-  void record_fill(const Request& fill, const KernelInode& inode);
+  void record_fill(const Request& fill, KernelInode& inode);
+  void record_mappable_page(KernelInode& inode);
   [[nodiscard]] bool may_have_refilled_page(const Request& write);
   void finish_cached_write(const Request& request, KernelInode& inode, uint64_t offset);
   static tl::unexpected<Error> make_unreserved_error(InodeId inode_id);
-  Result<std::string> restore_zeroed_data(const Request& write_back, client::Operation& operation,
-                                          std::string_view data);
   Result<void> write_back_pages(Request& request, client::Operation& operation,
                                 std::string_view data);
+
+  // announced_writes.cpp
+  [[nodiscard]] bool is_ready_for_write(client::Operation& operation, InodeId inode_id);
+  Result<void> classify_announcement(Request& request, InodeId inode_id);
+  Result<bool> prepare_announced_write(Request& request, client::Operation& operation,
+                                       InodeId inode_id);
+  void record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
+                           bool is_misplaced = false);
+  void record_announced_request(const Request& request, bool waits_for_lease);
+  void watch_announced_write(InodeId inode_id);
+  void end_announced_write(InodeId inode_id);
+  void record_lock_holder(Request& request, InodeId inode_id);
+  void record_raised_size(InodeId inode_id);
+  Result<void> follow_announced_write(Request& request, const client::InodeView& view);
+
+  // allocations.cpp
+  Result<std::shared_ptr<const Punch>> prepare_punch(Request& request, client::Operation& operation,
+                                                     const ByteRange& range);
+  Result<void> fill_during_punch(Request& fill, std::string& data);
+  [[nodiscard]] std::optional<std::string> clear_erased_page(const Request& write_back,
+                                                             std::string_view data);
 
   // resizes.cpp
   void track_locked_resize(const Request& request, uint64_t size_bytes);
@@ -470,6 +523,8 @@ class Coherence final : public client::UpperCache {
   void watch_locked_resize(InodeId inode_id);
   [[nodiscard]] bool may_progress(InodeId inode_id, const Resize& resize);
   Result<void> follow_resize(Request& request, InodeId inode_id, const Resize& resize);
+  Result<void> follow_page_truncation(Request& fill, const Resize& resize,
+                                      const client::InodeView& view);
   Result<void> prepare_extension(Request& request, client::Operation& operation, InodeId inode_id,
                                  uint64_t size_bytes);
   [[nodiscard]] bool pass_resizes(Drain& drain);
@@ -516,6 +571,9 @@ class Coherence final : public client::UpperCache {
   Resizes locked_resizes_;                        // The calls that hold the lock of the inode.
   absl::flat_hash_map<pid_t, InodeId> resized_file_ids_;  // Its keys, by thread.
   Resizes refresh_resizes_;
+  Resizes announced_writes_;  // `is_applied` tells that the call has sent its WRITE or FALLOCATE.
+  absl::flat_hash_map<InodeId, AppendState> append_states_;
+  uint64_t mapped_file_count_ = 0;  // The inodes with `may_be_mapped`.
   // The files that were open when their status was recalled, with `size_poll_count_` at that time.
   absl::btree_map<InodeId, uint64_t> unleased_files_;
   uint64_t size_poll_count_ = 0;
@@ -554,6 +612,7 @@ class Coherence final : public client::UpperCache {
   bool is_trimming_replies_ = false;
   bool is_packing_scheduled_ = false;
   Duration max_entry_timeout_{};
+  Duration write_back_margin_{};  // No page is reserved during this last part of the lease.
   Duration poll_clock_{};  // Advances only with the polls, so never faster than the kernel's clock.
   Timer poll_timer_;
   Timer lease_timer_;

@@ -55,12 +55,17 @@ enum class SystemCallKind : uint8_t {
   kAttributeMutation,
 };
 
+// What a system call that requests the capabilities of a file does to its data.
+enum class DataChange : uint8_t { kUnknown, kNone, kAtOffset, kAppend };
+
 struct SystemCall {
   pid_t thread_id = 0;
   SystemCallKind kind = SystemCallKind::kUnknown;
   bool is_chown = false;
-  bool may_rename = false;  // It may be looking up the source or the target of a rename.
-  bool is_stat = false;     // It returns the attributes in the reply, and uses no copy of the size.
+  DataChange data_change = DataChange::kUnknown;
+  bool is_punching_pages = false;  // Its stack shows the truncate_pagecache_range of a fallocate.
+  bool may_rename = false;         // It may be looking up the source or the target of a rename.
+  bool is_stat = false;  // It returns the attributes in the reply, and uses no copy of the size.
   // It is a stat, or adds, removes or renames an entry. It keeps no directory that it finds.
   bool accepts_placeholder = false;
   bool is_lock_free = false;  // It holds the lock of no directory while it waits for a GETATTR.

@@ -19,15 +19,21 @@ constexpr Duration kFillPollInterval = std::chrono::milliseconds(2);
 Result<void> Coherence::admit_fill(Request& fill, const KernelInode& inode) {
   const InodeId inode_id = fill.file_id;
   if (Activity* activity = find_activity(inode_id)) {
+    if (activity->erased_page) {
+      return postpone_request(fill, activity->waiters);
+    }
     // A drain or an extension waits for the resize, which may sleep on this fill.
     const bool has_precedence =
         refresh_resizes_.contains(inode_id) ||
         (has_resize(inode_id) && is_draining(inode_id, Drain::Phase::kResizes));
     for (const RequestPointer& other : activity->held_requests) {
       const bool is_write = other->kind == RequestKind::kCachedWrite;
-      other->excludes_fills &= is_write || !has_precedence;  // It then drops the pages again.
+      // No other call that holds the lock of the inode can sleep during a punch.
+      const bool is_overtaken =
+          other->holds_inode_lock ? refresh_resizes_.contains(inode_id) : has_precedence;
+      other->excludes_fills &= is_write || !is_overtaken;  // It then drops the pages again.
       // A page of a held WRITE may have been dropped. With its old data, a store would undo it.
-      if ((other->excludes_fills && !has_precedence) ||
+      if ((other->excludes_fills && !is_overtaken) ||
           (is_write && other->range.begin < fill.range.end &&
            fill.range.begin < other->range.end)) {
         return postpone_request(fill, activity->waiters);
@@ -83,6 +89,7 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
     RETURN_IF_ERROR(follow_truncations(request));
   }
   RETURN_IF_ERROR(confirm_attributes(request, view));
+  RETURN_IF_ERROR(fill_during_punch(request, *data));
   record_fill(request, *inode);
   inode->has_pages = true;
   std::ignore = begin_lease_timeout();
@@ -101,6 +108,9 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
 // process receives SIGBUS. A plain read still succeeds, and its pages are dropped after its reply.
 Result<void> Coherence::prepare_fill(Request& request, client::Operation& operation,
                                      const OpenMode& mode) {
+  if (is_lease_ending() && !is_draining(request.file_id, Drain::Phase::kResizes)) {
+    return poll_request(request);
+  }
   // Each refusal takes round trips, so after the first one a read does not ask again.
   KernelInode& inode = *inodes_.find_inode(request.file_id);
   if (!request.is_unreserved && !request.refuses_stores &&

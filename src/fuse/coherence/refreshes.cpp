@@ -18,7 +18,7 @@ namespace epochfs::fuse {
 namespace {
 
 // A write or truncation makes the kernel ignore a smaller size while it waits for the page of a
-// READ. So a READ stops waiting after this many refreshes that the kernel ignored for no other
+// READ. So a READ fails after this many refreshes that the kernel ignored for no other
 // reason. Every runnable thread runs between two of them.
 constexpr uint8_t kMaxIgnoredRefreshCount = 3;
 constexpr uint8_t kRefreshImpossible = UINT8_MAX;
@@ -79,13 +79,16 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     PROBE("fuse.request_follows_outdated_resize");
     watch_locked_resize(inode_id);
     RETURN_IF_ERROR(follow_resize(request, inode_id, locked_resizes_.at(inode_id)));
+    RETURN_IF_ERROR(follow_page_truncation(request, locked_resizes_.at(inode_id), view));
   }
+  RETURN_IF_ERROR(follow_announced_write(request, view));
   // The caller could otherwise lock a page for a WRITE before the refresh has truncated it.
   const bool is_fill = request.kind == RequestKind::kPageFill;
   if (const auto refresh = refresh_resizes_.find(inode_id); refresh != refresh_resizes_.end()) {
     if (kernel_.read_system_call(refresh->second.thread_id).kind == SystemCallKind::kRunning) {
       return follow_threads(request, {refresh->second.thread_id});
     }
+    RETURN_IF_ERROR(follow_page_truncation(request, refresh->second, view));
     if (!is_fill && has_held_request(inode_id, [](const Request& other) {
           return other.kind == RequestKind::kPageFill;
         })) {
@@ -101,6 +104,13 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
     request.ignored_refresh_count = 0;
   }
   if (is_fill && request.ignored_refresh_count >= kMaxIgnoredRefreshCount) {
+    // The kernel would pad the reply with zeros up to its own size.
+    if (request.ignored_refresh_count != kRefreshImpossible &&
+        request.range.end > view.get_size_bytes()) {
+      PROBE("fuse.fill_at_ignored_size");
+      return make_error(std::errc::io_error, "the kernel ignores the size of inode_id={}",
+                        inode_id);
+    }
     return {};
   }
   Activity* activity = find_activity(inode_id);
@@ -198,7 +208,10 @@ void Coherence::start_refresh(InodeId inode_id, pid_t thread_id) {
         on_returned);
   };
   if (may_grow) {
-    raise_size(inode_id, expected.size_bytes, call_stat);
+    raise_size(inode_id, expected.size_bytes, [=, this] {
+      record_raised_size(inode_id);
+      call_stat();
+    });
   } else {
     call_stat();
   }
@@ -238,6 +251,15 @@ void Coherence::finish_refresh(InodeId inode_id, pid_t thread_id, uint32_t notif
   Activity& activity = activities_.at(inode_id);
   const bool was_answered = std::exchange(activity.is_refresh_answered, false);
   activity.is_refreshing = false;
+  if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {
+    state->second.has_size_waiter = false;
+    for (const RequestPointer& request : activity.refresh_waiters) {
+      if (request->data_change != DataChange::kAppend && request->kind != RequestKind::kPageFill &&
+          state->second.raise_sequence != 0) {
+        state->second.informed_thread_ids.push_back(request->thread_id);
+      }
+    }
+  }
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode != nullptr && !attributes) {
     PROBE("fuse.attribute_refresh_impossible");

@@ -8,6 +8,7 @@
 #include <optional>
 #include <system_error>
 
+#include "fuse/coherence/kernel.h"
 #include "model/file_allocation.h"
 #include "model/identifiers.h"
 
@@ -54,9 +55,10 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   std::function<void()> close_path;   // Set if the daemon has opened the inode for this request.
   bool is_held = false;               // It was not answered in its first attempt.
   bool is_tracked = false;            // It is listed with the activity of `file_id`.
-  bool holds_inode_lock = false;      // It is a SETATTR without a size.
+  bool holds_inode_lock = false;      // It is no WRITE or truncation, and its call has that lock.
   bool has_lost_reservation = false;  // Write-backs of its file fail until its pages are dropped.
   bool follows_lookups = false;       // Until this change is answered, its inode gets no timeout.
+  std::optional<DataChange> data_change;  // Of the call that this GETXATTR announces.
   bool is_classified = false;
   bool has_passed_fence = false;
   bool has_claimed_restart = false;
@@ -66,7 +68,8 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool follows_refresh = false;  // The kernel may then ignore the attributes in its reply.
   uint16_t idle_poll_count = 0;  // See follow_resize.
   bool blocks_resize = false;    // It no longer waits for a resize, which is stalled.
-  bool is_loading = false;  // This fill or WRITE waits for data, space or memory, but no lease.
+  bool is_loading = false;     // This fill or WRITE waits for data, space or memory, but no lease.
+  bool follows_punch = false;  // See fill_during_punch.
   bool is_plain_read = false;
   bool is_pending = false;  // This WRITE is applied, and waits for its commit.
   bool is_written = false;
@@ -74,7 +77,6 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool is_unreserved = false;                 // Its pages are not reserved.
   bool excludes_fills = false;     // No page of `file_id` is filled until it is answered.
   bool has_absent_page = false;    // The last page of this cached WRITE holds no valid data.
-  bool has_dropped_pages = false;  // This cached WRITE has done so after it blocked a refresh.
   bool has_skipped_pages = false;  // An invalidation has skipped the pages of this cached WRITE.
 };
 

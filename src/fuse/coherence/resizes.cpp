@@ -21,13 +21,12 @@ namespace {
 constexpr uint16_t kPollCountBeforeProbe = 50;
 // No probe shows whether a thread outside the daemon's PID namespace is runnable.
 constexpr uint16_t kHiddenThreadPollCount = 500;
-// Bounds how long one write delays a recall.
-constexpr uint64_t kMaxContinuedBytes = 16 * kMiB;
 
 }  // namespace
 
 // The call of `request` holds the lock of the inode until it returns.
 void Coherence::track_locked_resize(const Request& request, uint64_t size_bytes) {
+  record_announced_request(request, /*waits_for_lease=*/false);
   Resize& resize = locked_resizes_[request.file_id];
   if (resize.request_sequence != request.arrival_sequence) {
     resized_file_ids_.erase(resize.thread_id);
@@ -64,14 +63,9 @@ Result<void> Coherence::continue_write(Request& request) {
       return poll_request(request);  // That wait may have ended before this call.
     }
     PROBE("fuse.write_continued");
-    resize.continued_bytes += request.range.end - request.range.begin;
   }
-  if (resize.continued_bytes > kMaxContinuedBytes) {
-    end_locked_resize(request.file_id);
-  } else {
-    resize.request_sequence = request.arrival_sequence;
-    resize.is_applied = false;
-  }
+  resize.request_sequence = request.arrival_sequence;
+  resize.is_applied = false;
   return {};
 }
 
@@ -87,7 +81,8 @@ bool Coherence::has_locked_resize(InodeId inode_id, RequestKind kind) const {
 }
 
 bool Coherence::has_resize(InodeId inode_id) const {
-  return locked_resizes_.contains(inode_id) || refresh_resizes_.contains(inode_id);
+  return locked_resizes_.contains(inode_id) || refresh_resizes_.contains(inode_id) ||
+         announced_writes_.contains(inode_id);
 }
 
 // Whether a call may still store attributes that another client has replaced. It has then outlasted
@@ -109,6 +104,11 @@ bool Coherence::has_outdated_resize(InodeId inode_id) {
 
 // Ends the resizes that must have returned before `request` was sent.
 void Coherence::end_previous_resizes(const Request& request) {
+  if (request.kind == RequestKind::kCachedWrite) {
+    record_announced_request(request, !reserved_ids_.contains(request.file_id));
+  } else if (request.kind == RequestKind::kDirectWrite || request.is_truncation) {
+    end_announced_write(request.file_id);
+  }
   if (may_continue_write(request)) {
     return;
   }
@@ -146,6 +146,7 @@ void Coherence::end_locked_resize(InodeId inode_id) {
 
 // Ends the locked resize of the file, if it has one, once its call has released the inode's lock.
 void Coherence::watch_locked_resize(InodeId inode_id) {
+  watch_announced_write(inode_id);
   const auto entry = locked_resizes_.find(inode_id);
   if (entry == locked_resizes_.end() || entry->second.is_lock_contended) {
     return;
@@ -197,6 +198,22 @@ Result<void> Coherence::follow_resize(Request& request, InodeId inode_id, const 
   return tl::unexpected(Error{kPostponed});
 }
 
+// The file has grown although `resize` may still zero or remove the pages beyond its size. A fill
+// of those pages waits for it, and fails if it is stalled.
+Result<void> Coherence::follow_page_truncation(Request& fill, const Resize& resize,
+                                               const client::InodeView& view) {
+  if (fill.kind != RequestKind::kPageFill ||
+      std::min(fill.range.end, view.get_size_bytes()) <= resize.size_bytes) {
+    return {};
+  }
+  watch_locked_resize(view.inode_id);
+  RETURN_IF_ERROR(follow_resize(fill, view.inode_id, resize));
+  PROBE("fuse.fill_blocks_page_truncation");
+  return make_error(std::errc::io_error,
+                    "the kernel may zero the pages of inode_id={} from offset={} on", view.inode_id,
+                    resize.size_bytes);
+}
+
 // Must succeed before a mutation that may extend the file to `size_bytes`, in the same attempt.
 Result<void> Coherence::prepare_extension(Request& request, client::Operation& operation,
                                           InodeId inode_id, uint64_t size_bytes) {
@@ -215,7 +232,7 @@ Result<void> Coherence::prepare_extension(Request& request, client::Operation& o
 // waits only for earlier ones, so that a series of them cannot starve it.
 bool Coherence::pass_resizes(Drain& drain) {
   bool is_complete = true;
-  for (Resizes* resizes : {&locked_resizes_, &refresh_resizes_}) {
+  for (Resizes* resizes : {&locked_resizes_, &refresh_resizes_, &announced_writes_}) {
     for (auto& [inode_id, resize] : *resizes) {
       if (!drain.contains_inode(inode_id) || resize.stall_sequence > drain.start_sequence ||
           (drain.phase == Drain::Phase::kResizes && resize.sequence > drain.start_sequence) ||

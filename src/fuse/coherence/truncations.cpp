@@ -26,24 +26,13 @@ Result<void> Coherence::prepare_setattr(Request& request, client::Operation& ope
   if (inode->open_count == 0 && request.thread_id != 0) {
     return {};
   }
-  request.file_id = inode_id;
-  if (!std::exchange(request.holds_inode_lock, true)) {
-    end_locked_resize(inode_id);
-  }
-  if (request.is_held) {
-    track_request(request);
-  }
+  record_lock_holder(request, inode_id);
   return confirm_size(request, operation, inode_id);
 }
 
 Result<void> Coherence::prepare_truncation(Request& request, client::Operation& operation,
                                            KernelInode& inode, uint64_t size_bytes) {
   const InodeId inode_id = request.file_id;
-  // The kernel would crop their write-back without a request, and the loss would go unreported.
-  if (size_bytes < request.lost_stores_end_offset) {
-    PROBE("fuse.truncation_would_hide_lost_pages");
-    return make_unreserved_error(inode_id);
-  }
   // A series of truncations must not starve a drain, unless they delay its write-back.
   if (is_draining(inode_id, Drain::Phase::kWriteBacks) &&
       !(reserved_ids_.contains(inode_id) && may_have_pages(inode_id))) {

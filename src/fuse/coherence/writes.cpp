@@ -1,4 +1,4 @@
-// Direct writes, writes through the page cache, write-backs and allocations.
+// Direct writes, writes through the page cache, and write-backs.
 
 #include <algorithm>
 #include <utility>
@@ -33,6 +33,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   request.is_pending =
       request.kind == RequestKind::kCachedWrite && operation.get_pending_mutation() != nullptr;
   request.is_loading = !result && !operation.depends_on_other_clients();
+  record_announced_request(request, !result && !request.is_loading);
   if (result || operation.get_pending_mutation() != nullptr) {
     track_locked_resize(request, range.end);
   }
@@ -122,14 +123,24 @@ Result<void> Coherence::prepare_cached_write(Request& request, client::Operation
     }
   }
   RETURN_IF_ERROR(reserve_pages(operation, inode_id, {}));
-  // The refresh sleeps on the last page, and may have zeroed the data in the others.
+  // The refresh sleeps on the last page, and would remove the data of this write and later stores.
   if (request.blocks_resize && refresh_resizes_.contains(inode_id) &&
-      !std::exchange(request.has_dropped_pages, true)) {
-    PROBE("fuse.write_drops_truncated_pages");
-    request.has_absent_page = page.has_value();
-    drop_pages(inode_id, request.range, make_resume_task(request));
-    start_page_job(inode_id);  // An earlier job may sleep on that page too.
-    return tl::unexpected(Error{kPostponed});
+      request.range.end > refresh_resizes_.at(inode_id).size_bytes) {
+    PROBE("fuse.write_blocks_refresh");
+    return make_error(std::errc::io_error, "the kernel is truncating the pages of inode_id={}",
+                      inode_id);
+  }
+  // The kernel exposes the pages of a misplaced append when its call ends.
+  if (const auto write = announced_writes_.find(inode_id);
+      write != announced_writes_.end() && write->second.is_misplaced) {
+    const ByteRange whole_pages{request.range.begin, page ? page->begin : request.range.end};
+    if (whole_pages.begin < whole_pages.end && !std::exchange(request.excludes_fills, true)) {
+      request.is_loading = true;
+      request.has_absent_page = page.has_value();
+      drop_pages(inode_id, whole_pages, make_resume_task(request));
+      start_page_job(inode_id);  // An earlier job may sleep on the last page.
+      return tl::unexpected(Error{kPostponed});
+    }
   }
   if (!may_have_refilled_page(request)) {
     return {};
@@ -184,7 +195,7 @@ Result<void> Coherence::drop_refilled_pages(Request& write, const ByteRange& las
 }
 
 // Only a mappable handle writes through the page cache.
-void Coherence::record_fill(const Request& fill, const KernelInode& inode) {
+void Coherence::record_fill(const Request& fill, KernelInode& inode) {
   if (inode.mappable_count == 0) {
     return;
   }
@@ -194,10 +205,18 @@ void Coherence::record_fill(const Request& fill, const KernelInode& inode) {
   fills.range = {std::min(fills.range.begin, fill.range.begin),
                  std::max(fills.range.end, fill.range.end)};
   fills.thread_id = fills.thread_id == fill.thread_id ? fill.thread_id : 0;
+  fills.precede_write = false;
+  record_mappable_page(inode);
+}
+
+void Coherence::record_mappable_page(KernelInode& inode) {
+  if (inode.mappable_count != 0 && !std::exchange(inode.may_be_mapped, true)) {
+    ++mapped_file_count_;
+  }
 }
 
 // The kernel unlocks the valid pages of a WRITE before it sends the request. If it then drops one,
-// a fill restores the previous data. The fills of the writer itself precede its call.
+// a fill restores the previous data. That includes a fault of the writer in its own buffer.
 bool Coherence::may_have_refilled_page(const Request& write) {
   const auto fills = recent_fills_.find(write.file_id);
   const ByteRange& range = write.range;
@@ -205,7 +224,8 @@ bool Coherence::may_have_refilled_page(const Request& write) {
       fills->second.range.end <= range.begin || !may_have_pages(write.file_id, range)) {
     return false;
   }
-  return write.thread_id == 0 || write.thread_id != fills->second.thread_id;
+  return write.thread_id == 0 || write.thread_id != fills->second.thread_id ||
+         !fills->second.precede_write;
 }
 
 // The kernel has copied the data into its pages before it sent the request.
@@ -214,6 +234,7 @@ void Coherence::finish_cached_write(const Request& request, KernelInode& inode, 
   const Activity* activity = find_activity(inode_id);
   const bool may_be_refilled = may_have_refilled_page(request);
   recent_fills_.erase(inode_id);
+  record_mappable_page(inode);
   std::ignore = begin_lease_timeout();
   if (request.refuses_stores) {
     discard_pages(inode_id, request.range);
@@ -248,27 +269,6 @@ tl::unexpected<Error> Coherence::make_unreserved_error(InodeId inode_id) {
   return make_error(std::errc::io_error, "the pages of inode_id={} are not reserved", inode_id);
 }
 
-// If an extension could not wait for a refresh, that refresh zeroes the rest of its last page and
-// then writes the page back. Returns `data` with the content of the file in place of those zeros.
-Result<std::string> Coherence::restore_zeroed_data(const Request& write_back,
-                                                   client::Operation& operation,
-                                                   std::string_view data) {
-  const uint64_t offset = refresh_resizes_.at(write_back.file_id).size_bytes;
-  const uint64_t page_bytes = options_.page_bytes;
-  const ByteRange& range = write_back.range;
-  const uint64_t end_offset =
-      std::min(range.end, (offset + page_bytes - 1) / page_bytes * page_bytes);
-  std::string restored(data);
-  if (range.begin <= offset && offset < end_offset &&
-      data.find_first_not_of('\0', offset - range.begin) >= end_offset - range.begin) {
-    PROBE("fuse.zeroed_data_restored");
-    ASSIGN_OR_RETURN(const std::string content,
-                     operation.read_data(write_back.file_id, offset, end_offset - offset));
-    restored.replace(offset - range.begin, content.size(), content);
-  }
-  return restored;
-}
-
 // Without a reservation, only the pages that a held WRITE has filled can be dirty and current.
 Result<void> Coherence::write_back_pages(Request& request, client::Operation& operation,
                                          std::string_view data) {
@@ -282,12 +282,9 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
   if (!request.refuses_stores && !discarding_ids_.contains(inode_id) &&
       (reserved_ids_.contains(inode_id) ||
        (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages)))) {
-    const auto write_pages = [&](std::string_view pages) {
-      return operation.write_data(inode_id, request.range.begin, pages, {.is_write_back = true});
-    };
-    result = refresh_resizes_.contains(inode_id)
-                 ? restore_zeroed_data(request, operation, data).and_then(write_pages)
-                 : write_pages(data);
+    const std::optional<std::string> cleared = clear_erased_page(request, data);
+    result = operation.write_data(inode_id, request.range.begin, cleared ? *cleared : data,
+                                  {.is_write_back = true});
   }
   if (result) {
     ++inodes_.find_inode(inode_id)->change_count;
@@ -300,25 +297,24 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
   return tl::unexpected(std::move(result.error()));
 }
 
-Result<void> Coherence::allocate_range(Request& request, client::Operation& operation,
-                                       uint64_t offset, uint64_t size_bytes,
-                                       const client::AllocationOptions& options) {
+Result<void> Coherence::store_data(Request& request, client::Operation& operation,
+                                   std::string_view data) {
   const InodeId inode_id = request.file_id;
-  RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, offset + size_bytes));
-  compare_attributes(operation, inode_id);
-  const Result<void> result = operation.allocate_range(inode_id, offset, size_bytes, options);
-  if (result || operation.get_pending_mutation() != nullptr) {
-    track_locked_resize(request, options.keeps_size ? 0 : offset + size_bytes);
-  }
-  RETURN_IF_ERROR(result);
-  if (KernelInode* inode = inodes_.find_inode(inode_id)) {
-    ++inode->change_count;
-    if (!options.keeps_size) {
-      inode->reported.size_bytes = std::max(inode->reported.size_bytes, offset + size_bytes);
+  KernelInode* inode = inodes_.find_inode(inode_id);
+  if (operation.get_pending_mutation() == nullptr) {
+    if (inode == nullptr || inode->mappable_count == 0) {
+      return {};  // The mapping is gone.
     }
+    if (is_draining(inode_id, Drain::Phase::kPages)) {
+      return postpone_request(request, drain_waiters_);
+    }
+    RETURN_IF_ERROR(exclude_pages(request, inode_id, request.range));
+    RETURN_IF_ERROR(reserve_pages(operation, inode_id, request.range));
   }
-  if (options.mode_bits_to_clear != 0) {
-    invalidate_attributes(inode_id);
+  RETURN_IF_ERROR(
+      operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true}));
+  if (inode != nullptr) {
+    ++inode->change_count;
   }
   return {};
 }

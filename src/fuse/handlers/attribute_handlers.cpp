@@ -1,5 +1,6 @@
 // GETATTR, SETATTR and STATFS.
 
+#include <linux/capability.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -22,7 +23,8 @@ std::optional<uint64_t> get_file_handle(const fuse_file_info* info) {
 }
 
 void reply_with_attributes(const FuseRequest& request, const AttributeReply& reply) {
-  const struct stat attributes = client::make_stat(reply.inode);
+  struct stat attributes = client::make_stat(reply.inode);
+  attributes.st_size = static_cast<off_t>(reply.kernel_size_bytes.value_or(attributes.st_size));
   fuse_reply_attr(request.handle, &attributes,
                   std::chrono::duration<double>(reply.timeout).count());
 }
@@ -102,9 +104,8 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   const Caller& caller = request.caller;
   // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.
   const bool needs_check = !file_handle;
-  const bool has_clear_flag = (field_mask & FUSE_SET_ATTR_KILL_SUID) != 0;
   std::string acl_value;
-  if (needs_check || has_clear_flag || field_mask == 0 || changes.mode) {
+  if (needs_check || changes.size_bytes || field_mask == 0 || changes.mode) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     if (needs_check && has_access_changed(request, inode_id, *access)) {
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
@@ -112,7 +113,10 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
         *changes.mode &= ~S_ISGID;
       }
     }
-    bool clears_bits = has_clear_flag;
+    bool clears_bits = access->type() != proto::FILE_TYPE_DIRECTORY &&
+                       caller.get_set_id_bits_to_clear(*access) != 0 &&
+                       (changes.user_id || changes.group_id ||
+                        (changes.size_bytes && !caller.has_capability(CAP_FSETID)));
     if (field_mask == 0 && caller.get_set_id_bits_to_clear(*access) != 0) {
       ASSIGN_OR_RETURN(clears_bits, check_empty_change(request, *access));
     }

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "fuse/handlers/append_detector.h"
+#include "fuse/handlers/direct_reads.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/transport/fuse_channel.h"
 #include "model/file_allocation.h"
@@ -33,10 +34,14 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
     ASSIGN_OR_RETURN(const OpenFile* file, adapter.find_open_file(file_handle));
     request.refuses_stores |=
         adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
-    ASSIGN_OR_RETURN(const std::string data,
+    ASSIGN_OR_RETURN(std::string data,
                      adapter.get_coherence().read_data(request, operation, file->mode));
     adapter.record_read(request.file_id);
-    fuse_reply_buf(request.handle, data.data(), data.size());
+    if (request.kind == RequestKind::kPageFill) {
+      fuse_reply_buf(request.handle, data.data(), data.size());
+    } else {
+      reply_to_direct_read(request, std::move(data));
+    }
     return {};
   };
   adapter.get_runner().run_request(
@@ -78,9 +83,13 @@ struct DataWriter {
     if (request.kind != RequestKind::kWriteBack && !request.is_replayed) {
       ASSIGN_OR_RETURN(options.is_append, append_detector.detect_append(request, operation));
     }
-    if (clears_set_id_bits) {
+    // The kernel sets its flag only for a direct write.
+    if (clears_set_id_bits || request.kind == RequestKind::kCachedWrite) {
       ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(request.file_id));
-      options.mode_bits_to_clear = request.caller.get_set_id_bits_to_clear(*access);
+      if (const uint32_t bits = request.caller.get_set_id_bits_to_clear(*access);
+          bits != 0 && (clears_set_id_bits || !request.caller.has_capability(CAP_FSETID))) {
+        options.mode_bits_to_clear = bits;
+      }
     }
     return adapter.get_coherence().write_data(request, operation, request.data, options);
   }

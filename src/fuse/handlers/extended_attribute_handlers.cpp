@@ -46,6 +46,17 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
       [=, name = std::string(raw_name)](FuseRequest& request,
                                         client::Operation& operation) -> Result<void> {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
+        if (name == kCapabilityName && capacity_bytes == 0) {
+          // After an error, a killed write would still change the pages.
+          const auto refuse_write = [handle] { fuse_reply_xattr(handle, 1); };
+          request.reply_to_signal = refuse_write;
+          ASSIGN_OR_RETURN(const bool is_accepted,
+                           coherence.announce_write(request, operation, inode_id));
+          if (!is_accepted) {
+            refuse_write();
+            return {};
+          }
+        }
         ASSIGN_OR_RETURN(const proto::Access* access,
                          get_checked_access(request, operation,
                                             coherence.resolve_placeholder(inode_id), name, R_OK));
@@ -159,6 +170,11 @@ void handle_setxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name, c
 }
 
 void handle_removexattr(fuse_req_t handle, fuse_ino_t inode_id, const char* name) {
+  if (name == kCapabilityName &&
+      get_adapter(handle).get_coherence().take_refusal(inode_id, fuse_req_ctx(handle)->pid)) {
+    fuse_reply_err(handle, EINTR);
+    return;
+  }
   change_attribute(handle, inode_id, name, std::nullopt, XATTR_REPLACE);
 }
 

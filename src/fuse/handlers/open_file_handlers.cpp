@@ -1,6 +1,7 @@
 // OPEN, CREATE, RELEASE, and the requests that save: FLUSH, FSYNC and FSYNCDIR.
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <unistd.h>
 
 #include <string>
@@ -8,7 +9,6 @@
 
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
-#include "fuse/transport/fuse_channel.h"
 #include "model/limits.h"
 #include "model/range_map.h"
 
@@ -25,9 +25,9 @@ uint32_t get_access_mask(int open_flags) {
 }
 
 Result<client::InodeView> truncate_file(const FuseRequest& request, client::Operation& operation,
-                                        InodeId inode_id, bool clears_set_id_bits) {
+                                        InodeId inode_id) {
   client::AttributeChanges changes{.size_bytes = 0};
-  if (clears_set_id_bits) {
+  if (!request.caller.has_capability(CAP_FSETID)) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     clear_set_id_bits(request.caller, *access, changes);
   }
@@ -64,7 +64,6 @@ struct CreateArguments {
   std::string name;
   mode_t mode = 0;
   fuse_file_info info{};
-  bool clears_set_id_bits = false;
 };
 
 // Another client created the name after the kernel found it absent. The kernel believes that it is
@@ -93,7 +92,7 @@ Result<client::InodeView> open_existing_file(FuseRequest& request, client::Opera
   if ((arguments.info.flags & O_TRUNC) == 0) {
     return file;
   }
-  return truncate_file(request, operation, file.inode_id, arguments.clears_set_id_bits);
+  return truncate_file(request, operation, file.inode_id);
 }
 
 Result<void> create_file(FuseRequest& request, client::Operation& operation,
@@ -123,12 +122,11 @@ Result<void> create_file(FuseRequest& request, client::Operation& operation,
 
 void handle_create(fuse_req_t handle, fuse_ino_t parent_id, const char* name, mode_t mode,
                    fuse_file_info* info) {
-  get_adapter(handle).run_mutation(
-      handle, [arguments = CreateArguments{parent_id, name, mode, *info,
-                                           FuseChannel::must_clear_set_id_bits()}](
-                  FuseRequest& request, client::Operation& operation) {
-        return create_file(request, operation, arguments);
-      });
+  get_adapter(handle).run_mutation(handle,
+                                   [arguments = CreateArguments{parent_id, name, mode, *info}](
+                                       FuseRequest& request, client::Operation& operation) {
+                                     return create_file(request, operation, arguments);
+                                   });
 }
 
 void handle_release(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) {
@@ -181,13 +179,24 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) 
   // Unlocking a whole file splits no lock, so it cannot fail.
   std::ignore = adapter.get_client().unlock_range(
       {.target = {inode_id, proto::LOCK_FAMILY_FCNTL}, .owner_id = info->lock_owner});
-  const auto finish_flush = [&adapter, handle, inode_id, file_handle = info->fh] {
+  Task finish_flush = [&adapter, handle, inode_id, file_handle = info->fh] {
     if (adapter.may_have_changed_file(file_handle)) {
       save_file(handle, inode_id, file_handle, /*is_close=*/true);
     } else {
       fuse_reply_err(handle, 0);
     }
   };
+  // A killed write leaves its pages mapped and invalid, possibly without any request. Their next
+  // fill would overwrite the stores of other processes.
+  const KernelInode* inode = adapter.get_coherence().get_inodes().find_inode(inode_id);
+  if (inode != nullptr && inode->may_be_mapped && inode->has_pages &&
+      is_exiting_by_signal(fuse_req_ctx(handle)->pid)) {
+    PROBE("fuse.killed_process_drops_pages");
+    finish_flush = [&adapter, handle, inode_id, finish_flush] {
+      adapter.get_coherence().run_after_write_back(make_object_range(inode_id),
+                                                   defer_reply(handle, finish_flush));
+    };
+  }
   // Only RELEASE removes a flock, and the kernel sends it after the last READ of the handle.
   if (adapter.get_client().is_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK})) {
     adapter.get_coherence().end_read_ahead(inode_id, defer_reply(handle, finish_flush));

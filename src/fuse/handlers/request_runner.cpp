@@ -35,7 +35,11 @@ void RequestRunner::fail_request(const FuseRequestPointer& request, std::errc co
   if (request->operation_id != 0) {
     client_.cancel_operation(request->operation_id);
   }
-  fuse_reply_err(request->handle, static_cast<int>(code));
+  if (code == std::errc::interrupted && request->reply_to_signal) {
+    request->reply_to_signal();
+  } else {
+    fuse_reply_err(request->handle, static_cast<int>(code));
+  }
   finish_request(request, code);
 }
 

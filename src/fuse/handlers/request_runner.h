@@ -36,7 +36,8 @@ struct FuseRequest : Request {
   Caller caller;
   Body body;
   bool is_cancelled_by_any_signal = false;
-  Task on_finished;  // Optional. Runs after the reply, possibly within an attempt.
+  Task reply_to_signal;  // Optional. Answers the request in place of EINTR.
+  Task on_finished;      // Optional. Runs after the reply, possibly within an attempt.
   // Bulk input. Points into the receive buffer, and is copied only if the request waits.
   std::string_view data;
 

@@ -1,5 +1,8 @@
 #include "fuse/process/call_registers.h"
 
+#include <fmt/core.h>
+
+#include <iomanip>
 #include <sstream>
 
 #include "system/thread_files.h"
@@ -22,6 +25,18 @@ std::optional<CallRegisters> parse_call_registers(std::string_view text) {
     values >> std::hex >> argument;
   }
   return call;
+}
+
+std::optional<uint64_t> read_descriptor_field(pid_t thread_id, uint64_t descriptor,
+                                              std::string_view name) {
+  auto file =
+      system::open_thread_file(thread_id, fmt::format("fdinfo/{}", static_cast<int>(descriptor)));
+  for (std::string field; file >> field;) {
+    if (uint64_t value = 0; field == name && file >> std::setbase(0) >> value) {
+      return value;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace epochfs::fuse

@@ -117,4 +117,17 @@ UserNamespace read_user_namespace(pid_t thread_id) {
   return {.user_ranges = parse_id_map(user_map), .group_ranges = parse_id_map(group_map)};
 }
 
+bool is_exiting_by_signal(pid_t thread_id) {
+  constexpr uint32_t kSignaledFlag = 0x400;  // PF_SIGNALED.
+  constexpr int kFieldsBeforeFlags = 6;
+  std::string line;
+  std::getline(system::open_thread_file(thread_id, "stat"), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int count = 0; count < kFieldsBeforeFlags; ++count) {
+    fields >> line;
+  }
+  uint32_t flags = 0;
+  return fields >> flags && (flags & kSignaledFlag) != 0;
+}
+
 }  // namespace epochfs::fuse

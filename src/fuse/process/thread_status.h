@@ -33,6 +33,7 @@ struct ThreadStatus {
 [[nodiscard]] ThreadStatus parse_thread_status(std::istream& stream);
 // Returns nothing if the thread has exited, or is in another PID namespace (`thread_id` is 0).
 [[nodiscard]] std::optional<ThreadStatus> read_thread_status(pid_t thread_id);
+[[nodiscard]] bool is_exiting_by_signal(pid_t thread_id);
 
 // The ids on whose objects the capabilities of a thread have an effect.
 struct UserNamespace {

@@ -61,13 +61,12 @@ void write_parts(int descriptor, std::span<const iovec> parts) {
   }
 }
 
-// HANDLE_KILLPRIV_V2 removes a GETXATTR from each write. PARALLEL_DIROPS keeps a LOOKUP that waits
-// for a lease from blocking the other lookups in its directory.
+// HANDLE_KILLPRIV_V2 would remove the GETXATTR that announces each cached write. PARALLEL_DIROPS
+// keeps a LOOKUP that waits for a lease from blocking the other lookups in its directory.
 void add_init_flags(const char* request, std::span<iovec> reply_parts) {
   if (reply_parts.size() == 2) {
     static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags |=
-        load_arguments<fuse_init_in>(request).flags &
-        (FUSE_HANDLE_KILLPRIV_V2 | FUSE_PARALLEL_DIROPS);
+        load_arguments<fuse_init_in>(request).flags & (FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS);
     if (offers_direct_mappings(request)) {
       static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags |= FUSE_INIT_EXT;
       static_cast<fuse_init_out*>(reply_parts[1].iov_base)->flags2 |= kDirectMappingsFlag;
@@ -180,15 +179,9 @@ void DispatchScope::refuse_request() {
 }
 
 bool DispatchScope::has_clear_set_id_flag() {
-  const char* request = current_scope->buffer_;
-  switch (current_scope->get_opcode()) {
-    case FUSE_CREATE:
-      return (load_arguments<fuse_create_in>(request).open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
-    case FUSE_WRITE:
-      return (load_arguments<fuse_write_in>(request).write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
-    default:
-      return false;
-  }
+  return current_scope->get_opcode() == FUSE_WRITE &&
+         (load_arguments<fuse_write_in>(current_scope->buffer_).write_flags &
+          FUSE_WRITE_KILL_SUIDGID) != 0;
 }
 
 ssize_t DispatchScope::write_message(int descriptor, iovec* parts, int part_count,

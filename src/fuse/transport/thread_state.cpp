@@ -18,6 +18,7 @@
 #include "base/probe.h"
 #include "fuse/process/call_registers.h"
 #include "fuse/process/entry_calls.h"
+#include "fuse/process/write_calls.h"
 #include "fuse/transport/unrelated_call_proof.h"
 #include "system/thread_files.h"
 #include "system/user_mode_sampler.h"
@@ -65,14 +66,33 @@ constexpr auto kReadNumbers =
 constexpr auto kSpliceNumbers = std::to_array<int>({SYS_sendfile, SYS_splice, SYS_copy_file_range});
 constexpr auto kAsynchronousNumbers = std::to_array<int>({SYS_io_submit, SYS_io_uring_enter});
 
-std::optional<InodeId> read_inode_number(pid_t thread_id, uint64_t descriptor) {
-  auto file = open_thread_file(thread_id, fmt::format("fdinfo/{}", static_cast<int>(descriptor)));
-  for (std::string field; file >> field;) {
-    if (InodeId inode_id = 0; field == "ino:" && file >> inode_id) {
-      return inode_id;
-    }
+// The first argument of each is the descriptor that it writes.
+constexpr auto kWriteNumbers =
+    std::to_array<int>({SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
+// Besides writes and chown, these request the capabilities of a file.
+constexpr auto kCapabilityQueryNumbers = std::to_array<int>({
+#ifdef SYS_open
+    SYS_creat, SYS_open,
+#endif
+    SYS_fgetxattr, SYS_ftruncate, SYS_getxattr, SYS_lgetxattr, SYS_openat, SYS_openat2,
+    SYS_truncate});
+
+DataChange classify_data_change(const SystemCall& call, const CallRegisters& registers) {
+  if (call.is_chown || std::ranges::count(kCapabilityQueryNumbers, registers.number) != 0) {
+    return DataChange::kNone;
   }
-  return std::nullopt;
+  if (registers.number == SYS_fallocate ||
+      std::ranges::count(kSpliceNumbers, registers.number) != 0) {
+    return DataChange::kAtOffset;
+  }
+  if (std::ranges::count(kWriteNumbers, registers.number) == 0) {
+    return DataChange::kUnknown;
+  }
+  const uint64_t flags =
+      read_descriptor_field(call.thread_id, registers.arguments[0], "flags:").value_or(0);
+  return parse_write_position(call.registers, (flags & O_APPEND) != 0) == WritePosition::kEndOfFile
+             ? DataChange::kAppend
+             : DataChange::kAtOffset;
 }
 
 SystemCallKind classify_open(uint64_t flags) {
@@ -254,13 +274,17 @@ SystemCall read_system_call(pid_t thread_id) {
   call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
   call.is_stat = std::ranges::count(kStatNumbers, number) != 0;
   call.accepts_placeholder = !is_worker && (call.is_stat || entry_call != nullptr);
+  call.data_change = is_worker ? DataChange::kUnknown : classify_data_change(call, *registers);
+  call.is_punching_pages = stack.find("fuse_file_fallocate") != std::string::npos &&
+                           stack.find("truncate_") != std::string::npos;
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
   call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&
                  stack.find("handle_mm_fault") == std::string::npos;
   call.has_buffer = !is_splice;
   if (has_source) {
-    call.source_id = read_inode_number(thread_id, arguments[number == SYS_sendfile ? 1 : 0]);
+    call.source_id =
+        read_descriptor_field(thread_id, arguments[number == SYS_sendfile ? 1 : 0], "ino:");
   }
   return call;
 }

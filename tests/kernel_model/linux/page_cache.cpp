@@ -96,11 +96,6 @@ void finish_read(Inode& inode, std::span<const PagePointer> pages, uint64_t requ
           !pages[index]->is_filled_by_fault && inode.machine.lacks_space(inode.id);
       pages[index]->fill_recovery_count = reply->recovery_count;
       pages[index]->is_valid = true;
-      // The thread that has set FUSE_I_SIZE_UNSTABLE has no request, and may wait for this page.
-      if (inode.is_size_unstable && !inode.is_write_back_blocked && !inode.has_sent_write &&
-          end_offset < inode.get_size_bytes()) {
-        pages[index]->padding_offset = end_offset;
-      }
     }
   }
   for (const PagePointer& page : pages) {
@@ -273,7 +268,7 @@ void truncate_pages(Inode& inode, uint64_t size_bytes) {
 }
 
 // truncate_pagecache_range zeroes the parts of the pages at both ends of the range.
-void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset, bool is_write) {
+void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset) {
   if (inode.machine.version < kStableFixesVersion || end_offset <= previous_size_bytes) {
     return;
   }
@@ -291,11 +286,6 @@ void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset, 
     } else {
       inode.machine.scheduler.log_event("zero {} bytes at {} of {:x}", size_bytes, offset,
                                         inode.id);
-      if (is_write && page->is_valid &&
-          page->data.find_first_not_of('\0', offset - page_offset) <
-              offset - page_offset + size_bytes) {
-        inode.zeroed_ranges.push_back({offset, offset + size_bytes});
-      }
       page->data.replace(offset - page_offset, size_bytes, size_bytes, '\0');
       page->is_locked = false;
     }

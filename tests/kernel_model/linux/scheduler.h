@@ -40,6 +40,7 @@ struct Thread {
   bool has_visible_stack = true;
   std::multiset<uint64_t> open_inode_ids;
   std::string system_call;              // In the format of /proc/PID/syscall.
+  int descriptor_flags = 0;             // Of the first argument of that call.
   std::set<std::string> paths;          // The arguments of that call whose walk has begun.
   bool is_in_path_walk = false;         // Its stack has a frame of link_path_walk.
   bool is_checking_permission = false;  // Its stack has a frame of fuse_permission.

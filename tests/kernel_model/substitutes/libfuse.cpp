@@ -43,6 +43,10 @@ int fuse_reply_write(fuse_req_t request, size_t /*size_bytes*/) {
   return fuse_reply_err(request, 0);
 }
 
+int fuse_reply_xattr(fuse_req_t request, size_t /*size_bytes*/) {
+  return fuse_reply_err(request, 0);
+}
+
 // Each entry counts as one byte. An attempt that waits and is repeated starts a new reply.
 size_t fuse_add_direntry_plus(fuse_req_t request, char* buffer, size_t capacity_bytes,
                               const char* name, const fuse_entry_param* entry, off_t next_offset) {

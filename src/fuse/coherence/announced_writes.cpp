@@ -1,0 +1,237 @@
+// Announced writes.
+//
+// A cached write zeroes the pages from the kernel's size up to its offset, and copies its data into
+// pages, before it sends a WRITE. But first, file_remove_privs requests the file capabilities, as
+// it does for fallocate. That GETXATTR announces the call: it waits until the file is reserved and
+// the kernel's size is current, and both then stay until the call has returned.
+//
+// A truncation, chown or getxattr sends the same request. The daemon identifies the call only if
+// it would have to wait.
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+
+Result<bool> Coherence::announce_write(Request& request, client::Operation& operation,
+                                       InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || inode->open_count == 0) {
+    return true;
+  }
+  if (!request.data_change && is_ready_for_write(operation, inode_id)) {
+    record_announcement(request, inode_id, inode->reported.size_bytes);
+    return true;
+  }
+  RETURN_IF_ERROR(classify_announcement(request, inode_id));
+  if (request.data_change == DataChange::kNone) {
+    return true;
+  }
+  if (inode->mappable_count != 0) {
+    return prepare_announced_write(request, operation, inode_id);
+  }
+  if (request.holds_inode_lock) {  // A fallocate through a direct handle.
+    RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
+  }
+  return true;
+}
+
+bool Coherence::is_ready_for_write(client::Operation& operation, InodeId inode_id) {
+  const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
+  if (!view || !view->is_status_leased || would_resize(*view) ||
+      refresh_resizes_.contains(inode_id)) {
+    return false;
+  }
+  const auto state = append_states_.find(inode_id);
+  const Activity* activity = find_activity(inode_id);
+  return inodes_.find_inode(inode_id)->mappable_count == 0 ||
+         (reserved_ids_.contains(inode_id) && !is_lease_ending() &&
+          !is_draining(inode_id, Drain::Phase::kResizes) &&
+          (activity == nullptr || !activity->erased_page) &&
+          (state == append_states_.end() || state->second.raise_sequence == 0));
+}
+
+Result<void> Coherence::classify_announcement(Request& request, InodeId inode_id) {
+  if (!request.data_change) {
+    ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+    request.data_change = call.data_change;
+    if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend) {
+      record_lock_holder(request, inode_id);
+    }
+  }
+  return {};
+}
+
+Result<bool> Coherence::prepare_announced_write(Request& request, client::Operation& operation,
+                                                InodeId inode_id) {
+  // A drain waits only for a write that arrived before it, so a series of writes cannot starve it.
+  // But it could wait for the lock of an unknown call, which it has passed only in its last phase.
+  const bool may_overtake = request.thread_id == append_states_[inode_id].refused_thread_id;
+  if (std::ranges::any_of(drains_, [&](const Drain& drain) {
+        return drain.contains_inode(inode_id) &&
+               (request.holds_inode_lock
+                    ? drain.phase >= Drain::Phase::kPages ||
+                          (drain.start_sequence < request.arrival_sequence && !may_overtake)
+                    : drain.phase == Drain::Phase::kWriteBacks);
+      })) {
+    return postpone_request(request, drain_waiters_);
+  }
+  if (const Activity* activity = find_activity(inode_id);
+      is_lease_ending() || (activity != nullptr && activity->erased_page)) {
+    return poll_request(request);
+  }
+  RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
+  RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, UINT64_MAX));
+
+  // An append has already taken its offset from the kernel's size. While that size stays, no read
+  // reaches the pages into which it copies.
+  KernelInode& inode = *inodes_.find_inode(inode_id);
+  const bool is_append = request.data_change == DataChange::kAppend;
+  if (const AppendState& state = append_states_[inode_id];
+      is_append && would_resize(view) && state.raise_sequence == 0 && !state.has_size_waiter &&
+      !is_raising_size(inode_id) && !may_have_pages(inode_id) &&
+      !has_held_request(
+          inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
+    record_size(inode, view.get_size_bytes());
+    record_announcement(request, inode_id, inode.min_size_bytes, /*is_misplaced=*/true);
+    return true;
+  }
+  RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
+  AppendState& state = append_states_[inode_id];
+  if (request.holds_inode_lock && std::exchange(state.raise_sequence, 0) != 0 && is_append &&
+      std::ranges::count(state.informed_thread_ids, request.thread_id) == 0) {
+    PROBE("fuse.append_refused");
+    state.refused_thread_id = request.thread_id;
+    state.is_refusal_pending = true;
+    record_reply(request, 0, inode_id);
+    return false;
+  }
+  record_announcement(request, inode_id, view.get_size_bytes());
+  return true;
+}
+
+// The kernel ignores an error of the GETXATTR, but not that of the REMOVEXATTR.
+bool Coherence::take_refusal(InodeId inode_id, pid_t thread_id) {
+  const auto state = append_states_.find(inode_id);
+  return state != append_states_.end() && state->second.refused_thread_id == thread_id &&
+         std::exchange(state->second.is_refusal_pending, false);
+}
+
+// The call may change the cached data from `size_bytes` on without a request.
+void Coherence::record_announcement(const Request& request, InodeId inode_id, uint64_t size_bytes,
+                                    bool is_misplaced) {
+  if (const KernelInode* inode = inodes_.find_inode(inode_id);
+      inode == nullptr || inode->mappable_count == 0) {
+    return;
+  }
+  // A write would hold the lock of the inode.
+  if (has_held_request(inode_id, [&](const Request& other) {
+        return &other != &request && (other.holds_inode_lock || other.is_truncation ||
+                                      other.kind == RequestKind::kCachedWrite);
+      })) {
+    return;
+  }
+  Resize& write = announced_writes_[inode_id];
+  write = {.kind = RequestKind::kCachedWrite,
+           .sequence = request.arrival_sequence,
+           .size_bytes = size_bytes,
+           .thread_id = request.thread_id,
+           .is_applied = false,
+           .is_lock_contended = write.is_lock_contended,
+           .is_misplaced = is_misplaced};
+  if (const auto state = append_states_.find(inode_id);
+      state != append_states_.end() && state->second.refused_thread_id == request.thread_id) {
+    state->second.refused_thread_id = 0;
+    state->second.is_refusal_pending = false;
+  }
+  if (const auto fills = recent_fills_.find(inode_id); fills != recent_fills_.end()) {
+    fills->second.precede_write |= fills->second.thread_id == request.thread_id;
+  }
+  if (request.is_held) {
+    record_reply(request, 0, inode_id);
+  }
+  std::ignore = begin_lease_timeout();
+}
+
+// Follows an attempt of a cached WRITE or a FALLOCATE. No drain may wait for another lease.
+void Coherence::record_announced_request(const Request& request, bool waits_for_lease) {
+  if (waits_for_lease) {
+    end_announced_write(request.file_id);
+  } else if (const auto write = announced_writes_.find(request.file_id);
+             write != announced_writes_.end()) {
+    write->second.is_applied = true;
+  }
+}
+
+void Coherence::watch_announced_write(InodeId inode_id) {
+  const auto write = announced_writes_.find(inode_id);
+  if (write == announced_writes_.end() || write->second.is_lock_contended) {
+    return;
+  }
+  write->second.is_lock_contended =
+      kernel_.pass_inode_lock(inode_id, [this, inode_id, sequence = write->second.sequence] {
+        const auto current = announced_writes_.find(inode_id);
+        if (current != announced_writes_.end() && current->second.sequence != sequence) {
+          current->second.is_lock_contended = nullptr;
+        } else {
+          end_announced_write(inode_id);
+        }
+      });
+}
+
+void Coherence::end_announced_write(InodeId inode_id) {
+  if (announced_writes_.erase(inode_id) != 0 && !drains_.empty()) {
+    post_task([this] { review_drains(); });
+  }
+}
+
+// The call of `request` holds the lock of the inode, so the previous holders have returned.
+void Coherence::record_lock_holder(Request& request, InodeId inode_id) {
+  request.file_id = inode_id;
+  if (!std::exchange(request.holds_inode_lock, true)) {
+    end_locked_resize(inode_id);
+    end_announced_write(inode_id);
+  }
+  if (request.is_held) {
+    track_request(request);
+  }
+}
+
+// Only the current holder of the inode's lock can append at the previous size.
+void Coherence::record_raised_size(InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || inode->mappable_count == 0 || inode->former_size_filter == 0) {
+    return;
+  }
+  AppendState& state = append_states_[inode_id];
+  state.raise_sequence = ++last_sequence_;
+  state.informed_thread_ids.clear();
+  kernel_.pass_inode_lock(inode_id, [this, inode_id, sequence = state.raise_sequence] {
+    if (const auto current = append_states_.find(inode_id);
+        current != append_states_.end() && current->second.raise_sequence == sequence) {
+      current->second.raise_sequence = 0;
+    }
+  });
+}
+
+// Precedes a refresh or a fill.
+Result<void> Coherence::follow_announced_write(Request& request, const client::InodeView& view) {
+  const auto entry = announced_writes_.find(view.inode_id);
+  if (entry == announced_writes_.end()) {
+    return {};
+  }
+  const Resize& write = entry->second;
+  if (write.is_misplaced) {
+    PROBE("fuse.request_follows_misplaced_append");
+    append_states_[view.inode_id].has_size_waiter = true;
+    watch_announced_write(view.inode_id);
+    RETURN_IF_ERROR(follow_resize(request, view.inode_id, write));
+  }
+  return write.is_applied ? Result<void>() : follow_page_truncation(request, write, view);
+}
+
+}  // namespace epochfs::fuse
