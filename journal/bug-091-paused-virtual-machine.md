@@ -1,0 +1,27 @@
+# Bug 91: a mount whose virtual machine was paused uses expired leases
+
+Status: open.
+
+## Found by
+
+A reviewer (a model) who read the code.
+
+## Symptom
+
+In a simulated cluster, a client whose clocks stood still through its expiry answers from its cache until it
+next hears from the servers. It was not run under a hypervisor.
+
+## Cause
+
+The lease is measured by `CLOCK_BOOTTIME`, which a hypervisor may stop.
+
+## Fix
+
+None is possible while calls are answered locally. A guest whose clocks all stop has the same state as one
+that was not paused, until a message arrives, and its kernel answers from its own caches by those clocks. The
+next renewal is due within 5 s. No save succeeds falsely, because the edges are fenced and the servers refuse
+the session.
+
+## Tests
+
+`SessionEnd.AClientWhoseClockWasStoppedUsesNoExpiredLease` is an expected failure.
