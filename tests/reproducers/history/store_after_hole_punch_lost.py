@@ -7,6 +7,7 @@ and fsync.
 Expected: the store followed the punch, so both mounts read the stored value, as on ext4.
 Control: the second process also waits until fallocate has returned before it stores.
 With --directory PATH the same steps run in PATH, for a comparison with a local file system.
+With --partial-page the hole covers only a part of one page.
 """
 import ctypes
 import mmap
@@ -18,6 +19,7 @@ from support.cluster import start_cluster
 from support.runner import IS_CONTROL, Outcome, run_reproducer
 
 FILE_BYTES, ROUND_COUNT, TIMEOUT_SECONDS, PUNCH_HOLE_KEEP_SIZE = 65536, 2000, 40, 3
+HOLE_BYTES = 1024 if "--partial-page" in sys.argv else FILE_BYTES
 libc = ctypes.CDLL(None, use_errno=True)
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 
@@ -27,7 +29,7 @@ def punch_holes(path, request_descriptor, reply_descriptor):
     while os.read(request_descriptor, 1):
         os.write(
             reply_descriptor,
-            b"0" if libc.fallocate(descriptor, PUNCH_HOLE_KEEP_SIZE, 0, FILE_BYTES) == 0 else b"1",
+            b"0" if libc.fallocate(descriptor, PUNCH_HOLE_KEEP_SIZE, 0, HOLE_BYTES) == 0 else b"1",
         )
 
 

@@ -38,16 +38,16 @@ def run_case():
     with start_cluster("--servers=1", "--edges=0", "--lease=4s") as cluster:
         write_file(cluster.get_path(0, "file"), b"old")
         run_epochfs("flush", cluster.get_path(0))
-        with open(cluster.get_path(1, "file"), "rb") as file, mmap.mmap(
-            file.fileno(), 3, prot=mmap.PROT_READ
-        ) as mapping:
+        # The descriptor stays open, because its close fails without a daemon.
+        descriptor = os.open(cluster.get_path(1, "file"), os.O_RDONLY)
+        with mmap.mmap(descriptor, 3, prot=mmap.PROT_READ) as mapping:
             assert mapping[:] == b"old"
             os.kill(cluster.pids["mount-1"], signal.SIGTERM if IS_CONTROL else signal.SIGKILL)
             write_file(cluster.get_path(0, "file"), b"new", "r+b")
             time.sleep(10)
             results = {
                 "load": read_in_child(lambda output: os.write(output, mapping[:])),
-                "sendfile": read_in_child(lambda output: os.sendfile(output, file.fileno(), 0, 3)),
+                "sendfile": read_in_child(lambda output: os.sendfile(output, descriptor, 0, 3)),
             }
         print(results)
         return "old data from []", f"old data from {[k for k in results if results[k] == b'old']}"
