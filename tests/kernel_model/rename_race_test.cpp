@@ -226,6 +226,42 @@ TEST_P(RenameRace, OneOfTwoEqualRenamesSucceedsForA32BitProgram) {
       kI386RenameNumber);
 }
 
+// A lookup that waits for the lock of the target directory uses that dentry as soon as it has
+// moved.
+TEST_P(RenameRace, ARenameLeavesNoValidDentryOfAReplacedSource) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    SCOPED_TRACE(fmt::format("round={}", round));
+    const std::string name = fmt::format("file{}", round);
+    ASSERT_OK(remote_.create_file("/d/" + name));
+    ASSERT_OK(remote_.create_file("/d/new-" + name));
+    InodeId cached_id = 0;
+    run_race(round, "d/new-" + name, "d/" + name, SYS_renameat2, [&] {
+      const DentryPointer parent = walk_path(machine_, "d/other", /*is_forced=*/false).value();
+      ASSERT_OK(rename_entry(machine_, "d/" + name, "d/other/" + name, 0));
+      const DentryPointer target = find_dentry({parent, name});
+      cached_id = target->expiry_tick >= machine_.scheduler.get_tick() ? target->inode->id : 0;
+    });
+    const InodeId expected_id = remote_.get_attributes("/d/other/" + name).value().inode_id;
+    EXPECT_THAT(cached_id, testing::AnyOf(0, expected_id));
+  }
+}
+
+TEST_P(RenameRace, ARenameDoesNotMarkAMovedDirectoryAsRemoved) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    SCOPED_TRACE(fmt::format("round={}", round));
+    const std::string path = fmt::format("d/output{}", round);
+    ASSERT_OK(remote_.create_directory('/' + path));
+    ASSERT_OK(remote_.create_file('/' + path + "/file"));
+    ASSERT_OK(remote_.create_directory('/' + path + ".next"));
+    run_race(round, path, path + ".previous", SYS_renameat2, [&] {
+      open_directory_ = walk_path(machine_, path, /*is_forced=*/false).value_or(nullptr);
+      const Result<void> result = rename_entry(machine_, path + ".next", path, 0);
+      EXPECT_TRUE(result || result.error().code == std::errc::directory_not_empty);
+    });
+    EXPECT_EQ(read_link_count(path + ".previous/file"), 1);
+  }
+}
+
 TEST_P(RenameRace, OtherCallsOnTheTargetNeverFailWithEstale) {
   for (int round = 0; round < kRoundCount; ++round) {
     for (const int call_number : {SYS_mkdirat, SYS_statx}) {

@@ -156,6 +156,11 @@ class Coherence final : public client::UpperCache {
   void record_rename(const Request& request, InodeId source_parent_id, std::string_view source_name,
                      InodeId target_parent_id, std::string_view target_name, bool is_exchange);
 
+  // Must succeed directly before a removal or rename changes `entry`; see outdated_dentries.cpp.
+  // Returns whether the kernel may have checked the call against another object.
+  Result<bool> check_dentry(Request& request, client::Operation& operation,
+                            const client::ChangedEntry& entry);
+
   // Returns the inode whose state answers the requests that only read `inode_id`. It differs for a
   // readable placeholder; see placeholders.cpp.
   [[nodiscard]] InodeId resolve_placeholder(InodeId inode_id) const;
@@ -250,10 +255,13 @@ class Coherence final : public client::UpperCache {
   struct RecalledName {
     InodeId parent_id = 0;
     std::string name;
+    bool has_timeout = false;
+    absl::flat_hash_set<pid_t> updated_thread_ids;  // They have looked the name up since.
     // The registers of each call that it has given a placeholder, by thread and directory.
     std::map<std::pair<pid_t, InodeId>, std::string> placeholder_lookups;
     std::vector<InodeId> fenced_ids;
   };
+  using RecalledNames = std::multimap<InodeId, RecalledName>;  // By the inode that they named.
 
   // A placeholder that answers GETATTR, GETXATTR, READLINK and LOOKUP for its inode.
   struct ReadablePlaceholder {
@@ -431,6 +439,8 @@ class Coherence final : public client::UpperCache {
   // moved_directories.cpp
   [[nodiscard]] bool may_move_dentry(InodeId inode_id, InodeId parent_id) const;
   Result<bool> can_use_placeholder(Request& request, const SystemCall& call, std::string_view name);
+  Result<bool> is_restarted_change(Request& request, InodeId parent_id, std::string_view name,
+                                   const client::InodeView& child);
   Result<EntryReply> make_moved_entry(Request& request, InodeId parent_id, std::string_view name,
                                       const client::InodeView& child);
   Result<void> confirm_moved_entry(Request& request, client::Operation& operation,
@@ -444,9 +454,16 @@ class Coherence final : public client::UpperCache {
   void raise_move_fence(InodeId directory_id);
   void lower_move_fence(InodeId directory_id);
 
+  // outdated_dentries.cpp
+  tl::unexpected<Error> restart_entry_change(Request& request, const client::ChangedEntry& entry);
+  void invalidate_misapplied_inodes(const Request& request);
+
   // placeholders.cpp
   [[nodiscard]] Task track_recalled_names(InodeId directory_id,
-                                          const std::vector<std::string>& names);
+                                          const std::vector<std::string>& names,
+                                          bool has_timeout = true);
+  [[nodiscard]] std::vector<RecalledNames::iterator> find_recalled_names(
+      InodeId parent_id, std::string_view name) const;
   void run_after_directory_lock(InodeId directory_id, std::vector<Task> tasks);
   Result<bool> needs_placeholder(Request& request, client::Operation& operation, InodeId parent_id,
                                  std::string_view name, const client::InodeView& child);
@@ -587,7 +604,8 @@ class Coherence final : public client::UpperCache {
   // The files for follow_revalidations, each with the sequence since which opens wait, or 0.
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
-  std::multimap<InodeId, RecalledName> recalled_names_;      // By the inode that they named.
+  RecalledNames recalled_names_;
+  std::multimap<Key, RecalledNames::iterator> recalled_name_keys_;
   absl::flat_hash_set<InodeId> substituted_ids_;     // The inodes that have had a placeholder.
   absl::flat_hash_set<InodeId> hidden_listing_ids_;  // Listed by an unknown thread.
   // The directory of each change that an unknown thread may not have applied, and whether it has a

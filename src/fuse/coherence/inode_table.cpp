@@ -75,7 +75,7 @@ void InodeTable::pack_idle_inodes() {
 }
 
 void InodeTable::record_name(InodeId parent_id, std::string_view name, InodeId child_id,
-                             bool is_valid) {
+                             bool is_valid, bool is_placeholder) {
   const client::EntryName entry_name = client::make_entry_name(name);
   const Key key{parent_id, entry_name.position};
   if (KernelInode* child = child_id == 0 ? nullptr : find_inode(child_id)) {
@@ -91,9 +91,12 @@ void InodeTable::record_name(InodeId parent_id, std::string_view name, InodeId c
       aliases_[child_id] = {parent_id, std::string(name)};
     }
   }
-  CachedName record{.child_id = child_id, .is_valid = is_valid, .has_uncached_reply = !is_valid};
+  CachedName record{.child_id = child_id,
+                    .is_valid = is_valid,
+                    .has_uncached_reply = !is_valid && !is_placeholder};
   if (const std::optional<CachedName> cached = names_.find_name(parent_id, entry_name)) {
     record.is_valid |= cached->is_valid;  // Concurrent replies take effect in any order.
+    record.has_uncached_reply |= is_placeholder && cached->has_uncached_reply;
     names_.exchange_name(parent_id, entry_name, record);
   } else if (child_id != 0 || is_valid) {
     names_.exchange_name(parent_id, entry_name, record);

@@ -100,7 +100,8 @@ class InodeTable {
   void pack_idle_inodes();
 
   // `child_id` is 0 for an absent name. `is_valid` tells whether the reply has a timeout.
-  void record_name(InodeId parent_id, std::string_view name, InodeId child_id, bool is_valid);
+  void record_name(InodeId parent_id, std::string_view name, InodeId child_id, bool is_valid,
+                   bool is_placeholder = false);
   // Returns the inode that the name had, or 0.
   InodeId remove_name(InodeId parent_id, std::string_view name);
   // The kernel moves a dentry together with its timeout.

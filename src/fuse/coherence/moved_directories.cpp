@@ -60,6 +60,22 @@ Result<bool> Coherence::can_use_placeholder(Request& request, const SystemCall& 
   return tl::unexpected(Error{kPostponed});
 }
 
+// Whether a restarted call may remove or move `child`, a directory without a dentry of that name.
+// It could not restart again if another client moved that directory; see check_dentry.
+Result<bool> Coherence::is_restarted_change(Request& request, InodeId parent_id,
+                                            std::string_view name, const client::InodeView& child) {
+  const auto restart = restarted_calls_.find(request.thread_id);
+  if (restart == restarted_calls_.end() || child.access->type() != proto::FILE_TYPE_DIRECTORY ||
+      inodes_.get_dentry_child(parent_id, name) == child.inode_id) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  if (call.is_stat || call.registers != restart->second) {
+    return false;
+  }
+  return can_use_placeholder(request, call, name);
+}
+
 Result<EntryReply> Coherence::make_moved_entry(Request& request, InodeId parent_id,
                                                std::string_view name,
                                                const client::InodeView& child) {

@@ -47,6 +47,11 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   if (readable_placeholders_.contains(parent_id)) {
     return child ? make_placeholder(*child, /*is_readable=*/true) : EntryReply();
   }
+  if (request.thread_id != 0) {
+    for (const RecalledNames::iterator recalled : find_recalled_names(parent_id, name)) {
+      recalled->second.updated_thread_ids.insert(request.thread_id);
+    }
+  }
   if (!child) {
     return make_entry(request, parent_id, name, std::nullopt);
   }
@@ -61,6 +66,12 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   }
   if (may_move_dentry(child->inode_id, parent_id)) {
     return make_moved_entry(request, parent_id, name, *child);
+  }
+  ASSIGN_OR_RETURN(const bool is_restarted, is_restarted_change(request, parent_id, name, *child));
+  if (is_restarted) {
+    EntryReply reply = substitute_entry(parent_id, name, *child, /*is_readable=*/true);
+    inodes_.mark_parent_unknown(child->inode_id);
+    return reply;
   }
   return make_entry(request, parent_id, name, *child);
 }
@@ -203,6 +214,7 @@ void Coherence::record_removal(const Request& request, InodeId parent_id, std::s
   const InodeId child_id = inodes_.remove_name(parent_id, name);
   unlinked_ids_[request.thread_id] = child_id;
   record_link_change(child_id);
+  invalidate_misapplied_inodes(request);
 }
 
 void Coherence::record_rename(const Request& request, InodeId source_parent_id,
@@ -219,6 +231,7 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
     record_implicit_change(request, child_id);
     record_link_change(child_id);
   }
+  invalidate_misapplied_inodes(request);
   // The kernel moves the dentry that it had before the request, and so would move a stale one out
   // of the reach of its pending expiry.
   const auto expire_moved_name = [this](InodeId old_parent_id, InodeId new_parent_id,

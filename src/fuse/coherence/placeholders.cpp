@@ -16,21 +16,37 @@
 namespace epochfs::fuse {
 
 // Returns the task to run once the daemon has held the lock of the directory.
-Task Coherence::track_recalled_names(InodeId directory_id, const std::vector<std::string>& names) {
-  std::vector<decltype(recalled_names_)::iterator> entries;
+Task Coherence::track_recalled_names(InodeId directory_id, const std::vector<std::string>& names,
+                                     bool has_timeout) {
+  std::vector<decltype(recalled_name_keys_)::iterator> keys;
   for (const std::string& name : names) {
     if (const InodeId child_id = inodes_.get_dentry_child(directory_id, name); child_id != 0) {
-      entries.push_back(recalled_names_.emplace(child_id, RecalledName{directory_id, name}));
+      keys.push_back(recalled_name_keys_.emplace(
+          Key{directory_id, get_entry_position(name)},
+          recalled_names_.emplace(child_id, RecalledName{directory_id, name, has_timeout})));
     }
   }
-  return [this, entries = std::move(entries)] {
-    for (const auto& entry : entries) {
-      for (const InodeId fenced_id : entry->second.fenced_ids) {
+  return [this, keys = std::move(keys)] {
+    for (const auto& key : keys) {
+      for (const InodeId fenced_id : key->second->second.fenced_ids) {
         lower_move_fence(fenced_id);
       }
-      recalled_names_.erase(entry);
+      recalled_names_.erase(key->second);
+      recalled_name_keys_.erase(key);
     }
   };
+}
+
+std::vector<Coherence::RecalledNames::iterator> Coherence::find_recalled_names(
+    InodeId parent_id, std::string_view name) const {
+  std::vector<RecalledNames::iterator> entries;
+  const auto [begin, end] = recalled_name_keys_.equal_range({parent_id, get_entry_position(name)});
+  for (auto key = begin; key != end; ++key) {
+    if (key->second->second.name == name) {
+      entries.push_back(key->second);
+    }
+  }
+  return entries;
 }
 
 // At most one job waits for each directory, because its lock can stay held for long.
@@ -86,7 +102,8 @@ Result<bool> Coherence::needs_placeholder(Request& request, client::Operation& o
 EntryReply Coherence::substitute_entry(InodeId parent_id, std::string_view name,
                                        const client::InodeView& child, bool is_readable) {
   PROBE("fuse.placeholder");
-  inodes_.record_name(parent_id, name, child.inode_id, /*is_valid=*/false);
+  inodes_.record_name(parent_id, name, child.inode_id, /*is_valid=*/false,
+                      /*is_placeholder=*/true);
   if (inodes_.find_inode(child.inode_id) != nullptr) {
     substituted_ids_.insert(child.inode_id);
   }

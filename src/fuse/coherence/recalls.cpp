@@ -296,8 +296,8 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
     start_name_expiry(invalidation_id, std::move(names), missing_ids);
     for (const KeyRange& range : ranges) {
       for (const auto& [directory_id, uncached_names] : inodes_.release_names(range)) {
-        run_after_directory_lock(directory_id,
-                                 {track_recalled_names(directory_id, uncached_names)});
+        run_after_directory_lock(directory_id, {track_recalled_names(directory_id, uncached_names,
+                                                                     /*has_timeout=*/false)});
       }
     }
     evict_unused_entries();

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <system_error>
+#include <vector>
 
 #include "fuse/coherence/kernel.h"
 #include "model/file_allocation.h"
@@ -52,6 +53,8 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   uint64_t refreshed_size_bytes = 0;  // The size of the last refresh or raise_size for it.
   // Stores below this offset may be queued behind this truncation, and have lost their session.
   uint64_t lost_stores_end_offset = 0;
+  // The inodes that this removal or rename changes either only in the kernel or only in the client.
+  std::vector<InodeId> misapplied_inode_ids;
   std::function<void()> close_path;   // Set if the daemon has opened the inode for this request.
   bool is_held = false;               // It was not answered in its first attempt.
   bool is_tracked = false;            // It is listed with the activity of `file_id`.

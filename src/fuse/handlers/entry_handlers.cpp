@@ -4,10 +4,12 @@
 
 #include <cstdio>
 #include <string>
+#include <vector>
 
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/path_rechecks.h"
 #include "model/limits.h"
 #include "model/range_map.h"
 
@@ -29,25 +31,42 @@ Result<void> reply_with_entry(const FuseRequest& request, const EntryName& entry
   return {};
 }
 
-// Repeats the kernel's check that the caller may remove or replace `entry`, which may be absent.
-Result<void> recheck_removal(const FuseRequest& request, client::Operation& operation,
-                             const EntryName& entry) {
-  if (!may_be_outdated(request, operation, entry.parent_id)) {
+// Repeats those checks of may_delete and vfs_rename that concern the object of `entry`.
+Result<void> recheck_entry(FuseRequest& request, client::Operation& operation,
+                           const client::ChangedEntry& entry) {
+  Coherence& coherence = get_adapter(request.handle).get_coherence();
+  ASSIGN_OR_RETURN(const bool is_replaced, coherence.check_dentry(request, operation, entry));
+  if (!entry.child) {
     return {};
   }
-  RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
+  const proto::Access& child = *entry.child->access;
+  const bool has_changed = is_replaced || has_access_changed(request, entry.child->inode_id, child);
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(entry.parent_id));
-  if ((parent->mode() & S_ISVTX) == 0) {
-    return {};
+  if (has_changed || has_access_changed(request, entry.parent_id, *parent)) {
+    RETURN_IF_ERROR(request.caller.check_sticky_bit(*parent, child));
   }
-  Result<client::InodeView> child = operation.look_up_entry(entry.parent_id, entry.name);
-  if (child) {
-    return request.caller.check_sticky_bit(*parent, *child->access);
+  const bool changes_parent = entry.new_parent_id != 0 && entry.new_parent_id != entry.parent_id;
+  if (has_changed && changes_parent && child.type() == proto::FILE_TYPE_DIRECTORY) {
+    return request.caller.check_access(child, W_OK);
   }
-  if (child.error().code == std::errc::no_such_file_or_directory) {
-    return {};
+  return {};
+}
+
+void enable_entry_rechecks(FuseRequest& request, client::Operation& operation) {
+  operation.set_entry_check([&request, &operation](const client::ChangedEntry& entry) {
+    return recheck_entry(request, operation, entry);
+  });
+}
+
+// may_linkat uses the kernel's copy of the mode and owner, even if that is invalid.
+Result<void> recheck_link_source(const FuseRequest& request, client::Operation& operation,
+                                 InodeId inode_id) {
+  if (!may_be_outdated(request, operation, inode_id) && !operation.peek_attributes(inode_id)) {
+    return {};  // link_object must wait, and requests the exclusive lease at once.
   }
-  return tl::unexpected(std::move(child.error()));
+  ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+  return has_access_changed(request, inode_id, *access) ? request.caller.check_link(*access)
+                                                        : Result<void>();
 }
 
 void create_entry(fuse_req_t handle, EntryName entry, mode_t mode, dev_t device_number,
@@ -99,7 +118,11 @@ void handle_link(fuse_req_t handle, fuse_ino_t inode_id, fuse_ino_t parent_id, c
       [inode_id, entry = EntryName{parent_id, name}](FuseRequest& request,
                                                      client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
+        RETURN_IF_ERROR(recheck_link_source(request, operation, inode_id));
         Coherence& coherence = get_adapter(request.handle).get_coherence();
+        std::vector<InodeId> parent_ids = coherence.get_inodes().list_parent_ids(inode_id);
+        parent_ids.push_back(entry.parent_id);
+        RETURN_IF_ERROR(recheck_paths(request, operation, parent_ids));
         RETURN_IF_ERROR(coherence.follow_lookups(request, operation, inode_id));
         RETURN_IF_ERROR(coherence.confirm_size(request, operation, inode_id));
         ASSIGN_OR_RETURN(const client::InodeView child,
@@ -117,7 +140,9 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
       handle,
       [entry = EntryName{parent_id, name}](FuseRequest& request,
                                            client::Operation& operation) -> Result<void> {
-        RETURN_IF_ERROR(recheck_removal(request, operation, entry));
+        RETURN_IF_ERROR(recheck_access(request, operation, entry.parent_id, W_OK | X_OK));
+        RETURN_IF_ERROR(recheck_paths(request, operation, {entry.parent_id}));
+        enable_entry_rechecks(request, operation);
         Coherence& coherence = get_adapter(request.handle).get_coherence();
         RETURN_IF_ERROR(coherence.prepare_removal(request, operation, entry.parent_id, entry.name));
         RETURN_IF_ERROR((operation.*Remove)(entry.parent_id, entry.name));
@@ -129,8 +154,10 @@ void handle_removal(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
 Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
                           const EntryName& source, const EntryName& target,
                           client::RenameMode mode) {
-  RETURN_IF_ERROR(recheck_removal(request, operation, source));
-  RETURN_IF_ERROR(recheck_removal(request, operation, target));
+  RETURN_IF_ERROR(recheck_access(request, operation, source.parent_id, W_OK | X_OK));
+  RETURN_IF_ERROR(recheck_access(request, operation, target.parent_id, W_OK | X_OK));
+  RETURN_IF_ERROR(recheck_paths(request, operation, {source.parent_id, target.parent_id}));
+  enable_entry_rechecks(request, operation);
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   RETURN_IF_ERROR(coherence.prepare_removal(request, operation, target.parent_id, target.name));
   RETURN_IF_ERROR(

@@ -160,6 +160,9 @@ Result<DentryPointer> look_up_locked(const EntryPath& entry, bool is_forced) {
       return dentry;
     }
   }
+  if (entry.parent->inode->is_dead) {
+    return make_failure(ENOENT);
+  }
   machine.names_in_lookup.insert(entry.get_key());
   const absl::Cleanup end_lookup = [&] { machine.names_in_lookup.erase(entry.get_key()); };
   const uint64_t request_version = machine.attribute_version;

@@ -49,8 +49,9 @@ Result<InodeId> create_entry(const EntryPath& entry, Inode* linked_inode) {
   return reply.entry.ino;
 }
 
-// fuse_entry_unlinked.
+// fuse_entry_unlinked, and the end of vfs_rmdir or vfs_rename.
 void record_unlink(Inode& inode) {
+  inode.is_dead = inode.is_directory();
   advance_version(inode);
   inode.attributes.st_nlink -= inode.is_directory()
                                    ? inode.attributes.st_nlink
