@@ -1,5 +1,7 @@
 // Attribute replies and their timeouts.
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <functional>
 #include <utility>
@@ -25,10 +27,14 @@ uint32_t hash_acl(const proto::Access& access) {
   return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));
 }
 
+// An ACL alone decides for all users but the owner, so it can be combined with an old mode. The
+// kernel ignores one whose mask is empty.
 bool has_other_acl_or_owner(const KernelInode& inode, const proto::Access& access) {
-  return inode.is_reported &&
-         (inode.acl_hash != hash_acl(access) || inode.reported.user_id != access.user_id() ||
-          inode.reported.group_id != access.group_id());
+  const bool has_effective_acl =
+      find_extended_attribute(access, kAccessAclName) != nullptr && (access.mode() & S_IRWXG) != 0;
+  return inode.is_reported && ((inode.acl_hash != hash_acl(access) && !has_effective_acl) ||
+                               inode.reported.user_id != access.user_id() ||
+                               inode.reported.group_id != access.group_id());
 }
 
 }  // namespace
@@ -76,6 +82,12 @@ bool Coherence::would_resize(const client::InodeView& view) {
           has_unapplied_extension(view.inode_id));
 }
 
+// Whether `view` has another size or modification time than the kernel's copy of a file.
+bool Coherence::would_drop_pages(const KernelInode& inode, const client::InodeView& view) {
+  return !inode.is_directory && (!inode.is_size_confirmed ||
+                                 inode.reported_time_ns != view.status->modification_time_ns());
+}
+
 // Whether a snapshot can answer the GETATTR. That of an open precedes uses of the kernel's size.
 Result<bool> Coherence::is_status_lease_optional(Request& request, client::Operation& operation,
                                                  InodeId inode_id) {
@@ -106,6 +118,12 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   }
   if (!is_own) {
     RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, inode_id)));
+    // The client shows a cancelled mutation of a reserved file before its names are invalidated.
+    if (const KernelInode* inode = inodes_.find_inode(inode_id);
+        !has_file_handle && inode != nullptr && reserved_ids_.contains(inode_id) &&
+        invalidations_.contains(inode->invalidation_id)) {
+      return poll_request(request);
+    }
   }
   ASSIGN_OR_RETURN(const bool is_lease_optional,
                    is_status_lease_optional(request, operation, inode_id));
@@ -132,8 +150,10 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
       entry != moved_entries_.end() && !entry->second.is_absent) {
     moved_entries_.erase(entry);
   }
-  if (request.is_held && !is_own) {
-    record_reply(request, 0, inode_id);
+  const KernelInode* known = inodes_.find_inode(inode_id);
+  const bool drops_pages = known != nullptr && would_drop_pages(*known, view);
+  if ((request.is_held || (drops_pages && known->open_count == 0)) && !is_own) {
+    record_reply(request, 0, inode_id, drops_pages);
   }
   return AttributeReply{view, choose_attribute_timeout(request, view, begin_lease_timeout())};
 }
@@ -264,6 +284,19 @@ Result<void> Coherence::confirm_owner(Request& request, client::Operation& opera
   return confirm_attributes(request, view);
 }
 
+// The checks of chmod, utimensat, link and the sticky bit follow a lookup without another request,
+// and a write can make the kernel ignore its reply.
+Result<void> Coherence::confirm_found_owner(Request& lookup, const client::InodeView& view) {
+  const KernelInode* inode = inodes_.find_inode(view.inode_id);
+  if (inode == nullptr || inode->open_count == 0 ||
+      (inode->are_permissions_confirmed &&
+       inode->reported.has_same_permissions(make_kernel_attributes(view))) ||
+      kernel_.is_own_thread(lookup.thread_id)) {
+    return {};
+  }
+  return confirm_attributes(lookup, view);
+}
+
 bool Coherence::has_uncertain_access(InodeId inode_id) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   return inode != nullptr ? !inode->are_permissions_confirmed
@@ -344,7 +377,7 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
   // No invalidation can wait for an unknown thread to apply a reply.
   if (lease_timeout == Duration::zero() || !view.is_status_leased || inode == nullptr ||
       !inode->are_permissions_confirmed || invalidations_.contains(inode->invalidation_id) ||
-      (is_mutation && request.thread_id == 0) ||
+      (is_mutation && request.thread_id == 0) || has_moved_entry(view.inode_id) ||
       (activity != nullptr && !request.follows_lookups &&
        has_held_request(view.inode_id, &Request::follows_lookups)) ||
       (activity != nullptr && (activity->fence_count != 0 || activity->blocks_reads()))) {

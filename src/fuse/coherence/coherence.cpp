@@ -267,7 +267,8 @@ void Coherence::update_activity(InodeId inode_id) {
 
 // The kernel caches a reply only once the requesting thread runs again, which may be after an
 // invalidation that was sent later.
-void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId child_id) {
+void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId child_id,
+                             bool drops_pages) {
   if (request.thread_id == 0) {
     return;
   }
@@ -278,7 +279,8 @@ void Coherence::record_reply(const Request& request, InodeId parent_id, InodeId 
       request.is_held || request.kind == RequestKind::kPageFill || request.is_truncation,
       request.kind == RequestKind::kMutation,
       request.is_truncation,
-      request.kind == RequestKind::kListing || (parent_id == 0 && child_id == 0)};
+      request.kind == RequestKind::kListing || (parent_id == 0 && child_id == 0),
+      drops_pages};
   if (replies_.size() > kMaxReplyCount && !std::exchange(is_trimming_replies_, true)) {
     post_task([this] {
       invalidate_inodes({}, find_threads({kAllKeys}),

@@ -345,6 +345,7 @@ class Coherence final : public client::UpperCache {
     bool is_mutation = false;
     bool is_truncation = false;
     bool affects_all = false;  // A listing, a removal or a rename.
+    bool drops_pages = false;  // See would_drop_pages.
   };
 
   // coherence.cpp
@@ -361,7 +362,8 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] Activity* find_activity(InodeId inode_id);
   void update_activity(InodeId inode_id);
   void record_failed_truncation(const Request& request);
-  void record_reply(const Request& request, InodeId parent_id, InodeId child_id);
+  void record_reply(const Request& request, InodeId parent_id, InodeId child_id,
+                    bool drops_pages = false);
   [[nodiscard]] std::vector<pid_t> find_threads(const std::vector<KeyRange>& ranges,
                                                 bool is_held_only = false) const;
   void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
@@ -393,11 +395,14 @@ class Coherence final : public client::UpperCache {
   [[nodiscard]] bool is_size_in_use(InodeId inode_id);
   [[nodiscard]] bool may_check_permission(const SystemCall& call, const KernelInode& inode) const;
   [[nodiscard]] bool has_unapplied_extension(InodeId inode_id);
+  [[nodiscard]] static bool would_drop_pages(const KernelInode& inode,
+                                             const client::InodeView& view);
   [[nodiscard]] bool would_resize(const client::InodeView& view);
   Result<bool> is_status_lease_optional(Request& request, client::Operation& operation,
                                         InodeId inode_id);
   Result<AttributeReply> get_placeholder_attributes(client::Operation& operation,
                                                     InodeId placeholder_id);
+  Result<void> confirm_found_owner(Request& lookup, const client::InodeView& view);
   void record_attributes(KernelInode& inode, const client::InodeView& view);
   void compare_attributes(client::Operation& operation, InodeId inode_id);
   static void record_size(KernelInode& inode, uint64_t size_bytes);

@@ -65,6 +65,9 @@ struct SystemCall {
   DataChange data_change = DataChange::kUnknown;
   bool is_punching_pages = false;  // Its stack shows the truncate_pagecache_range of a fallocate.
   bool may_rename = false;         // It may be looking up the source or the target of a rename.
+  // It may be looking up the new name of a mkdir, mknod, symlink, link or bind. The kernel does not
+  // restart it if that lookup fails.
+  bool may_create_entry = false;
   bool is_stat = false;  // It returns the attributes in the reply, and uses no copy of the size.
   // It is a stat, or adds, removes or renames an entry. It keeps no directory that it finds.
   bool accepts_placeholder = false;

@@ -46,7 +46,8 @@ bool Coherence::may_move_dentry(InodeId inode_id, InodeId parent_id) const {
 // A mutation needs the real inode of its parent, so only its last name can be a placeholder.
 Result<bool> Coherence::can_use_placeholder(Request& request, const SystemCall& call,
                                             std::string_view name) {
-  if (!call.accepts_placeholder || call.is_stat) {
+  if (!call.accepts_placeholder || call.is_stat ||
+      (call.may_create_entry && call.kind == SystemCallKind::kOutsidePathWalk)) {
     return call.accepts_placeholder;
   }
   if (request.is_last_name) {
@@ -89,7 +90,11 @@ Result<EntryReply> Coherence::make_moved_entry(Request& request, InodeId parent_
   }
   ASSIGN_OR_RETURN(const bool is_placeholder_usable, can_use_placeholder(request, call, name));
   const bool is_known = call.kind != SystemCallKind::kUnknown;
-  if (is_known && !claim_restart(request, call.registers) && is_placeholder_usable) {
+  // If the daemon cannot tell a restart from a holder of the parent's lock, no fence may hold it.
+  const bool is_unrestartable =
+      is_placeholder_usable && (call.may_create_entry || call.may_hold_lock());
+  if (is_unrestartable ||
+      (is_known && !claim_restart(request, call.registers) && is_placeholder_usable)) {
     PROBE("fuse.moved_directory_placeholder");
     EntryReply reply = substitute_entry(parent_id, name, child, /*is_readable=*/true);
     if (call.is_stat) {

@@ -12,6 +12,7 @@
 
 #include "base/probe.h"
 #include "fuse/coherence/coherence.h"
+#include "fuse/process/thread_status.h"
 
 namespace epochfs::fuse {
 namespace {
@@ -56,6 +57,7 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
     return make_entry(request, parent_id, name, std::nullopt);
   }
   RETURN_IF_ERROR(confirm_size(request, operation, child->inode_id));
+  RETURN_IF_ERROR(confirm_found_owner(request, *child));
   ASSIGN_OR_RETURN(const bool is_ambiguous,
                    needs_placeholder(request, operation, parent_id, name, *child));
   if (is_ambiguous) {
@@ -81,9 +83,9 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
 bool Coherence::claim_restart(Request& request, const std::string& registers) {
   if (!restarted_calls_.contains(request.thread_id) &&
       (restarted_calls_.size() + 1) % kCallsPerSweep == 0) {
-    absl::erase_if(restarted_calls_, [this](const auto& call) {
-      return call.first != 0 &&
-             kernel_.read_system_call(call.first).kind == SystemCallKind::kUnknown;
+    // Reading the system call of a thread in execve would wait for the reply to its FLUSH.
+    absl::erase_if(restarted_calls_, [](const auto& call) {
+      return call.first != 0 && !read_thread_status(call.first);
     });
   }
   const auto [entry, is_new] = restarted_calls_.try_emplace(request.thread_id);
@@ -99,6 +101,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
                    (contention_end_time == contention_end_times_.end() ||
                     contention_end_time->second <= runtime_.get_time());
   EntryReply reply{.child = child};
+  bool has_changed = false;
   if (child) {
     KernelInode& inode =
         inodes_.add_lookup(child->inode_id, child->access->type() == proto::FILE_TYPE_DIRECTORY);
@@ -108,20 +111,20 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     record_attributes(inode, *child);
     // A revalidation sets its timeout without the lock of the directory, so an expiry must wait for
     // the thread. It cannot if the thread is unknown, or may first sleep on a page of the file.
-    const bool has_changed =
-        !inode.is_size_confirmed || inode.reported_time_ns != child->status->modification_time_ns();
-    // This reply may overtake one that has waited for the lease, and then applies its change.
+    has_changed = inode.lookup_count != 1 && would_drop_pages(inode, *child);
+    // This reply may overtake an earlier one, and then applies its change.
+    const bool may_apply_change =
+        has_changed || std::ranges::any_of(replies_, [&](const auto& entry) {
+          return entry.second.drops_pages && entry.second.child_id == child->inode_id;
+        });
     const bool may_drop_pages =
-        (may_be_open(inode) || may_have_pages(child->inode_id)) &&
-        (has_changed || std::ranges::any_of(replies_, [&](const auto& entry) {
-           return entry.second.was_held && entry.second.parent_id != 0 &&
-                  entry.second.child_id == child->inode_id && !entry.second.is_mutation;
-         }));
+        inode.open_count != 0 ||
+        (may_apply_change && (may_be_open(inode) || may_have_pages(child->inode_id)));
     if (request.kind == RequestKind::kOther && inode.lookup_count != 1 &&
         (request.thread_id == 0 || may_drop_pages)) {
       is_cached = false;
     }
-    if (is_cached && inode.lookup_count != 1 && !inode.is_directory && has_changed) {
+    if (is_cached && inode.lookup_count != 1 && !inode.is_directory && may_apply_change) {
       // Further such lookups must not keep an open waiting.
       is_cached = revalidated_files_[child->inode_id] == 0;
     }
@@ -131,7 +134,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
         choose_attribute_timeout(request, *child, may_be_missed ? Duration::zero() : lease_timeout);
   }
   if (request.kind != RequestKind::kListing) {
-    record_reply(request, parent_id, child ? child->inode_id : 0);
+    record_reply(request, parent_id, child ? child->inode_id : 0, has_changed);
   }
   if (request.kind == RequestKind::kMutation) {
     record_entry_change(request, parent_id);

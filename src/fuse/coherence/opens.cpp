@@ -107,7 +107,8 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
 // Without an OPEN to repeat that check, the call restarts, and its next GETATTR confirms the mode.
 Result<void> Coherence::check_implicit_open(const Request& request, InodeId inode_id) {
   if (options_.has_open_requests || !has_uncertain_access(inode_id) ||
-      inodes_.find_inode(inode_id)->is_directory || kernel_.is_own_thread(request.thread_id)) {
+      readable_placeholders_.contains(inode_id) || inodes_.find_inode(inode_id)->is_directory ||
+      kernel_.is_own_thread(request.thread_id)) {
     return {};
   }
   // The kernel does not restart an fstat.

@@ -18,6 +18,8 @@ using CallArguments = std::array<uint64_t, 6>;
 struct CallRegisters {
   int64_t number = 0;  // -1 for a thread that sleeps outside a system call, as in a page fault.
   CallArguments arguments{};
+  // A worker of io_uring shows the call of its creator, so its `number` is replaced by -1.
+  bool is_worker = false;
 };
 
 // The text of a thread that is not asleep, whose system call the kernel does not show.

@@ -11,12 +11,12 @@ namespace {
 constexpr auto kEntryCalls = std::to_array<EntryCall>({
 #ifdef SYS_link  // Newer architectures have only the calls that take a directory descriptor.
     {.number = SYS_creat},
-    {.number = SYS_link, .second_path_index = 1},
-    {.number = SYS_mkdir},
-    {.number = SYS_mknod},
+    {.number = SYS_link, .second_path_index = 1, .is_creation = true},
+    {.number = SYS_mkdir, .is_creation = true},
+    {.number = SYS_mknod, .is_creation = true},
     {.number = SYS_rename, .second_path_index = 1, .is_rename = true},
     {.number = SYS_rmdir},
-    {.number = SYS_symlink, .path_index = 1},
+    {.number = SYS_symlink, .path_index = 1, .is_creation = true},
     {.number = SYS_unlink},
 #endif
 #ifdef SYS_renameat
@@ -26,15 +26,19 @@ constexpr auto kEntryCalls = std::to_array<EntryCall>({
      .second_path_index = 3,
      .is_rename = true},
 #endif
-    {.number = SYS_linkat, .has_descriptors = true, .path_index = 1, .second_path_index = 3},
-    {.number = SYS_mkdirat, .has_descriptors = true, .path_index = 1},
-    {.number = SYS_mknodat, .has_descriptors = true, .path_index = 1},
+    {.number = SYS_linkat,
+     .has_descriptors = true,
+     .path_index = 1,
+     .second_path_index = 3,
+     .is_creation = true},
+    {.number = SYS_mkdirat, .has_descriptors = true, .path_index = 1, .is_creation = true},
+    {.number = SYS_mknodat, .has_descriptors = true, .path_index = 1, .is_creation = true},
     {.number = SYS_renameat2,
      .has_descriptors = true,
      .path_index = 1,
      .second_path_index = 3,
      .is_rename = true},
-    {.number = SYS_symlinkat, .has_descriptors = true, .path_index = 2},
+    {.number = SYS_symlinkat, .has_descriptors = true, .path_index = 2, .is_creation = true},
     {.number = SYS_unlinkat, .has_descriptors = true, .path_index = 1},
 });
 

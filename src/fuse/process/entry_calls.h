@@ -12,6 +12,7 @@ struct EntryCall {
   uint8_t path_index = 0;
   std::optional<uint8_t> second_path_index;
   bool is_rename = false;
+  bool is_creation = false;  // It fails if its last name exists.
 };
 
 // Returns nullptr for any other system call.

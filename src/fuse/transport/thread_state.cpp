@@ -257,23 +257,25 @@ SystemCall read_system_call(pid_t thread_id) {
     call.kind = call.registers.empty() ? SystemCallKind::kUnknown : SystemCallKind::kRunning;
     return call;
   }
-  const auto& [number, arguments] = *registers;
+  const auto& [number, arguments, is_worker] = *registers;
   const std::string stack = read_kernel_stack(thread_id);
-  call.kind = classify_kernel_stack(stack).value_or(classify_system_call(number, arguments));
+  call.kind = classify_kernel_stack(stack).value_or(
+      is_worker ? SystemCallKind::kUnknown : classify_system_call(number, arguments));
   call.is_lock_free = classify_kernel_stack(stack) == SystemCallKind::kPathWalk ||
                       (std::ranges::count(kPermissionCheckNumbers, number) != 0 &&
                        classify_system_call(number, arguments) == SystemCallKind::kPathWalk);
-  // A 32-bit program has other numbers. A worker of io_uring shows any call of its creator, with
-  // zeros for the stack pointer and the program counter.
+  // A 32-bit program has other numbers.
   const EntryCall* entry_call = find_entry_call(number);
-  const bool is_worker = call.registers.ends_with(" 0x0 0x0");
-  call.may_rename = classify_kernel_stack(stack) != SystemCallKind::kPathWalk &&
-                    (is_worker || (entry_call != nullptr
-                                       ? entry_call->is_rename
-                                       : std::ranges::count(kPermissionCheckNumbers, number) == 0));
+  call.may_rename =
+      classify_kernel_stack(stack) != SystemCallKind::kPathWalk &&
+      (entry_call != nullptr ? entry_call->is_rename
+                             : std::ranges::count(kPermissionCheckNumbers, number) == 0);
+  call.may_create_entry = stack.find("filename_create") != std::string::npos ||
+                          (entry_call != nullptr && entry_call->is_creation);
+  call.may_create_entry &= classify_kernel_stack(stack) != SystemCallKind::kPathWalk;
   call.is_chown = std::ranges::count(kChownNumbers, number) != 0;
   call.is_stat = std::ranges::count(kStatNumbers, number) != 0;
-  call.accepts_placeholder = !is_worker && (call.is_stat || entry_call != nullptr);
+  call.accepts_placeholder = call.is_stat || entry_call != nullptr || call.may_create_entry;
   call.data_change = is_worker ? DataChange::kUnknown : classify_data_change(call, *registers);
   call.is_punching_pages = stack.find("fuse_file_fallocate") != std::string::npos &&
                            stack.find("truncate_") != std::string::npos;
