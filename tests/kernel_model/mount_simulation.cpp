@@ -41,6 +41,11 @@ SimulatedClusterOptions draw_cluster_options(uint64_t seed, SeededRandom& random
   return options;
 }
 
+uint64_t draw_max_name_count(SeededRandom& random) {
+  std::ignore = draw_one_of(random, {0, 1, 2, 3});  // Keeps the later options of known seeds.
+  return draw_one_of<uint64_t>(random, {4, UINT64_MAX});
+}
+
 MountOptions draw_mount_options(SeededRandom& random) {
   return {.site_index = draw_one_of(random, {0U, 1U}),
           .kernel_version =
@@ -51,9 +56,7 @@ MountOptions draw_mount_options(SeededRandom& random) {
                         .starvation_percent = draw_one_of(random, {0U, 2U, 10U}),
                         .max_starvation = draw_one_of<Duration>(random, {5ms, 100ms, 700ms}),
                         .refresh_stall_percent = draw_one_of(random, {0U, 25U})},
-          .coherence = {.entry_timeout = draw_one_of<Duration>(random, {0s, 0s, 0s, 60s}),
-                        .max_name_count = draw_one_of<uint64_t>(random, {4, UINT64_MAX}),
-                        .page_bytes = kPageBytes},
+          .coherence = {.max_name_count = draw_max_name_count(random), .page_bytes = kPageBytes},
           .reclaim_interval = draw_one_of<Duration>(random, {20ms, 1s, 10s})};
 }
 
@@ -104,9 +107,8 @@ class MountSimulation {
 
  private:
   void add_mount(const MountOptions& options) {
-    spdlog::debug("mount{}: kernel_version={} is_daemon_root={} entry_timeout_s={}", mounts_.size(),
-                  options.kernel_version, options.is_daemon_root,
-                  options.coherence.entry_timeout / 1s);
+    spdlog::debug("mount{}: kernel_version={} is_daemon_root={}", mounts_.size(),
+                  options.kernel_version, options.is_daemon_root);
     mounts_.emplace_back(cluster_, mounts_.size(), options, state_.history);
   }
 

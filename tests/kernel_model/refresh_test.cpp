@@ -27,9 +27,8 @@ class RecordingKernel final : public Kernel {
     refreshes.push_back({expected, std::move(on_done)});
   }
   void raise_size(InodeId, uint64_t, Task) override {}
-  void invalidate_inode(const InodeNotification&) override {}
-  void invalidate_inodes(std::vector<InodeNotification>, std::vector<pid_t>,
-                         InodeListCallback) override {}
+  void invalidate_inode(InodeId) override {}
+  void invalidate_inodes(std::vector<InodeId>, std::vector<pid_t>, InodeListCallback) override {}
   void invalidate_pages(InodeId, std::vector<ByteRange>, bool, std::vector<pid_t>,
                         Task on_done) override {
     page_jobs.push_back(std::move(on_done));

@@ -39,24 +39,20 @@ bool is_stale(const Result<DentryPointer>& result) {
 
 }  // namespace
 
-// A task of the daemon cannot be preempted, as notify_inode with pages would be.
-void SimulatedNotifier::invalidate_inode(const fuse::InodeNotification& inode) {
-  if (notify_inode(machine_, inode.inode_id, std::nullopt) && inode.drops_listing) {
-    find_inode(machine_, inode.inode_id)->listing.has_page = false;
-  }
+void SimulatedNotifier::invalidate_inode(InodeId inode_id) {
+  notify_inode(machine_, inode_id, std::nullopt);
 }
 
-void SimulatedNotifier::invalidate_inodes(std::vector<fuse::InodeNotification> inodes,
+void SimulatedNotifier::invalidate_inodes(std::vector<InodeId> inode_ids,
                                           std::vector<pid_t> thread_ids,
                                           InodeListCallback on_done) {
   start_job("invalidate_inodes", [=, this]() -> Task {
     wait_for_threads(thread_ids);
     std::vector<InodeId> missing_ids;
-    for (const fuse::InodeNotification& inode : inodes) {
+    for (const InodeId inode_id : inode_ids) {
       enter_kernel();
-      if (!notify_inode(machine_, inode.inode_id,
-                        inode.drops_listing ? std::optional(kAllPageIndexes) : std::nullopt)) {
-        missing_ids.push_back(inode.inode_id);
+      if (!notify_inode(machine_, inode_id, std::nullopt)) {
+        missing_ids.push_back(inode_id);
       }
     }
     return std::bind_front(on_done, missing_ids);

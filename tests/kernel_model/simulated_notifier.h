@@ -23,8 +23,8 @@ class SimulatedNotifier final : public fuse::Kernel {
   [[nodiscard]] bool is_root() const { return is_root_; }
   [[nodiscard]] bool has_jobs() const { return job_count_ != 0; }
 
-  void invalidate_inode(const fuse::InodeNotification& inode) override;
-  void invalidate_inodes(std::vector<fuse::InodeNotification> inodes, std::vector<pid_t> thread_ids,
+  void invalidate_inode(InodeId inode_id) override;
+  void invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
                          InodeListCallback on_done) override;
   void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
                         std::vector<pid_t> thread_ids, Task on_done) override;

@@ -108,7 +108,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
   if (readable_placeholders_.contains(inode_id)) {
     return get_placeholder_attributes(operation, inode_id);
   }
-  const bool is_own = own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);
+  const bool is_own = is_own_request(request);
   if (Activity* activity = find_activity(inode_id); activity != nullptr && !is_own) {
     // A GETATTR with a file handle precedes each read from the page cache.
     if (has_file_handle && activity->blocks_reads()) {
@@ -364,8 +364,6 @@ void Coherence::compare_attributes(client::Operation& operation, InodeId inode_i
   }
 }
 
-// Every path walk checks the attributes of its directories, and every use of a descriptor those of
-// its file. Only these must time out with the lease.
 Duration Coherence::choose_attribute_timeout(const Request& request, const client::InodeView& view,
                                              Duration lease_timeout) {
   KernelInode* inode = inodes_.find_inode(view.inode_id);
@@ -391,18 +389,7 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
   const bool is_only_thread =
       inode->attribute_thread_id.value_or(request.thread_id) == request.thread_id;
   inode->attribute_thread_id = is_only_thread ? request.thread_id : 0;
-  // The reply to a mutation can take effect after the invalidation by a concurrent open.
-  const proto::FileType type = view.access->type();
-  if (options_.entry_timeout <= lease_timeout || is_mutation || may_be_open(*inode) ||
-      (type != proto::FILE_TYPE_REGULAR && type != proto::FILE_TYPE_SYMLINK)) {
-    return lease_timeout;
-  }
-  // The next open would have to invalidate a long timeout, which costs another GETATTR.
-  if (std::exchange(inode->recent_open_count, 0) > 1) {
-    return lease_timeout;
-  }
-  inode->has_long_timeout = true;
-  return options_.entry_timeout;
+  return lease_timeout;
 }
 
 }  // namespace epochfs::fuse

@@ -166,8 +166,6 @@ void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
     recent_fills_.erase(inode_id);
     revalidated_files_.erase(inode_id);
     substituted_ids_.erase(inode_id);
-    hidden_listing_ids_.erase(inode_id);
-    snapshot_listing_ids_.erase(inode_id);
     client_->drop_references(inode_id, 1);
   } else if (KernelInode* inode = inodes_.find_inode(inode_id); inode && inode_id != kRootInodeId) {
     // A reply that is not applied yet can instantiate the inode again, with attributes from before
@@ -308,16 +306,15 @@ std::vector<pid_t> Coherence::find_threads(const std::vector<KeyRange>& ranges,
 }
 
 // Must not be called from an attempt that replies to one of `thread_ids`.
-void Coherence::invalidate_inodes(std::vector<InodeNotification> inodes,
-                                  std::vector<pid_t> thread_ids,
+void Coherence::invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
                                   Kernel::InodeListCallback on_done) {
-  for (const InodeNotification& inode : inodes) {
-    record_notification(inode.inode_id);
+  for (const InodeId inode_id : inode_ids) {
+    record_notification(inode_id);
   }
-  auto on_invalidated = [this, inodes, thread_ids, sequence = last_sequence_,
+  auto on_invalidated = [this, inode_ids, thread_ids, sequence = last_sequence_,
                          on_done = std::move(on_done)](std::vector<InodeId> missing_ids) {
-    for (const InodeNotification& inode : inodes) {
-      record_notification(inode.inode_id);
+    for (const InodeId inode_id : inode_ids) {
+      record_notification(inode_id);
     }
     for (const pid_t thread_id : thread_ids) {
       if (const auto reply = replies_.find(thread_id);
@@ -328,7 +325,7 @@ void Coherence::invalidate_inodes(std::vector<InodeNotification> inodes,
     }
     on_done(std::move(missing_ids));
   };
-  kernel_.invalidate_inodes(std::move(inodes), std::move(thread_ids), std::move(on_invalidated));
+  kernel_.invalidate_inodes(std::move(inode_ids), std::move(thread_ids), std::move(on_invalidated));
 }
 
 void Coherence::record_notification(InodeId inode_id) {
@@ -339,9 +336,9 @@ void Coherence::record_notification(InodeId inode_id) {
   }
 }
 
-void Coherence::invalidate_attributes(InodeId inode_id, bool drops_listing) {
+void Coherence::invalidate_attributes(InodeId inode_id) {
   record_notification(inode_id);
-  kernel_.invalidate_inode({inode_id, drops_listing});
+  kernel_.invalidate_inode(inode_id);
 }
 
 // Returns how long the kernel may rely on the lease for a reply that is made now.

@@ -26,7 +26,6 @@
 namespace epochfs::fuse {
 
 struct CoherenceOptions {
-  Duration entry_timeout{};              // See MountOptions.
   uint64_t max_name_count = UINT64_MAX;  // See InodeTable.
   uint64_t page_bytes = 4 * kKiB;
   bool has_open_requests = true;  // See MountOptions.
@@ -93,6 +92,10 @@ class Coherence final : public client::UpperCache {
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
   // Postpones `request` until its thread sleeps, so the kind is never kRunning.
   Result<SystemCall> read_system_call(Request& request);
+  // Whether `request` comes from an effect of this object.
+  [[nodiscard]] bool is_own_request(const Request& request) const {
+    return own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);
+  }
   [[nodiscard]] InodeTable& get_inodes() { return inodes_; }
 
   // Recalls; see recalls.cpp.
@@ -132,10 +135,6 @@ class Coherence final : public client::UpperCache {
   Result<void> confirm_owner(Request& request, client::Operation& operation, InodeId inode_id);
   // Whether the kernel's copy of the permissions of the inode may be outdated.
   [[nodiscard]] bool has_uncertain_access(InodeId inode_id);
-  // Whether an open must pass prepare_open, because a lookup may still drop the pages of the file.
-  [[nodiscard]] bool has_revalidation(InodeId inode_id) const {
-    return revalidated_files_.contains(inode_id);
-  }
   // Whether the kernel may have checked `request` against other permissions than `access`.
   [[nodiscard]] bool has_access_changed(const Request& request, InodeId inode_id,
                                         const proto::Access& access);
@@ -149,8 +148,7 @@ class Coherence final : public client::UpperCache {
   // Returns the attributes for one entry of a READDIRPLUS, if it should have any.
   std::optional<EntryReply> make_listed_entry(const Request& request, client::Operation& operation,
                                               InodeId directory_id, const client::EntryView& entry);
-  // Returns whether the kernel may complete its cached listing, which it uses only from then on.
-  [[nodiscard]] bool record_listing(const Request& request, InodeId directory_id, bool is_snapshot);
+  void record_listing(const Request& request, InodeId directory_id);
   void release_orphan(InodeId inode_id) override;
   void record_removal(const Request& request, InodeId parent_id, std::string_view name);
   void record_rename(const Request& request, InodeId source_parent_id, std::string_view source_name,
@@ -366,10 +364,10 @@ class Coherence final : public client::UpperCache {
                     bool drops_pages = false);
   [[nodiscard]] std::vector<pid_t> find_threads(const std::vector<KeyRange>& ranges,
                                                 bool is_held_only = false) const;
-  void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
+  void invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
                          Kernel::InodeListCallback on_done);
   void record_notification(InodeId inode_id);
-  void invalidate_attributes(InodeId inode_id, bool drops_listing = false);
+  void invalidate_attributes(InodeId inode_id);
   [[nodiscard]] Duration begin_lease_timeout();
   [[nodiscard]] bool is_lease_ending() const;
   void check_lease();
@@ -430,7 +428,6 @@ class Coherence final : public client::UpperCache {
   void apply_committed_size(uint64_t poll_sequence, InodeId inode_id, const proto::Status& status);
 
   // names.cpp
-  void drop_stale_listing(InodeId directory_id);
   void record_entry_change(const Request& request, InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
   bool claim_restart(Request& request, const std::string& registers);
@@ -611,13 +608,10 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
   RecalledNames recalled_names_;
   std::multimap<Key, RecalledNames::iterator> recalled_name_keys_;
-  absl::flat_hash_set<InodeId> substituted_ids_;     // The inodes that have had a placeholder.
-  absl::flat_hash_set<InodeId> hidden_listing_ids_;  // Listed by an unknown thread.
+  absl::flat_hash_set<InodeId> substituted_ids_;  // The inodes that have had a placeholder.
   // The directory of each change that an unknown thread may not have applied, and whether it has a
   // fence.
   std::multimap<InodeId, bool> hidden_entry_changes_;
-  absl::flat_hash_set<InodeId> snapshot_listing_ids_;  // Last listed without a lease.
-  absl::btree_multiset<InodeId> stale_listing_ids_;    // One for each running drop_stale_listing.
   // The tasks for the next job of run_after_directory_lock, in each directory that has a job.
   std::map<InodeId, std::vector<Task>> lock_queues_;
   absl::flat_hash_map<InodeId, RecentFills> recent_fills_;

@@ -48,8 +48,7 @@ struct KernelInode {
   std::optional<pid_t> attribute_thread_id;
 
   uint32_t open_count = 0;
-  uint32_t mappable_count = 0;     // Handles that allow a shared writable mapping.
-  uint32_t recent_open_count = 0;  // Since the last reply that found it closed.
+  uint32_t mappable_count = 0;  // Handles that allow a shared writable mapping.
   uint32_t orphan_report_count = 0;
   bool is_directory = false;
   bool is_reported = false;
@@ -57,12 +56,10 @@ struct KernelInode {
   bool has_shrunk = false;  // While its size is unconfirmed, the kernel may have a larger one.
   bool are_permissions_confirmed = true;
   bool has_attributes = false;       // A reply since the last invalidation let it cache them.
-  bool has_long_timeout = false;     // Its attributes may outlast the lease.
   bool has_extending_write = false;  // The kernel stores its size only at the end of that call.
   bool has_refreshed_size = false;   // The next WRITE may have its offset from an earlier size.
-  bool has_listing = false;
-  bool has_pages = false;          // It may have pages that no invalidation in progress covers.
-  bool has_refused_pages = false;  // The client could not reserve some of its pages.
+  bool has_pages = false;            // It may have pages that no invalidation in progress covers.
+  bool has_refused_pages = false;    // The client could not reserve some of its pages.
   bool has_recalled_name = false;
   bool may_be_mapped = false;  // It has had a page since it became mappable.
 };

@@ -28,13 +28,6 @@ struct KernelAttributes {
   friend bool operator==(const KernelAttributes&, const KernelAttributes&) = default;
 };
 
-struct InodeNotification {
-  InodeId inode_id = 0;
-  bool drops_listing = false;  // Besides the attributes.
-
-  friend bool operator==(const InodeNotification&, const InodeNotification&) = default;
-};
-
 // An inode that the kernel should forget, and for a file one of its dentries.
 struct UnusedInode {
   InodeId inode_id = 0;
@@ -106,14 +99,13 @@ class Kernel {
 
   virtual ~Kernel() = default;
 
-  // Sends INVAL_INODE, which takes effect before this method returns. `drops_listing` requires that
-  // an unanswered request holds the lock of the directory, because a reader can lock its pages.
-  virtual void invalidate_inode(const InodeNotification& inode) = 0;
+  // Sends INVAL_INODE, which takes effect before this method returns.
+  virtual void invalidate_inode(InodeId inode_id) = 0;
 
-  // Sends INVAL_INODE for each of `inodes`, which may be empty, and never waits for a request.
+  // Sends INVAL_INODE for each of `inode_ids`, which may be empty, and never waits for a request.
   // `on_done` receives the inodes that the kernel did not have.
-  virtual void invalidate_inodes(std::vector<InodeNotification> inodes,
-                                 std::vector<pid_t> thread_ids, InodeListCallback on_done) = 0;
+  virtual void invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
+                                 InodeListCallback on_done) = 0;
 
   // Writes back and drops the pages in `ranges`. Waits for each READ or WRITE that has locked one
   // of them. If `may_be_dirty`, it also waits until the queued write-back requests have arrived.

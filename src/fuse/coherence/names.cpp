@@ -140,7 +140,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     record_entry_change(request, parent_id);
   }
   if (is_cached) {
-    reply.entry_timeout = std::max(lease_timeout, options_.entry_timeout);
+    reply.entry_timeout = lease_timeout;
     max_entry_timeout_ = std::max(max_entry_timeout_, reply.entry_timeout);
   }
   inodes_.record_name(parent_id, name, child ? child->inode_id : 0, is_cached);
@@ -162,38 +162,10 @@ std::optional<EntryReply> Coherence::make_listed_entry(const Request& request,
   return make_entry(request, directory_id, entry.name, child);
 }
 
-bool Coherence::record_listing(const Request& request, InodeId directory_id, bool is_snapshot) {
-  if (KernelInode* directory = inodes_.find_inode(directory_id)) {
-    directory->has_listing = true;
-  }
-  if (request.thread_id == 0) {
-    hidden_listing_ids_.insert(directory_id);
-  }
+void Coherence::record_listing(const Request& request, InodeId directory_id) {
   record_reply(request, directory_id, 0);
-  if (is_snapshot) {
-    PROBE("fuse.snapshot_listed");
-    snapshot_listing_ids_.insert(directory_id);
-  } else if (snapshot_listing_ids_.erase(directory_id) != 0) {
-    drop_stale_listing(directory_id);
-  }
-  return !is_snapshot && !stale_listing_ids_.contains(directory_id);
 }
 
-// A thread holds the lock of the directory until it has cached the entries of its reply. So this
-// also drops those of an unknown thread, for which no invalidation can wait.
-void Coherence::drop_stale_listing(InodeId directory_id) {
-  stale_listing_ids_.insert(directory_id);
-  const Task drop_listing = [this, directory_id] {
-    invalidate_inodes({{.inode_id = directory_id, .drops_listing = true}}, {},
-                      [this, directory_id](const std::vector<InodeId>&) {
-                        stale_listing_ids_.erase(stale_listing_ids_.find(directory_id));
-                      });
-  };
-  run_after_directory_lock(directory_id, {drop_listing});
-}
-
-// The kernel checks a cached listing only at offset 0, and only if it is complete. An earlier
-// reader could complete the old one, from which a later reader would then continue.
 void Coherence::record_entry_change(const Request& request, InodeId directory_id) {
   record_implicit_change(request, directory_id);
   if (request.thread_id == 0) {
@@ -205,10 +177,6 @@ void Coherence::record_entry_change(const Request& request, InodeId directory_id
       hidden_entry_changes_.erase(change);
     };
     run_after_directory_lock(directory_id, {on_applied});
-  }
-  KernelInode* directory = inodes_.find_inode(directory_id);
-  if (directory != nullptr && std::exchange(directory->has_listing, false)) {
-    invalidate_attributes(directory_id, /*drops_listing=*/true);
   }
 }
 

@@ -93,10 +93,9 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
   restarted_calls_.erase(thread_id);
   if (KernelInode* inode = inodes_.find_inode(inode_id)) {
     ++inode->open_count;
-    ++inode->recent_open_count;
     inode->mappable_count += mode.is_mappable ? 1 : 0;
     // The lookup of this call may have instantiated the inode with a size from before a change.
-    if (std::exchange(inode->has_long_timeout, false) || !inode->is_size_confirmed) {
+    if (!inode->is_size_confirmed) {
       invalidate_attributes(inode_id);
     }
   }

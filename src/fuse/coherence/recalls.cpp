@@ -240,7 +240,7 @@ void Coherence::drop_all_caches() {
 void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_done) {
   const uint64_t invalidation_id = ++last_sequence_;
   invalidations_[invalidation_id] = {.on_done = std::move(on_done), .pending_count = 1};
-  std::vector<InodeNotification> notifications;
+  std::vector<InodeId> notifications;
   NamesByDirectory names;
   for (const KeyRange& range : ranges) {
     inodes_.expire_names(range, names);
@@ -248,20 +248,14 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       KernelInode& inode = *inodes_.find_inode(inode_id);
       const bool has_access = range.contains(Key{inode_id, kAccessPosition});
       const bool has_status = range.contains(Key{inode_id, kStatusPosition});
-      // The access key holds the parent, which a listing shows as "..".
       const bool has_entries =
-          inode.is_directory &&
-          (has_access || range.overlaps(make_object_range(inode_id, kFirstEntryPosition)));
+          inode.is_directory && range.overlaps(make_object_range(inode_id, kFirstEntryPosition));
       if (!has_access && !has_status && !has_entries) {
         continue;
       }
       join_invalidation(invalidation_id, inode_id);
-      const bool drops_listing = has_entries && std::exchange(inode.has_listing, false);
-      if (std::exchange(inode.has_attributes, false) || drops_listing) {
-        notifications.push_back({inode_id, drops_listing});
-      }
-      if (drops_listing && hidden_listing_ids_.erase(inode_id) != 0) {
-        drop_stale_listing(inode_id);
+      if (std::exchange(inode.has_attributes, false)) {
+        notifications.push_back(inode_id);
       }
       if (has_access && inode.is_directory) {
         inodes_.get_recalled_ancestors().add_directory(inode_id);
@@ -288,7 +282,7 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
   for (const auto& entry : names) {
     join_invalidation(invalidation_id, entry.first);
     if (std::exchange(inodes_.find_inode(entry.first)->has_attributes, false)) {
-      notifications.push_back({.inode_id = entry.first});
+      notifications.push_back(entry.first);
     }
   }
   auto on_invalidated = [this, invalidation_id, ranges, names = std::move(names)](

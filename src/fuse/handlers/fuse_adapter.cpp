@@ -102,7 +102,6 @@ tl::unexpected<Error> FuseAdapter::repeat_after_work(FuseRequest& request, Task 
 }
 
 void FuseAdapter::open_file(fuse_req_t handle, InodeId inode_id, fuse_file_info& info) {
-  inode_id = channel_.get_node_ids().get_inode_id(inode_id);
   const pid_t thread_id = fuse_req_ctx(handle)->pid;
   const KernelInode* inode = coherence_.get_inodes().find_inode(inode_id);
   const OpenFile file{.inode_id = inode_id,
@@ -195,7 +194,6 @@ Result<OpenFile*> FuseAdapter::find_open_file(uint64_t file_handle) {
 }
 
 void FuseAdapter::record_change(InodeId inode_id) {
-  inode_id = channel_.get_node_ids().get_inode_id(inode_id);
   if (KernelInode* inode = coherence_.get_inodes().find_inode(inode_id)) {
     ++inode->change_count;
   }

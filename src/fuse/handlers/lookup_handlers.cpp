@@ -58,9 +58,7 @@ class ListingBuilder {
     if (operation_.has_listed_snapshot()) {
       PROBE("fuse.snapshot_listed");
     }
-    std::ignore = get_adapter(request_.handle)
-                      .get_coherence()
-                      .record_listing(request_, directory_id_, /*is_snapshot=*/false);
+    get_adapter(request_.handle).get_coherence().record_listing(request_, directory_id_);
     fuse_reply_buf(request_.handle, buffer_.data(), used_bytes_);
   }
 

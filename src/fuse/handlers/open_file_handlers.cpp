@@ -9,6 +9,7 @@
 
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/path_rechecks.h"
 #include "model/limits.h"
 #include "model/range_map.h"
 
@@ -34,21 +35,13 @@ Result<client::InodeView> truncate_file(const FuseRequest& request, client::Oper
   return operation.set_attributes(inode_id, changes);
 }
 
-// Most opens need no lease, because the kernel has just checked valid attributes.
 void handle_open(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* raw_info) {
   FuseAdapter& adapter = get_adapter(handle);
-  if (!ProcessChecks::needs_open_check(raw_info->flags) &&
-      !adapter.get_coherence().has_uncertain_access(inode_id) &&
-      !adapter.get_coherence().has_revalidation(inode_id)) {
-    adapter.open_file(handle, inode_id, *raw_info);
-    fuse_reply_open(handle, raw_info);
-    return;
-  }
   adapter.run_request(
       handle,
       [&adapter, inode_id, info = *raw_info](FuseRequest& request,
                                              client::Operation& operation) mutable -> Result<void> {
-        RETURN_IF_ERROR(recheck_access(request, operation, inode_id, get_access_mask(info.flags)));
+        RETURN_IF_ERROR(recheck_open(request, operation, inode_id, get_access_mask(info.flags)));
         RETURN_IF_ERROR(
             adapter.get_process_checks().check_open(request, operation, inode_id, info.flags));
         RETURN_IF_ERROR(
@@ -79,6 +72,8 @@ Result<client::InodeView> open_existing_file(FuseRequest& request, client::Opera
                       "name={:?} is not a regular file", arguments.name);
   }
   const int flags = arguments.info.flags;
+  ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(arguments.parent_id));
+  RETURN_IF_ERROR(request.caller.check_creating_open(*parent, *file.access));
   if (auto result = request.caller.check_access(*file.access, get_access_mask(flags)); !result) {
     // After ESTALE the kernel repeats the call, and then checks with all groups of the caller.
     result.error().code = request.caller.is_inspectable() ? result.error().code : std::errc{ESTALE};
@@ -114,8 +109,8 @@ Result<void> create_file(FuseRequest& request, client::Operation& operation,
       request,
       adapter.get_coherence().make_entry(request, arguments.parent_id, arguments.name, *file));
   fuse_file_info info = arguments.info;
-  adapter.open_file(request.handle, entry.ino, info);
-  adapter.record_change(entry.ino);
+  adapter.open_file(request.handle, file->inode_id, info);
+  adapter.record_change(file->inode_id);
   fuse_reply_create(request.handle, &entry, &info);
   return {};
 }

@@ -21,11 +21,13 @@ std::optional<CallRegisters> parse_call_registers(std::string_view text) {
   if (!(values >> call.number)) {
     return std::nullopt;
   }
-  if (text.ends_with(" 0x0 0x0")) {  // The stack pointer and the program counter.
-    return CallRegisters{.number = -1, .is_worker = true};
-  }
   for (uint64_t& argument : call.arguments) {
     values >> std::hex >> argument;
+  }
+  uint64_t stack_pointer = 0;
+  if (uint64_t program_counter = 0;
+      values >> stack_pointer >> program_counter && stack_pointer == 0 && program_counter == 0) {
+    return CallRegisters{.number = -1, .is_worker = true};
   }
   return call;
 }

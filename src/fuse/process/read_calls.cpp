@@ -18,7 +18,7 @@ namespace epochfs::fuse {
 
 std::vector<MappedBuffer> find_mapped_buffers(pid_t thread_id, InodeId source_id,
                                               const ByteRange& range) {
-  const auto [number, arguments] =
+  const auto [number, arguments, is_worker] =
       parse_call_registers(read_call_text(thread_id)).value_or(CallRegisters{.number = -1});
   const bool is_vectored = number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
   if (!is_vectored && number != SYS_read && number != SYS_pread64) {

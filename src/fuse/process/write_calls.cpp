@@ -82,8 +82,7 @@ WritePosition parse_write_position(std::string_view text, bool has_append_flag) 
   if (!call) {
     return text == kRunningCallText ? WritePosition::kPending : WritePosition::kUnknown;
   }
-  // A worker of io_uring has zeros for the stack pointer and the program counter.
-  if (text.ends_with(" 0x0 0x0") || std::ranges::count(kAsynchronousNumbers, call->number) != 0) {
+  if (call->is_worker || std::ranges::count(kAsynchronousNumbers, call->number) != 0) {
     return WritePosition::kAsynchronous;
   }
   const uint64_t flags =

@@ -37,10 +37,9 @@ constexpr Duration kBlockedPoolTimeout = 1ms;
 // the interval grows by this much with each attempt.
 constexpr Duration kRetryIntervalStep = 1us;
 
-bool send_inode_notification(const FuseChannel& channel, const InodeNotification& inode) {
+bool send_inode_notification(const FuseChannel& channel, InodeId inode_id) {
   return send_inode_invalidation(fuse_session_fd(channel.get_session()),
-                                 channel.get_node_id(inode.inode_id),
-                                 inode.drops_listing ? std::optional(kAllPages) : std::nullopt);
+                                 channel.get_node_id(inode_id), std::nullopt);
 }
 
 // A daemon that is not dumpable can read only the state of its threads.
@@ -80,19 +79,19 @@ void KernelNotifier::run_after_queued_requests(InodeId file_id, Task task) {
   });
 }
 
-void KernelNotifier::invalidate_inode(const InodeNotification& inode) {
-  send_inode_notification(channel_, inode);
+void KernelNotifier::invalidate_inode(InodeId inode_id) {
+  send_inode_notification(channel_, inode_id);
 }
 
-void KernelNotifier::invalidate_inodes(std::vector<InodeNotification> inodes,
+void KernelNotifier::invalidate_inodes(std::vector<InodeId> inode_ids,
                                        std::vector<pid_t> thread_ids, InodeListCallback on_done) {
-  submit_job([this, inodes = std::move(inodes), thread_ids = std::move(thread_ids),
+  submit_job([this, inode_ids = std::move(inode_ids), thread_ids = std::move(thread_ids),
               on_done = std::move(on_done)]() mutable -> Task {
     wait_for_threads(thread_ids);
     std::vector<InodeId> missing_ids;
-    for (const InodeNotification& inode : inodes) {
-      if (!send_inode_notification(channel_, inode)) {
-        missing_ids.push_back(inode.inode_id);
+    for (const InodeId inode_id : inode_ids) {
+      if (!send_inode_notification(channel_, inode_id)) {
+        missing_ids.push_back(inode_id);
       }
     }
     return std::bind_front(std::move(on_done), std::move(missing_ids));

@@ -29,8 +29,8 @@ class KernelNotifier final : public Kernel {
   // Runs `task` in the runtime after FuseChannel::wait_for_queued_requests.
   void run_after_queued_requests(InodeId file_id, Task task);
 
-  void invalidate_inode(const InodeNotification& inode) override;
-  void invalidate_inodes(std::vector<InodeNotification> inodes, std::vector<pid_t> thread_ids,
+  void invalidate_inode(InodeId inode_id) override;
+  void invalidate_inodes(std::vector<InodeId> inode_ids, std::vector<pid_t> thread_ids,
                          InodeListCallback on_done) override;
   void invalidate_pages(InodeId inode_id, std::vector<ByteRange> ranges, bool may_be_dirty,
                         std::vector<pid_t> thread_ids, Task on_done) override;

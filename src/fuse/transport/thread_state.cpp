@@ -216,8 +216,6 @@ std::string read_kernel_stack(pid_t thread_id) {
   return stack;
 }
 
-bool can_read_kernel_stacks() { return !read_kernel_stack(gettid()).empty(); }
-
 std::optional<Duration> read_thread_cpu_time(pid_t thread_id) {
   int64_t cpu_time_ns = 0;
   if (!(open_thread_file(thread_id, "schedstat") >> cpu_time_ns)) {

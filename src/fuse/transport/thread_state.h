@@ -28,7 +28,6 @@ namespace epochfs::fuse {
 [[nodiscard]] SystemCall read_system_call(pid_t thread_id);
 // Needs root, and is outdated while the thread has a CPU.
 [[nodiscard]] std::string read_kernel_stack(pid_t thread_id);
-[[nodiscard]] bool can_read_kernel_stacks();
 
 // Blocks until each thread has been seen asleep or in user mode, so that it has applied the reply
 // that woke it. A thread that gets no CPU delays the caller for as long.

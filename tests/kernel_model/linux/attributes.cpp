@@ -106,10 +106,7 @@ void record_write(Inode& inode, uint64_t end_offset) {
   inode.invalid_mask |= kSizeField | kTimeFields;
 }
 
-void record_directory_change(Inode& directory) {
-  directory.invalid_mask = kAllFields;
-  ++directory.change_count;
-}
+void record_directory_change(Inode& directory) { directory.invalid_mask = kAllFields; }
 
 Result<struct stat> fetch_attributes(Inode& inode, const Handle* handle) {
   const uint64_t request_version = inode.machine.attribute_version;

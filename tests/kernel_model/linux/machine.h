@@ -123,15 +123,6 @@ struct WriteBack {
   bool is_sent = false;
 };
 
-// fuse_inode::rdc, for a directory whose entries fit in one page.
-struct ListingCache {
-  std::vector<ListedEntry> entries;
-  bool has_page = false;
-  bool is_complete = false;
-  timespec modification_time{};
-  uint64_t change_count = 0;
-};
-
 // A fuse_inode. Its destructor is fuse_evict_inode, which sends FORGET.
 struct Inode : std::enable_shared_from_this<Inode> {
   Inode(Machine& owner, const struct stat& initial_attributes)
@@ -170,8 +161,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
 
   std::weak_ptr<Dentry> directory_alias;
   bool is_dead = false;  // S_DEAD.
-  ListingCache listing;
-  uint64_t change_count = 0;  // i_version.
 };
 
 struct Dentry {

@@ -18,7 +18,6 @@ bool notify_inode(Machine& machine, InodeId inode_id, const std::optional<PageRa
   inode->invalid_mask = kAllFields;
   if (pages) {
     machine.scheduler.allow_preemption();
-    inode->listing.has_page = false;
     invalidate_pages(*inode, *pages);
   }
   return true;
