@@ -51,7 +51,7 @@ Result<void> Coherence::allocate_range(Request& request, client::Operation& oper
     }
   }
   if (options.mode_bits_to_clear != 0) {
-    invalidate_attributes(inode_id);
+    record_cleared_mode_bits(inode_id);
   }
   return {};
 }

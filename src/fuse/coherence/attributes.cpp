@@ -37,6 +37,18 @@ bool has_other_acl_or_owner(const KernelInode& inode, const proto::Access& acces
                                inode.reported.group_id != access.group_id());
 }
 
+void compare_permissions(KernelInode& inode, const KernelAttributes& attributes) {
+  if (inode.are_permissions_confirmed) {
+    inode.lost_access_mask = 0;
+  }
+  const KernelAttributes& previous = inode.reported;
+  const bool has_same_owner =
+      attributes.user_id == previous.user_id && attributes.group_id == previous.group_id;
+  const uint32_t lost_bits = previous.mode & (has_same_owner ? ~attributes.mode : ACCESSPERMS);
+  inode.lost_access_mask |= (lost_bits | lost_bits >> 3U | lost_bits >> 6U) & S_IRWXO;
+  inode.are_permissions_confirmed &= attributes.has_same_permissions(previous);
+}
+
 }  // namespace
 
 // Such a thread decrements the kernel's link count when it runs, even if a later reply has set it.
@@ -331,7 +343,7 @@ void Coherence::record_attributes(KernelInode& inode, const client::InodeView& v
   if (std::exchange(inode.acl_hash, acl_hash) != acl_hash || !has_same_permissions) {
     inode.access_sequence = last_sequence_;
   }
-  inode.are_permissions_confirmed &= has_same_permissions;
+  compare_permissions(inode, attributes);
   record_size(inode, attributes.size_bytes);
   inode.reported = attributes;
   if (has_unapplied_extension(view.inode_id)) {
@@ -359,7 +371,7 @@ void Coherence::compare_attributes(client::Operation& operation, InodeId inode_i
   const std::optional<client::InodeView> view = operation.peek_attributes(inode_id);
   if (inode != nullptr && view && operation.get_pending_mutation() == nullptr) {
     const KernelAttributes attributes = make_kernel_attributes(*view);
-    inode->are_permissions_confirmed &= attributes.has_same_permissions(inode->reported);
+    compare_permissions(*inode, attributes);
     inode->is_size_confirmed &= attributes.size_bytes == inode->reported.size_bytes;
   }
 }

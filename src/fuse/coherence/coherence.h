@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <deque>
@@ -174,7 +175,9 @@ class Coherence final : public client::UpperCache {
   // Runs `task`, which answers a RELEASE, once the kernel may evict the inode.
   void run_after_lookups(InodeId inode_id, const Task& task);
   // Must succeed between get_attributes and the reply to a GETATTR without a file handle.
-  Result<void> check_implicit_open(const Request& request, InodeId inode_id);
+  // `is_granted` tells whether the caller has the access in a mask.
+  Result<void> check_unconfirmed_permissions(Request& request, InodeId inode_id,
+                                             absl::FunctionRef<bool(uint32_t mask)> is_granted);
   // Must succeed before the reply to a GETXATTR for the size of the file capabilities. If it
   // returns false, the reply must claim that they exist, and take_refusal recognizes their
   // REMOVEXATTR.
@@ -435,6 +438,7 @@ class Coherence final : public client::UpperCache {
   void start_fence_timeout(Activity& activity) const;
   void lower_fence(InodeId directory_id);
   void fence_directory(InodeId directory_id, std::vector<std::string> names = {});
+  void record_cleared_mode_bits(InodeId inode_id);
   void look_up_next_orphan();
   void evict_unused_entries();
 

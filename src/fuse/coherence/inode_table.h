@@ -50,6 +50,9 @@ struct KernelInode {
   uint32_t open_count = 0;
   uint32_t mappable_count = 0;  // Handles that allow a shared writable mapping.
   uint32_t orphan_report_count = 0;
+  // While its permissions are unconfirmed, the kernel's copy may grant these of R_OK, W_OK and X_OK
+  // to a user who has lost them.
+  uint32_t lost_access_mask = 0;
   bool is_directory = false;
   bool is_reported = false;
   bool is_size_confirmed = true;

@@ -318,6 +318,14 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
                     });
 }
 
+// may_linkat uses the kernel's mode even while it is invalid, so the next path walk must update it.
+void Coherence::record_cleared_mode_bits(InodeId inode_id) {
+  invalidate_attributes(inode_id);
+  for (const InodeId parent_id : inodes_.list_parent_ids(inode_id)) {
+    fence_directory(parent_id);
+  }
+}
+
 // A directory stays in the kernel while any dentry beneath it does, even an expired one. A
 // notification that drops them names no inode, and could hit a new directory of the same name. A
 // lookup cannot: the kernel drops the old dentry with its subtree when the result differs. It needs

@@ -102,17 +102,19 @@ OpenMode Coherence::open_file(pid_t thread_id, InodeId inode_id, int flags) {
   return mode;
 }
 
-// If no refresh can reach the inode, the kernel may ignore the reply and check an outdated mode.
-// Without an OPEN to repeat that check, the call restarts, and its next GETATTR confirms the mode.
-Result<void> Coherence::check_implicit_open(const Request& request, InodeId inode_id) {
-  if (options_.has_open_requests || !has_uncertain_access(inode_id) ||
-      readable_placeholders_.contains(inode_id) || inodes_.find_inode(inode_id)->is_directory ||
-      kernel_.is_own_thread(request.thread_id)) {
+// If no refresh can reach the inode, the kernel may ignore the reply and check an outdated mode. No
+// request repeats that check for access, chdir or an open without OPEN. So the call restarts, and
+// its next GETATTR confirms the mode.
+Result<void> Coherence::check_unconfirmed_permissions(
+    Request& request, InodeId inode_id, absl::FunctionRef<bool(uint32_t mask)> is_granted) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  if (inode == nullptr || inode->are_permissions_confirmed || is_own_request(request) ||
+      inode->lost_access_mask == 0 || is_granted(inode->lost_access_mask)) {
     return {};
   }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
   // The kernel does not restart an fstat.
-  if (!may_check_permission(kernel_.read_system_call(request.thread_id),
-                            *inodes_.find_inode(inode_id))) {
+  if (!may_check_permission(call, *inode)) {
     return {};
   }
   PROBE("fuse.implicit_open_restarted");

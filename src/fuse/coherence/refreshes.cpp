@@ -8,6 +8,7 @@
 // daemon itself calls stat on the inode.
 
 #include <algorithm>
+#include <chrono>
 #include <functional>
 #include <utility>
 
@@ -22,11 +23,12 @@ namespace {
 // reason. Every runnable thread runs between two of them.
 constexpr uint8_t kMaxIgnoredRefreshCount = 3;
 constexpr uint8_t kRefreshImpossible = UINT8_MAX;
+constexpr Duration kPathTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
 // Without root, a refresh needs a descriptor. Opening the path can wait for the lock of a
-// directory, so only a caller that holds no lock may wait for that.
+// directory, so a caller that may hold one waits for at most kPathTimeout.
 Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_id) {
   if (request.ignored_refresh_count != kRefreshImpossible || request.close_path ||
       !has_uncertain_access(inode_id)) {
@@ -34,24 +36,30 @@ Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_i
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
   std::optional<std::string> path = inodes_.find_path(inode_id);
-  if (!call.is_lock_free || !path) {
+  const bool is_unknown = call.kind == SystemCallKind::kUnknown;
+  if ((!call.is_lock_free && !is_unknown) || !path) {
     return {};
   }
   PROBE("fuse.inode_opened_by_path");
   request.ignored_refresh_count = 0;
   request.close_path = [] {};
   ++own_call_count_;
-  kernel_.look_up_path(std::move(*path),
-                       [this, held = request.shared_from_this()](InodeId, Task close_path) {
-                         --own_call_count_;
-                         if (held->close_path) {
-                           held->close_path = std::move(close_path);
-                           resume_request_(held, {});
-                         } else {
-                           close_path();  // The request was cancelled.
-                         }
-                       });
-  hold_request(request);
+  const Task resume_once = [resume = std::make_shared<Task>(make_resume_task(request))] {
+    std::exchange(*resume, [] {})();
+  };
+  if (is_unknown) {
+    runtime_.start_timer(kPathTimeout, lifetime_.guard_callback(resume_once));
+  }
+  kernel_.look_up_path(std::move(*path), [this, resume_once, held = request.shared_from_this()](
+                                             InodeId, Task close_path) {
+    --own_call_count_;
+    if (held->close_path) {
+      held->close_path = std::move(close_path);
+      resume_once();
+    } else {
+      close_path();  // The request has been answered.
+    }
+  });
   return tl::unexpected(Error{kPostponed});
 }
 

@@ -57,7 +57,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
     finish_cached_write(request, *inode, offset);
   }
   if (options.mode_bits_to_clear != 0) {
-    invalidate_attributes(inode_id);
+    record_cleared_mode_bits(inode_id);
   }
   return {};
 }

@@ -42,7 +42,10 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
                          adapter.get_coherence().get_attributes(request, operation, inode_id,
                                                                 file_handle.has_value()));
         if (!file_handle) {
-          RETURN_IF_ERROR(adapter.get_coherence().check_implicit_open(request, inode_id));
+          RETURN_IF_ERROR(adapter.get_coherence().check_unconfirmed_permissions(
+              request, inode_id, [&](uint32_t mask) {
+                return request.caller.check_access(*reply.inode.access, mask).has_value();
+              }));
         }
         reply_with_attributes(request, reply);
         return {};
@@ -108,6 +111,7 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   if (needs_check || changes.size_bytes || field_mask == 0 || changes.mode) {
     ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
     if (needs_check && has_access_changed(request, inode_id, *access)) {
+      RETURN_IF_ERROR(confirm_owner_rights(request, inode_id, *access));
       RETURN_IF_ERROR(caller.check_changes(*access, changes));
       if ((field_mask & FUSE_SET_ATTR_MODE) != 0 && !caller.may_keep_set_group_id(*access)) {
         *changes.mode &= ~S_ISGID;

@@ -65,8 +65,11 @@ Result<void> recheck_link_source(const FuseRequest& request, client::Operation& 
     return {};  // link_object must wait, and requests the exclusive lease at once.
   }
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-  return has_access_changed(request, inode_id, *access) ? request.caller.check_link(*access)
-                                                        : Result<void>();
+  if (!has_access_changed(request, inode_id, *access)) {
+    return {};
+  }
+  RETURN_IF_ERROR(confirm_owner_rights(request, inode_id, *access));
+  return request.caller.check_link(*access);
 }
 
 void create_entry(fuse_req_t handle, EntryName entry, mode_t mode, dev_t device_number,

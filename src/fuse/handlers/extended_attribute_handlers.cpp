@@ -111,6 +111,7 @@ Result<void> change_acl(FuseRequest& request, client::Operation& operation, Inod
                         const std::string& name, const std::optional<std::string>& value) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   if (has_access_changed(request, inode_id, *access)) {
+    RETURN_IF_ERROR(confirm_owner_rights(request, inode_id, *access));
     RETURN_IF_ERROR(request.caller.check_changes(*access, {.mode = access->mode()}));
   }
   client::AttributeChanges changes;

@@ -65,6 +65,21 @@ Result<void> recheck_access(const FuseRequest& request, client::Operation& opera
                                                         : Result<void>();
 }
 
+Result<void> confirm_owner_rights(const FuseRequest& request, InodeId inode_id,
+                                  const proto::Access& access) {
+  const Caller& caller = request.caller;
+  const KernelInode* inode =
+      get_adapter(request.handle).get_coherence().get_inodes().find_inode(inode_id);
+  if (!caller.is_root() || access.user_id() == 0 || inode == nullptr) {
+    return {};
+  }
+  const bool may_have_been_owner = inode->reported.user_id == 0 ||
+                                   inode->acl_sequence >= request.arrival_sequence ||
+                                   (inode->acl_sequence != 0 && !inode->are_permissions_confirmed);
+  return may_have_been_owner && !caller.is_inspectable() ? caller.make_unconfirmed_error()
+                                                         : Result<void>();
+}
+
 Result<client::InodeView> create_object(const FuseRequest& request, client::Operation& operation,
                                         InodeId parent_id, std::string_view name,
                                         client::CreateOptions options) {

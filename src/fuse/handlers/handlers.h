@@ -34,6 +34,10 @@ void disable_open_requests(fuse_lowlevel_ops& operations);
 [[nodiscard]] Result<void> recheck_access(const FuseRequest& request, client::Operation& operation,
                                           InodeId inode_id, uint32_t mask);
 
+// Fails if the kernel may have taken the caller for the owner, and its capabilities are unknown.
+[[nodiscard]] Result<void> confirm_owner_rights(const FuseRequest& request, InodeId inode_id,
+                                                const proto::Access& access);
+
 // Creates an object for the caller. Of `options`, it sets the owner and the ACLs, and applies the
 // umask or the parent's default ACL to the mode.
 [[nodiscard]] Result<client::InodeView> create_object(const FuseRequest& request,

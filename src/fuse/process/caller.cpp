@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <fstream>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -30,8 +32,15 @@ Result<void> Caller::check_access(const proto::Access& access, uint32_t mask) co
   // No capability executes a file that has no execute bit.
   const bool may_override = access.type() == proto::FILE_TYPE_DIRECTORY || (mask & X_OK) == 0 ||
                             (access.mode() & kExecuteBits) != 0;
-  if (is_granted_by_ids(access, mask) ||
-      (may_override && has_capability_for(access, CAP_DAC_OVERRIDE)) ||
+  const std::vector<bool> results = list_possible_results(access, mask);
+  if (std::ranges::all_of(results, std::identity())) {
+    return {};
+  }
+  if (!is_inspectable() &&
+      ((is_root() && may_override) || std::ranges::any_of(results, std::identity()))) {
+    return make_unconfirmed_error();
+  }
+  if ((may_override && has_capability_for(access, CAP_DAC_OVERRIDE)) ||
       (is_search_or_read && has_capability_for(access, CAP_DAC_READ_SEARCH))) {
     return {};
   }
@@ -42,8 +51,11 @@ Result<void> Caller::check_access(const proto::Access& access, uint32_t mask) co
 Result<void> Caller::check_sticky_bit(const proto::Access& parent,
                                       const proto::Access& child) const {
   if ((parent.mode() & S_ISVTX) == 0 || parent.user_id() == user_id_ ||
-      child.user_id() == user_id_ || has_capability_for(child, CAP_FOWNER)) {
+      child.user_id() == user_id_) {
     return {};
+  }
+  if (has_capability_for(child, CAP_FOWNER)) {
+    return is_inspectable() ? Result<void>() : make_unconfirmed_error();
   }
   return make_error(std::errc::operation_not_permitted,
                     "user_id={} owns neither the sticky directory nor its entry", user_id_);
@@ -100,6 +112,11 @@ Result<void> Caller::check_changes(const proto::Access& access,
   return {};
 }
 
+tl::unexpected<Error> Caller::make_unconfirmed_error() const {
+  return make_error(std::errc{ESTALE}, "only the kernel knows the credentials of user_id={}",
+                    user_id_);
+}
+
 bool Caller::is_owner(const proto::Access& access) const {
   if (access.user_id() == user_id_) {
     return true;
@@ -128,7 +145,8 @@ bool Caller::has_capability(int capability) const {
 }
 
 bool Caller::may_search_all_directories() const {
-  return is_root() && (has_capability(CAP_DAC_READ_SEARCH) || has_capability(CAP_DAC_OVERRIDE));
+  return is_root() && is_inspectable() &&
+         (has_capability(CAP_DAC_READ_SEARCH) || has_capability(CAP_DAC_OVERRIDE));
 }
 
 const std::optional<ThreadStatus>& Caller::get_thread_status() const {
@@ -158,7 +176,7 @@ bool Caller::has_capability_for(const proto::Access& access, int capability) con
          scope->has_group_id(access.group_id());
 }
 
-bool Caller::is_granted_by_ids(const proto::Access& access, uint32_t mask) const {
+std::vector<bool> Caller::list_possible_results(const proto::Access& access, uint32_t mask) const {
   std::vector<uint32_t> unknown_group_ids;
   const auto is_known_member = [&](uint32_t group_id) {
     if (group_id != group_id_ && !is_inspectable()) {
@@ -166,14 +184,14 @@ bool Caller::is_granted_by_ids(const proto::Access& access, uint32_t mask) const
     }
     return is_group_member(group_id);
   };
-  const auto is_granted_to_member = [&](uint32_t extra_group_id) {
-    return is_access_granted(
+  std::vector results{is_access_granted(access, user_id_, is_known_member, mask)};
+  for (const uint32_t extra_group_id : unknown_group_ids) {
+    results.push_back(is_access_granted(
         access, user_id_,
         [&](uint32_t group_id) { return group_id == group_id_ || group_id == extra_group_id; },
-        mask);
-  };
-  return is_access_granted(access, user_id_, is_known_member, mask) &&
-         std::ranges::all_of(unknown_group_ids, is_granted_to_member);
+        mask));
+  }
+  return results;
 }
 
 bool Caller::is_group_member(uint32_t group_id) const {

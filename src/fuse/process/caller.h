@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "client/operation.h"
@@ -18,8 +19,8 @@ namespace epochfs::fuse {
 // request waits for a lease, so the adapter repeats the check after a wait.
 //
 // A request names only one user and one group. The other groups and the capabilities come from
-// /proc. For a thread that cannot be inspected, user 0 has all capabilities, other users have none,
-// and check_access grants only what no further group could deny.
+// /proc. For a thread that cannot be inspected, only user 0 may have capabilities. If those or its
+// other groups would decide check_access or check_sticky_bit, the result is make_unconfirmed_error.
 class Caller {
  public:
   Caller(uint32_t user_id, uint32_t group_id, pid_t thread_id)
@@ -51,6 +52,8 @@ class Caller {
   // Applies the rules of chmod, chown, truncate and utimensat.
   [[nodiscard]] Result<void> check_changes(const proto::Access& access,
                                            const client::AttributeChanges& changes) const;
+  // ESTALE, after which the kernel repeats a call that has a path, with its own check.
+  [[nodiscard]] tl::unexpected<Error> make_unconfirmed_error() const;
   [[nodiscard]] bool is_owner(const proto::Access& access) const;
   // Whether the thread has the capability in the user namespace of this process.
   [[nodiscard]] bool has_capability(int capability) const;
@@ -69,7 +72,10 @@ class Caller {
   [[nodiscard]] const UserNamespace* find_capability_scope(int capability) const;
   // Like capable_wrt_inode_uidgid in Linux.
   [[nodiscard]] bool has_capability_for(const proto::Access& access, int capability) const;
-  [[nodiscard]] bool is_granted_by_ids(const proto::Access& access, uint32_t mask) const;
+  // Returns whether the ids grant `mask`, and the same for each group that the thread may also
+  // have.
+  [[nodiscard]] std::vector<bool> list_possible_results(const proto::Access& access,
+                                                        uint32_t mask) const;
   [[nodiscard]] bool is_group_member(uint32_t group_id) const;
 
   uint32_t user_id_;
