@@ -51,7 +51,7 @@ TEST(ThreadState, WaitOutlastsALongSystemCallOfAThreadThatNeverSleeps) {
   std::atomic<pid_t> thread_id = 0;
   const std::jthread thread([&](const std::stop_token& stop_token) {
     thread_id = gettid();
-    EXPECT_EQ(ftruncate(file.get(), 0), 0);
+    EXPECT_EQ(truncate(("/proc/self/fd/" + std::to_string(file.get())).c_str(), 0), 0);
     while (!stop_token.stop_requested()) {
     }
   });

@@ -14,10 +14,29 @@ namespace epochfs::fuse {
 namespace {
 
 // These calls use a descriptor or memory, and change no dentry, attribute or ACL themselves.
-constexpr auto kTransferFrames = std::to_array<std::string_view>(
-    {"] vfs_read+", "] vfs_readv+", "] vfs_write+", "] vfs_writev+", "] do_sendfile+",
-     "] do_splice+", "] vfs_copy_file_range+", "] get_random_bytes_user+", "] __sys_send",
-     "] __sys_recv", "] kvm_vcpu_ioctl+"});
+constexpr auto kPathFreeFrames = std::to_array<std::string_view>({"] vfs_read+",
+                                                                  "] vfs_readv+",
+                                                                  "] vfs_write+",
+                                                                  "] vfs_writev+",
+                                                                  "] do_sendfile+",
+                                                                  "] do_splice+",
+                                                                  "] vfs_copy_file_range+",
+                                                                  "] get_random_bytes_user+",
+                                                                  "] __sys_send",
+                                                                  "] __sys_recv",
+                                                                  "] kvm_vcpu_ioctl+",
+                                                                  "fallocate",
+                                                                  "ftruncate",
+                                                                  "fsync",
+                                                                  "fadvise",
+                                                                  "mmap",
+                                                                  "munmap",
+                                                                  "mremap",
+                                                                  "mprotect",
+                                                                  "madvise",
+                                                                  "mlock",
+                                                                  "sys_brk",
+                                                                  "kernel_clone"});
 // They apply a reply only below one of these, even if a function of FUSE has made a tail call.
 constexpr auto kReplyFrames = std::to_array<std::string_view>(
     {"fuse", "filemap", "generic_file", "page_cache", "page_fault", "handle_mm_fault", "] ovl_"});
@@ -46,7 +65,7 @@ bool is_unrelated_call_stack(std::string_view stack) {
   const auto has_frame = [&](std::string_view name) {
     return stack.find(name) != std::string_view::npos;
   };
-  return std::ranges::any_of(kTransferFrames, has_frame) &&
+  return std::ranges::any_of(kPathFreeFrames, has_frame) &&
          std::ranges::none_of(kReplyFrames, has_frame);
 }
 
