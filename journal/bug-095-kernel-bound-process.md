@@ -21,7 +21,7 @@ Two more proofs (`src/fuse/transport/unrelated_call_proof.cpp`), tried after eac
   only while the thread has no CPU, so the daemon first moves to that CPU. This needs root.
 
 A limit on CPU time was rejected: a truncation that drops a large page cache is still applying its reply after any such limit.
-A thread in another long call, such as a large `munmap`, is still awaited until one of the proofs holds.
+[Bug 296](bug-296-allocating-process.md) extended the list of such calls.
 
 ## Tests
 

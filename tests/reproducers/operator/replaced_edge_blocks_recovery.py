@@ -1,9 +1,9 @@
 """An empty edge with a new credential at a lost edge's address no longer unblocks a recovery.
 
-Trigger: a site has two edges. A mount saves a file and dies, and edge 1 is lost. The operator starts
-an empty edge at its address, with a credential from `credential issue --role edge`. Edge 0 has every
-saved epoch. With --intact-disks the site has three edges, and two of them restart with their disks
-and new credentials.
+Trigger: a site has two edges. A mount saves a file and dies, and edge 1 is lost. The operator
+starts an empty edge at its address, with a credential from `credential issue --role edge`. Edge 0
+has every saved epoch. With --intact-disks the site has three edges, and two of them restart with
+their disks and new credentials.
 
 Expected: another mount reads the saved file within 20 s.
 Control: the edges start with their previous credentials.
