@@ -141,11 +141,15 @@ class RenameRace : public testing::TestWithParam<std::tuple<int, Visibility, boo
     ASSERT_OK(remote_.rename_path("/d/other/moving", "/d/moving"));
   }
 
-  // Runs both attempts of a call. d/moving has moved before each, and the first must fail.
-  void check_second_move(int call_number, const std::function<Result<void>(bool)>& attempt) {
+  void create_moved_directory() {
     ASSERT_OK(remote_.create_directory("/d/moving"));
     ASSERT_OK(remote_.create_file("/d/moving/file", "data"));
     move_away_and_back();
+  }
+
+  // Runs both attempts of a call. d/moving has moved before each, and the first must fail.
+  void check_second_move(int call_number, const std::function<Result<void>(bool)>& attempt) {
+    create_moved_directory();
     bool has_failed = false;
     bool has_moved_again = false;
     start_thread(call_number, 0ms, [&] {
@@ -368,9 +372,16 @@ TEST_P(SecondMove, StatSucceeds) {
 }
 
 TEST_P(SecondMove, RenameSucceeds) {
-  check_second_move(SYS_renameat2, [&](bool is_forced) {
+  const auto attempt = [&](bool is_forced) {
     return attempt_rename(machine_, "d/moving", "d/other/target", 0, is_forced);
-  });
+  };
+  if (std::get<Visibility>(GetParam()) == Visibility::kStack) {
+    check_second_move(SYS_renameat2, attempt);
+  } else {  // The first attempt gets a placeholder, and so needs no restart.
+    create_moved_directory();
+    start_thread(SYS_renameat2, 0ms, [&] { ASSERT_OK(attempt(/*is_forced=*/false)); });
+    join_thread();
+  }
   EXPECT_EQ(read_link_count("d/moving"), 0);
   EXPECT_EQ(read_link_count("d/other/target/file"), 1);
 }
