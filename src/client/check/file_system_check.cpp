@@ -11,12 +11,18 @@
 namespace epochfs::client {
 namespace {
 
-constexpr int kMaxRoundCount = 3;
+constexpr int kMinRoundCount = 3;
+// For a defect whose version changes, because other entries of its directory do.
+constexpr int kMaxRoundCount = 10;
 // The shards take their snapshots at different times, so a defect counts only if it persists.
 constexpr Duration kRoundDelay = std::chrono::seconds(3);
 
 std::string append_version(const std::string& defect, const proto::Version& version) {
   return fmt::format("{} (version {}:{})", defect, version.session_id(), version.sequence());
+}
+
+std::string remove_version(const std::string& defect) {
+  return defect.substr(0, defect.rfind(" (version "));
 }
 
 }  // namespace
@@ -88,6 +94,8 @@ void FileSystemCheck::finish_round() {
     }
     shard->collect_pending_ids(pending_ids);
   }
+  // A suspicion also outlasts a round in which its objects are pending.
+  const std::set<std::string> unfiltered_defects = find_remote_link_defects(links);
   const auto is_pending = [&](const proto::RemoteLink& link) {
     return pending_ids.contains(link.parent_id()) || pending_ids.contains(link.child_id());
   };
@@ -98,16 +106,27 @@ void FileSystemCheck::finish_round() {
                     pending_ids.size()));
   }
   std::set<std::string> defects = find_remote_link_defects(links);
-  if (round_count_++ > 0) {
-    std::erase_if(defects,
-                  [&](const std::string& defect) { return !suspected_defects_.contains(defect); });
+  std::set<std::string> suspected_defects;
+  for (const std::string& defect : round_count_ == 0 ? defects : unfiltered_defects) {
+    if (round_count_ == 0 || suspected_defects_.contains(remove_version(defect))) {
+      suspected_defects.insert(remove_version(defect));
+    }
   }
-  suspected_defects_ = std::move(defects);
-  if (!suspected_defects_.empty() && round_count_ < kMaxRoundCount) {
+  suspected_defects_ = std::move(suspected_defects);
+  std::erase_if(defects, [&](const std::string& defect) {
+    return !suspected_defects_.contains(remove_version(defect));
+  });
+  if (round_count_++ == 0) {
+    initial_defects_ = defects;
+  }
+  const bool is_confirmed = round_count_ >= kMinRoundCount &&
+                            defects.size() >= suspected_defects_.size() &&
+                            std::ranges::includes(initial_defects_, defects);
+  if (!suspected_defects_.empty() && !is_confirmed && round_count_ < kMaxRoundCount) {
     timer_.start_once(kRoundDelay, [this] { start_round(); });
     return;
   }
-  report.defects.insert(report.defects.end(), suspected_defects_.begin(), suspected_defects_.end());
+  report.defects.insert(report.defects.end(), defects.begin(), defects.end());
   std::exchange(on_done_, nullptr)(std::move(report));
 }
 

@@ -28,6 +28,7 @@ class FileSystemCheck {
   std::vector<std::unique_ptr<ShardCheck>> shards_;
   size_t running_shard_count_ = 0;
   int round_count_ = 0;
+  std::set<std::string> initial_defects_;  // Of the first round, with their versions.
   std::set<std::string> suspected_defects_;
   Timer timer_;
 };
