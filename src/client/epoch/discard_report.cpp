@@ -24,13 +24,29 @@ constexpr size_t kMaxPathCount = 10000;
 // Finds paths from the cached entries.
 class PathResolver {
  public:
-  explicit PathResolver(const ObjectCache& cache) {
-    cache.visit_inodes(kAllKeys, [&](const Inode& directory) {
-      directory.entries.visit_entries(0, [&](const EntryTable::Entry& entry) {
-        links_.try_emplace(entry.target.child_id, directory.inode_id, entry.name);
-        return true;
+  // Keeps only the names of the objects in `lost` and of their ancestors, which bounds its memory.
+  PathResolver(const ObjectCache& cache, const proto::ChangeSet& lost) {
+    absl::flat_hash_set<InodeId> named_ids;
+    for (const proto::ObjectChange& change : lost.objects()) {
+      for (InodeId inode_id = change.inode_id();
+           inode_id != 0 && named_ids.insert(inode_id).second;) {
+        const Inode* inode = cache.find_inode(inode_id);
+        inode_id = inode == nullptr ? 0 : inode->get_parent_id();
+      }
+    }
+    // A directory whose access record is not cached reveals its parent only through an entry.
+    for (size_t previous_count = 0; previous_count != named_ids.size();) {
+      previous_count = named_ids.size();
+      cache.visit_inodes(kAllKeys, [&](const Inode& directory) {
+        directory.entries.visit_entries(0, [&](const EntryTable::Entry& entry) {
+          if (named_ids.contains(entry.target.child_id)) {
+            links_.try_emplace(entry.target.child_id, directory.inode_id, entry.name);
+            named_ids.insert(directory.inode_id);
+          }
+          return true;
+        });
       });
-    });
+    }
   }
 
   // Names an object that lost its entry.
@@ -87,7 +103,7 @@ DiscardedEpochs describe_discarded_epochs(const proto::ChangeSet& lost, const Ob
   report.first_sequence = lost.first_sequence();
   report.last_sequence = lost.last_sequence();
 
-  PathResolver resolver(cache);
+  PathResolver resolver(cache, lost);
   for (const proto::ObjectChange& change : lost.objects()) {
     for (const proto::EntryChange& entry : change.entries()) {
       resolver.add_former_link(entry.expected_child_id(), change.inode_id(), entry.name());

@@ -10,6 +10,8 @@
 namespace epochfs::client {
 namespace {
 
+constexpr uint64_t kReplyCacheDivisor = 4;
+constexpr uint64_t kMinOptionalLimitBytes = 48 * kKiB;
 using Extent = PrefetchPlanner::Plan::Extent;
 
 // How long an exclusive lease is used after the server declined to make it edge-backed.
@@ -298,6 +300,10 @@ SharedOutcome LeaseAcquirer::send_request(ShardId shard_id, proto::AcquireReques
   }
   const uint64_t record_limit =
       message.prefetch().record_limit() + estimate_entry_count(cache_, message);
+  // Records can be large, and the replies to all outstanding requests can arrive at once.
+  message.set_optional_limit_bytes(static_cast<uint32_t>(std::clamp<uint64_t>(
+      context_.get_metadata_limit_bytes() / kReplyCacheDivisor / requests_.size(),
+      kMinOptionalLimitBytes, UINT32_MAX)));
   proto::ShardRequest shard_request;
   shard_request.set_may_free_space(
       is_exclusive(message.prefetch().mode()) ||

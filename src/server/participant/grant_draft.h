@@ -29,6 +29,11 @@ class GrantDraft {
   GrantDraft(const ShardObjectStore& store, CredentialRights rights)
       : store_(store), rights_(rights) {}
 
+  // Applies AcquireRequest.optional_limit_bytes.
+  void limit_optional_records(uint64_t limit_bytes) {
+    target_bytes_ = limit_bytes != 0 && limit_bytes < kTargetBytes ? limit_bytes : kTargetBytes;
+  }
+
   // Returns the inode record with the entries added so far, or null if the object does not exist.
   // The pointer is valid until move_objects.
   const proto::Object* load_object(InodeId inode_id);
@@ -47,7 +52,7 @@ class GrantDraft {
   [[nodiscard]] uint64_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] uint64_t get_loaded_bytes() const { return loaded_bytes_; }
   [[nodiscard]] bool is_full() const {
-    return size_bytes_ >= kTargetBytes || loaded_bytes_ >= kMaxLoadedBytes;
+    return size_bytes_ >= target_bytes_ || loaded_bytes_ >= kMaxLoadedBytes;
   }
 
   // Moves the records into `reply.objects`.
@@ -71,6 +76,7 @@ class GrantDraft {
   RangeMap<LeaseMode> modes_;
   std::vector<bool> is_unchanged_;
   uint64_t record_count_ = 0;
+  uint64_t target_bytes_ = kTargetBytes;
   uint64_t size_bytes_ = 0;
   uint64_t loaded_bytes_ = 0;
 };

@@ -51,6 +51,7 @@ bool requires_exclusive_access(const proto::AcquireRequest& request, InodeId ino
 }  // namespace
 
 Result<void> GrantPlanner::plan_grant(const proto::AcquireRequest& request) {
+  draft_.limit_optional_records(request.optional_limit_bytes());
   for (const proto::Lease& lease : request.required()) {
     RETURN_IF_ERROR(add_required_range(request, lease));
     if (draft_.get_size_bytes() > kMaxRequiredBytes) {
