@@ -153,6 +153,9 @@ Result<std::unique_ptr<Client>> make_client(Runtime& runtime, ClientOptions opti
     options.disk_cache.write_queue_bytes = std::max(options.memory_limit_bytes / 8, kMiB);
     if (auto opened = disk_cache::DiskCache::open_cache(runtime, options.disk_cache)) {
       disk_cache = std::move(*opened);
+      if (options.disk_cache.min_free_bytes != 0) {
+        disk_cache->start_space_checks();
+      }
     } else {
       spdlog::warn("continuing without a disk cache: {}", opened.error().message);
     }

@@ -31,6 +31,7 @@ struct ClientOptions {
 
   // Budget for cached metadata, cached data and the backlog together.
   uint64_t memory_limit_bytes = 768 * kMiB;
+  uint64_t min_delta_job_count = 0;  // Each 128 MiB of that budget allow one encoder of deltas.
   // The client derives the limits on the index and the write queue from `memory_limit_bytes`.
   disk_cache::DiskCacheOptions disk_cache;
 

@@ -30,6 +30,8 @@ struct CacheCapacity {
   uint64_t block_count = 0;
   uint64_t data_bytes = 0;
   uint64_t prefetch_bytes = 0;  // The limit on prefetched data in flight.
+  uint64_t retained_bytes = 0;  // The part of `data_bytes` that an eviction leaves.
+  uint64_t loss_count = 0;      // See DiskCache::get_loss_count.
 };
 
 struct ClientStatus {

@@ -22,6 +22,7 @@ constexpr uint64_t kMaxRenameBytes = 4 * kMiB;
 constexpr uint64_t kWriteBytes = 512 * kKiB;
 constexpr Duration kWriteDelay = std::chrono::milliseconds(100);
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(1);
+constexpr Duration kSpaceCheckInterval = std::chrono::seconds(1);
 // Each insertion examines this many locations, so about 1 in 16 lies in an evicted segment.
 constexpr int kSweptLocationCount = 8;
 constexpr size_t kMaxOpenFileCount = 128;
@@ -80,6 +81,7 @@ bool DiskCache::put_record(const RecordKey& key, std::string_view value, Retenti
   const NameHash hash = hash_name(key.name);
   if (value.size() > kMaxValueBytes || !accepts_writes()) {
     PROBE("disk_cache.record_refused");
+    ++loss_count_;
     index_.erase({hash.index_bits, key.index});
     return false;
   }
@@ -111,20 +113,21 @@ uint64_t DiskCache::get_value_bytes(const RecordKey& key) const {
 }
 
 void DiskCache::read_records(std::vector<RecordKey> keys, ReadCallback on_read) {
-  const auto reads = std::make_shared<std::vector<ValueRead>>();
+  std::vector<ValueRead> reads;
+  reads.reserve(keys.size());
   for (const RecordKey& key : keys) {
-    reads->push_back(plan_read(key));
+    reads.push_back(plan_read(key));
   }
-  runtime_.run_in_background(
-      [files = files_, reads] { files.read_values(*reads); },
-      lifetime_.guard_callback([this, reads, keys = std::move(keys), on_read = std::move(on_read)] {
-        std::vector<std::optional<std::string>> values;
-        for (ValueRead& read : *reads) {
-          finish_read(keys[values.size()], read);
-          values.push_back(std::move(read.value));
-        }
-        on_read(std::move(values));
-      }));
+  auto finish_reads = [this, keys = std::move(keys), on_read = std::move(on_read)](
+                          std::optional<std::vector<ValueRead>> results) {
+    std::vector<std::optional<std::string>> values(keys.size());
+    for (size_t index = 0; results && index < keys.size(); ++index) {
+      finish_read(keys[index], (*results)[index]);
+      values[index] = std::move((*results)[index].value);
+    }
+    on_read(std::move(values));
+  };
+  read_queue_.read_values(std::move(reads), std::move(finish_reads));
 }
 
 std::optional<std::string> DiskCache::try_read_record(const RecordKey& key) {
@@ -196,7 +199,8 @@ void DiskCache::finish_read(const RecordKey& key, const ValueRead& read) {
   const auto is_nearly_reached = [](uint64_t amount, uint64_t limit) {
     return amount >= limit - (limit / 4);
   };
-  if (is_nearly_reached(open_segment_id_ - read.segment_id, segments_.size()) &&
+  if (options_.renews_read_records &&
+      is_nearly_reached(open_segment_id_ - read.segment_id, segments_.size()) &&
       (is_nearly_reached(stored_bytes_, options_.capacity_bytes) ||
        is_nearly_reached(record_count_, options_.max_record_count)) &&
       accepts_writes()) {
@@ -321,6 +325,7 @@ void DiskCache::enforce_limits() {
 void DiskCache::evict_segment(uint64_t segment_id) {
   if (const auto segment = segments_.extract(segment_id)) {
     PROBE("disk_cache.segment_evicted");
+    ++loss_count_;
     stored_bytes_ -= segment.mapped().data_bytes + segment.mapped().index_bytes;
     record_count_ -= segment.mapped().record_count;
     evicted_segment_ids_.push_back(segment_id);
@@ -336,6 +341,14 @@ void DiskCache::restore_free_space() {
     evict_segment(segments_.begin()->first);
   }
   schedule_writes();
+}
+
+void DiskCache::start_space_checks() {
+  space_timer_.start_periodic(kSpaceCheckInterval, [this] { restore_free_space(); });
+}
+
+uint64_t DiskCache::get_retained_bytes(uint64_t capacity_bytes) {
+  return capacity_bytes - std::min(kMaxSegmentBytes, capacity_bytes / kMinSegmentCount);
 }
 
 void DiskCache::flush_writes(Task on_done) {

@@ -17,6 +17,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "disk_cache/disk_cache_options.h"
+#include "disk_cache/read_queue.h"
 #include "disk_cache/segment_files.h"
 #include "runtime/timer.h"
 
@@ -76,10 +77,16 @@ class DiskCache {
 
   // Evicts as many segments as the file system needs to have `min_free_bytes` again.
   void restore_free_space();
+  // From now on, does so every second.
+  void start_space_checks();
   // Runs `on_done` as a later task, once the write queue is empty.
   void flush_writes(Task on_done);
   // Includes the write queue.
   [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
+  // Increases whenever it evicts a segment or refuses a record.
+  [[nodiscard]] uint64_t get_loss_count() const { return loss_count_; }
+  // The newest records up to this size, with their index entries, survive every eviction for size.
+  [[nodiscard]] static uint64_t get_retained_bytes(uint64_t capacity_bytes);
 
  private:
   static constexpr int kSegmentIdBitCount = 18;
@@ -139,6 +146,7 @@ class DiskCache {
   std::deque<uint64_t> readable_segment_ids_;  // In the order in which their files were opened.
   uint64_t stored_bytes_ = 0;
   uint64_t record_count_ = 0;
+  uint64_t loss_count_ = 0;
 
   std::vector<SegmentWrite> queued_writes_;
   std::vector<uint64_t> evicted_segment_ids_;  // Their files still exist.
@@ -147,6 +155,8 @@ class DiskCache {
   TimePoint write_retry_time_ = TimePoint::min();
   std::vector<Task> flush_callbacks_;
   Timer write_timer_{runtime_};
+  Timer space_timer_{runtime_};
+  ReadQueue read_queue_{runtime_, files_, options_.read_timeout};
   Lifetime lifetime_;
 };
 

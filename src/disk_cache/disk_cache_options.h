@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/units.h"
@@ -30,6 +31,11 @@ struct DiskCacheOptions {
   // synchronous writes of a log on the same disk.
   bool is_write_through = false;
   SynchronousReads synchronous_reads = SynchronousReads::kNone;
+  // If no read completes for this long, all reads are misses until one does.
+  std::optional<Duration> read_timeout;
+  // Whether a record that is read shortly before its eviction is copied to the newest segment. The
+  // copies take space, so a scan of more than 3/4 of the capacity evicts what it has yet to read.
+  bool renews_read_records = true;
 
   [[nodiscard]] bool is_enabled() const { return !path.empty() && capacity_bytes != 0; }
 };

@@ -163,7 +163,9 @@ void handle_warmup(fuse::FuseAdapter& adapter, const ControlRequest& request,
             return json{{"object_count", capacity.object_count},
                         {"block_count", capacity.block_count},
                         {"data_bytes", capacity.data_bytes},
-                        {"prefetch_bytes", capacity.prefetch_bytes}};
+                        {"prefetch_bytes", capacity.prefetch_bytes},
+                        {"retained_bytes", capacity.retained_bytes},
+                        {"loss_count", capacity.loss_count}};
           }));
         }
       });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/whole_file.h"
+#include "disk_cache/segment_files.h"
 
 namespace epochfs::mount {
 
@@ -10,6 +11,12 @@ Result<disk_cache::DiskCacheOptions> make_disk_cache_options(
     const std::filesystem::path& path, const std::filesystem::path& credential_path,
     std::optional<uint64_t> capacity_bytes) {
   std::error_code error;
+  if (capacity_bytes == 0U) {
+    const disk_cache::SegmentFiles files(path);
+    for (const uint64_t segment_id : files.list_segment_ids()) {
+      files.remove_segment(segment_id);
+    }
+  }
   const uint64_t disk_bytes = std::filesystem::space(path.parent_path(), error).capacity;
   ASSIGN_OR_RETURN(std::string certificates, read_whole_file(credential_path));
   // The private key precedes the certificates of the credential and of the cluster's authority.
@@ -19,7 +26,9 @@ Result<disk_cache::DiskCacheOptions> make_disk_cache_options(
       .identity = std::move(certificates),
       .capacity_bytes = capacity_bytes.value_or(std::min(8 * kGiB, disk_bytes / 10)),
       .min_free_bytes = std::min(2 * kGiB, disk_bytes / 20),
-      .synchronous_reads = disk_cache::SynchronousReads::kResident};
+      .synchronous_reads = disk_cache::SynchronousReads::kResident,
+      .read_timeout = std::chrono::seconds(5),
+      .renews_read_records = false};
 }
 
 }  // namespace epochfs::mount

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <chrono>
 #include <sstream>
 
@@ -14,6 +16,7 @@
 #include "fuse/handlers/sync_relay.h"
 #include "fuse/transport/kernel_notifier.h"
 #include "monitor/metrics_server.h"
+#include "monitor/timeout_log_sink.h"
 #include "mount/control_handlers.h"
 #include "mount/disk_cache_settings.h"
 #include "mount/event_waiter.h"
@@ -38,6 +41,7 @@ constexpr Duration kStatusPollInterval = 2s;
 constexpr Duration kFlushReportInterval = 60s;
 // While the daemon runs, it drops the pages of a lapsed lease itself.
 constexpr Duration kMinPageTimeout = 200ms;
+constexpr uint64_t kMinDeltaMemoryLimitBytes = 128 * kMiB;
 
 tl::unexpected<Error> make_sync_error(std::string_view reason) {
   return make_error(std::errc::operation_not_permitted,
@@ -118,6 +122,7 @@ class MountDaemon {
                         std::optional<Duration> timeout = std::nullopt);
   client::ClientStatus get_client_status();
   bool evaluate_serialized(const std::function<bool()>& condition);
+  void record_session(SessionId session_id);
   void renew_page_deadline();
   void stop_requests();
 
@@ -125,6 +130,7 @@ class MountDaemon {
   const MemoryBudget budget_;
   StateDirectory state_;
   EventWaiter waiter_;
+  boost::asio::thread_pool state_writer_{1};  // No task waits for the disk once the mount exists.
   system::LoopDevice source_device_;
   std::optional<system::MountEntry> mount_;
   std::unique_ptr<fuse::PageExpiry> page_expiry_;
@@ -291,6 +297,7 @@ Result<void> MountDaemon::shut_down() {
     result = is_timeout(flush_result) ? Result<void>() : flush_result;  // Reports a discard.
   }
   RETURN_IF_ERROR(result);
+  state_writer_.join();
   return state_.write_session_id(0);
 }
 
@@ -335,6 +342,7 @@ Result<client::ClientOptions> MountDaemon::make_client_options() const {
   client::ClientOptions client = options_.client;
   ASSIGN_OR_RETURN(client.previous_session_id, state_.read_session_id());
   client.memory_limit_bytes = budget_.client_bytes;
+  client.min_delta_job_count = mount.memory_limit_bytes >= kMinDeltaMemoryLimitBytes ? 1 : 0;
   client.fold_duration = mount.fold_duration.value_or(client.fold_duration);
   ASSIGN_OR_RETURN(client.disk_cache, make_disk_cache_options(state_.get_disk_cache_path(),
                                                               options_.network.credential_path,
@@ -353,9 +361,7 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
       .upper_cache = &adapter_->get_coherence(),
       .on_session_opened =
           [this, report_session](SessionId session_id) {
-            if (const Result<void> result = state_.write_session_id(session_id); !result) {
-              spdlog::warn("cannot record session {}: {}", session_id, result.error().message);
-            }
+            record_session(session_id);
             adapter_->get_process_checks().handle_new_session();
             report_session({});
           },
@@ -437,6 +443,19 @@ bool MountDaemon::evaluate_serialized(const std::function<bool()>& condition) {
   return value;
 }
 
+void MountDaemon::record_session(SessionId session_id) {
+  const auto write_record = [this, session_id] {
+    if (const Result<void> result = state_.write_session_id(session_id); !result) {
+      spdlog::warn("cannot record session {}: {}", session_id, result.error().message);
+    }
+  };
+  if (session_result_) {
+    boost::asio::post(state_writer_, write_record);
+  } else {
+    write_record();
+  }
+}
+
 void MountDaemon::renew_page_deadline() {
   const TimePoint now = runtime_->get_time();
   const Duration timeout = std::max(client_->get_remaining_lease_duration(), kMinPageTimeout);
@@ -464,6 +483,7 @@ Result<void> run_mount_daemon(const MountDaemonOptions& options) {
   ASSIGN_OR_RETURN(StateDirectory state,
                    StateDirectory::open_path(options.state_directory, kStateLockTimeout));
   MountDaemon daemon(options, std::move(state));
+  monitor::limit_log_write_time();  // The log is in the state directory, whose disk may hang.
   RETURN_IF_ERROR(daemon.start_client());
   RETURN_IF_ERROR(daemon.export_metrics());
   RETURN_IF_ERROR(daemon.wait_for_session());

@@ -15,6 +15,7 @@
 #include "client/client_status.h"
 #include "client/operation.h"
 #include "config/quantity.h"
+#include "disk_cache/segment_files.h"
 #include "model/block_set.h"
 #include "model/limits.h"
 #include "mount/control_socket.h"
@@ -29,6 +30,19 @@ using nlohmann::json;
 // Twice as many requests as the daemon admits at once, so that it never waits for the next.
 constexpr size_t kThreadCount = 8;
 constexpr uint64_t kBatchesPerBudget = 4;
+constexpr int kMaxPassCount = 20;
+
+Result<client::CacheCapacity> query_capacity(const system::MountEntry& mount) {
+  ASSIGN_OR_RETURN(const json reply,
+                   send_control_request(mount, "warmup", {{"ranges", json::array()}}));
+  const uint64_t data_bytes = reply.value("data_bytes", uint64_t{0});
+  return client::CacheCapacity{.object_count = reply.value("object_count", uint64_t{0}),
+                               .block_count = reply.value("block_count", uint64_t{0}),
+                               .data_bytes = data_bytes,
+                               .prefetch_bytes = reply.value("prefetch_bytes", uint64_t{0}),
+                               .retained_bytes = reply.value("retained_bytes", data_bytes),
+                               .loss_count = reply.value("loss_count", uint64_t{0})};
+}
 
 class Warmup {
  public:
@@ -43,6 +57,25 @@ class Warmup {
   Result<WarmupProgress> run_warmup() {
     RETURN_IF_ERROR(list_tree());
     RETURN_IF_ERROR(check_data_capacity());
+    // New data can evict a part of the tree that was cached before. A further pass reloads that.
+    uint64_t loss_count = capacity_.loss_count;
+    for (int pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
+      RETURN_IF_ERROR(load_files());
+      ASSIGN_OR_RETURN(const client::CacheCapacity current, query_capacity(mount_));
+      if (files_.empty() || std::exchange(loss_count, current.loss_count) == current.loss_count) {
+        return progress_;
+      }
+    }
+    return make_error(std::errc::no_space_on_device,
+                      "the data of {:?} does not stay in the cache; free space on the disk of the "
+                      "state directory, or mount with a larger -o disk_cache",
+                      options_.path.string());
+  }
+
+ private:
+  Result<void> load_files() {
+    next_file_index_ = 0;
+    progress_.loaded_bytes = 0;
     {
       std::array<std::jthread, kThreadCount - 1> threads;
       for (std::jthread& thread : threads) {
@@ -50,13 +83,9 @@ class Warmup {
       }
       load_batches();
     }
-    if (load_error_) {
-      return tl::unexpected(*load_error_);
-    }
-    return progress_;
+    return load_error_ ? tl::unexpected(*load_error_) : Result<void>();
   }
 
- private:
   Result<void> list_tree() {
     std::string root = options_.path.string();
     const std::array<char*, 2> roots = {root.data(), nullptr};
@@ -113,12 +142,16 @@ class Warmup {
   }
 
   [[nodiscard]] Result<void> check_data_capacity() const {
-    if (progress_.total_bytes > capacity_.data_bytes) {
+    if (progress_.total_bytes > capacity_.retained_bytes ||
+        block_count_ * sizeof(disk_cache::IndexEntry) >
+            capacity_.retained_bytes - progress_.total_bytes) {
       return make_error(std::errc::no_space_on_device,
-                        "{:?} has {} of data, but the data cache holds {}; name a smaller tree, "
+                        "{:?} has {} of data, but the data cache holds {}, of which it can keep "
+                        "{}; name a smaller tree, "
                         "pass --metadata-only, or mount with a larger -o disk_cache",
                         options_.path.string(), config::format_size_bytes(progress_.total_bytes),
-                        config::format_size_bytes(capacity_.data_bytes));
+                        config::format_size_bytes(capacity_.data_bytes),
+                        config::format_size_bytes(capacity_.retained_bytes));
     }
     if (block_count_ > capacity_.block_count) {
       return make_error(std::errc::no_space_on_device,
@@ -146,21 +179,20 @@ class Warmup {
     }
   }
 
-  // Moves the next ranges from `files_` to `ranges`, and returns their size.
+  // Adds the next ranges of `files_` to `ranges`, and returns their size.
   uint64_t take_batch(json& ranges) {
     const uint64_t limit_bytes =
         std::max(capacity_.prefetch_bytes / kBatchesPerBudget, kBlockBytes);
     uint64_t batch_bytes = 0;
     while (next_file_index_ < files_.size() && ranges.size() < client::kMaxPrefetchRangeCount &&
            batch_bytes + kBlockBytes <= limit_bytes) {
-      client::DataRange& file = files_[next_file_index_];
-      const uint64_t size_bytes =
-          std::min(file.size_bytes, (limit_bytes - batch_bytes) / kBlockBytes * kBlockBytes);
-      ranges.push_back({file.inode_id, file.offset, size_bytes});
+      const client::DataRange& file = files_[next_file_index_];
+      const uint64_t size_bytes = std::min(file.size_bytes - next_offset_,
+                                           (limit_bytes - batch_bytes) / kBlockBytes * kBlockBytes);
+      ranges.push_back({file.inode_id, next_offset_, size_bytes});
       batch_bytes += size_bytes;
-      file.offset += size_bytes;
-      file.size_bytes -= size_bytes;
-      next_file_index_ += file.size_bytes == 0 ? 1 : 0;
+      next_offset_ = (next_offset_ + size_bytes) % file.size_bytes;
+      next_file_index_ += next_offset_ == 0 ? 1 : 0;
     }
     return batch_bytes;
   }
@@ -174,8 +206,9 @@ class Warmup {
 
   std::mutex mutex_;  // Guards the following while data is loaded.
   WarmupProgress progress_;
-  std::vector<client::DataRange> files_;  // What remains to be requested of each.
+  std::vector<client::DataRange> files_;
   size_t next_file_index_ = 0;
+  uint64_t next_offset_ = 0;
   std::optional<Error> load_error_;
 };
 
@@ -191,13 +224,7 @@ Result<WarmupProgress> warm_up_tree(const WarmupOptions& options,
                       options.path.string(), error.message());
   }
   ASSIGN_OR_RETURN(system::MountEntry mount, system::find_epochfs_mount(real_path));
-  ASSIGN_OR_RETURN(const json reply,
-                   send_control_request(mount, "warmup", {{"ranges", json::array()}}));
-  const client::CacheCapacity capacity{
-      .object_count = reply.value("object_count", uint64_t{0}),
-      .block_count = reply.value("block_count", uint64_t{0}),
-      .data_bytes = reply.value("data_bytes", uint64_t{0}),
-      .prefetch_bytes = reply.value("prefetch_bytes", uint64_t{0})};
+  ASSIGN_OR_RETURN(const client::CacheCapacity capacity, query_capacity(mount));
   return Warmup(options, std::move(mount), capacity, on_progress).run_warmup();
 }
 

@@ -11,7 +11,6 @@
 namespace epochfs::shared_cache {
 namespace {
 
-constexpr Duration kSpaceCheckInterval = std::chrono::seconds(1);
 // While a peer has not received this much, its lookups miss.
 constexpr uint64_t kMaxUnsentBytes = 64 * kMiB;
 
@@ -48,7 +47,7 @@ CacheService::CacheService(Runtime& runtime, const CacheServiceOptions& options)
 
 void CacheService::start_serving(std::unique_ptr<disk_cache::DiskCache> cache) {
   cache_ = std::move(cache);
-  space_timer_.start_periodic(kSpaceCheckInterval, [this] { cache_->restore_free_space(); });
+  cache_->start_space_checks();
   runtime_.set_accept_handler(lifetime_.guard_callback(
       [this](std::unique_ptr<Connection> connection) { add_peer(std::move(connection)); }));
 }

@@ -55,7 +55,6 @@ class CacheService {
   uint64_t next_peer_id_ = 0;
   RevocationSet revocations_;
   ClaimTable claims_;
-  Timer space_timer_{runtime_};
   Lifetime lifetime_;
 };
 

@@ -41,6 +41,9 @@ class BlockFetcher {
   }
   // Returns how much a prefetch may add to the data in flight.
   [[nodiscard]] uint64_t get_unused_budget_bytes() const;
+  [[nodiscard]] uint64_t get_disk_loss_count() const {
+    return disk_cache_ == nullptr ? 0 : disk_cache_->get_loss_count();
+  }
 
  private:
   struct Span {

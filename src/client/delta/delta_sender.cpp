@@ -17,7 +17,8 @@ constexpr uint64_t kMinEncodedBatchBytes = 4 * kKiB;
 constexpr Duration kEncodingTimeout = std::chrono::seconds(3);
 
 size_t get_max_job_count(const ClientOptions& options) {
-  return std::min(options.memory_limit_bytes / kMemoryLimitBytesPerJob, kMaxJobCount);
+  return std::clamp(options.memory_limit_bytes / kMemoryLimitBytesPerJob,
+                    options.min_delta_job_count, kMaxJobCount);
 }
 
 }  // namespace

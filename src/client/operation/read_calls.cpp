@@ -286,7 +286,8 @@ Result<std::string> OperationAttempt::read_data(InodeId inode_id, uint64_t offse
 
 Result<CacheCapacity> OperationAttempt::prefetch_data(std::span<const DataRange> ranges) {
   ASSIGN_OR_RETURN(LeaseCheck check, begin_read());
-  const CacheCapacity capacity = get_cache_capacity(session_->context);
+  CacheCapacity capacity = get_cache_capacity(session_->context);
+  capacity.loss_count = session_->fetcher.get_disk_loss_count();
   if (state_.block_round_count == 0 && !ranges.empty()) {
     RETURN_IF_ERROR(check_prefetch_size(ranges, capacity.prefetch_bytes));
     if (session_->fetcher.get_unused_budget_bytes() == 0) {
