@@ -12,6 +12,7 @@ constexpr uint32_t kDefaultClientCount = 600;
 constexpr uint64_t kDefaultOperationCount = 50'000;
 // The clients fill their backlogs one after another. One that finds its edges overloaded flushes.
 constexpr double kAccumulatedOperationsPerSecond = 1e6;
+constexpr uint64_t kMaxEarlyCommitPercent = 10;
 constexpr Duration kStatusInterval = std::chrono::milliseconds(50);
 
 // Returns once the cluster has lost replicas and has all of them again.
@@ -68,13 +69,17 @@ Result<void> run_replay_storm(const ScenarioContext& context, ScenarioReport& re
   live.start_measurement();
   ASSIGN_OR_RETURN(const BuildGroup::Totals totals, group.run_builders());
   RETURN_IF_ERROR(context.machines.merge_arrays(early_commit_count));
-  if (early_commit_count[0] > totals.mutation_count / 100) {
-    spdlog::warn("{} operations were committed before the storm; clients do that without edges",
-                 early_commit_count[0].load());
-  }
   report["clients"] = client_count;
   report["committed_operations"] = totals.mutation_count;
   report["committed_before_storm"] = early_commit_count[0].load();
+  if (early_commit_count[0] > totals.mutation_count * kMaxEarlyCommitPercent / 100) {
+    RETURN_IF_ERROR(live.finish_measurement(report));
+    return make_error(
+        std::errc::operation_canceled,
+        "{} of {} operations were committed before the storm, above the limit of {}%; "
+        "clients commit early if their edges are absent or overloaded",
+        early_commit_count[0].load(), totals.mutation_count, kMaxEarlyCommitPercent);
+  }
   report["convergence_s"] = totals.seconds;
   report["wan_bytes"] = totals.wan_bytes;
   group.report_server_usage(report);

@@ -1,6 +1,7 @@
 """Runs each scale scenario small, for correctness only."""
 
 import json
+import os
 import socket
 import subprocess
 import tomllib
@@ -46,6 +47,16 @@ def test_replay_storm_commits_the_pending_operations(flags):
     report = run_scenario("replay-storm", "--clients", 4, "--operations", 2000, *flags)
     assert 8000 <= report["committed_operations"] <= 8020
     assert report["convergence_s"] > 0 and report["live_p99_ms"] >= 30
+
+
+def test_replay_storm_without_pending_operations_is_not_verified(tmp_path):
+    arguments = ["--clients=1", "--operations=160", "--servers=1", "--sites=1", "--mounts=0"]
+    command = make_command("replay-storm", *arguments, "--file-size=1MiB", "--bandwidth=100Mbit")
+    environment = os.environ | {"TMPDIR": str(tmp_path)}  # A failed run keeps its logs.
+    result = subprocess.run(command, capture_output=True, text=True, env=environment)
+    report = json.loads(result.stdout.splitlines()[-1])
+    assert report["verified"] is False and "convergence_s" not in report
+    assert "committed before the storm" in result.stderr
 
 
 @pytest.mark.parametrize("flags", [[], ["--writers"]])
