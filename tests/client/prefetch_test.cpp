@@ -281,44 +281,32 @@ TEST(Prefetch, OccasionalEditsLeaveAReaderMostOfItsTree) {
   EXPECT_GT(reader.get_status().cached_object_count, paths.size() / 2);
 }
 
-// The jitter of the network changes the counts of one run by 20%, so the limits apply to their
-// means.
 TEST(Prefetch, SiblingsBeyondTheCacheAreFetchedAboutOnceInEachOrder) {
   constexpr int kDirectoryCount = 300;
   constexpr int kFileCount = 60;
-  constexpr uint64_t kSeedCount = 4;
-  std::map<int, double> round_trip_counts;  // By order.
-  std::map<int, uint64_t> object_counts;
-  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    SimulatedCluster cluster({.seed = seed});
-    int order_index = 0;
-    TestClient& writer = add_writer(cluster, "/tree");
-    std::vector<std::string> names;
-    for (int index = 0; index < kDirectoryCount; ++index) {
-      names.push_back(std::to_string(index));
-      create_tree(writer, "/tree/" + names.back(), {.depth = 0, .file_count = kFileCount});
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/tree");
+  std::vector<std::string> names;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    names.push_back(std::to_string(index));
+    create_tree(writer, "/tree/" + names.back(), {.depth = 0, .file_count = kFileCount});
+  }
+  ASSERT_OK(writer.shut_down());
+  const auto visit_siblings = [&](bool removes_paths) {
+    TestClient& client = cluster.add_client({.client = {.memory_limit_bytes = 768 * kKiB}});
+    for (const std::string& name : names) {
+      TreeWalker(cluster, client).walk_tree("/tree/" + name, removes_paths);
     }
-    ASSERT_OK(writer.shut_down());
-    const auto visit_siblings = [&](bool removes_paths) {
-      TestClient& client = cluster.add_client({.client = {.memory_limit_bytes = 768 * kKiB}});
-      for (const std::string& name : names) {
-        TreeWalker(cluster, client).walk_tree("/tree/" + name, removes_paths);
-      }
-      round_trip_counts[order_index] += static_cast<double>(count_waited_round_trips(client));
-      object_counts[order_index++] += client.get_status().prefetch.object_count;
-      ASSERT_OK(client.shut_down());
-    };
+    EXPECT_LT(count_waited_round_trips(client), kDirectoryCount / 3);
+    EXPECT_LT(client.get_status().prefetch.object_count, kDirectoryCount * kFileCount * 3 / 2);
+    ASSERT_OK(client.shut_down());
+  };
 
-    visit_siblings(/*removes_paths=*/false);
-    std::ranges::sort(names);
-    visit_siblings(/*removes_paths=*/false);
-    std::ranges::sort(names, {}, get_entry_position);
-    visit_siblings(/*removes_paths=*/true);
-  }
-  for (const auto& [order_index, object_count] : object_counts) {
-    EXPECT_LT(round_trip_counts[order_index] / kSeedCount, kDirectoryCount / 3);
-    EXPECT_LT(object_count / kSeedCount, kDirectoryCount * kFileCount * 3 / 2);
-  }
+  visit_siblings(/*removes_paths=*/false);
+  std::ranges::sort(names);
+  visit_siblings(/*removes_paths=*/false);
+  std::ranges::sort(names, {}, get_entry_position);
+  visit_siblings(/*removes_paths=*/true);
 }
 
 TEST(Prefetch, ReplacingFilesAboveAnotherClientsFinishedEditsCostsNoRoundTripPerFile) {

@@ -39,7 +39,7 @@ class WalkCursor {
   // After a listing only the position is valid, and the child's id is 0.
   [[nodiscard]] EntryTable::Entry get_entry() const { return {position_, {child_id_}, name_}; }
   [[nodiscard]] VisitOrder get_order() const {
-    if (inode_id_run_length_ >= kOrderedRunLength) {
+    if (inode_id_run_length_ >= kOrderedRunLength && inode_id_run_length_ >= name_run_length_) {
       return VisitOrder::kInodeId;
     }
     return name_run_length_ >= kOrderedRunLength ? VisitOrder::kName : VisitOrder::kPosition;
