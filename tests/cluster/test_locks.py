@@ -323,6 +323,37 @@ def test_a_process_that_lost_its_lock_cannot_store_to_a_mapping(start_cluster, k
     assert (cluster.mounts[1] / "protected").read_text() == "new"
 
 
+MAPPING_READER = """
+import mmap
+file = open("protected", "r+b")
+assert mmap.mmap(file.fileno(), 0)[:] == b"old"
+"""
+
+
+@pytest.mark.xfail(
+    raises=subprocess.CalledProcessError, strict=True, reason="bug 88: the reader gets SIGBUS"
+)
+def test_a_lost_lock_does_not_affect_the_mapping_of_another_process(start_cluster):
+    cluster = start_cluster(servers=1, rtt="10ms", lease="3s")
+    mount = cluster.mounts[0]
+    (mount / "lock").touch()
+    (mount / "protected").write_text("old")
+    cluster.flush(0)
+    python = ["prlimit", "--core=0", sys.executable, "-c"]
+    command = [*python, MAPPING_LOCK_HOLDER, "own"]
+    with subprocess.Popen(
+        command, cwd=mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as holder:
+        try:
+            assert holder.stdout.readline() == b"\n"
+            expire_mount(cluster, cluster.mounts[1] / "lock")
+            subprocess.run(
+                [*python, MAPPING_READER], cwd=mount, check=True, timeout=TIMEOUT_SECONDS
+            )
+        finally:
+            holder.kill()
+
+
 @pytest.mark.parametrize(
     "create_lock",
     [os.mknod, os.mkdir, lambda path: os.link(path.with_name("seed"), path)],

@@ -70,6 +70,16 @@ bool UpperCacheStub::write_back_ranges(const std::vector<KeyRange>& ranges, Task
   return true;
 }
 
+// Lets the releases of a session overtake each other.
+bool UpperCacheStub::wait_for_mutations(const std::vector<KeyRange>& /*ranges*/,
+                                        const Task& on_done) {
+  if (world_.get_random().draw_chance(70)) {
+    return false;
+  }
+  process_->start_timer(draw_delay(), on_done);
+  return true;
+}
+
 void UpperCacheStub::store_answer(Answer answer) {
   const TimePoint expiry_time = answer.expiry_time;
   if (std::exchange(last_expiry_time_, expiry_time) != expiry_time) {

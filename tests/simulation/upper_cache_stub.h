@@ -31,6 +31,7 @@ class UpperCacheStub final : public client::UpperCache {
   void observe_call(SessionId session_id, const CallEvent& event, Duration lifetime);
 
   void invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) override;
+  bool wait_for_mutations(const std::vector<KeyRange>& ranges, const Task& on_done) override;
   bool write_back_ranges(const std::vector<KeyRange>& ranges, Task on_done) override;
   void drop_mutated_answers(const FileSystemCall& call);
 

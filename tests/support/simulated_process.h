@@ -54,6 +54,11 @@ class SimulatedProcess final : public Runtime {
   // The background work that starts within `duration` waits until its end, as in a write stall.
   void stall_background_work(Duration duration) { background_stall_end_ = get_time() + duration; }
   void step_wall_clock(Duration step) { wall_clock_offset_ += step; }
+  // Hides `duration` from both clocks, as a hypervisor may after a pause.
+  void rewind_clocks(Duration duration) {
+    clock_origin_ -= duration;
+    step_wall_clock(-duration);
+  }
 
   // Work that is charged within a task of this process delays its later tasks and messages.
   [[nodiscard]] WorkMeter& get_work_meter() { return tasks_; }

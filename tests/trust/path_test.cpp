@@ -1,4 +1,6 @@
 // A restricted client uses objects that it has reached earlier, without a path.
+#include <gtest/gtest-spi.h>
+
 #include "trust/trust_fixture.h"
 
 namespace epochfs {
@@ -96,6 +98,17 @@ TEST_F(ReachedObject, LosesAnotherUsersSetIdBitsInAWriteBack) {
   user.get_client().release_pages(file_id);
   EXPECT_EQ(owner.read_file("/program"), "new");
   EXPECT_EQ(owner.get_attributes("/program")->access.mode(), 0777);
+}
+
+TEST_F(ReachedObject, IsNotWritableByAModifiedClientBeneathAClosedAncestor) {
+  commit_directory(0, "/a", 0755);
+  const InodeId file_id = commit_file(2, "/a/file", 0666);
+  TestClient& client = add_unchecked_user();
+  ASSERT_OK(client.write_file("/a/file", 0, "before"));
+  ASSERT_OK(owner.set_attributes("/a", {.mode = 0700}));
+  std::ignore = write_by_id(client, file_id, "after!");
+  const std::string content = owner.read_file("/a/file").value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "before") << "bug 48", "bug 48");
 }
 
 }  // namespace
