@@ -21,7 +21,7 @@ class EdgeService final : public EdgeNode {
   EdgeService(Runtime& runtime, storage::AppendLog& log, EdgeNodeOptions options)
       : runtime_(runtime),
         on_revocations_(options.on_revocations),
-        store_(log, std::move(options)) {
+        store_(log, std::move(options), runtime.generate_random_number()) {
     report_revocations();
     runtime.set_accept_handler(lifetime_.guard_callback(
         [this](std::unique_ptr<Connection> connection) { add_peer(std::move(connection)); }));
@@ -204,11 +204,12 @@ class EdgeService final : public EdgeNode {
   void send_progress_when_durable(Peer& peer, uint64_t request_id) {
     SessionLog& log = *peer.attached_log;
     const Sequence end_sequence = log.get_end_sequence();
-    const auto send_progress = [&peer, &log, request_id, end_sequence] {
+    const auto send_progress = [this, &peer, &log, request_id, end_sequence] {
       log.synced_sequence = std::max(log.synced_sequence, end_sequence);
       proto::Message reply;
       reply.set_request_id(request_id);
       reply.mutable_edge_progress()->set_durable_sequence(log.get_durable_sequence());
+      reply.mutable_edge_progress()->set_disk_id(store_.get_disk_id());
       reply.mutable_edge_progress()->set_is_fenced(log.is_fenced);
       peer.connection->send_message(std::move(reply));
     };
@@ -242,10 +243,12 @@ class EdgeService final : public EdgeNode {
   proto::EdgeRecoverReply make_recover_reply(SessionLogKey key, Sequence after_sequence) {
     proto::EdgeRecoverReply reply;
     const SessionLog* log = store_.find_log(key);
+    reply.set_disk_id(store_.get_disk_id());
     if (log != nullptr && !log->is_discarded) {
       for (proto::EdgeEpoch& epoch : store_.read_epochs(*log, after_sequence)) {
         *reply.add_epochs() = std::move(epoch);
       }
+      reply.set_was_attached(log->history_position.has_value());
       reply.set_is_complete(log->sealed_sequence &&
                             log->get_end_sequence() >= *log->sealed_sequence);
     }

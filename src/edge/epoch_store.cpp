@@ -35,8 +35,8 @@ Sequence SessionLog::get_durable_sequence() const {
   return std::clamp(synced_sequence, committed_sequence, get_end_sequence());
 }
 
-EpochStore::EpochStore(storage::AppendLog& log, EdgeNodeOptions options)
-    : append_log_(log), options_(std::move(options)) {
+EpochStore::EpochStore(storage::AppendLog& log, EdgeNodeOptions options, uint64_t disk_id)
+    : append_log_(log), options_(std::move(options)), disk_id_(disk_id) {
   append_log_.replay_records(
       [this](Position position, std::string_view bytes) { replay_record(position, bytes); });
   for (auto& [key, session_log] : logs_) {
@@ -164,6 +164,7 @@ void EpochStore::replay_record(Position position, std::string_view bytes) {
   log.is_fenced |= record.is_fenced();
   log.is_discarded |= record.is_discarded();
   advance_history_position(log, record.history_position());
+  disk_id_ = record.disk_id() != 0 ? record.disk_id() : disk_id_;
   if (record.is_revoked()) {
     revoked_ids_.insert(key.credential_id);
   }
@@ -205,6 +206,7 @@ void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
   if (log.history_position) {
     *record.mutable_history_position() = *log.history_position;
   }
+  record.set_disk_id(disk_id_);
   record.set_is_revoked(stores_revocation(log));
   std::string bytes = serialize_message(record);
   const uint64_t size_bytes = bytes.size();

@@ -60,8 +60,10 @@ struct SessionLog {
 // are copied to its end, so no session can hold back the trimming.
 class EpochStore {
  public:
-  // Replays `log`, which must outlive this object.
-  EpochStore(storage::AppendLog& log, EdgeNodeOptions options);
+  // Replays `log`, which must outlive this object. `disk_id` is used unless it stores one.
+  EpochStore(storage::AppendLog& log, EdgeNodeOptions options, uint64_t disk_id);
+
+  [[nodiscard]] uint64_t get_disk_id() const { return disk_id_; }
 
   // A result stays valid until the next sync completes, or while it has connections.
   [[nodiscard]] SessionLog* find_log(SessionLogKey key);
@@ -116,6 +118,7 @@ class EpochStore {
 
   storage::AppendLog& append_log_;
   const EdgeNodeOptions options_;
+  uint64_t disk_id_;
   std::map<SessionLogKey, SessionLog> logs_;
   std::map<Position, LiveRecord> live_records_;
   std::set<uint64_t> revoked_ids_;

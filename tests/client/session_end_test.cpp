@@ -1,4 +1,6 @@
 // Each way in which a session ends keeps what its edges have saved.
+#include <gtest/gtest-spi.h>
+
 #include <cerrno>
 
 #include "client/client_fixture.h"
@@ -146,6 +148,34 @@ TEST_F(SessionEnd, ARestoredEdgeDiscardsTheLogOfAnEndedSessionAgain) {
   ASSERT_GT(get_edge(0).get_edge_node().get_stored_bytes(), content_.size());
   cluster_.run_for(70s);
   EXPECT_LT(get_edge(0).get_edge_node().get_stored_bytes(), kKiB);
+}
+
+TEST_F(SessionEnd, AClientWhoseClockWasStoppedUsesNoExpiredLease) {
+  ASSERT_OK(writer_.create_file("/d/file", "old"));
+  ASSERT_EQ(reader_.read_file("/d/file"), "old");
+  SimulatedProcess& process = reader_.get_process();
+  const TimePoint pause_time = process.get_time();
+  process.pause_process();
+  ASSERT_OK(writer_.write_file("/d/file", 0, "new"));
+  process.rewind_clocks(process.get_time() - pause_time);
+  process.resume_process();
+  const std::string content = reader_.read_file("/d/file").value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "new") << "bug 91", "bug 91");
+}
+
+TEST_F(SessionEnd, ACutClientKeepsItsSavedEpochsOnAMajorityOfEdges) {
+  save_file_on_edges();
+  cluster_.cut_site(0);
+  cluster_.run_for(40s);
+  for (const uint32_t edge_index : {0, 1, 2}) {
+    get_edge(edge_index).crash_host();
+    get_edge(edge_index).replace_disk({});
+    get_edge(edge_index).restart_host();
+    cluster_.run_for(2s);
+  }
+  writer_.crash_client();
+  cluster_.heal_all_cuts();
+  EXPECT_EQ(reader_.read_file("/d/saved"), content_);
 }
 
 TEST(SlowHandshake, AnIsolationShorterThanTheLeaseKeepsTheSession) {

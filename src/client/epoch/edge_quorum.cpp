@@ -1,6 +1,5 @@
 #include "client/epoch/edge_quorum.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -45,6 +44,7 @@ void EdgeQuorum::connect_to_edges() {
   streams_.clear();
   for (const std::string& address : addresses_) {
     streams_.push_back(std::make_unique<EdgeStream>(context_, lease_, backlog_, address, [this] {
+      admit_majority();
       update_attachment();
       handlers_.on_change();
     }));
@@ -76,29 +76,39 @@ void EdgeQuorum::send_epochs_to_first(size_t edge_count) {
 }
 
 Sequence EdgeQuorum::get_durable_sequence() const {
-  const auto sequences = list_durable_sequences(/*is_record_required=*/true);
-  const size_t index = streams_.size() / 2;
-  return is_attached() && index < sequences.size() ? sequences[index] : 0;
-}
-
-size_t EdgeQuorum::get_connected_edge_count() const {
-  return list_durable_sequences(/*is_record_required=*/false).size();
-}
-
-absl::InlinedVector<Sequence, 5> EdgeQuorum::list_durable_sequences(bool is_record_required) const {
-  absl::InlinedVector<Sequence, 5> sequences;
-  CredentialIds counted_ids;
-  for (const auto& stream : streams_) {
-    const uint64_t credential_id = stream->get_credential_id();
-    if (const std::optional<Sequence> sequence = stream->get_durable_sequence();
-        sequence && std::ranges::count(counted_ids, credential_id) == 0 &&
-        (!is_record_required || std::ranges::count(recorded_credential_ids_, credential_id) != 0)) {
-      counted_ids.push_back(credential_id);
-      sequences.push_back(*sequence);
+  size_t edge_count = 0;
+  for (const EdgeStream* stream : list_connected_streams()) {
+    if (std::ranges::count(recorded_credential_ids_, stream->get_credential_id()) != 0 &&
+        ++edge_count > streams_.size() / 2 && is_attached()) {
+      return stream->get_durable_sequence().value_or(0);
     }
   }
-  std::ranges::sort(sequences, std::greater());
-  return sequences;
+  return 0;
+}
+
+size_t EdgeQuorum::get_connected_edge_count() const { return list_connected_streams().size(); }
+
+absl::InlinedVector<EdgeStream*, 5> EdgeQuorum::list_connected_streams() const {
+  absl::InlinedVector<EdgeStream*, 5> streams;
+  for (const auto& stream : streams_) {
+    if (stream->get_durable_sequence() &&
+        std::ranges::none_of(
+            streams, [&](const EdgeStream* other) { return stream->has_same_edge(*other); })) {
+      streams.push_back(stream.get());
+    }
+  }
+  std::ranges::sort(streams, std::greater(), &EdgeStream::get_durable_sequence);
+  return streams;
+}
+
+void EdgeQuorum::admit_majority() {
+  const auto streams = list_connected_streams();
+  for (EdgeStream* stream : streams) {
+    if (!stream->is_admitted() &&
+        2 * std::ranges::count_if(streams, &EdgeStream::is_admitted) <= std::ssize(streams_)) {
+      stream->admit_edge();
+    }
+  }
 }
 
 EdgeQuorum::CredentialIds EdgeQuorum::list_credential_ids() const {
@@ -151,13 +161,6 @@ void EdgeQuorum::start_draining() {
 
 void EdgeQuorum::send_attachment(bool is_attached) {
   sent_credential_ids_ = list_credential_ids();
-  if (std::ranges::any_of(sent_credential_ids_, [&](uint64_t credential_id) {
-        return credential_id != 0 && std::ranges::count(sent_credential_ids_, credential_id) > 1;
-      })) {
-    spdlog::error(
-        "the edges at addresses={} have credential_ids={}; each credential counts as one edge",
-        addresses_, sent_credential_ids_);
-  }
   std::ranges::replace_if(
       recorded_credential_ids_,
       [&](uint64_t credential_id) {

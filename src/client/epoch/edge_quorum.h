@@ -13,8 +13,8 @@
 namespace epochfs::client {
 
 // Streams the backlog to the session's edges, and keeps the coordinator informed of whether the
-// session's recovery must read them. An edge is identified by its credential, because an address
-// may lead to any edge. It counts once, and only while the coordinator has recorded it.
+// session's recovery must read them. An address may lead to any edge, so an edge counts
+// once, and only while the coordinator has recorded its credential.
 class EdgeQuorum {
  public:
   struct Handlers {
@@ -59,9 +59,10 @@ class EdgeQuorum {
   [[nodiscard]] bool has_majority() const {
     return get_connected_edge_count() > streams_.size() / 2;
   }
-  // Returns the durable sequence of each distinct connected edge, in descending order.
-  [[nodiscard]] absl::InlinedVector<Sequence, 5> list_durable_sequences(
-      bool is_record_required) const;
+  // Returns a stream for each distinct connected edge, in descending order of the durable sequence.
+  [[nodiscard]] absl::InlinedVector<EdgeStream*, 5> list_connected_streams() const;
+  // Saved epochs need a majority, even if that includes an edge that may have been revoked.
+  void admit_majority();
   // Returns the credential that has answered last at each of `addresses_`, or 0.
   [[nodiscard]] CredentialIds list_credential_ids() const;
   void send_epochs_to_first(size_t edge_count);

@@ -51,6 +51,12 @@ void EdgeStream::send_epochs(Sequence last_sequence, SharedAppend& shared_append
   send_released_epochs(shared_append);
 }
 
+void EdgeStream::admit_edge() {
+  is_edge_admitted_ = true;
+  SharedAppend shared_append;
+  send_released_epochs(shared_append);
+}
+
 void EdgeStream::send_released_epochs(SharedAppend& shared_append) {
   if (!durable_sequence_) {
     return;
@@ -121,6 +127,7 @@ void EdgeStream::receive_message(const proto::Message& message) {
       std::min(message.edge_progress().durable_sequence(), backlog_.get_sealed_sequence());
   if (!durable_sequence_) {
     credential_id_ = connection_->get_peer_credential().credential_id();
+    disk_id_ = message.edge_progress().disk_id();
     sent_sequence_ = sequence;
     is_failure_logged_ = false;
   }

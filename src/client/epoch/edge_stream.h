@@ -33,6 +33,13 @@ class EdgeStream {
   [[nodiscard]] const std::string& get_address() const { return address_; }
   // Of the edge that has answered last. 0 before the first answer.
   [[nodiscard]] uint64_t get_credential_id() const { return credential_id_; }
+  [[nodiscard]] bool has_same_edge(const EdgeStream& other) const {
+    return disk_id_ != 0 && disk_id_ == other.disk_id_ && credential_id_ == other.credential_id_;
+  }
+  // Whether the connection gets epochs. It does once the lease has been valid since its first
+  // answer. Otherwise the edge may have been revoked without the client's knowledge.
+  [[nodiscard]] bool is_admitted() const { return is_edge_admitted_; }
+  void admit_edge();
 
  private:
   struct Append {
@@ -54,8 +61,7 @@ class EdgeStream {
   std::unique_ptr<Connection> connection_;
   std::optional<Sequence> durable_sequence_;
   uint64_t credential_id_ = 0;
-  // The lease has been valid since the connection's first answer. Otherwise the list of revocations
-  // is too old to admit the edge, and it gets no epoch.
+  uint64_t disk_id_ = 0;
   bool is_edge_admitted_ = false;
   Sequence released_sequence_ = 0;  // Later epochs wait for send_epochs.
   Sequence sent_sequence_ = 0;

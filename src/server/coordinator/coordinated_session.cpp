@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/probe.h"
@@ -83,6 +84,7 @@ void CoordinatedSession::close_session(const proto::CloseSessionRequest& request
   if (is_committed && cleanup_ == nullptr) {
     change_phase(proto::SESSION_PHASE_ENDED);
   } else if (active_ != nullptr) {
+    session_.record.set_was_closed_by_old_client(!request.has_last_returned_sequence());
     deactivate_session();
   }
 }
@@ -197,6 +199,7 @@ void CoordinatedSession::change_phase(proto::SessionPhase phase) {
   }
   active_.reset();
   recovery_.reset();
+  eviction_timer_.cancel();
   outbox_.discard_staged_chunks();
   start_phase();
 }
@@ -214,6 +217,11 @@ void CoordinatedSession::start_phase() {
     case proto::SESSION_PHASE_RECOVERING:
       recovery_ = std::make_unique<EdgeRecovery>(
           session_, outbox_, recalls_, std::bind_front(&CoordinatedSession::finish_recovery, this));
+      // Such a client has committed or given up all its epochs, so only reachable edges are read.
+      if (session_.record.was_closed_by_old_client()) {
+        eviction_timer_.start_periodic(std::chrono::milliseconds(500),
+                                       [this] { std::ignore = evict_session(); });
+      }
       break;
     default:
       update_unapplied_parts();

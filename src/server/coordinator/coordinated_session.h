@@ -54,6 +54,7 @@ class CoordinatedSession {
   Task on_freed_;
   Outbox outbox_;
   RecallTracker recalls_;
+  Timer eviction_timer_{session_.leader.get_runtime()};
   // Exactly one of these exists.
   std::unique_ptr<ActiveSession> active_;
   std::unique_ptr<EdgeRecovery> recovery_;

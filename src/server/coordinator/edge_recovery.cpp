@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "server/coordinator/session_edges.h"
 
 namespace epochfs::server {
 namespace {
@@ -65,12 +64,11 @@ void EdgeRecovery::reconnect_unexpected_edges() {
   EdgeQuorumCounter counter(session_.record, session_.revocations);
   for (size_t index = 0; are_edges_unreachable_ && index < edges_.size(); ++index) {
     Edge& edge = edges_[index];
-    if (edge.is_fenced && !counter.add_answer(index, edge.credential_id, edge.is_complete) &&
-        !edge.link->is_waiting()) {
+    if (edge.answer && !counter.add_answer(index, *edge.answer) && !edge.link->is_waiting()) {
       spdlog::warn(
           "recovery of session_id={} reached a duplicate or unexpected edge with credential_id={} "
           "at address={}",
-          session_.get_session_id(), edge.credential_id,
+          session_.get_session_id(), edge.answer->credential_id,
           session_.record.edge_addresses(static_cast<int>(index)));
       edge.link = make_link(index);
       send_request(index);
@@ -103,9 +101,7 @@ void EdgeRecovery::request_epochs() {
 void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
                                 proto::EdgeRecoverReply reply) {
   Edge& edge = edges_[edge_index];
-  edge.credential_id = edge.link->get_credential_id();
-  edge.is_fenced = true;
-  edge.is_complete = reply.is_complete();
+  edge.answer.emplace(edge.link->get_credential_id(), reply);
   Sequence end_sequence = after_sequence;
   for (proto::EdgeEpoch& epoch : *reply.mutable_epochs()) {
     if (epoch.first_sequence() != end_sequence + 1 || epoch.last_sequence() <= end_sequence) {
@@ -118,11 +114,12 @@ void EdgeRecovery::handle_reply(size_t edge_index, Sequence after_sequence,
   continue_recovery();
 }
 
-bool EdgeRecovery::has_quorum(bool Edge::* condition) const {
+bool EdgeRecovery::has_quorum(bool must_be_exhausted) const {
   EdgeQuorumCounter counter(session_.record, session_.revocations);
   for (size_t index = 0; index < edges_.size(); ++index) {
-    if (const Edge& edge = edges_[index]; edge.*condition) {
-      counter.add_answer(index, edge.credential_id, edge.is_complete);
+    if (const Edge& edge = edges_[index];
+        edge.answer && (edge.is_exhausted || !must_be_exhausted)) {
+      counter.add_answer(index, *edge.answer);
     }
   }
   return counter.has_quorum();
@@ -136,11 +133,11 @@ void EdgeRecovery::continue_recovery() {
     outbox_.run_after_resumption(lifetime_.guard_callback([this] { continue_after_commit(); }));
     return;
   }
-  if (epochs_.is_empty() && has_quorum(&Edge::is_exhausted)) {
+  if (epochs_.is_empty() && has_quorum(/*must_be_exhausted=*/true)) {
     finish_recovery({});
     return;
   }
-  if (epochs_.is_empty() || !has_quorum(&Edge::is_fenced)) {
+  if (epochs_.is_empty() || !has_quorum(/*must_be_exhausted=*/false)) {
     request_epochs();
     return;
   }

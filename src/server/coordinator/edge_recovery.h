@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -12,6 +13,7 @@
 #include "server/coordinator/recall_tracker.h"
 #include "server/coordinator/recovered_epochs.h"
 #include "server/coordinator/session_context.h"
+#include "server/coordinator/session_edges.h"
 
 namespace epochfs::server {
 
@@ -35,10 +37,8 @@ class EdgeRecovery {
  private:
   struct Edge {
     std::unique_ptr<EdgeLink> link;
-    uint64_t credential_id = 0;  // Of the latest reply.
-    bool is_fenced = false;
-    bool is_complete = false;
-    bool is_exhausted = false;  // It has no epoch after the watermark.
+    std::optional<EdgeAnswer> answer;  // The latest. The edge has fenced the session.
+    bool is_exhausted = false;         // It has no epoch after the watermark.
   };
 
   [[nodiscard]] std::unique_ptr<EdgeLink> make_link(size_t edge_index) const;
@@ -47,7 +47,7 @@ class EdgeRecovery {
   // Resolves each address again that has led to a duplicate or unexpected edge.
   void reconnect_unexpected_edges();
   void handle_reply(size_t edge_index, Sequence after_sequence, proto::EdgeRecoverReply reply);
-  [[nodiscard]] bool has_quorum(bool Edge::* condition) const;
+  [[nodiscard]] bool has_quorum(bool must_be_exhausted) const;
   void continue_recovery();
   void commit_next_run();
   void handle_run_result(const Result<void>& result);

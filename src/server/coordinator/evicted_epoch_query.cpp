@@ -39,7 +39,7 @@ EvictedEpochQuery::EvictedEpochQuery(ShardContext& context, const RevocationSet&
 void EvictedEpochQuery::handle_reply(size_t edge_index, uint64_t credential_id,
                                      proto::EdgeRecoverReply reply) {
   if (reply.epochs().empty()) {
-    exhausted_edges_.add_answer(edge_index, credential_id, reply.is_complete());
+    exhausted_edges_.add_answer(edge_index, {credential_id, reply});
   }
   if (!reply.epochs().empty() || exhausted_edges_.has_quorum()) {
     reply.set_is_complete(reply.epochs().empty());

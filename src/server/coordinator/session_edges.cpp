@@ -12,20 +12,24 @@ EdgeQuorumCounter::EdgeQuorumCounter(const proto::SessionRecord& session,
   expected_ids_.resize(session.edge_addresses_size());
 }
 
-bool EdgeQuorumCounter::add_answer(size_t edge_index, uint64_t credential_id, bool is_complete) {
-  if (!answered_ids_.insert(credential_id).second ||
-      (expected_ids_.at(edge_index) != 0 &&
-       std::ranges::count(expected_ids_, credential_id) == 0)) {
+bool EdgeQuorumCounter::add_answer(size_t edge_index, const EdgeAnswer& answer) {
+  // An edge before 0.3.0 has only its address.
+  const uint64_t disk_id = answer.disk_id != 0 ? answer.disk_id : edge_index;
+  const bool has_expected_credential = expected_ids_.at(edge_index) == 0 ||
+                                       std::ranges::count(expected_ids_, answer.credential_id) != 0;
+  if (!answered_ids_.emplace(answer.credential_id, disk_id).second ||
+      !(has_expected_credential || answer.was_attached)) {
     return false;
   }
   ++expected_count_;
-  complete_count_ += is_complete ? 1 : 0;
+  complete_count_ += answer.is_complete && has_expected_credential ? 1 : 0;
   return true;
 }
 
 bool EdgeQuorumCounter::has_quorum() const {
   const size_t edge_count = expected_ids_.size();
-  return 2 * (answered_ids_.size() == edge_count ? expected_count_ : complete_count_) > edge_count;
+  return answered_ids_.size() == edge_count ? 2 * expected_count_ >= edge_count
+                                            : 2 * complete_count_ > edge_count;
 }
 
 }  // namespace epochfs::server

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "model/identifiers.h"
@@ -22,24 +23,38 @@ inline proto::Message make_edge_recover_request(SessionId session_id, uint64_t c
   return message;
 }
 
+// What a reply says about its sender.
+struct EdgeAnswer {
+  EdgeAnswer(uint64_t sender_credential_id, const proto::EdgeRecoverReply& reply)
+      : credential_id(sender_credential_id),
+        disk_id(reply.disk_id()),
+        was_attached(reply.was_attached()),
+        is_complete(reply.is_complete()) {}
+
+  uint64_t credential_id;
+  uint64_t disk_id;
+  bool was_attached;
+  bool is_complete;
+};
+
 // Counts answers of edges. A saved epoch reached a majority, so all edges together have it, and so
 // has one edge of any majority whose logs are complete.
 //
-// An address may lead to another edge than the one that the client used. A credential therefore
-// counts once, and an edge with an unexpected one counts as a lost disk, of which only a minority
-// is tolerated. Any edge may replace one whose credential is revoked.
+// An address may lead to another edge than the one that the client used. A disk therefore counts
+// once. An edge with an unexpected credential and without the client's log counts as a lost disk,
+// and those must be no majority. Any edge may replace one whose credential is revoked.
 class EdgeQuorumCounter {
  public:
   EdgeQuorumCounter(const proto::SessionRecord& session, const RevocationSet& revocations);
 
-  // `edge_index` is that of the session's address. Returns false if `credential_id` is unexpected
-  // or has already answered.
-  bool add_answer(size_t edge_index, uint64_t credential_id, bool is_complete);
+  // `edge_index` is that of the session's address. Returns false if the edge is unexpected or has
+  // already answered.
+  bool add_answer(size_t edge_index, const EdgeAnswer& answer);
   [[nodiscard]] bool has_quorum() const;
 
  private:
-  std::vector<uint64_t> expected_ids_;  // By edge index. 0 admits any credential.
-  std::set<uint64_t> answered_ids_;
+  std::vector<uint64_t> expected_ids_;                    // By edge index. 0 admits any credential.
+  std::set<std::pair<uint64_t, uint64_t>> answered_ids_;  // Of the credential and the disk.
   size_t expected_count_ = 0;
   size_t complete_count_ = 0;
 };
