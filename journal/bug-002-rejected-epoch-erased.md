@@ -34,6 +34,6 @@ that a quorum of edges lacks, or that followed a detachment. No save has succeed
 
 ## Cost
 
-New protocol and record fields, which old nodes ignore. An old mount names no mutation, so its unmount needs a
-recovery. Rejected epochs occupy the edges until `admin discard`, also unsaved ones such as the write-back of
-a contended mapping during a cut.
+New protocol and record fields, which old nodes ignore. An old mount names no mutation, so its unmount starts
+a recovery (see bug 294). Rejected epochs occupy the edges until `admin discard`, also unsaved ones such as
+the write-back of a contended mapping during a cut.

@@ -16,8 +16,8 @@ The client, the recovery and the export counted addresses.
 
 ## Fix
 
-All three count distinct credentials. The mount logs an error if a majority remains beside a duplicate, and
-`status` counts it once.
+Each edge stores a random id with its logs, and all three count distinct ids. Counting credentials was tried
+first, and caused bug 293.
 
 ## Tests
 
@@ -28,5 +28,5 @@ passed in one run with the fix.
 
 ## Cost
 
-Edges that were given one credential count as one; the changelog has the upgrade step. A few comparisons on
-the path of a save.
+A field in the replies and records of an edge. Edges before 0.3.0 lack it, and still count by address. A few
+comparisons on the path of a save.

@@ -18,9 +18,9 @@ Any answer from all addresses proved that nothing more was saved.
 ## Fix
 
 The session records the credentials of its edges, and the client counts an edge only once that is confirmed.
-In a recovery, an edge with another credential counts as a lost disk, of which a minority is tolerated.
-Revoking a recorded credential admits any replacement. The recovery resolves a suspect address again every 5
-s.
+In a recovery, an edge with another credential and without the client's log counts as a lost disk, and those
+must be no majority. Revoking a recorded credential admits any replacement. The recovery resolves a suspect
+address again every 5 s.
 
 ## What remains
 
@@ -32,5 +32,5 @@ Mounts before 0.3.0 record no credentials, so only duplicates are detected for t
 
 ## Cost
 
-New protocol and record fields, and usually one more request at the start of a session. After replacing half
-or more of the edges of a dead mount with new credentials, the old ones must be revoked.
+New protocol and record fields, and usually one more request at the start of a session. After replacing a
+majority of the edges of a dead mount, with new disks and credentials, the old ones must be revoked.

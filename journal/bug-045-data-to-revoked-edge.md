@@ -27,4 +27,5 @@ passed in one run with the fix.
 
 ## Cost
 
-Unsaved epochs that no edge received within the lease are not sent to edges that return later in the cut.
+None. An edge without which there is no majority is still filled, because durability takes precedence (bug
+292).
