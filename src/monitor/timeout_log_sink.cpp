@@ -21,6 +21,7 @@ constexpr size_t kMaxQueuedLineCount = 4096;  // Further lines are dropped.
 class TimeoutLogSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
   explicit TimeoutLogSink(spdlog::sink_ptr target) : target_(std::move(target)) {}
+  ~TimeoutLogSink() override { writer_.join(); }
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {

@@ -21,6 +21,9 @@ AUTOFS_IOC_READY = 0x9360
 AUTOFS_IOC_CATATONIC = 0x9362
 MNT_DETACH = 2
 SYS_PIDFD_GETFD = 438
+KILLED_WATCHDOG_FAILS = pytest.mark.xfail(
+    raises=subprocess.TimeoutExpired, strict=True, reason="bug 117: nothing aborts the connection"
+)
 
 
 def list_child_ids(process_id):
@@ -72,7 +75,8 @@ def test_the_watchdog_resets_the_idle_policy_of_a_killed_daemon(shared_cluster, 
 
 
 @needs_root
-def test_the_watchdog_aborts_a_connection_that_outlives_the_daemon(start_cluster):
+@pytest.mark.parametrize("kills_watchdog", [False, pytest.param(True, marks=KILLED_WATCHDOG_FAILS)])
+def test_the_watchdog_aborts_a_connection_that_outlives_the_daemon(start_cluster, kills_watchdog):
     """Another holder of the FUSE device stands in for a thread that cannot exit."""
     cluster = start_cluster(servers=1, edges=0, mounts=1)
     daemon_id = cluster.get_pid("mount-0")
@@ -81,9 +85,12 @@ def test_the_watchdog_aborts_a_connection_that_outlives_the_daemon(start_cluster
     with open(os.pidfd_open(daemon_id)) as daemon:
         devices = [call_libc("syscall", SYS_PIDFD_GETFD, daemon.fileno(), n, 0) for n in numbers]
     try:
+        for child_id in list_child_ids(daemon_id) if kills_watchdog else []:
+            os.kill(int(child_id), signal.SIGKILL)
         cluster.kill_node("mount-0")
         command = ["stat", cluster.mounts[0] / "absent"]
-        result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_SECONDS)
+        timeout_seconds = 2 if kills_watchdog else TIMEOUT_SECONDS
+        result = subprocess.run(command, capture_output=True, timeout=timeout_seconds)
         assert b"connect" in result.stderr
     finally:
         for device in devices:

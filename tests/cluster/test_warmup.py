@@ -1,5 +1,6 @@
 """`epochfs warmup`."""
 
+import os
 import random
 
 import pytest
@@ -65,3 +66,21 @@ def test_a_path_that_is_not_in_a_mount_is_refused(directories, tmp_path, name, m
 
     assert result.returncode == 1
     assert message in result.stderr
+
+
+def test_warmup_reloads_what_it_evicts(start_cluster):
+    options = "memory_limit=64MiB,disk_cache=16MiB"
+    cluster = start_cluster(servers=1, edges=0, rtt="2ms", mount_options=options)
+    (cluster.mounts[0] / "tree").mkdir()
+    for name in ("tree/old", "tree/new", "other"):
+        (cluster.mounts[0] / name).write_bytes(os.urandom(7 << 20))
+    tree = cluster.mounts[1] / "tree"
+    paths = list(tree.iterdir())
+
+    for path in (paths[0], cluster.mounts[1] / "other", tree):
+        run_epochfs("warmup", path)
+
+    received_bytes = cluster.get_status(1)["wan"]["received_bytes"]
+    for path in paths:
+        path.read_bytes()
+    assert cluster.get_status(1)["wan"]["received_bytes"] - received_bytes < 1 << 20

@@ -1,6 +1,6 @@
 """`admin export` fails on a slow link.
 
-Trigger: an office with a link of 10 Mbit/s is cut off. Its mount saves 10 versions of a file of 1
+Trigger: an office with a link of 4 Mbit/s is cut off. Its mount saves 7 versions of a file of 1
 MiB. The session is evicted, the link returns, and all three edges run. With --control the link has
 1 Gbit/s.
 
@@ -13,13 +13,13 @@ from support.cluster import start_cluster
 from support.processes import require_within, run_command, run_epochfs
 from support.runner import IS_CONTROL, Outcome, run_reproducer
 
-VERSION_COUNT = 10
+VERSION_COUNT = 7
 ATTEMPT_COUNT = 2
 
 
 def check_export():
     options = ["--servers", 1, "--shards", 1, "--mounts", 1, "--lease", "8s"]
-    with start_cluster(*options, "--bandwidth", "1Gbit" if IS_CONTROL else "10Mbit") as cluster:
+    with start_cluster(*options, "--bandwidth", "1Gbit" if IS_CONTROL else "4Mbit") as cluster:
         path = cluster.get_mount_path(0) / "file"
         path.write_bytes(b"committed")
         run_epochfs("flush", path)
