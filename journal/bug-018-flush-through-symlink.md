@@ -1,0 +1,36 @@
+# Bug 18: `flush` flushed the wrong mount through a symlink
+
+Status: fixed.
+
+## Found by
+
+An independent tester (a model).
+
+## How it showed
+
+A link in one mount led into another. `flush` of a path through it succeeded, and the change was lost
+with that daemon.
+
+## Cause
+
+Commands resolved no link inside an epochfs mount, so that a blocked mount could not block them.
+
+## Fix
+
+`flush`, `fsck` and `recover` let the kernel resolve the path, or its longest existing prefix, and select
+the mount by device number. `status` and `stats` must neither wait nor recall, so the daemon resolves the
+links that it has cached for them. `recover` does the same if a discard fails the lookup.
+
+## What remains
+
+`status` and `stats` of a link that the mount has not cached describe the mount that holds the link.
+
+## Tests
+
+`tests/reproducers/operator/flush_follows_no_symlink_to_other_mount.py` passes (one run).
+`test_commands_follow_symlinks_to_another_mount` in `tests/cluster/test_control_commands.py` fails on
+0.2.0 and passes now.
+
+## Cost
+
+`flush` of a path below the mount point needs search permission, and waits like any lookup.

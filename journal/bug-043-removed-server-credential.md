@@ -1,0 +1,36 @@
+# Bug 43: a removed server's credential could not be revoked
+
+Status: fixed.
+
+## Found by
+
+The project's own journal listed it as a limit.
+
+## How it showed
+
+`credential revoke` refused the role, and the credential gave access to all data.
+
+## Cause
+
+Only the leaders checked revocations, and only for clients and edges.
+
+## Fix
+
+The transport of every node keeps the revocations that servers send. It refuses a revoked server in both
+directions, and closes its connections. Servers and edges load the list at their start; see [bug
+39](bug-039-restore-cancels-revocations.md). The command first connects to every member, and refuses if
+one presents that credential or does not answer.
+
+## What remains
+
+A new mount learns the list from a server. It would trust a revoked one that answers at an address on its
+command line. Edges of older releases accept a revoked server.
+
+## Tests
+
+`test_credential_of_a_removed_server_can_be_revoked` in `tests/cluster/test_revocation.py` fails on 0.2.0
+and passes now. `RevokedServerLosesItsConnectionsAndGetsNoNewOne` in `tests/net` passes.
+
+## Cost
+
+All members must be up and run 0.3.0 for such a revocation.

@@ -1,0 +1,28 @@
+# Bug 116: an exiting writer on an isolated mount survives `SIGKILL`
+
+Status: open.
+
+## Found by
+
+An independent tester (a model).
+
+## How it showed
+
+The process stays in `fuse_flush` under `do_exit` until the mount reaches its edges or the servers. By
+the code, `sync` and `syncfs` with `sync=relay` do the same.
+
+## Cause
+
+Linux drops every signal to an exiting process (`prepare_signal` returns false for `SIGNAL_GROUP_EXIT`),
+so neither an INTERRUPT nor `/proc` shows it. A wait for the write-back of a block device is
+uninterruptible.
+
+## Failed attempts and rejected options
+
+Nothing was built. The daemon cannot tell a killed process from one that waits rightly, so it could only
+fail every such FLUSH after a timeout. The kernel discards that error. `program > file` would then exit
+with 0 although its output is unsaved, which is worse than the wait. `umount -f` frees the process.
+
+## Tests
+
+`tests/reproducers/sharing/exiting_writer_survives_sigkill.py` is an expected failure.

@@ -1,0 +1,30 @@
+# Bug 117: callers can hang if the watchdog is killed with the daemon
+
+Status: open.
+
+## Found by
+
+The project's own journal listed it as a limit.
+
+## How it showed
+
+On Linux 6.1, before the watchdog existed, a thread and two callers survived `SIGKILL`; see
+[process-rules.md](process-rules.md). One attempt on Linux 7.3, with three blocked `mkdir` calls and both
+processes killed, did not hang.
+
+## Cause
+
+A thread that sends an invalidation can wait for a lock whose holder waits for a reply. Its `write` keeps
+the FUSE device open, and the kernel aborts a connection only when the last device is released.
+
+## Failed attempts and rejected options
+
+Clones of the device failed earlier. Only a surviving process can abort the connection. A watchdog that
+leaves its cgroup would evade the service manager and its limits, and would still die with a PID
+namespace, so it was not built. `umount -f` frees the callers.
+
+## Tests
+
+One case of `test_the_watchdog_aborts_a_connection_that_outlives_the_daemon` in
+`tests/cluster/test_daemon_process.py` is an expected failure. Another holder of the device stands in for
+the blocked thread.
