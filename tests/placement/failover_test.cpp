@@ -58,6 +58,38 @@ TEST(BrokenLink, FollowerRelaysTheCallsBetweenTwoLeaders) {
   }
 }
 
+TEST(BrokenLink, FollowerRelaysForAClientWithItsOwnCredential) {
+  SimulatedCluster cluster({.server_count = 5, .shard_count = 1, .edge_count = 0});
+  TestClient& writer = cluster.add_client();
+  ASSERT_TRUE(writer.create_file("/before"));
+  const SessionId session_id = writer.get_status().session_id;
+  cluster.get_network().cut_one_way(cluster.get_server(0).get_address(), writer.get_address());
+  ASSERT_TRUE(writer.create_file("/after", std::string(kMiB, 'x')));
+  ASSERT_TRUE(writer.flush_mutations());
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.add_client().read_file("/after").value().size(), kMiB);
+  EXPECT_EQ(writer.get_status().session_id, session_id);
+
+  ProcessOptions options{.address = "workstation"};
+  options.credential.set_role(proto::ROLE_CLIENT);
+  const auto connection = cluster.get_world().add_process(options).connect(
+      {.address = cluster.get_server(1).get_address()});
+  std::vector<int> error_numbers;
+  connection->set_handlers({.on_message = [&](const proto::Message& reply) {
+    error_numbers.push_back(reply.failure().error_number());
+  }});
+  std::vector<proto::Message> requests(4);
+  requests[0].mutable_relay_request()->set_leader_server_id(0);
+  requests[1].mutable_relayed_credential()->set_may_act_as_root(true);
+  requests[2].mutable_membership_request();
+  requests[3].mutable_peer_request()->mutable_hello();
+  for (const proto::Message& request : requests) {
+    connection->send_message(request);
+  }
+  cluster.run_for(1s);
+  EXPECT_THAT(error_numbers, testing::UnorderedElementsAre(EINVAL, EPERM, EPERM));
+}
+
 TEST(DeposedLeader, RefusesNoRequestThatItsSuccessorMayAccept) {
   SimulatedCluster cluster({.shard_count = 1, .edge_count = 0});
   TestClient& client = cluster.add_client();

@@ -23,6 +23,10 @@ constexpr Duration kBulkIdleTimeout = std::chrono::seconds(20);
 // one handshake can take three times as long as another.
 constexpr int kAttemptDurationFactor = 4;
 constexpr uint64_t kFailuresPerBootstrapRequest = 4;
+// A follower relays once the leader has been named in vain for this long, and this often. A leader
+// that is merely busy with handshakes must not cause that.
+constexpr Duration kRelayDelay = std::chrono::seconds(5);
+constexpr int kMinRelayHintCount = 3;
 
 std::optional<ServerId> get_hinted_leader_id(const proto::NotLeader& hint) {
   return hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt;
@@ -210,7 +214,7 @@ void ShardLink::replace_control_connection() {
 }
 
 std::unique_ptr<Connection> ShardLink::connect_to_server(ServerId server_id, bool is_bulk) {
-  return runtime_.connect({
+  std::unique_ptr<Connection> connection = runtime_.connect({
       .address = options_.servers.addresses[server_id],
       .service_id = options_.shard_id,
       .peer_role = proto::ROLE_SERVER,
@@ -218,6 +222,12 @@ std::unique_ptr<Connection> ShardLink::connect_to_server(ServerId server_id, boo
       .is_compressed = true,
       .idle_timeout = is_bulk ? kBulkIdleTimeout : ConnectOptions().idle_timeout,
   });
+  if (relayed_leader_id_) {
+    proto::Message message;
+    message.mutable_relay_request()->set_leader_server_id(*relayed_leader_id_);
+    connection->send_message(std::move(message));
+  }
+  return connection;
 }
 
 // The bulk connections need no check, because they wait for a reply on the control connection.
@@ -263,7 +273,7 @@ void ShardLink::receive_message(proto::Message message) {
     adopt_cluster_map(message.not_leader().cluster_map());
     const proto::NotLeader& hint = message.not_leader();
     awaited_ids_.assign(hint.awaited_server_ids().begin(), hint.awaited_server_ids().end());
-    handle_failure("the server does not lead the shard", get_hinted_leader_id(hint));
+    follow_hint(hint, "the server does not lead the shard");
     return;
   }
   if (message.has_history_loss()) {
@@ -300,7 +310,27 @@ void ShardLink::receive_message(proto::Message message) {
   }
 }
 
+void ShardLink::follow_hint(const proto::NotLeader& hint, std::string error) {
+  const ServerId sender_id = search_.get_candidate_id();
+  const std::optional<ServerId> leader_id = get_hinted_leader_id(hint);
+  if (leader_id.value_or(sender_id) == sender_id) {
+    repeated_hint_.reset();
+  } else if (!repeated_hint_ || repeated_hint_->leader_id != leader_id) {
+    repeated_hint_ = {.leader_id = hint.leader_server_id(), .first_time = runtime_.get_time()};
+  }
+  const bool needs_relay = repeated_hint_ && ++repeated_hint_->count >= kMinRelayHintCount &&
+                           runtime_.get_time() - repeated_hint_->first_time >= kRelayDelay;
+  handle_failure(std::move(error), needs_relay ? sender_id : leader_id);
+  if (needs_relay) {
+    PROBE("client.relay_requested");
+    relayed_leader_id_ = leader_id;
+  }
+}
+
 void ShardLink::confirm_leader() {
+  if (!relayed_leader_id_) {
+    repeated_hint_.reset();
+  }
   bulk_bytes_at_replacement_.reset();
   probe_connections_.clear();
   probe_target_id_ = last_leader_id_ = search_.get_candidate_id();
@@ -368,7 +398,9 @@ LeaderSearch::Handlers ShardLink::make_search_handlers() {
       .on_other_leader =
           [this](const proto::NotLeader& hint) {
             adopt_cluster_map(hint.cluster_map());
-            handle_failure("it is silent, and another server leads", hint.leader_server_id());
+            if (hint.leader_server_id() != relayed_leader_id_) {
+              follow_hint(hint, "it is silent, and another server leads");
+            }
           },
       .on_attempt =
           [this] {
@@ -405,6 +437,7 @@ void ShardLink::handle_failure(std::string error, std::optional<ServerId> leader
   closed_sent_bytes_ = get_sent_bytes();
   closed_received_bytes_ = get_received_bytes();
   lanes_.clear();
+  relayed_leader_id_.reset();
   for (auto& [request_id, request] : requests_) {
     request.lane_index.reset();
   }

@@ -114,6 +114,7 @@ class ShardLink {
   void confirm_leader();
   [[nodiscard]] LeaderSearch::Handlers make_search_handlers();
   void request_bootstrap_map();
+  void follow_hint(const proto::NotLeader& hint, std::string error);
   void adopt_cluster_map(const proto::ClusterMap& cluster_map);
   ReplyHandler remove_request(uint64_t request_id);
   void handle_failure(std::string error, std::optional<ServerId> leader_id);
@@ -124,7 +125,15 @@ class ShardLink {
   RevocationSet revocations_;
   std::function<void(const std::string&)> on_history_lost_;
   std::optional<proto::HistoryPosition> history_position_;
-  uint64_t failure_count_ = 0;  // Since a leader last answered.
+  // The leader that followers keep naming, until it answers itself.
+  struct RepeatedHint {
+    ServerId leader_id = 0;
+    TimePoint first_time;
+    int count = 0;
+  };
+  std::optional<RepeatedHint> repeated_hint_;
+  std::optional<ServerId> relayed_leader_id_;  // The candidate relays the connections to it.
+  uint64_t failure_count_ = 0;                 // Since a leader last answered.
   std::unique_ptr<Connection> bootstrap_connection_;
   LeaderSearch search_;
   std::vector<Lane> lanes_;  // Empty between connection attempts.

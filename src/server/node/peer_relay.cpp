@@ -31,6 +31,12 @@ std::unique_ptr<Connection> open_peer_relay(Runtime& runtime, const ShardNodeOpt
              inbound.connection->send_message(std::move(message));
            },
        .on_closed = [close = inbound.close](const Error&) { close(); }});
+  if (const proto::Credential& credential = inbound.connection->get_peer_credential();
+      credential.role() == proto::ROLE_CLIENT) {
+    proto::Message message;
+    *message.mutable_relayed_credential() = credential;
+    connection->send_message(std::move(message));
+  }
   return connection;
 }
 

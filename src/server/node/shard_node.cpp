@@ -141,6 +141,11 @@ class RoutingShardNode final : public ShardNode {
 
  private:
   struct Inbound : InboundConnection {
+    [[nodiscard]] const proto::Credential& get_credential() const {
+      return relayed_credential ? *relayed_credential : connection->get_peer_credential();
+    }
+
+    std::optional<proto::Credential> relayed_credential;
     bool has_used_term = false;
     std::optional<proto::HistoryPosition> client_position;  // From its HistoryCheck.
     bool is_history_lost = false;
@@ -193,7 +198,7 @@ class RoutingShardNode final : public ShardNode {
   void close_client_connections() {
     std::erase_if(connections_, [](const auto& element) {
       return element.second->has_used_term &&
-             element.second->connection->get_peer_credential().role() == proto::ROLE_CLIENT;
+             element.second->get_credential().role() == proto::ROLE_CLIENT;
     });
   }
 
@@ -213,14 +218,14 @@ class RoutingShardNode final : public ShardNode {
       return true;
     }
     inbound.is_history_lost = true;
-    term_->run_after_commit([requester, reason = result.error().message,
-                             name = inbound.connection->get_peer_credential().name()] {
-      PROBE("node.history_lost");
-      spdlog::warn("refusing a client with credential name={:?}: {}", name, reason);
-      proto::Message message;
-      message.mutable_history_loss()->set_reason(reason);
-      requester.send_notification(std::move(message));
-    });
+    term_->run_after_commit(
+        [requester, reason = result.error().message, name = inbound.get_credential().name()] {
+          PROBE("node.history_lost");
+          spdlog::warn("refusing a client with credential name={:?}: {}", name, reason);
+          proto::Message message;
+          message.mutable_history_loss()->set_reason(reason);
+          requester.send_notification(std::move(message));
+        });
     return false;
   }
 
@@ -253,9 +258,20 @@ class RoutingShardNode final : public ShardNode {
 
   void handle_message(uint64_t connection_id, proto::Message message) {
     const std::shared_ptr<Inbound> inbound = connections_.at(connection_id);
-    const proto::Credential& credential = inbound->connection->get_peer_credential();
+    const proto::Credential& credential = inbound->get_credential();
     const Requester requester(inbound, message.request_id());
-    if (exchange_cluster_map(options_, message, credential, requester)) {
+    if (is_relayed(*inbound, message)) {
+      if (!message.has_relay_request()) {
+        inbound->relay->send_message(std::move(message));
+      }
+      return;
+    }
+    if (message.has_relayed_credential() && credential.role() == proto::ROLE_SERVER) {
+      inbound->relayed_credential = message.relayed_credential();
+      return;
+    }
+    if (message.has_relay_request() ||
+        exchange_cluster_map(options_, message, credential, requester)) {
       return;
     }
     if (message.has_leader_request()) {
@@ -268,8 +284,6 @@ class RoutingShardNode final : public ShardNode {
           {std::errc::operation_not_permitted,
            fmt::format("role={} may not send message body={}", proto::Role_Name(credential.role()),
                        static_cast<int>(message.body_case()))});
-    } else if (is_relayed(*inbound, message)) {
-      inbound->relay->send_message(std::move(message));
     } else if (message.has_raft()) {
       if (message.raft().sender_id() == inbound->replica_server_id) {
         replica_->receive_message(std::move(*message.mutable_raft()));
@@ -305,7 +319,14 @@ class RoutingShardNode final : public ShardNode {
 
   // Starts the relay if `message` asks for one.
   bool is_relayed(Inbound& inbound, const proto::Message& message) {
-    const auto& unreachable_ids = message.peer_request().hello().unreachable_server_ids();
+    const proto::Role role = inbound.connection->get_peer_credential().role();
+    std::vector<ServerId> unreachable_ids;
+    if (role == proto::ROLE_CLIENT && message.has_relay_request()) {
+      unreachable_ids = {message.relay_request().leader_server_id()};
+    } else if (role == proto::ROLE_SERVER && !inbound.relayed_credential) {
+      const auto& server_ids = message.peer_request().hello().unreachable_server_ids();
+      unreachable_ids.assign(server_ids.begin(), server_ids.end());
+    }
     if (inbound.relay == nullptr && !unreachable_ids.empty()) {
       const ServerId leader_id = replica_->get_leader_id().value_or(options_.server_id);
       if (leader_id != options_.server_id && contains_server(unreachable_ids, leader_id) &&

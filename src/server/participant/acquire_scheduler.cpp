@@ -258,7 +258,7 @@ void AcquireScheduler::run_pass() {
 bool AcquireScheduler::evaluate_waiter(Waiter& waiter, GrantBudget& budget) {
   PROBE("participant.waiter_evaluated");
   waiter.status_reads.require_overtaken_statuses(tables_.objects, waiter.request);
-  if (is_waiting_for_recovery(waiter)) {
+  if (is_waiting_for_recovery(waiter) || (waiter.paths != nullptr && waiter.paths->is_stalled())) {
     PROBE("participant.waiter_awaits_recovery");
     update_claims(waiter, false);
     return false;

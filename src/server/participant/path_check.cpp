@@ -16,6 +16,7 @@ using Verdict = AncestorWalk::Verdict;
 // A path of PATH_MAX bytes changes its shard at most this often.
 constexpr uint32_t kMaxHopCount = 2048;
 constexpr int kMaxOutdatedCount = 8;
+constexpr Duration kStallTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -25,7 +26,8 @@ PathCheck::PathCheck(ShardContext& context, const ShardTables& tables, ChangeLog
       tables_(tables),
       changes_(changes),
       query_(std::move(query)),
-      on_answered_(std::move(on_answered)) {}
+      on_answered_(std::move(on_answered)),
+      stall_timer_(context.get_runtime()) {}
 
 bool PathCheck::decide_paths(std::vector<InodeId>& contested_ids) {
   if (!calls_.empty()) {
@@ -156,6 +158,8 @@ void PathCheck::request_answers(const absl::btree_set<InodeId>& required_ids) {
   }
   if (calls_.empty()) {
     on_answered_();
+  } else {
+    stall_timer_.start_once(kStallTimeout, on_answered_);
   }
 }
 
@@ -165,6 +169,7 @@ void PathCheck::handle_answer(ShardId shard_id, const proto::PeerReply& reply) {
   }
   calls_.erase(shard_id);
   if (calls_.empty()) {
+    stall_timer_.cancel();
     on_answered_();
   }
 }

@@ -12,6 +12,8 @@
 #include "server/participant/change_log.h"
 #include "server/shard_context.h"
 
+#include "runtime/timer.h"
+
 namespace epochfs::server {
 
 // The objects that one request of a restricted session names.
@@ -31,13 +33,16 @@ struct PathQuery {
 // complete between an answer and the grant.
 class PathCheck {
  public:
-  // `on_answered` runs when decide_paths can make progress. It must not destroy this object.
+  // `on_answered` runs when decide_paths can make progress, and when the check stalls. It must not
+  // destroy this object.
   PathCheck(ShardContext& context, const ShardTables& tables, ChangeLog& changes, PathQuery query,
             Task on_answered);
 
   // Returns whether the query is decided. If not, the caller repeats the call after `on_answered`,
   // or after it has recalled the writers of the access keys that were added to `contested_ids`.
   [[nodiscard]] bool decide_paths(std::vector<InodeId>& contested_ids);
+  // Whether another shard has not answered for a second, as when a cut office holds an ancestor.
+  [[nodiscard]] bool is_stalled() const { return !calls_.empty() && !stall_timer_.is_pending(); }
   // Lets the next decision cover what has changed since the answers.
   void forget_answers();
 
@@ -74,6 +79,7 @@ class PathCheck {
   std::vector<InodeId> changing_ids_;
   std::unique_ptr<AncestorWalk> walk_;
   std::map<ShardId, std::unique_ptr<PeerCall>> calls_;
+  Timer stall_timer_;
 };
 
 [[nodiscard]] PathQuery make_path_query(const proto::RelayedRequest& relayed);

@@ -6,6 +6,9 @@ namespace epochfs {
 
 Result<void> QuorumChecker::check_send(const Transmission& transmission) {
   const proto::Message& reply = transmission.message;
+  if (reply.has_relayed_credential()) {
+    relayed_connection_ids_.insert(relay_request_connection_ids_[&transmission.sender]);
+  }
   if (!reply.has_peer_reply() && reply.session_state().phase() != proto::SESSION_PHASE_ACTIVE) {
     return {};
   }
@@ -22,6 +25,9 @@ Result<void> QuorumChecker::check_send(const Transmission& transmission) {
 }
 
 void QuorumChecker::observe_delivery(const Transmission& transmission) {
+  if (transmission.message.has_relay_request()) {
+    relay_request_connection_ids_[transmission.receiver] = transmission.connection_id;
+  }
   const proto::Message& message = transmission.message;
   const proto::PeerRequest& peer_request = message.peer_request();
   if (message.raft().has_append_reply()) {

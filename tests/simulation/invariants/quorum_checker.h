@@ -20,6 +20,7 @@ class QuorumChecker final : public MessageChecker {
 
  private:
   std::set<uint64_t> relayed_connection_ids_;
+  std::map<const SimulatedProcess*, uint64_t> relay_request_connection_ids_;  // The latest of each.
   // The append replies that each process has received. Only looked up, never iterated.
   std::map<const SimulatedProcess*, uint64_t> append_reply_counts_;
   // The receiver's count when each unanswered request arrived, by connection id and request id.
