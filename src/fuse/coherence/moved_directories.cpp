@@ -61,17 +61,25 @@ Result<bool> Coherence::can_use_placeholder(Request& request, const SystemCall& 
   return tl::unexpected(Error{kPostponed});
 }
 
-// Whether a restarted call may remove or move `child`, a directory without a dentry of that name.
-// It could not restart again if another client moved that directory; see check_dentry.
+// A restarted removal or rename could not restart again for an outdated dentry; see check_dentry.
+// So the names of a rename get no timeout. Returns whether `child` must also be a placeholder,
+// because it is a directory without a dentry of that name.
 Result<bool> Coherence::is_restarted_change(Request& request, InodeId parent_id,
                                             std::string_view name, const client::InodeView& child) {
   const auto restart = restarted_calls_.find(request.thread_id);
-  if (restart == restarted_calls_.end() || child.access->type() != proto::FILE_TYPE_DIRECTORY ||
-      inodes_.get_dentry_child(parent_id, name) == child.inode_id) {
+  if (restart == restarted_calls_.end() || request.thread_id == 0) {
     return false;
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
-  if (call.is_stat || call.registers != restart->second) {
+  if (call.registers != restart->second) {
+    restarted_calls_.erase(restart);
+    return false;
+  }
+  if (call.may_rename) {
+    contention_end_times_[parent_id] = runtime_.get_time() + kRestartTimeout;
+  }
+  if (call.is_stat || child.access->type() != proto::FILE_TYPE_DIRECTORY ||
+      inodes_.get_dentry_child(parent_id, name) == child.inode_id) {
     return false;
   }
   return can_use_placeholder(request, call, name);

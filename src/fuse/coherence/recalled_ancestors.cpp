@@ -10,6 +10,16 @@ constexpr Duration kMaxPreemptionDuration = std::chrono::seconds(10);
 
 }  // namespace
 
+void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id) {
+  const bool has_moved = had_other_parent(directory_id, parent_id);
+  directories_[directory_id] = {.parent_id = has_moved ? 0 : parent_id};
+}
+
+bool RecalledAncestors::had_other_parent(InodeId directory_id, InodeId parent_id) const {
+  const auto directory = directories_.find(directory_id);
+  return directory != directories_.end() && directory->second.parent_id != parent_id;
+}
+
 void RecalledAncestors::record_idle_time(TimePoint time) {
   if (time < idle_time_ + kMaxPreemptionDuration) {
     return;

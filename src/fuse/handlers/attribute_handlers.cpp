@@ -10,6 +10,7 @@
 #include "client/attribute_conversion.h"
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/path_rechecks.h"
 #include "model/limits.h"
 #include "model/posix_acl.h"
 
@@ -47,6 +48,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
                 return request.caller.check_access(*reply.inode.access, mask).has_value();
               }));
         }
+        record_walk_step(request, reply.inode, /*is_lookup=*/false);
         reply_with_attributes(request, reply);
         return {};
       });

@@ -175,6 +175,9 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
         ASSIGN_OR_RETURN(const EntryReply reply,
                          coherence.look_up_entry(request, operation, parent_id, name));
+        if (reply.child) {
+          record_walk_step(request, *reply.child, /*is_lookup=*/true);
+        }
         const fuse_entry_param entry = prepare_entry_reply(request, reply);
         fuse_reply_entry(request.handle, &entry);
         return {};

@@ -94,6 +94,22 @@ Result<void> recheck_open(const FuseRequest& request, client::Operation& operati
   return recheck_paths(request, operation, inodes.list_parent_ids(inode_id));
 }
 
+void record_walk_step(const FuseRequest& request, const client::InodeView& inode, bool is_lookup) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  RecalledAncestors& recalled = adapter.get_coherence().get_inodes().get_recalled_ancestors();
+  // The step of one hidden thread proves nothing for another. But user 0 would restart beneath each
+  // directory that only its capabilities let it search.
+  if (recalled.is_empty() || (request.thread_id == 0 && !request.caller.is_root())) {
+    return;
+  }
+  const auto& parent_ids = inode.access->parent_ids();
+  if (is_lookup ||
+      (!parent_ids.empty() && !recalled.had_other_parent(inode.inode_id, parent_ids[0]))) {
+    recalled.record_check(inode.inode_id, get_caller_id(request),
+                          adapter.get_runner().get_last_held_sequence());
+  }
+}
+
 // The kernel restarts no call after an error from the revalidation of a dentry, or from the last
 // name of a creation. Neither of them, nor an absent name, gives access to anything.
 Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operation,

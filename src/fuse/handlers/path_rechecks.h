@@ -20,6 +20,9 @@ namespace epochfs::fuse {
 // For an OPEN or OPENDIR. It also repeats the check of `mask` if the permissions have changed.
 [[nodiscard]] Result<void> recheck_open(const FuseRequest& request, client::Operation& operation,
                                         InodeId inode_id, uint32_t mask);
+// Must precede the reply to a LOOKUP that has found `inode`, or to a GETATTR for it. The walk then
+// uses its present permissions.
+void record_walk_step(const FuseRequest& request, const client::InodeView& inode, bool is_lookup);
 // For a LOOKUP.
 [[nodiscard]] Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operation,
                                                InodeId parent_id, std::string_view name);
