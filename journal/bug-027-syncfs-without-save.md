@@ -35,8 +35,8 @@ A permanently dirty inode needs the write-back cache, and a dirty page of a file
 ## What remains
 
 A mount without root has no block device, so neither call reaches it. It mounts only with an explicit
-`sync=ignore`, which `cluster up` passes for such a user. No test shows this, because the option asks for
-it.
+`sync=ignore`, which `cluster up` passes for such a user.
+`tests/cluster/test_mount_shutdown.py` has an expected failure for it.
 
 ## Tests
 

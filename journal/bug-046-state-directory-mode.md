@@ -16,7 +16,9 @@ The mode was set only at its creation.
 
 ## Fix
 
-Each mount sets 0700. A sticky directory such as `/tmp` is refused instead.
+Each mount sets 0700. A sticky directory such as `/tmp` is refused instead. One with an entry of
+another user keeps its mode: the manual's example was `/var/lib/epochfs`, where the first version of this fix
+would have locked a server out of its data.
 
 ## Tests
 

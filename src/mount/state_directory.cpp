@@ -25,6 +25,18 @@ std::string encode_session_id(SessionId session_id) {
   return fmt::format("{} {:016x}\n", fields, XXH3_64bits(fields.data(), fields.size()));
 }
 
+bool has_entry_of_other_user(const std::filesystem::path& path) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error); entry != end(entry);
+       entry.increment(error)) {
+    if (struct stat attributes{}; lstat(entry->path().c_str(), &attributes) == 0 &&
+                                  attributes.st_uid != 0 && attributes.st_uid != geteuid()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Result<void> restrict_to_owner(const FileDescriptor& directory, const std::filesystem::path& path) {
   struct stat attributes{};
   // Changing the mode of a directory such as /tmp would lock out its other users.
@@ -34,7 +46,8 @@ Result<void> restrict_to_owner(const FileDescriptor& directory, const std::files
         "state directory {:?} has the sticky bit of a shared directory; use a subdirectory",
         path.string());
   }
-  if (fchmod(directory.get(), S_IRWXU) != 0) {
+  // Such an entry may be the data directory of a server. The cache and the log are private anyway.
+  if (!has_entry_of_other_user(path) && fchmod(directory.get(), S_IRWXU) != 0) {
     return make_system_error(
         fmt::format("cannot set mode 0700 on state directory {:?}", path.string()));
   }

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 from harness import run_epochfs
 from posix_support import (
+    USER_ID,
     add_mount,
     get_mount_status,
     make_mount_command,
@@ -70,6 +71,16 @@ def test_existing_state_directory_becomes_private(shared_cluster, tmp_path):
     (tmp_path / "state").mkdir(0o755)
     with add_mount(shared_cluster, tmp_path, "rw"):
         assert stat.S_IMODE((tmp_path / "state").stat().st_mode) == 0o700
+
+
+@needs_root
+def test_state_directory_with_data_of_a_server_stays_searchable(shared_cluster, tmp_path):
+    (tmp_path / "state/server").mkdir(parents=True)
+    (tmp_path / "state").chmod(0o755)
+    os.chown(tmp_path / "state/server", USER_ID, USER_ID)
+    with add_mount(shared_cluster, tmp_path, "rw"):
+        assert stat.S_IMODE((tmp_path / "state").stat().st_mode) == 0o755
+        assert stat.S_IMODE((tmp_path / "state/disk-cache").stat().st_mode) == 0o700
 
 
 def test_shared_directory_is_refused_as_state_directory(shared_cluster, tmp_path):

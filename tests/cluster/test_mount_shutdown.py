@@ -9,6 +9,7 @@ import time
 import pytest
 from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
 from posix_support import add_mount, get_mount_status, needs_root
+from system_calls import call_libc
 
 pytestmark = needs_root
 
@@ -33,6 +34,16 @@ def test_each_write_back_of_the_relay_device_saves(start_cluster):
         (cluster.mounts[0] / str(index)).mkdir()
         subprocess.run(command, check=True)
         assert get_unsaved_count(cluster.mounts[0]) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 27: the kernel sends no request")
+def test_syncfs_saves_with_the_only_sync_mode_that_needs_no_root(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER, mounts=1, mount_options="sync=ignore,fold_time=1h")
+    descriptor = os.open(cluster.mounts[0], os.O_RDONLY)
+    (cluster.mounts[0] / "directory").mkdir()
+    call_libc("syncfs", descriptor)
+    os.close(descriptor)
+    assert get_unsaved_count(cluster.mounts[0]) == 0
 
 
 @pytest.mark.parametrize("call", ["umount", "syncfs"])
