@@ -171,8 +171,8 @@ void FuseChannel::wait_for_queued_requests(fuse_ino_t file_id) const {
 
 std::string FuseChannel::read_cached_data(fuse_ino_t inode_id, const ByteRange& range) const {
   const uint64_t retrieval_id = ++last_retrieval_id_;
-  const bool is_sent =
-      send_retrieve_notification(fuse_session_fd(session_), retrieval_id, inode_id, range);
+  const bool is_sent = send_retrieve_notification(fuse_session_fd(session_), retrieval_id,
+                                                  get_node_id(inode_id), range);
   while (is_sent && !is_stopping_) {
     std::this_thread::sleep_for(std::chrono::microseconds(20));
     const MutexLock lock(retrieval_mutex_);
