@@ -23,6 +23,7 @@ std::shared_ptr<CommitWait> PendingMutations::add_mutation(Sequence sequence, Ch
   }
   Entry& entry = mutations_[sequence];
   entry.keys = std::move(changes.keys);
+  entry.reserved_file_ids = std::move(changes.reserved_file_ids);
   entry.wait = wait;
   entry.request_count = shard_ids.size();
   for (const KeyRange& range : entry.keys) {
@@ -111,8 +112,8 @@ void PendingMutations::release_wait(const CommitWait& wait) {
   }));
 }
 
-// No call may see a name of a cancelled mutation while the upper cache can still answer without it.
-// The other keys do not wait, because the invalidation may need them to write pages back.
+// No call may see a part of a cancelled mutation while the upper cache can still answer without it.
+// A file with reserved pages does not wait, because the invalidation must write them back.
 void PendingMutations::remove_mutation_if_finished(Sequence sequence) {
   const auto element = mutations_.find(sequence);
   if (element == mutations_.end() || element->second.request_count != 0 ||
@@ -121,7 +122,7 @@ void PendingMutations::remove_mutation_if_finished(Sequence sequence) {
   }
   Entry& entry = element->second;
   for (const KeyRange& range : std::exchange(entry.keys, {})) {
-    if (entry.has_stale_names && range.begin.position >= kFirstEntryPosition) {
+    if (entry.has_stale_names && !entry.reserved_file_ids.contains(range.begin.inode_id)) {
       entry.keys.push_back(range);
       continue;
     }

@@ -39,6 +39,7 @@ class PendingMutations {
     // Those of its hot objects. A status read there does not wait for a lease, so the call
     // returns only after they have applied the mutation.
     absl::btree_set<ShardId> hot_shard_ids;
+    absl::btree_set<InodeId> reserved_file_ids;  // Its files that have reserved pages.
   };
 
   // `upper_cache` may be null.
@@ -46,8 +47,8 @@ class PendingMutations {
       : context_(context), requester_(requester), upper_cache_(upper_cache) {}
 
   // Starts the commit. The keys are blocked until it is complete and the result has been destroyed.
-  // If the call has not returned by then, the keys are invalidated in the upper cache, and the
-  // names among them stay blocked until that is done.
+  // If the call has not returned by then, the keys are invalidated in the upper cache, and stay
+  // blocked until that is done, except those of files with reserved pages.
   [[nodiscard]] std::shared_ptr<CommitWait> add_mutation(Sequence sequence, Changes changes);
   // Marks the mutations up to `sequence` as committed. Call it when the session has ended.
   void record_final_sequence(Sequence sequence);
@@ -69,6 +70,7 @@ class PendingMutations {
  private:
   struct Entry {
     std::vector<KeyRange> keys;
+    absl::btree_set<InodeId> reserved_file_ids;
     std::weak_ptr<CommitWait> wait;
     size_t request_count = 0;      // The shards that have not confirmed the mutation.
     bool has_stale_names = false;  // It was cancelled, and the upper cache is not invalidated yet.

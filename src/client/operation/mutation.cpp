@@ -29,6 +29,12 @@ Mutation::~Mutation() { session_.pipeline.end_mutation(); }
 std::shared_ptr<CommitWait> Mutation::start_commit() {
   // A mutation beneath a changed directory must check its ancestors again, and wait.
   session_.cache.advance_pin_generation();
+  for (const KeyRange& range : pending_changes_.value().keys) {
+    if (const Inode* inode = session_.cache.find_inode(range.begin.inode_id);
+        inode != nullptr && inode->page_reservation) {
+      pending_changes_.value().reserved_file_ids.insert(inode->inode_id);
+    }
+  }
   return session_.pending_mutations.add_mutation(epoch_.get_accepted_sequence(),
                                                  std::move(pending_changes_.value()));
 }
