@@ -2,12 +2,14 @@
 
 import errno
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 from threading import Barrier
 from uuid import uuid4
 
@@ -191,6 +193,19 @@ def mount_in_pid_namespace(cluster, path):
     return mount_with_prefix(cluster, path, ["unshare", "--pid", "--fork", "--kill-child"])
 
 
+@needs_root
+def test_a_hidden_user_0_without_capabilities_overrides_no_new_owner(
+    shared_cluster, directories, tmp_path
+):
+    path = directories[0] / "file"
+    path.touch(0o600)
+    prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
+        paths = [directories[0], mount / directories[0].name]
+        assert change_mode_after_chown(paths, prefix, USER_ID, USER_ID) == errno.ESTALE
+    assert path.stat().st_mode & 0o7777 == 0o600
+
+
 # Answers each input line with the result of access. The child process keeps a GETATTR from taking
 # effect, because each of its writes overtakes that request.
 ACCESS_CHECKER = """
@@ -208,14 +223,15 @@ os.wait()
 
 
 @needs_root
+@pytest.mark.parametrize("namespace_prefix", [[], ["unshare", "--pid", "--fork", "--kill-child"]])
 def test_access_follows_a_chmod_if_the_daemon_cannot_open_by_handle(
-    shared_cluster, directories, tmp_path
+    shared_cluster, directories, tmp_path, namespace_prefix
 ):
     path = directories[0] / "file"
     path.write_bytes(b"x")
     path.chmod(0o666)
     command = make_user_command("/usr/bin/python3", "-Ic", ACCESS_CHECKER)
-    prefix = ["setpriv", "--bounding-set=-dac_read_search"]
+    prefix = [*namespace_prefix, "setpriv", "--bounding-set=-dac_read_search"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
     with (
         mount_with_prefix(shared_cluster, tmp_path / "mount", prefix) as mount,
@@ -278,3 +294,44 @@ def test_one_of_two_equal_renames_succeeds(
             expected_id = (paths[0] / "job").stat().st_ino
             assert sum(executor.map(claim_job, paths, [0, index * 0.002])) == 1
             assert [(path / "claimed").stat().st_ino for path in paths] == [expected_id] * 2
+
+
+@needs_root
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="bug 42: unknown capabilities")
+def test_a_hidden_user_0_without_capabilities_lists_no_trusted_attribute(
+    shared_cluster, directories, tmp_path
+):
+    os.setxattr(directories[0], "trusted.name", b"value")
+    prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
+    command = [*prefix, "/usr/bin/python3", "-Ic", "import os; print(os.listxattr('.'))"]
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount") as mount:
+        output = subprocess.check_output(command, cwd=mount / directories[0].name, text=True)
+    if "trusted.name" in output:
+        pytest.fail(f"listxattr returned {output}")
+
+
+@needs_root
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="bug 72: no restart is left")
+def test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale(start_cluster, tmp_path):
+    cluster = start_cluster(servers=1, edges=0, rtt="2ms")
+    for name in ("old/moved", "new", "source", "target"):
+        (cluster.mounts[0] / name).mkdir(parents=True)
+    (cluster.mounts[0] / "source/file").touch()
+    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount:
+        (mount / "old/moved").stat()
+        (cluster.mounts[0] / "old/moved").rename(cluster.mounts[0] / "new/moved")
+        (cluster.mounts[1] / "source/file").chmod(0o600)
+        cluster.signal_node("mount-1", signal.SIGSTOP)
+        # This call holds the kernel's rename lock while it waits for the lease of mount 1.
+        script = "import os; os.rename('source/file', 'target/file')"
+        with subprocess.Popen([sys.executable, "-Ic", script], cwd=mount) as renamer:
+            try:
+                stack_path = Path(f"/proc/{renamer.pid}/stack")
+                wait_until(lambda: re.search("lookup_one|lookup_hash", stack_path.read_text()))
+                with pytest.raises(OSError) as caught:
+                    (mount / "new/moved").mkdir()
+            finally:
+                cluster.signal_node("mount-1", signal.SIGCONT)
+    if caught.value.errno == errno.ESTALE:
+        pytest.fail("mkdir failed with ESTALE")
+    assert caught.value.errno == errno.EEXIST

@@ -48,8 +48,12 @@ class RecordingKernel final : public Kernel {
     return thread_id == kDaemonThreadId;
   }
   [[nodiscard]] bool is_checking_permission(pid_t) const override { return false; }
-  [[nodiscard]] SystemCall read_system_call(pid_t) const override { return {}; }
+  [[nodiscard]] SystemCall read_system_call(pid_t thread_id) const override {
+    inspected_thread_ids.push_back(thread_id);
+    return {};
+  }
 
+  mutable std::vector<pid_t> inspected_thread_ids;
   std::vector<Refresh> refreshes;
   std::vector<Task> page_jobs;
 };
@@ -79,6 +83,29 @@ class EventOrder : public testing::Test {
   RecordingKernel kernel_;
   Coherence coherence_{writer_.get_process(), kernel_, {}};
 };
+
+// The second thread can apply its reply first. It then sleeps on a page, and would start the
+// timeout after the expiry of the name.
+TEST_F(EventOrder, NeitherOfTwoLookupsOfAChangedOpenFileGetsATimeout) {
+  const InodeId directory_id = writer_.get_attributes("/d").value().inode_id;
+  coherence_.open_file(kCallerThreadId, file_id_, O_RDONLY);
+  ASSERT_OK(writer_.set_attributes("/d/file", {.modification_time_ns = 1}));
+  for (const pid_t thread_id : {kCallerThreadId, kCallerThreadId + kDaemonThreadId}) {
+    const Result<EntryReply> reply = writer_.run_attempt([&](client::Operation& operation) {
+      return coherence_.look_up_entry(*start_request(thread_id), operation, directory_id, "file");
+    });
+    EXPECT_EQ(reply.value().entry_timeout, Duration::zero());
+  }
+}
+
+// Reading the system call of a thread in execve waits for the daemon's reply to its FLUSH.
+TEST_F(EventOrder, ARestartInspectsOnlyItsOwnThread) {
+  for (pid_t thread_id = 1; thread_id < 3000; ++thread_id) {
+    kernel_.inspected_thread_ids.clear();
+    ASSERT_FALSE(coherence_.restart_truncating_open(*start_request(thread_id), file_id_));
+    ASSERT_EQ(kernel_.inspected_thread_ids, std::vector{thread_id});
+  }
+}
 
 // A recall would wait for that job, and the truncation for the recall.
 TEST_F(EventOrder, APageJobStopsWaitingForATruncationWhenTheReservationEnds) {

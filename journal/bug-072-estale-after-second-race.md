@@ -1,0 +1,30 @@
+# Bug 72: a call gives `ESTALE` after its one restart
+
+Status: open.
+
+Found by a reviewer (a model) who read the code and the journal.
+
+## Symptom
+
+The kernel restarts a call once, so a second reason for a restart reaches the program as `ESTALE`.
+The reasons are a placeholder, a moved directory, a symlink that appears under an `open` with
+`O_CREAT`, an outdated dentry of a `rename` or `rmdir`, a closed ancestor, a removed ACL or new
+owner during a permission check, and a recheck of a caller with unknown credentials. `mkdir` and
+similar calls have no restart after their last lookup. No data is lost, and the program can repeat
+the call.
+
+## Cause
+
+`retry_estale` and `do_filp_open` retry once, and a request does not say which call it serves.
+
+## Attempts
+
+Bugs [5](bug-005-rename-moves-outdated-dentry.md), [68](bug-068-mkdir-of-moved-directory.md) and
+[82](bug-082-open-beside-acl-change.md) removed some reasons for callers that the daemon can
+inspect. Nothing was tried for the others. A fix could delay the recalls of a call's names from its
+restart until its last request.
+
+## Tests
+
+`test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale` in `tests/cluster/test_callers.py` is an
+expected failure.

@@ -1,0 +1,30 @@
+# Bug 202: calls by path refuse the new owner beside a local writer
+
+Status: fixed.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+`chmod`, `utimensat` and an `unlink` in a sticky directory gave `EPERM` after another mount's
+`chown`.
+
+## Cause
+
+They rely on the reply to their LOOKUP, which the kernel ignores after a concurrent write.
+
+## Fix
+
+The lookup of an open file confirms changed permissions with a refresh.
+
+## Tests
+
+`tests/reproducers/mount/path_calls_refuse_new_owner_beside_writer.py` passes.
+
+## Cost
+
+One refresh per change.
+
+## Limit
+
+A daemon without root can refresh the file only if the caller has it open.
