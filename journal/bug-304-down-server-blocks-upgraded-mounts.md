@@ -1,0 +1,30 @@
+# Bug 304: a server that is down during an upgrade blocks upgraded mounts
+
+Status: open.
+
+Found by an independent tester (a model) who tested the fix of [bug 13](bug-013-mount-on-partly-upgraded-cluster.md).
+
+## Symptom
+
+One of five 0.2.0 servers died, and the others were upgraded. No 0.3.0 mount could start.
+
+## Cause
+
+A mount needs format version 3, which waits for every server that is not removed.
+
+## Fix
+
+None: the wait protects saved data. The server may return with 0.2.0, lead a shard, and reject or
+misread what a new mount has saved. Excluding it means raising the format, which would end the
+documented right to roll back until the last server is upgraded. The mount names the server and the
+remedy: start it with the new release, drain it, or replace it. Mounts of earlier releases keep
+working and can start.
+
+## Tests
+
+`tests/reproducers/operator/down_server_blocks_upgraded_mounts.py` passes. It first expected an
+immediate mount. It now expects that message, and a working mount once the server has started.
+
+## Cost
+
+Availability of new mounts during such an upgrade.
