@@ -66,7 +66,7 @@ void add_daemon_options(CLI::App& command, DaemonOptions& options) {
                   "Address to bind (default: the one in the cluster file)")
       ->type_name("HOST:PORT");
   add_size_option(command, "--disk-limit", options.disk_limit_bytes,
-                  "Limit on the disk space used (default: what was free at the first start)");
+                  "Limit on the disk space used (default: all that is free or its own at a start)");
   add_metrics_option(command, options.metrics_address);
   CLI::Option* name = command.add_option("--name", options.network.node_name,
                                          "This node's name in the link conditions");
@@ -105,9 +105,10 @@ Result<Daemon> start_daemon(const DaemonOptions& options, const std::string& add
                                                                       ? monitor::kEdgeMetricsPort
                                                                       : monitor::kServerMetricsPort,
                                                   .directory = options.data_directory}));
-  return Daemon{
-      std::make_unique<storage::DiskMonitor>(options.data_directory, disk_bytes, max_ballast_bytes),
-      std::move(network), disk_bytes, std::move(metrics_server)};
+  return Daemon{std::make_unique<storage::DiskMonitor>(
+                    options.data_directory, disk_bytes, max_ballast_bytes,
+                    /*enforces_limit=*/role == proto::ROLE_SERVER && disk_bytes < free_bytes),
+                std::move(network), disk_bytes, std::move(metrics_server)};
 }
 
 void restart_process() {

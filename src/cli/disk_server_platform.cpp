@@ -85,6 +85,9 @@ Result<server::ServerPlatform::Storage> DiskServerPlatform::open_storage(
       .path = get_storage_path(options.shard_id),
       .store_memory_bytes = options.cache_bytes,
       .segment_bytes = budget.segment_bytes,
+      .compaction_bytes = budget.compaction_bytes,
+      .get_temporary_bytes = [&disk = *daemon_.disk_monitor,
+                              replica_count] { return disk.get_temporary_bytes() / replica_count; },
       .on_disk_full = [&disk = *daemon_.disk_monitor] { disk.wait_for_space(); },
       .on_damage = restart_process};
   ASSIGN_OR_RETURN(std::unique_ptr<storage::StorageDirectory> directory,
@@ -142,7 +145,7 @@ void DiskServerPlatform::collect_garbage(const std::stop_token& stop_token) {
       std::ignore = remove_tree(get_storage_path(shard_id) / storage::kDamagedName, stop_token);
     }
     is_garbage_retained = is_garbage_retained || directory->get_store().is_garbage_retained();
-    directory->get_store().collect_garbage({.temporary_bytes = disk.get_free_bytes() / 2,
+    directory->get_store().collect_garbage({.temporary_bytes = disk.get_temporary_bytes(),
                                             .is_space_scarce = disk.is_space_scarce(),
                                             .stop_token = stop_token});
   }

@@ -16,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kFormatVersion = 1;
+// The recorded disk space is raised only by more than this fraction.
+constexpr uint64_t kMinGrowthDivisor = 100;
 
 // Every format version ends with this line.
 std::string append_checksum(std::string_view body) {
@@ -26,19 +28,32 @@ bool has_valid_checksum(std::string_view text) {
   return text == append_checksum(text.substr(0, text.rfind("checksum = ")));
 }
 
+tl::unexpected<Error> make_directory_error(const fs::path& directory,
+                                           const std::error_code& error) {
+  return make_error(static_cast<std::errc>(error.value()), "cannot use data directory {:?}: {}",
+                    directory.string(), error.message());
+}
+
+// The free space, plus what the node already occupies.
+Result<uint64_t> measure_disk_bytes(const fs::path& directory) {
+  std::error_code error;
+  const uint64_t free_bytes = fs::space(directory, error).available;
+  if (error) {
+    return make_directory_error(directory, error);
+  }
+  return free_bytes + measure_allocated_bytes(directory);
+}
+
 Result<uint64_t> write_identity(const fs::path& path, const NodeIdentity& identity) {
   const fs::path directory = path.parent_path();
   std::error_code error;
   if (fs::create_directories(directory, error)) {
     fs::permissions(directory, fs::perms::owner_all, error);
   }
-  // The directory is not empty if its identity file was damaged or deleted.
-  const uint64_t disk_bytes =
-      error ? 0 : fs::space(directory, error).available + measure_allocated_bytes(directory);
   if (error) {
-    return make_error(static_cast<std::errc>(error.value()), "cannot use data directory {:?}: {}",
-                      directory.string(), error.message());
+    return make_directory_error(directory, error);
   }
+  ASSIGN_OR_RETURN(const uint64_t disk_bytes, measure_disk_bytes(directory));
   const std::string body = fmt::format(
       "format_version = {}\ncluster = {}\nnode = {}\nplacement = {}\ndisk_bytes = {}\n",
       kFormatVersion, quote_toml_string(identity.cluster_name),
@@ -78,7 +93,15 @@ Result<uint64_t> claim_data_directory(const fs::path& directory, const NodeIdent
   RETURN_IF_ERROR(check_value(table, "cluster", identity.cluster_name));
   RETURN_IF_ERROR(check_value(table, "node", identity.node_name));
   RETURN_IF_ERROR(check_value(table, "placement", identity.placement));
-  return table.get_integer("disk_bytes", 0, std::numeric_limits<int64_t>::max());
+  ASSIGN_OR_RETURN(const uint64_t recorded_bytes,
+                   table.get_integer("disk_bytes", 0, std::numeric_limits<int64_t>::max()));
+  ASSIGN_OR_RETURN(const uint64_t disk_bytes, measure_disk_bytes(directory));
+  if (disk_bytes <= recorded_bytes + (recorded_bytes / kMinGrowthDivisor)) {
+    return recorded_bytes;
+  }
+  spdlog::info("disk_bytes has grown from {} to {}", recorded_bytes, disk_bytes);
+  // A node must also start on a full disk.
+  return write_identity(path, identity).value_or(recorded_bytes);
 }
 
 }  // namespace epochfs::config

@@ -16,8 +16,8 @@ struct NodeIdentity {
 };
 
 // Creates `directory` if necessary, with mode 0700, and records `identity` in it on first use.
-// Fails if it holds another identity. Returns the disk space that was free at first use, which
-// unlike the current free space does not shrink as the node stores data.
+// Fails if it holds another identity. Returns the most disk space that was free or occupied by the
+// node at any start, so the result does not shrink when other files fill the disk.
 [[nodiscard]] Result<uint64_t> claim_data_directory(const std::filesystem::path& directory,
                                                     const NodeIdentity& identity);
 

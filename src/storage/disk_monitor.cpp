@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/directory_size.h"
 #include "base/probe.h"
 #include "storage/periodic_thread.h"
 
@@ -17,6 +18,8 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(200);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+// Measuring a large directory takes at most this fraction of the time.
+constexpr int kMeasurementTimeDivisor = 20;
 
 // Keeps the three most significant bits.
 uint64_t round_down(uint64_t value) {
@@ -27,13 +30,22 @@ uint64_t round_down(uint64_t value) {
 }  // namespace
 
 DiskMonitor::DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes,
-                         uint64_t max_ballast_bytes)
+                         uint64_t max_ballast_bytes, bool enforces_limit)
     : directory_(std::move(directory)),
+      limit_bytes_(enforces_limit ? std::optional(disk_bytes) : std::nullopt),
       ballast_bytes_(std::min(disk_bytes / 8, max_ballast_bytes)),
       min_free_bytes_(ballast_bytes_ / 2),
       scarcity_bytes_(std::min(disk_bytes / 2, 2 * kGiB)) {
   update_headroom();
   thread_ = start_periodic_thread(kPollInterval, [this](const auto&) { update_headroom(); });
+}
+
+// The rest is for the writes that arrive meanwhile. At the limit, as on a full disk, the size of
+// the ballast remains available for freeing space.
+uint64_t DiskMonitor::get_temporary_bytes() const {
+  const uint64_t size_bytes =
+      std::min<uint64_t>(free_bytes_, std::max<uint64_t>(usable_bytes_, ballast_bytes_));
+  return size_bytes - std::clamp<uint64_t>(headroom_bytes_, size_bytes / 4, size_bytes / 2);
 }
 
 void DiskMonitor::wait_for_space() {
@@ -56,7 +68,18 @@ void DiskMonitor::wait_for_space() {
   std::this_thread::sleep_for(kRetryDelay);
 }
 
+void DiskMonitor::measure_directory() {
+  const auto start_time = std::chrono::steady_clock::now();
+  if (limit_bytes_ && start_time >= next_measurement_time_) {
+    const uint64_t used_bytes = measure_allocated_bytes(directory_) + ballast_bytes_;
+    remaining_limit_bytes_ = *limit_bytes_ - std::min(*limit_bytes_, used_bytes);
+    next_measurement_time_ =
+        start_time + (kMeasurementTimeDivisor * (std::chrono::steady_clock::now() - start_time));
+  }
+}
+
 void DiskMonitor::update_headroom() {
+  measure_directory();
   const std::lock_guard lock(mutex_);
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(directory_, error).available;
@@ -69,8 +92,11 @@ void DiskMonitor::update_headroom() {
   } else if (!is_full_ && free_bytes < min_free_bytes_) {
     release_ballast();
   }
+  const uint64_t usable_bytes = std::min<uint64_t>(free_bytes_, remaining_limit_bytes_);
+  usable_bytes_ = usable_bytes;
   // Data is written twice: to the log, and to the store.
-  headroom_bytes_ = is_full_ ? 0 : round_down((free_bytes_ - min_free_bytes_) / 2);
+  headroom_bytes_ =
+      is_full_ ? 0 : round_down((usable_bytes - std::min(usable_bytes, min_free_bytes_)) / 2);
 }
 
 void DiskMonitor::create_ballast() {

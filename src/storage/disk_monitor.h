@@ -16,15 +16,19 @@ namespace epochfs::storage {
 // it has promised, and deletions. Thread-safe.
 class DiskMonitor {
  public:
-  // `disk_bytes` is the space that the node may use in `directory`.
-  DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes, uint64_t max_ballast_bytes);
+  // `disk_bytes` is the space that the node may use in `directory`. With `enforces_limit`, the
+  // headroom also ends where the files in `directory` reach that amount.
+  DiskMonitor(std::filesystem::path directory, uint64_t disk_bytes, uint64_t max_ballast_bytes,
+              bool enforces_limit);
 
   // How much further data the node may promise to store. It is 0 while the ballast is released, and
   // is rounded down so that it changes rarely.
   [[nodiscard]] uint64_t get_headroom_bytes() const { return headroom_bytes_; }
   [[nodiscard]] uint64_t get_free_bytes() const { return free_bytes_; }
+  // What a compaction may take while it runs.
+  [[nodiscard]] uint64_t get_temporary_bytes() const;
   // Whether garbage is worth collecting at any cost.
-  [[nodiscard]] bool is_space_scarce() const { return free_bytes_ < scarcity_bytes_; }
+  [[nodiscard]] bool is_space_scarce() const { return usable_bytes_ < scarcity_bytes_; }
 
   // Called by a writer that got ENOSPC, before it repeats the write. Releases the ballast, or
   // blocks briefly if that is gone. After begin_shutdown it ends the process instead of blocking.
@@ -32,16 +36,21 @@ class DiskMonitor {
   void begin_shutdown() { is_shutting_down_ = true; }
 
  private:
+  void measure_directory();
   void update_headroom();
   void create_ballast();
   void release_ballast();
 
   const std::filesystem::path directory_;
+  const std::optional<uint64_t> limit_bytes_;
   const uint64_t ballast_bytes_;
   const uint64_t min_free_bytes_;  // The ballast is released below this.
   const uint64_t scarcity_bytes_;
   std::atomic<uint64_t> headroom_bytes_ = 0;
   std::atomic<uint64_t> free_bytes_ = 0;
+  std::atomic<uint64_t> usable_bytes_ = 0;  // Free, and within the limit.
+  uint64_t remaining_limit_bytes_ = UINT64_MAX;
+  std::chrono::steady_clock::time_point next_measurement_time_;
   std::atomic<bool> is_shutting_down_ = false;
   std::mutex mutex_;
   std::optional<File> ballast_;

@@ -1,6 +1,8 @@
 #include "storage/garbage_collector.h"
 
 #include <algorithm>
+#include <utility>
+#include <vector>
 
 #include "base/probe.h"
 
@@ -14,6 +16,8 @@ constexpr uint64_t kAssumedBlobBytes = 64 * kKiB;
 constexpr uint64_t kMinCollectedBytes = kMiB;
 constexpr uint64_t kMaxIdleWrittenBytes = kMiB;
 constexpr double kMaxScarceBlobGarbageRatio = 0.05;
+// While space is scarce, the tables are rewritten to gain this fraction of their size.
+constexpr uint64_t kScarceGainDivisor = 32;
 // One step rewrites at most this fraction of the blobs, whose old and new files coexist meanwhile.
 constexpr uint64_t kBlobStepDivisor = 8;
 
@@ -23,7 +27,8 @@ rocksdb::Status GarbageCollector::collect_garbage(const CollectionLimits& limits
                                                   bool has_range_tombstones) {
   const bool is_idle = written_bytes_.exchange(0) <= kMaxIdleWrittenBytes;
   // A compaction that does not fit would block with the disk full. A snapshot retains the garbage.
-  if (get_property(Properties::kLiveSstFilesSize) > limits.temporary_bytes ||
+  if ((get_property(Properties::kLiveSstFilesSize) > limits.temporary_bytes &&
+       estimate_compaction_bytes() > limits.temporary_bytes) ||
       get_property(Properties::kNumSnapshots) != 0) {
     return rocksdb::Status::OK();
   }
@@ -52,7 +57,9 @@ rocksdb::Status GarbageCollector::apply_tombstones(const CollectionLimits& limit
   }
   PROBE("storage.tombstones_applied");
   deletion_count_ -= deletion_count;
-  return compact_all_tables(limits, 0);
+  // A large store rewrites only the tables of its last level that newer ones overlap.
+  return compact_all_tables(limits, 0,
+                            get_property(Properties::kLiveSstFilesSize) <= 2 * compaction_bytes_);
 }
 
 rocksdb::Status GarbageCollector::rewrite_oldest_blob_files(const CollectionLimits& limits) {
@@ -61,18 +68,20 @@ rocksdb::Status GarbageCollector::rewrite_oldest_blob_files(const CollectionLimi
   const uint64_t table_bytes = get_property(Properties::kLiveSstFilesSize);
   const double max_ratio =
       limits.is_space_scarce ? kMaxScarceBlobGarbageRatio : kMaxBlobGarbageRatio;
-  if (garbage_bytes < std::max(kMinCollectedBytes, table_bytes) ||
+  const uint64_t min_gain_bytes = table_bytes / (limits.is_space_scarce ? kScarceGainDivisor : 1);
+  if (garbage_bytes < std::max(kMinCollectedBytes, min_gain_bytes) ||
       static_cast<double>(garbage_bytes) <= max_ratio * static_cast<double>(blob_bytes)) {
     return rocksdb::Status::OK();
   }
   rocksdb::ColumnFamilyMetaData metadata;
   database_.GetColumnFamilyMetaData(&metadata);
+  const uint64_t compaction_bytes = estimate_compaction_bytes();
   uint64_t live_bytes = 0;
   size_t file_count = 0;
   for (const rocksdb::BlobMetaData& file : metadata.blob_files) {  // Oldest first.
     const bool is_step_complete = live_bytes > blob_bytes / kBlobStepDivisor;
     live_bytes += file.total_blob_bytes - file.garbage_blob_bytes;
-    if (is_step_complete || table_bytes + live_bytes > limits.temporary_bytes) {
+    if (is_step_complete || compaction_bytes + live_bytes > limits.temporary_bytes) {
       break;
     }
     ++file_count;
@@ -88,20 +97,52 @@ rocksdb::Status GarbageCollector::rewrite_oldest_blob_files(const CollectionLimi
 }
 
 rocksdb::Status GarbageCollector::compact_all_tables(const CollectionLimits& limits,
-                                                     double blob_file_fraction) {
+                                                     double blob_file_fraction,
+                                                     bool rewrites_last_level) {
   std::atomic<bool> is_cancelled = false;
   const std::stop_callback cancellation(limits.stop_token, [&] { is_cancelled = true; });
   rocksdb::CompactRangeOptions options;
   options.canceled = &is_cancelled;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
-  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.bottommost_level_compaction = rewrites_last_level
+                                            ? rocksdb::BottommostLevelCompaction::kForceOptimized
+                                            : rocksdb::BottommostLevelCompaction::kSkip;
   options.blob_garbage_collection_policy = blob_file_fraction > 0
                                                ? rocksdb::BlobGarbageCollectionPolicy::kForce
                                                : rocksdb::BlobGarbageCollectionPolicy::kDisable;
   options.blob_garbage_collection_age_cutoff = blob_file_fraction;
   const rocksdb::Status status = database_.CompactRange(options, nullptr, nullptr);
   return status.IsIncomplete() ? rocksdb::Status::OK() : status;
+}
+
+// RocksDB compacts all of level 0 at once. It divides each other level into steps, which end after
+// the file that reaches `compaction_bytes_`, and deletes the inputs after each step.
+uint64_t GarbageCollector::estimate_compaction_bytes() const {
+  return std::min(get_property(Properties::kLiveSstFilesSize),
+                  std::max(get_first_step_bytes(), 2 * compaction_bytes_));
+}
+
+// Each of the two levels is compacted once it exceeds `compaction_bytes_`.
+bool GarbageCollector::has_compaction_backlog(uint64_t size_bytes) const {
+  const uint64_t limit_bytes = std::max(size_bytes, 2 * compaction_bytes_);
+  return get_property(Properties::kLiveSstFilesSize) > limit_bytes &&
+         get_first_step_bytes() > limit_bytes &&
+         get_property(Properties::kCompactionPending) +
+                 get_property(Properties::kNumRunningCompactions) !=
+             0 &&
+         get_property(Properties::kBackgroundErrors) == 0;
+}
+
+uint64_t GarbageCollector::get_first_step_bytes() const {
+  const uint64_t base_level = get_property(Properties::kBaseLevel);
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database_.GetLiveFilesMetaData(&files);
+  uint64_t size_bytes = 0;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    size_bytes += std::cmp_less_equal(file.level, base_level) ? file.size : 0;
+  }
+  return size_bytes;
 }
 
 uint64_t GarbageCollector::get_property(const std::string& name) const {

@@ -16,7 +16,8 @@ class GarbageCollector {
   // Blob garbage is collected only above this share of the blob files, unless space is scarce.
   static constexpr double kMaxBlobGarbageRatio = 0.25;
 
-  explicit GarbageCollector(rocksdb::DB& database) : database_(database) {}
+  explicit GarbageCollector(rocksdb::DB& database)
+      : database_(database), compaction_bytes_(database.GetOptions().max_compaction_bytes) {}
 
   // Thread-safe.
   void record_writes(uint64_t size_bytes, uint64_t deletion_count) {
@@ -28,16 +29,24 @@ class GarbageCollector {
   [[nodiscard]] rocksdb::Status collect_garbage(const CollectionLimits& limits,
                                                 bool has_range_tombstones);
   [[nodiscard]] bool is_garbage_retained() const;
+  // Whether a compaction is scheduled or running that needs more than `size_bytes`. Thread-safe.
+  [[nodiscard]] bool has_compaction_backlog(uint64_t size_bytes) const;
 
  private:
   [[nodiscard]] rocksdb::Status apply_tombstones(const CollectionLimits& limits);
   [[nodiscard]] rocksdb::Status rewrite_oldest_blob_files(const CollectionLimits& limits);
   // Also rewrites this fraction of the blob files, oldest first.
   [[nodiscard]] rocksdb::Status compact_all_tables(const CollectionLimits& limits,
-                                                   double blob_file_fraction);
+                                                   double blob_file_fraction,
+                                                   bool rewrites_last_level = true);
+  // The temporary space that compact_all_tables needs for the tables.
+  [[nodiscard]] uint64_t estimate_compaction_bytes() const;
+  // The size of level 0 and of the level into which it is compacted.
+  [[nodiscard]] uint64_t get_first_step_bytes() const;
   [[nodiscard]] uint64_t get_property(const std::string& name) const;
 
   rocksdb::DB& database_;
+  const uint64_t compaction_bytes_;          // See RocksDbStoreOptions.
   std::atomic<uint64_t> written_bytes_ = 0;  // Since the previous collection.
   // Since tombstones were last applied. An earlier process may have left some.
   std::atomic<uint64_t> deletion_count_ = 1;

@@ -24,6 +24,8 @@ namespace {
 
 constexpr int kWriteBufferCount = 3;
 constexpr uint64_t kMinBlobBytes = 8 * kKiB;
+constexpr uint64_t kBacklogCheckIntervalBytes = kMiB;
+constexpr std::chrono::milliseconds kBacklogPollInterval(10);
 // While blob collection is enabled, compactions copy the live blobs of the oldest files, however
 // little garbage those hold.
 constexpr double kMaxBlobGarbageRatio = GarbageCollector::kMaxBlobGarbageRatio;
@@ -74,7 +76,6 @@ rocksdb::Options make_database_options(uint64_t memory_bytes) {
   options.level0_file_num_compaction_trigger = 8;
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 60;
-  options.target_file_size_base = 16 * kMiB;
   options.bytes_per_sync = kMiB;
 
   options.enable_blob_files = true;
@@ -242,8 +243,10 @@ class RocksDbSnapshot final : public KeyValueReader {
 
 class RocksDbStore final : public DiskStore {
  public:
-  explicit RocksDbStore(std::shared_ptr<Database> database)
-      : database_(std::move(database)), garbage_collector_(database_->get_handle()) {}
+  RocksDbStore(std::shared_ptr<Database> database, std::function<uint64_t()> get_temporary_bytes)
+      : database_(std::move(database)),
+        garbage_collector_(database_->get_handle()),
+        get_temporary_bytes_(std::move(get_temporary_bytes)) {}
 
   [[nodiscard]] std::optional<std::string> get_value(std::string_view key) const override {
     return database_->get_value({}, key);
@@ -259,6 +262,7 @@ class RocksDbStore final : public DiskStore {
       database_->abort_on_error(write.has_value() ? writes.Put(write.key(), write.value())
                                                   : writes.Delete(write.key()));
     }
+    wait_for_compactions(writes.GetDataSize());
     database_->write_without_log(writes);
     garbage_collector_.record_writes(
         writes.GetDataSize(),
@@ -286,6 +290,17 @@ class RocksDbStore final : public DiskStore {
   void erase_all() override { database_->erase_all(); }
 
  private:
+  // RocksDB stalls writes by the number of files, by which time their compaction may not fit.
+  void wait_for_compactions(uint64_t write_bytes) {
+    if (!get_temporary_bytes_ || (unchecked_bytes_ += write_bytes) < kBacklogCheckIntervalBytes) {
+      return;
+    }
+    unchecked_bytes_ = 0;
+    while (garbage_collector_.has_compaction_backlog(get_temporary_bytes_() / 2)) {
+      std::this_thread::sleep_for(kBacklogPollInterval);
+    }
+  }
+
   void update_blob_garbage_collection() {
     rocksdb::DB& handle = database_->get_handle();
     uint64_t total_bytes = 0;
@@ -302,6 +317,8 @@ class RocksDbStore final : public DiskStore {
 
   std::shared_ptr<Database> database_;
   GarbageCollector garbage_collector_;
+  const std::function<uint64_t()> get_temporary_bytes_;
+  std::atomic<uint64_t> unchecked_bytes_ = 0;
   std::atomic<bool> is_collecting_blobs_ = false;
 };
 
@@ -325,6 +342,10 @@ Result<std::unique_ptr<DiskStore>> open_rocksdb_store(const std::filesystem::pat
   }
   rocksdb::Options database_options = make_database_options(options.memory_bytes);
   database_options.blob_file_size = options.blob_file_bytes;
+  // Level 0 is compacted at the size of the base level too.
+  database_options.max_bytes_for_level_base = options.compaction_bytes;
+  database_options.max_compaction_bytes = options.compaction_bytes;
+  database_options.target_file_size_base = options.compaction_bytes / 3;
   std::unique_ptr<rocksdb::Env> environment;
   if (options.on_disk_full) {
     environment = make_retrying_environment(std::move(options.on_disk_full));
@@ -332,8 +353,10 @@ Result<std::unique_ptr<DiskStore>> open_rocksdb_store(const std::filesystem::pat
   }
   ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database,
                    open_database(directory, database_options));
-  return std::make_unique<RocksDbStore>(std::make_shared<Database>(
-      std::move(environment), std::move(database), std::move(options.on_damage)));
+  return std::make_unique<RocksDbStore>(
+      std::make_shared<Database>(std::move(environment), std::move(database),
+                                 std::move(options.on_damage)),
+      std::move(options.get_temporary_bytes));
 }
 
 }  // namespace epochfs::storage

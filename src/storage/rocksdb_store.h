@@ -20,6 +20,11 @@ struct RocksDbStoreOptions {
   std::function<void()> on_disk_full;  // See StorageDirectoryOptions.
   // Garbage is freed one whole blob file at a time.
   uint64_t blob_file_bytes = 64 * kMiB;
+  // A compaction rewrites up to about twice this amount of tables, whatever the size of the store.
+  uint64_t compaction_bytes = 48 * kMiB;
+  // The disk space that a compaction of this store may take now. Writes stall while an overdue one
+  // needs more than half of that. Null sets no limit.
+  std::function<uint64_t()> get_temporary_bytes;
 };
 
 struct CollectionLimits {

@@ -132,11 +132,14 @@ class LockedDirectory final : public StorageDirectory {
           on_damage();
         }
       };
-      ASSIGN_OR_RETURN(store_, open_rocksdb_store(current_path_ / kStoreName,
-                                                  {.memory_bytes = options_.store_memory_bytes,
-                                                   .on_damage = flag_damage,
-                                                   .on_disk_full = options_.on_disk_full,
-                                                   .blob_file_bytes = 4 * options_.segment_bytes}));
+      ASSIGN_OR_RETURN(store_,
+                       open_rocksdb_store(current_path_ / kStoreName,
+                                          {.memory_bytes = options_.store_memory_bytes,
+                                           .on_damage = flag_damage,
+                                           .on_disk_full = options_.on_disk_full,
+                                           .blob_file_bytes = 4 * options_.segment_bytes,
+                                           .compaction_bytes = options_.compaction_bytes,
+                                           .get_temporary_bytes = options_.get_temporary_bytes}));
     }
     return {};
   }

@@ -28,6 +28,9 @@ struct StorageDirectoryOptions {
   bool is_sync_inline = false;
   // Of the log. The store's blob files are four times as large.
   uint64_t segment_bytes = 16 * kMiB;
+  // See RocksDbStoreOptions for these two.
+  uint64_t compaction_bytes = 48 * kMiB;
+  std::function<uint64_t()> get_temporary_bytes;
   // Runs on any thread whose write fails for lack of space. The write is repeated when it returns.
   // If it is null, such a failure terminates the process.
   std::function<void()> on_disk_full;

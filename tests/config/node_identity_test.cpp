@@ -7,6 +7,7 @@
 #include <fstream>
 #include <string>
 
+#include "base/whole_file.h"
 #include "support/temporary_directory.h"
 
 namespace epochfs::config {
@@ -16,11 +17,12 @@ using testing::HasSubstr;
 
 class DataDirectoryClaim : public testing::Test {
  protected:
-  void write_identity_file(int format_version, uint64_t checksum_error) const {
+  void write_identity_file(int format_version, uint64_t checksum_error,
+                           uint64_t disk_bytes = 12345) const {
     const std::string body = fmt::format(
         "format_version = {}\ncluster = 'cluster'\nnode = 'server 0'\nplacement = '5 servers'\n"
-        "disk_bytes = 12345\n",
-        format_version);
+        "disk_bytes = {}\n",
+        format_version, disk_bytes);
     const uint64_t checksum = XXH3_64bits(body.data(), body.size()) + checksum_error;
     std::ofstream(directory.get_path() / "identity.toml")
         << body << fmt::format("checksum = \"{:016x}\"\n", checksum);
@@ -38,10 +40,21 @@ TEST_F(DataDirectoryClaim, CreatesAPrivateDirectory) {
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms::owner_all);
 }
 
-TEST_F(DataDirectoryClaim, ReturnsTheDiskSpaceOfTheFirstStart) {
+TEST_F(DataDirectoryClaim, KeepsTheRecordedDiskSpaceWhenLessIsFree) {
+  constexpr uint64_t kDiskBytes = uint64_t{1} << 60U;
+  write_identity_file(1, 0, kDiskBytes);
+
+  EXPECT_EQ(claim_data_directory(directory.get_path(), identity), kDiskBytes);
+}
+
+TEST_F(DataDirectoryClaim, RecordsTheSpaceOfAnEnlargedDisk) {
   write_identity_file(1, 0);
 
-  EXPECT_EQ(claim_data_directory(directory.get_path(), identity), 12345U);
+  const uint64_t disk_bytes = claim_data_directory(directory.get_path(), identity).value();
+
+  EXPECT_GT(disk_bytes, 12345U);
+  EXPECT_THAT(read_whole_file(directory.get_path() / "identity.toml").value(),
+              HasSubstr(fmt::format("disk_bytes = {}\n", disk_bytes)));
 }
 
 TEST_F(DataDirectoryClaim, RefusesAnotherClusterNodeOrPlacement) {

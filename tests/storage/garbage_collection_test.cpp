@@ -13,7 +13,8 @@ class GarbageCollection : public StorageFixture {
  protected:
   GarbageCollection() {
     get_or_abort(create_rocksdb_store(directory_));
-    store_ = get_or_abort(open_rocksdb_store(directory_, {.blob_file_bytes = kMiB}));
+    store_ = get_or_abort(
+        open_rocksdb_store(directory_, {.blob_file_bytes = kMiB, .compaction_bytes = kMiB}));
     for (int index = 0; index < 256; ++index) {
       const std::string key = fmt::format("{:03}", index);
       records_[key] = make_random_bytes(world.get_random(), 64 * kKiB);
@@ -32,9 +33,10 @@ class GarbageCollection : public StorageFixture {
   }
 
   // Returns the size of the blob files after enough collections for all of them.
-  uint64_t collect_garbage(uint64_t temporary_bytes) {
+  uint64_t collect_garbage(uint64_t temporary_bytes, bool is_space_scarce = false) {
     for (int count = 0; count < 32; ++count) {
-      store_->collect_garbage({.temporary_bytes = temporary_bytes});
+      store_->collect_garbage(
+          {.temporary_bytes = temporary_bytes, .is_space_scarce = is_space_scarce});
     }
     EXPECT_TRUE(read_range(*store_) == records_);
     store_.reset();  // Waits for the deletion of obsolete files.
@@ -58,6 +60,17 @@ TEST_F(GarbageCollection, FreesInterleavedValuesWithoutFurtherWrites) {
 TEST_F(GarbageCollection, CopiesNoFileThatExceedsTheTemporarySpace) {
   erase_all_but_every_fourth_value();
   EXPECT_GT(collect_garbage(128 * kKiB), 15 * kMiB);
+}
+
+TEST_F(GarbageCollection, FreesValuesAlthoughTheTablesExceedTheTemporarySpace) {
+  for (int index = 0; index < 4096; ++index) {
+    const std::string key = fmt::format("{:03}/{}", index % 256, index);
+    records_[key] = make_random_bytes(world.get_random(), 4 * kKiB);
+    store_->apply_batch(make_batch({{key, records_[key]}}));
+  }
+  store_->collect_garbage({.temporary_bytes = kGiB, .is_space_scarce = true});
+  erase_all_but_every_fourth_value();
+  EXPECT_LT(collect_garbage(4 * kMiB, /*is_space_scarce=*/true), 6 * kMiB);
 }
 
 TEST(DiskBudget, LogsFitInTheReserve) {

@@ -69,7 +69,8 @@ LeaderTerm::LeaderTerm(Runtime& runtime, raft::Replica& replica,
         .options = options_,
         .pool = *space_pool_,
         .revocations = coordinator_->get_revocations(),
-        .set_map = std::bind_front(&LeaderTerm::adopt_cluster_map, this)});
+        .set_map = std::bind_front(&LeaderTerm::adopt_cluster_map, this),
+        .reclaim_idle_space = std::bind_front(&ShardLedger::reclaim_idle_space, ledger_.get())});
   }
 }
 

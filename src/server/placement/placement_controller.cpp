@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kIdleInterval = std::chrono::seconds(1);
 constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
+constexpr Duration kReclaimInterval = std::chrono::seconds(10);
 
 // Mounts wait for the format version, so the interval restarts here after its announcement.
 constexpr Duration kMinInterval = std::chrono::milliseconds(10);
@@ -175,10 +176,28 @@ void PlacementController::run_round(Duration interval) {
   const bool is_busy = map || has_running_steps(map_);
   if (map) {
     dependencies_.set_map(*std::move(map));
+  } else {
+    reclaim_space_for_moves(status);
   }
   servers_.send_probes(interval);
   shards_.send_probes(interval);
   schedule_round(is_busy ? std::clamp(2 * interval, kMinInterval, kBusyInterval) : kIdleInterval);
+}
+
+void PlacementController::reclaim_space_for_moves(const proto::MembershipStatus& status) {
+  const TimePoint now = dependencies_.context.get_runtime().get_time();
+  if (now >= next_reclaim_time_ && is_blocked_by_idle_space(status)) {
+    next_reclaim_time_ = now + kReclaimInterval;
+    // The next round must precede the new grants of active writers.
+    dependencies_.reclaim_idle_space([this] { schedule_round(kMinInterval); });
+  }
+}
+
+bool PlacementController::is_blocked_by_idle_space(const proto::MembershipStatus& status) const {
+  return plan_next_map(status, {.may_open_shards = false,
+                                .has_capacity = std::bind_front(
+                                    &SpacePool::has_capacity_for_used_bytes, &dependencies_.pool)})
+      .has_value();
 }
 
 proto::MembershipStatus PlacementController::collect_status() const {

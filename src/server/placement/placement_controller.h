@@ -25,6 +25,7 @@ class PlacementController {
     const RevocationList& revocations;
     // Makes the argument the map of `context`, and publishes it once that is committed.
     std::function<void(proto::ClusterMap)> set_map;
+    std::function<void(const Task&)> reclaim_idle_space;  // See ShardLedger.
   };
 
   explicit PlacementController(Dependencies dependencies);
@@ -41,6 +42,9 @@ class PlacementController {
   void schedule_round(Duration interval);
   void raise_format_version_early();
   void run_round(Duration interval);
+  void reclaim_space_for_moves(const proto::MembershipStatus& status);
+  // Whether a move waits only for unused grants and allowances. No other step may be due.
+  [[nodiscard]] bool is_blocked_by_idle_space(const proto::MembershipStatus& status) const;
   // Without `is_settled`.
   [[nodiscard]] proto::MembershipStatus collect_status() const;
   [[nodiscard]] std::optional<proto::ClusterMap> plan_step(
@@ -51,6 +55,7 @@ class PlacementController {
   ServerMonitor servers_;
   ShardMonitor shards_;
   Timer timer_;
+  TimePoint next_reclaim_time_;
   Timer origin_timer_;
 };
 

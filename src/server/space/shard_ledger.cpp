@@ -49,6 +49,11 @@ void ShardLedger::handle_reclaim_request(const proto::ReclaimRequest& request,
   schedule_update();
 }
 
+void ShardLedger::reclaim_idle_space(const Task& on_progress) {
+  early_round_ =
+      std::make_unique<ReclaimRound>(context_, pool_, make_complete_reclaim_request(), on_progress);
+}
+
 void ShardLedger::report_server_limits(const std::vector<uint64_t>& capacity_bytes,
                                        const DiskState& fullest_disk) {
   pool_.set_server_capacities(capacity_bytes);
@@ -183,8 +188,7 @@ void ShardLedger::recall_all_grants() {
 void ShardLedger::handle_completed_exchange() {
   if (pool_.should_reclaim()) {
     PROBE("space.early_reclaim_round");
-    early_round_ =
-        std::make_unique<ReclaimRound>(context_, pool_, make_complete_reclaim_request(), [] {});
+    reclaim_idle_space([] {});
   }
   update_waiters();
 }

@@ -24,6 +24,9 @@ class ShardLedger final : public SpaceLedger {
   explicit ShardLedger(ShardContext& context);
 
   void handle_reclaim_request(const proto::ReclaimRequest& request, PeerResponder responder);
+  // Makes all shards return their unused grants and allowances. `on_progress` runs after each
+  // answer.
+  void reclaim_idle_space(const Task& on_progress);
   // `capacity_bytes` is indexed by server_id, and 0 where the capacity is unknown.
   void report_server_limits(const std::vector<uint64_t>& capacity_bytes,
                             const DiskState& fullest_disk);

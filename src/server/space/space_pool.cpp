@@ -7,9 +7,18 @@
 
 #include "base/serialization.h"
 #include "model/cluster_map.h"
+#include "model/limits.h"
 #include "server/message_record.h"
 
 namespace epochfs::server {
+namespace {
+
+// The overdraft is this fraction of a server's capacity, and comes out of its reserve.
+constexpr uint64_t kOverdraftDivisor = 32;
+// It is lent in amounts that cover any directory entry, but hardly any file data.
+constexpr Space kMaxOverdraftLoan{get_entry_cost("").bytes + kMaxNameBytes, 0};
+
+}  // namespace
 
 SpacePool::SpacePool(storage::RecordStore& records, const proto::ClusterMap& cluster_map)
     : records_(records),
@@ -44,6 +53,15 @@ bool SpacePool::has_capacity(ServerId server_id, ShardId shard_id) const {
          list_unlent_spaces()[server_id].covers(get_allowance(static_cast<int>(shard_id)));
 }
 
+bool SpacePool::has_capacity_for_used_bytes(ServerId server_id, ShardId shard_id) const {
+  uint64_t total_bytes = used_bytes_[shard_id];
+  for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
+    total_bytes +=
+        is_hosted_on(cluster_map_.shards(other_id), server_id) ? used_bytes_[other_id] : 0;
+  }
+  return total_bytes <= record_.server_capacity_bytes(static_cast<int>(server_id));
+}
+
 proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& request) {
   proto::PeerReply reply;
   if (std::cmp_greater_equal(request.shard_id(), cluster_map_.shards_size()) ||
@@ -68,7 +86,7 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
   const Space available = list_available_spaces()[shard_id];
   Space lent_total = decode_space(loan.lent_total());
   if (const Space required = decode_space(request.required_total()) - lent_total;
-      available.covers(required)) {
+      available.covers(required) || get_loan_limit(shard_id).covers(required)) {
     lent_total += required;
     lent_total += get_minimum(decode_space(request.desired_total()) - lent_total,
                               get_speculative_share(available - required));
@@ -76,7 +94,7 @@ proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& reques
   }
   records_.put_record(encode_record_key(RecordPrefix::kSpacePool), serialize_message(record_));
   *reply.mutable_allowance()->mutable_lent_total() = encode_space(lent_total);
-  *reply.mutable_allowance()->mutable_available() = encode_space(list_available_spaces()[shard_id]);
+  *reply.mutable_allowance()->mutable_available() = encode_space(get_loan_limit(shard_id));
   for (int other_id = 0; other_id < cluster_map_.shards_size(); ++other_id) {
     *reply.mutable_allowance()->add_allowances() = encode_space(get_allowance(other_id));
   }
@@ -131,10 +149,11 @@ Space SpacePool::get_allowance(int shard_id) const {
   return decode_space(loan.lent_total()) - decode_space(loan.returned_total());
 }
 
-std::vector<Space> SpacePool::list_unlent_spaces() const {
+std::vector<Space> SpacePool::list_unlent_spaces(bool includes_overdraft) const {
   std::vector<Space> unlent;
   for (const uint64_t capacity_bytes : record_.server_capacity_bytes()) {
-    unlent.push_back(make_capacity(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes));
+    unlent.push_back(make_capacity(capacity_bytes == 0 ? UINT64_MAX : capacity_bytes) +
+                     Space{includes_overdraft ? capacity_bytes / kOverdraftDivisor : 0});
   }
   for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
     for (const ServerId server_id : list_host_ids(cluster_map_.shards(shard_id))) {
@@ -144,12 +163,25 @@ std::vector<Space> SpacePool::list_unlent_spaces() const {
   return unlent;
 }
 
-std::vector<Space> SpacePool::list_available_spaces() const {
+Space SpacePool::get_loan_limit(int shard_id) const {
+  const std::vector<Space> available = list_available_spaces();
+  if (available[shard_id].covers(kMaxOverdraftLoan) ||
+      std::ranges::none_of(available, [](const Space& space) {
+        return space.covers(make_capacity(kBytesPerInode));
+      })) {
+    return available[shard_id];
+  }
+  return get_maximum(
+      available[shard_id],
+      get_minimum(kMaxOverdraftLoan, list_available_spaces(/*includes_overdraft=*/true)[shard_id]));
+}
+
+std::vector<Space> SpacePool::list_available_spaces(bool includes_overdraft) const {
   Space cluster_unlent = make_capacity(get_configured_capacity_bytes());
   for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
     cluster_unlent = cluster_unlent - get_allowance(shard_id);
   }
-  const std::vector<Space> unlent = list_unlent_spaces();
+  const std::vector<Space> unlent = list_unlent_spaces(includes_overdraft);
   std::vector<Space> available(cluster_map_.shards_size(), cluster_unlent);
   for (int shard_id = 0; shard_id < cluster_map_.shards_size(); ++shard_id) {
     for (const ServerId server_id : list_host_ids(cluster_map_.shards(shard_id))) {

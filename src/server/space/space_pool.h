@@ -29,6 +29,8 @@ constexpr Space get_speculative_share(const Space& available) {
 
 // Lends allowances to shards. Their sum never exceeds the cluster's capacity, nor on any server the
 // capacity that the server has reported. A moving shard counts on its old and its new servers.
+// The exception is a small overdraft on a full server while another shard has space, because a new
+// object needs an entry on the shard of its directory.
 class SpacePool {
  public:
   // Both references must outlive this object.
@@ -42,6 +44,8 @@ class SpacePool {
   void set_used_bytes(ShardId shard_id, uint64_t used_bytes) { used_bytes_[shard_id] = used_bytes; }
   // Whether the server could hold the shard's allowance beside those of the shards that it hosts.
   [[nodiscard]] bool has_capacity(ServerId server_id, ShardId shard_id) const;
+  // Whether has_capacity may become true once the shards have returned their unused allowances.
+  [[nodiscard]] bool has_capacity_for_used_bytes(ServerId server_id, ShardId shard_id) const;
   // The open shards on which new objects should be created, in ascending order.
   [[nodiscard]] std::vector<ShardId> list_creation_shards() const;
   // The size that the shards reach if new objects are created on list_creation_shards(). It
@@ -54,9 +58,11 @@ class SpacePool {
   // Of the open shards.
   [[nodiscard]] std::vector<ShardFill> list_shard_fills() const;
   // Indexed by server_id.
-  [[nodiscard]] std::vector<Space> list_unlent_spaces() const;
+  [[nodiscard]] std::vector<Space> list_unlent_spaces(bool includes_overdraft = false) const;
   // What the pool could still lend to each shard, if it lent nothing to the others.
-  [[nodiscard]] std::vector<Space> list_available_spaces() const;
+  [[nodiscard]] std::vector<Space> list_available_spaces(bool includes_overdraft = false) const;
+  // The largest loan that the shard can require now.
+  [[nodiscard]] Space get_loan_limit(int shard_id) const;
 
   storage::RecordStore& records_;
   const proto::ClusterMap& cluster_map_;
