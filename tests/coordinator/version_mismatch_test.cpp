@@ -102,5 +102,20 @@ TEST_P(VersionMismatch, InAPendingMutationFailsItsCallAndKeepsLaterSaves) {
   EXPECT_EQ(reader.read_file("/d/saved"), "content");
 }
 
+TEST_P(VersionMismatch, OnlyInABatchIsRepairedFromTheEdges) {
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d", {.client = {.home_shard_id = GetParam()}});
+  ASSERT_OK(writer.create_file("/d/saved", "content"));
+  ASSERT_OK(writer.save_mutations());
+  cluster.run_for(100ms);
+  plant_version_mismatch(cluster, writer.get_status().accepted_sequence,
+                         writer.get_attributes("/d")->inode_id);
+  const SessionId session_id = writer.get_status().session_id;
+
+  ASSERT_OK(writer.flush_mutations());
+  EXPECT_NE(writer.get_status().session_id, session_id);
+  EXPECT_EQ(cluster.add_client().read_file("/d/saved"), "content");
+}
+
 }  // namespace
 }  // namespace epochfs::server
