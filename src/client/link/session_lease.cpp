@@ -56,7 +56,8 @@ proto::Message SessionLease::make_renewal() const {
 void SessionLease::probe_coordinator() {
   // The coordinator may have received one more renewal than it has confirmed.
   const TimePoint expiry_time =
-      last_confirmed_time_ + get_renewal_interval(lease_duration_) +
+      std::max(last_confirmed_time_, context_.link.get_transfer_probe_time()) +
+      get_renewal_interval(lease_duration_) +
       get_session_timeout(lease_duration_, context_.clock.get_min_round_trip());
   if (!is_invalidated_ && context_.runtime.get_time() < expiry_time) {
     context_.link.send_probe(make_renewal());

@@ -22,6 +22,8 @@ constexpr Duration kBulkIdleTimeout = std::chrono::seconds(20);
 // An attempt to connect may take this many times as long as a probe. On a link with much jitter,
 // one handshake can take three times as long as another.
 constexpr int kAttemptDurationFactor = 4;
+// More than a handshake and keepalives.
+constexpr uint64_t kMinTransferBytes = 4 * kKiB;
 constexpr uint64_t kFailuresPerBootstrapRequest = 4;
 // A follower relays once the leader has been named in vain for this long, and this often. A leader
 // that is merely busy with handshakes must not cause that.
@@ -115,6 +117,10 @@ uint64_t ShardLink::get_received_bytes() const {
   return size_bytes;
 }
 
+uint64_t ShardLink::get_control_bytes() const {
+  return lanes_.empty() ? 0 : lanes_.front().connection->get_received_bytes();
+}
+
 void ShardLink::send_probe(proto::Message request) {
   if (!probe_target_id_) {
     return;
@@ -124,8 +130,16 @@ void ShardLink::send_probe(proto::Message request) {
       *probe_connections_.emplace_back(connect_to_server(*probe_target_id_, false));
   connection.set_handlers({
       .on_message =
-          [this, server_id = *probe_target_id_,
+          [this, server_id = *probe_target_id_, initial_bytes = get_control_bytes(),
            send_time = runtime_.get_time()](const proto::Message& reply) {
+            // The renewal waits behind a large reply, whose transfer a reconnection would restart.
+            if (!reply.has_not_leader() &&
+                get_control_bytes() >= initial_bytes + kMinTransferBytes) {
+              PROBE("client.probe_beside_transfer");
+              transfer_probe_time_ = send_time;
+              probe_connections_.clear();
+              return;
+            }
             // The attempt that an earlier answer has started is not stalled merely because this
             // probe overtook it.
             const TimePoint now = runtime_.get_time();
