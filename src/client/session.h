@@ -9,6 +9,7 @@
 #include "client/cache/block_fetcher.h"
 #include "client/cache/object_cache.h"
 #include "client/cache/office_publisher.h"
+#include "client/epoch/access_grant_log.h"
 #include "client/epoch/epoch_pipeline.h"
 #include "client/epoch/pending_mutations.h"
 #include "client/lease/inode_allocator.h"
@@ -59,6 +60,13 @@ struct Session {
 
   // Fills in the fields that describe the session.
   void add_status(ClientStatus& status) const;
+  // Reports that the current mutation may let a user reach `inode`.
+  void record_access_grant(const Inode& inode) {
+    if (inode.is_directory()) {
+      access_grants.record_grant(inode.inode_id, pipeline.get_accepted_sequence(),
+                                 pipeline.get_committed_sequence());
+    }
+  }
   void record_path(InodeId child_id, Key entry_key) const {
     if (rights.is_restricted()) {
       paths.record_entry(child_id, entry_key);
@@ -74,6 +82,7 @@ struct Session {
   BlockCache blocks;
   ObjectCache cache;
   EpochPipeline pipeline;
+  AccessGrantLog access_grants;
   ShardRequester requester;
   PendingMutations pending_mutations;
   LeaseAcquirer acquirer;

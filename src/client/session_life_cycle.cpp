@@ -21,6 +21,25 @@ namespace {
 constexpr size_t kMaxLoggedPathCount = 100;
 constexpr const char* kExpiryReason = "the session's lease expired";
 
+// Returns nothing if `lost` has changed no permissions or links. A directory whose permissions were
+// only tightened is left out, because a revocation detaches the mounts beneath it.
+std::optional<absl::btree_set<InodeId>> select_revoked_objects(
+    const proto::ChangeSet& lost, const absl::btree_set<InodeId>& granted_directory_ids) {
+  bool has_access_change = false;
+  absl::btree_set<InodeId> inode_ids;
+  for (const proto::ObjectChange& change : lost.objects()) {
+    if (!change.has_access() || !change.has_expected_version()) {
+      continue;
+    }
+    has_access_change = true;
+    if (change.access().type() != proto::FILE_TYPE_DIRECTORY ||
+        granted_directory_ids.contains(change.inode_id())) {
+      inode_ids.insert(change.inode_id());
+    }
+  }
+  return has_access_change ? std::optional(std::move(inode_ids)) : std::nullopt;
+}
+
 }  // namespace
 
 SessionLifeCycle::SessionLifeCycle(Runtime& runtime, ClientOptions options,
@@ -296,9 +315,9 @@ void SessionLifeCycle::release_session(Sequence committed_sequence) {
   }
   operations_.retry_operations();
   invalidate_upper_cache(lifetime_.guard_callback([this] {
-    if (const auto inode_ids = std::exchange(discarded_access_ids_, {});
-        !inode_ids.empty() && callbacks_.on_access_discarded) {
-      callbacks_.on_access_discarded(inode_ids);
+    if (const auto inode_ids = std::exchange(discarded_access_ids_, std::nullopt);
+        inode_ids && callbacks_.on_access_discarded) {
+      callbacks_.on_access_discarded(*inode_ids);
     }
     if (!gate_.is_shutting_down && !history_loss_) {
       open_session();
@@ -321,11 +340,8 @@ void SessionLifeCycle::record_discarded_epochs(Sequence committed_sequence) {
   spdlog::error("{}; first paths: {}", message,
                 std::span(report.paths).first(std::min(report.paths.size(), kMaxLoggedPathCount)));
   gate_.discarded_changes.emplace(lost, message);
-  for (const proto::ObjectChange& change : lost.objects()) {
-    if (change.has_access() && change.has_expected_version()) {
-      discarded_access_ids_.insert(change.inode_id());
-    }
-  }
+  discarded_access_ids_ = select_revoked_objects(
+      lost, session_->access_grants.list_directories_after(committed_sequence));
   discarded_ = std::move(report);
   ++discard_count_;
 }

@@ -91,7 +91,7 @@ class SessionLifeCycle {
   bool is_epoch_rejected_ = false;
   bool is_recovery_cancelled_ = false;
   std::optional<DiscardedEpochs> discarded_;
-  absl::btree_set<InodeId> discarded_access_ids_;  // For the next `on_access_discarded`.
+  std::optional<absl::btree_set<InodeId>> discarded_access_ids_;  // For `on_access_discarded`.
   std::atomic<uint64_t> discard_count_ = 0;
   uint64_t store_discard_count_ = 0;
   absl::btree_set<uint64_t> lost_lock_handles_;

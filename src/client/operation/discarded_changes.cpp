@@ -15,6 +15,11 @@ std::string_view get_acl_value(const proto::Access& access) {
 
 }  // namespace
 
+bool may_grant_more(const proto::Access& access, const proto::Access& other) {
+  return (access.mode() & ~other.mode()) != 0 || access.user_id() != other.user_id() ||
+         access.group_id() != other.group_id() || get_acl_value(access) != get_acl_value(other);
+}
+
 DiscardedChanges::DiscardedChanges(const proto::ChangeSet& lost, std::string message)
     : error_{std::errc::io_error, std::move(message)} {
   for (const proto::ObjectChange& change : lost.objects()) {
@@ -29,13 +34,7 @@ DiscardedChanges::DiscardedChanges(const proto::ChangeSet& lost, std::string mes
 
 bool DiscardedChanges::has_lost_permission(const Inode& inode) const {
   const auto element = accesses_.find(inode.inode_id);
-  if (element == accesses_.end()) {
-    return false;
-  }
-  const proto::Access& lost = element->second;
-  return (lost.mode() & ~inode.access.mode()) != 0 || lost.user_id() != inode.access.user_id() ||
-         lost.group_id() != inode.access.group_id() ||
-         get_acl_value(lost) != get_acl_value(inode.access);
+  return element != accesses_.end() && may_grant_more(element->second, inode.access);
 }
 
 }  // namespace epochfs::client

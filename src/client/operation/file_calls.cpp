@@ -62,6 +62,9 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   Mutation mutation = begin_mutation(check, costs);
   mutation.change_status(*inode);
   if (is_access_changed) {
+    if (may_grant_more(access, inode->access)) {
+      session_->record_access_grant(*inode);
+    }
     inode->access = std::move(access);
     mutation.change_access(*inode);
   }

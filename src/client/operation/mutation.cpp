@@ -121,6 +121,7 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
   }
   change_content(parent);
   change_access(child);
+  session_.record_access_grant(child);
 }
 
 void Mutation::destroy_if_unused(Inode& inode) {

@@ -1,5 +1,6 @@
 #include "fuse/coherence/recalled_ancestors.h"
 
+#include <algorithm>
 #include <chrono>
 
 namespace epochfs::fuse {
@@ -10,14 +11,20 @@ constexpr Duration kMaxPreemptionDuration = std::chrono::seconds(10);
 
 }  // namespace
 
-void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id) {
-  const bool has_moved = had_other_parent(directory_id, parent_id);
-  directories_[directory_id] = {.parent_id = has_moved ? 0 : parent_id};
+void RecalledAncestors::add_directory(InodeId directory_id, const FormerState& state) {
+  Directory& directory = directories_[directory_id];
+  directory.check_sequences.clear();
+  directory.precedes_idle_time = false;
+  if (std::ranges::count(directory.former_states, state) == 0) {
+    directory.former_states.push_back(state);
+  }
 }
 
-bool RecalledAncestors::had_other_parent(InodeId directory_id, InodeId parent_id) const {
+std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_former_states(
+    InodeId directory_id) const {
   const auto directory = directories_.find(directory_id);
-  return directory != directories_.end() && directory->second.parent_id != parent_id;
+  return directory == directories_.end() ? std::vector<FormerState>()
+                                         : directory->second.former_states;
 }
 
 void RecalledAncestors::record_idle_time(TimePoint time) {

@@ -5,8 +5,10 @@
 
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "base/units.h"
+#include "fuse/coherence/kernel.h"
 #include "model/identifiers.h"
 
 namespace epochfs::fuse {
@@ -19,10 +21,18 @@ class RecalledAncestors {
   // A thread id and a user id. Threads that the daemon cannot see all have the thread id 0.
   using CallerId = std::pair<pid_t, uint32_t>;
 
-  // Reports a recall of the access key of a directory, whose dentry is in `parent_id`.
-  void add_directory(InodeId directory_id, InodeId parent_id);
-  // Whether a walk may have reached the directory through another parent than `parent_id`.
-  [[nodiscard]] bool had_other_parent(InodeId directory_id, InodeId parent_id) const;
+  // What a walk may have seen of a directory.
+  struct FormerState {
+    InodeId parent_id = 0;  // 0 for the root.
+    KernelAttributes attributes;
+    uint32_t acl_hash = 0;
+
+    friend bool operator==(const FormerState&, const FormerState&) = default;
+  };
+
+  // Reports a recall of the access key of a directory.
+  void add_directory(InodeId directory_id, const FormerState& state);
+  [[nodiscard]] std::vector<FormerState> list_former_states(InodeId directory_id) const;
   // Reports that no request waits. A walk that starts before such a time ends soon after it, or
   // sends a request.
   void record_idle_time(TimePoint time);
@@ -35,7 +45,7 @@ class RecalledAncestors {
 
  private:
   struct Directory {
-    InodeId parent_id = 0;  // 0 for several.
+    std::vector<FormerState> former_states;
     absl::flat_hash_map<CallerId, uint64_t> check_sequences;
     bool precedes_idle_time = false;
   };

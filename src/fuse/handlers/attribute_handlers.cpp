@@ -38,6 +38,8 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
           FuseRequest& request, client::Operation& operation) -> Result<void> {
         if (file_handle) {
           RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
+        } else {
+          RETURN_IF_ERROR(recheck_read_path(request, operation, inode_id));
         }
         ASSIGN_OR_RETURN(const AttributeReply reply,
                          adapter.get_coherence().get_attributes(request, operation, inode_id,

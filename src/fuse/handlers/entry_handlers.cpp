@@ -44,6 +44,10 @@ Result<void> recheck_entry(FuseRequest& request, client::Operation& operation,
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(entry.parent_id));
   if (has_changed || has_access_changed(request, entry.parent_id, *parent)) {
     RETURN_IF_ERROR(request.caller.check_sticky_bit(*parent, child));
+    if ((parent->mode() & S_ISVTX) != 0 && parent->user_id() != 0 && child.user_id() != 0) {
+      RETURN_IF_ERROR(confirm_owner_rights(request, entry.parent_id, *parent));
+      RETURN_IF_ERROR(confirm_owner_rights(request, entry.child->inode_id, child));
+    }
   }
   const bool changes_parent = entry.new_parent_id != 0 && entry.new_parent_id != entry.parent_id;
   if (has_changed && changes_parent && child.type() == proto::FILE_TYPE_DIRECTORY) {

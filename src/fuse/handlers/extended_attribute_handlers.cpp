@@ -9,6 +9,7 @@
 
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/path_rechecks.h"
 #include "model/attribute_namespace.h"
 #include "model/credential_rights.h"
 #include "model/posix_acl.h"
@@ -60,7 +61,9 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
         ASSIGN_OR_RETURN(const proto::Access* access,
                          get_checked_access(request, operation,
                                             coherence.resolve_placeholder(inode_id), name, R_OK));
-        if (is_acl_name(name)) {
+        if (name.starts_with(kUserPrefix)) {
+          RETURN_IF_ERROR(recheck_read_path(request, operation, inode_id));
+        } else if (is_acl_name(name)) {
           RETURN_IF_ERROR(coherence.prepare_acl_reply(request, operation, inode_id, *access));
         } else if (name == kCapabilityName) {
           RETURN_IF_ERROR(coherence.confirm_owner(request, operation, inode_id));
@@ -80,6 +83,7 @@ void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_by
   get_adapter(handle).run_request(
       handle, [=](FuseRequest& request, client::Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+        RETURN_IF_ERROR(recheck_read_path(request, operation, inode_id));
         std::string names;
         for (const proto::ExtendedAttribute& attribute : access->extended_attributes()) {
           if (!attribute.name().starts_with(kTrustedPrefix) ||

@@ -168,8 +168,16 @@ void FuseAdapter::forget_inode(uint64_t node_id, uint64_t lookup_count) {
 // Coherence forgets a revoked inode at once, because none of its requests can fill a cache again.
 void FuseAdapter::revoke_subtrees(const absl::btree_set<InodeId>& top_ids) {
   absl::btree_set<InodeId> inode_ids = coherence_.get_inodes().list_subtree_ids(top_ids);
+  if (inode_ids.erase(coherence_.get_root_id()) != 0) {
+    listing_offsets_.revoke_root_handles();
+  }
   inode_ids.erase(kRootInodeId);
-  inode_ids.erase(coherence_.get_root_id());
+  // A store through an old mapping could rely on the lost tightening of any ancestor.
+  for (const auto& [file_handle, file] : open_files_) {
+    if (file.mode.is_mappable && !channel_.get_node_ids().is_revoked(file.node_id)) {
+      inode_ids.insert(file.inode_id);
+    }
+  }
   runner_->fail_requests_for_inodes(inode_ids, std::errc::io_error);
   for (const InodeId inode_id : inode_ids) {
     channel_.get_node_ids().revoke_node_id(inode_id);

@@ -73,9 +73,8 @@ Result<void> confirm_owner_rights(const FuseRequest& request, InodeId inode_id,
   if (!caller.is_root() || access.user_id() == 0 || inode == nullptr) {
     return {};
   }
-  const bool may_have_been_owner = inode->reported.user_id == 0 ||
-                                   inode->acl_sequence >= request.arrival_sequence ||
-                                   (inode->acl_sequence != 0 && !inode->are_permissions_confirmed);
+  const bool may_have_been_owner =
+      inode->reported.user_id == 0 || inode->acl_sequence >= request.arrival_sequence;
   return may_have_been_owner && !caller.is_inspectable() ? caller.make_unconfirmed_error()
                                                          : Result<void>();
 }
@@ -84,7 +83,9 @@ Result<client::InodeView> create_object(const FuseRequest& request, client::Oper
                                         InodeId parent_id, std::string_view name,
                                         client::CreateOptions options) {
   RETURN_IF_ERROR(recheck_access(request, operation, parent_id, W_OK | X_OK));
-  RETURN_IF_ERROR(recheck_paths(request, operation, {parent_id}));
+  if (options.type != proto::FILE_TYPE_SOCKET) {  // The kernel does not restart bind.
+    RETURN_IF_ERROR(recheck_paths(request, operation, {parent_id}));
+  }
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(parent_id));
   if (must_strip_set_group_id(request, parent_id, *parent, options)) {
     options.mode &= ~S_ISGID;

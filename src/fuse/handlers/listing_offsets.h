@@ -24,6 +24,11 @@ class ListingOffsets {
  public:
   [[nodiscard]] uint64_t open_handle() { return ++last_handle_; }
   void close_handle(uint64_t handle) { handles_.erase(handle); }
+  // The root of the mount keeps its node id after a discard, so its handles are revoked instead.
+  void revoke_root_handles() { last_revoked_handle_ = last_handle_; }
+  [[nodiscard]] bool is_root_handle_revoked(uint64_t handle) const {
+    return handle != 0 && handle <= last_revoked_handle_;
+  }
 
   // Returns the offset at which a listing continues after `entry`.
   [[nodiscard]] uint64_t get_next_offset(uint64_t handle, const client::EntryView& entry);
@@ -38,6 +43,7 @@ class ListingOffsets {
 
   absl::flat_hash_map<uint64_t, NamedOffsets> handles_;
   uint64_t last_handle_ = 0;
+  uint64_t last_revoked_handle_ = 0;
   uint64_t named_offset_count_ = 0;
 };
 

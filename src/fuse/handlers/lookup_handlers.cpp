@@ -131,6 +131,11 @@ void handle_listing(fuse_req_t handle, fuse_ino_t directory_id, size_t size_byte
         if (!cursor) {
           return tl::unexpected(cursor.error());
         }
+        if (directory_id == get_adapter(request.handle).get_coherence().get_root_id() &&
+            offsets.is_root_handle_revoked(directory_handle)) {
+          return make_error(std::errc::io_error,
+                            "a change of the root's permissions was discarded");
+        }
         operation.set_status_lease_optional(true);
         ListingBuilder builder(request, operation, directory_id, size_bytes, HasAttributes);
         RETURN_IF_ERROR(add_dot_entries(builder, operation, directory_id, offset));
@@ -173,9 +178,12 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         RETURN_IF_ERROR(
             recheck_access(request, operation, coherence.resolve_placeholder(parent_id), X_OK));
         RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
-        ASSIGN_OR_RETURN(const EntryReply reply,
+        ASSIGN_OR_RETURN(EntryReply reply,
                          coherence.look_up_entry(request, operation, parent_id, name));
         if (reply.child) {
+          if (has_unchecked_path(request, parent_id)) {
+            reply.attribute_timeout = Duration::zero();  // The next GETATTR checks the path.
+          }
           record_walk_step(request, *reply.child, /*is_lookup=*/true);
         }
         const fuse_entry_param entry = prepare_entry_reply(request, reply);

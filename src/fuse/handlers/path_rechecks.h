@@ -8,9 +8,8 @@
 
 // The kernel checks each directory of a path once, and the walk can then wait for leases while
 // another client closes or moves that directory. A request does not show whether its walk has
-// passed an ancestor or has started beneath it. So if an ancestor was recalled and the caller may
-// not search one of the present ancestors, the request fails with ESTALE, and the kernel walks the
-// path again.
+// passed an ancestor or has started beneath it. So if an ancestor has been closed to the caller, or
+// moved beneath a closed directory, the request fails with ESTALE, and the kernel walks again.
 
 namespace epochfs::fuse {
 
@@ -23,6 +22,11 @@ namespace epochfs::fuse {
 // Must precede the reply to a LOOKUP that has found `inode`, or to a GETATTR for it. The walk then
 // uses its present permissions.
 void record_walk_step(const FuseRequest& request, const client::InodeView& inode, bool is_lookup);
+// Whether the walk to `directory_id` may have passed a directory that was recalled since.
+[[nodiscard]] bool has_unchecked_path(const FuseRequest& request, InodeId directory_id);
+// For a request that only reads the inode, and may come from a descriptor.
+[[nodiscard]] Result<void> recheck_read_path(FuseRequest& request, client::Operation& operation,
+                                             InodeId inode_id);
 // For a LOOKUP.
 [[nodiscard]] Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operation,
                                                InodeId parent_id, std::string_view name);

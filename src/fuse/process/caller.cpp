@@ -51,11 +51,8 @@ Result<void> Caller::check_access(const proto::Access& access, uint32_t mask) co
 Result<void> Caller::check_sticky_bit(const proto::Access& parent,
                                       const proto::Access& child) const {
   if ((parent.mode() & S_ISVTX) == 0 || parent.user_id() == user_id_ ||
-      child.user_id() == user_id_) {
+      child.user_id() == user_id_ || has_capability_for(child, CAP_FOWNER)) {
     return {};
-  }
-  if (has_capability_for(child, CAP_FOWNER)) {
-    return is_inspectable() ? Result<void>() : make_unconfirmed_error();
   }
   return make_error(std::errc::operation_not_permitted,
                     "user_id={} owns neither the sticky directory nor its entry", user_id_);

@@ -20,7 +20,7 @@ namespace epochfs::fuse {
 //
 // A request names only one user and one group. The other groups and the capabilities come from
 // /proc. For a thread that cannot be inspected, only user 0 may have capabilities. If those or its
-// other groups would decide check_access or check_sticky_bit, the result is make_unconfirmed_error.
+// other groups would decide check_access, the result is make_unconfirmed_error.
 class Caller {
  public:
   Caller(uint32_t user_id, uint32_t group_id, pid_t thread_id)
