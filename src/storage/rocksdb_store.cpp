@@ -292,7 +292,8 @@ class RocksDbStore final : public DiskStore {
  private:
   // RocksDB stalls writes by the number of files, by which time their compaction may not fit.
   void wait_for_compactions(uint64_t write_bytes) {
-    if (!get_temporary_bytes_ || (unchecked_bytes_ += write_bytes) < kBacklogCheckIntervalBytes) {
+    unchecked_bytes_ += write_bytes;
+    if (!get_temporary_bytes_ || unchecked_bytes_ < kBacklogCheckIntervalBytes) {
       return;
     }
     unchecked_bytes_ = 0;
