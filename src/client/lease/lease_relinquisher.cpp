@@ -110,9 +110,9 @@ void LeaseRelinquisher::release_object(InodeId inode_id) {
 }
 
 void LeaseRelinquisher::handle_orphan_report(InodeId inode_id) {
-  // Under an exclusive lease, an uncommitted epoch destroys the object.
-  if (!references_.contains(inode_id) &&
-      !is_exclusive(cache_.get_mode({inode_id, kStatusPosition}))) {
+  // An exclusive lease may have arrived after the last reference was dropped. No epoch then
+  // destroys the object.
+  if (!references_.contains(inode_id)) {
     schedule_release(inode_id);
   }
 }
