@@ -252,9 +252,14 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   const bool is_head_kept = offset % kBlockBytes != 0;
   const bool is_tail_kept = end_offset % kBlockBytes != 0 && end_offset < file_bytes;
   if ((is_head_kept || is_tail_kept) && session_->rights.may_read(inode->access)) {
-    const BlockRun run{is_head_kept ? first_block_index : last_block_index,
-                       (is_tail_kept ? last_block_index : first_block_index) + 1};
-    RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
+    absl::InlinedVector<BlockRun, 2> runs;
+    if (is_head_kept) {
+      runs.push_back({first_block_index, first_block_index + 1});
+    }
+    if (is_tail_kept && (runs.empty() || last_block_index != first_block_index)) {
+      runs.push_back({last_block_index, last_block_index + 1});
+    }
+    RETURN_IF_ERROR(wait_for_blocks(*inode, runs));
   }
   // A block that is not cached counts as empty, but the reservation relies on its stored length.
   if (options.is_write_back && session_->rights.may_read(inode->access) &&
