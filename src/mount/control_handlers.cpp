@@ -66,11 +66,9 @@ void handle_status(const std::vector<std::string>& subdirectory_names, fuse::Fus
       names, [&adapter, names, status, includes_paths, root_index = subdirectory_names.size(),
               on_reply = std::move(on_reply)](const client::Inspection& inspection) {
         json report = encode_status(status, inspection, names, includes_paths);
-        report["kernel"] = {
-            {"inode_count", adapter.get_coherence().get_inodes().get_inode_count()},
-            {"name_count", adapter.get_coherence().get_inodes().get_name_count()},
-            {"delegated_request_count", adapter.get_channel().get_delegated_request_count()},
-            {"request_counts", adapter.get_channel().get_request_counts()}};
+        report["kernel"] = {{"inode_count", adapter.get_coherence().get_inodes().get_inode_count()},
+                            {"name_count", adapter.get_coherence().get_inodes().get_name_count()},
+                            {"request_counts", adapter.get_channel().get_request_counts()}};
         if (inspection.symlink && inspection.symlink->name_index >= root_index) {
           report["redirected_path"] =
               absl::CEscape(expand_symlink(names, root_index, *inspection.symlink).string());

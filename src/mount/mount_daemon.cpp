@@ -240,7 +240,6 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
   if (!options_.mount.subdirectory_names.empty()) {
     RETURN_IF_ERROR(select_subdirectory());
   }
-  channel_->use_delegations(adapter_->get_delegations());
   RETURN_IF_ERROR(
       channel_->mount_at(mount_path, adapter_.get(), adapter_->get_coherence().get_root_id()));
   ASSIGN_OR_RETURN(const system::MountEntry mount, system::find_epochfs_mount(mount_path));

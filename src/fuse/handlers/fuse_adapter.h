@@ -58,7 +58,6 @@ class FuseAdapter {
   [[nodiscard]] Coherence& get_coherence() { return coherence_; }
   [[nodiscard]] WriteBackQueue& get_write_back_queue() { return *write_back_queue_; }
   [[nodiscard]] ProcessChecks& get_process_checks() { return *process_checks_; }
-  [[nodiscard]] int get_delegations() { return 0; }
   [[nodiscard]] ListingOffsets& get_listing_offsets() { return listing_offsets_; }
   [[nodiscard]] RequestRunner& get_runner() { return *runner_; }
 

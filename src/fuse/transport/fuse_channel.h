@@ -67,9 +67,6 @@ class FuseChannel {
   // Aborts the connection and unmounts. Every request must have been answered.
   ~FuseChannel();
 
-  // Without effect. They are removed together with their callers in src/mount.
-  void use_delegations(int /*unused*/) {}
-  [[nodiscard]] uint64_t get_delegated_request_count() const { return 0; }
   // Mounts and starts serving. Handlers obtain `handler_context` from get_handler_context,
   // and receive `root_id` in place of FUSE_ROOT_ID.
   [[nodiscard]] Result<void> mount_at(const std::string& mount_path, void* handler_context,
@@ -105,7 +102,7 @@ class FuseChannel {
   [[nodiscard]] const MountLocator& get_locator() const { return locator_; }
 
   [[nodiscard]] static void* get_handler_context(fuse_req_t handle);
-  // Whether the OPEN, CREATE or WRITE that is being dispatched asks to clear set-id bits.
+  // Whether the direct WRITE that is being dispatched asks to clear set-id bits.
   [[nodiscard]] static bool must_clear_set_id_bits();
 
  private:
