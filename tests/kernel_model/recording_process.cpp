@@ -143,6 +143,7 @@ bool RecordingProcess::finish_call(Call call, const Result<Value>& result,
     const bool is_explained =
         !mount_.is_running() || (error == EINTR && thread.signal == Signal::kFatal) ||
         (error == ENOSPC && state_.may_lack_space && (is_mapping || !call.writes.empty())) ||
+        result.error().message == kUnannouncedWriteMessage ||
         result.error().message == kWriteBackErrorMessage ||  // See SimulatedMount::check_losses.
         ((error == EIO || error == ESTALE || is_mapping) &&
          mount_.has_failed_since(descriptor ? descriptor->open_instant : call.start)) ||
@@ -169,6 +170,20 @@ void RecordingProcess::record_data(Call& call, uint64_t first_index, std::string
     }
     machine_.scheduler.log_event("cell {} is {:x}", first_index + index, value);
     call.reads.push_back({{Kind::kContent, call.inode_id, first_index + index}, value});
+  }
+}
+
+void RecordingProcess::record_zeroed_ranges(const Call& call, Inode& inode) {
+  for (const ByteRange& zeroed : std::exchange(inode.zeroed_ranges, {})) {
+    PROBE("check.excluded_gap");
+    Call gap{.mount_index = call.mount_index,
+             .start = call.start,
+             .description = call.description,
+             .is_unordered = true};
+    for (uint64_t offset = zeroed.begin; offset < zeroed.end; offset += kCellBytes) {
+      gap.writes.push_back({{Kind::kContent, call.inode_id, offset / kCellBytes}, 0});
+    }
+    mount_.finish_call(std::move(gap));
   }
 }
 
@@ -400,6 +415,7 @@ bool RecordingProcess::write_cells(Descriptor& descriptor, const CellRange& rang
   }
   const Result<void> result = write_file(descriptor.file, range.first_index * kCellBytes, data);
   call.may_be_split = state_.may_lack_space || mount_.has_failed_since(call.start);
+  record_zeroed_ranges(call, descriptor.file.get_inode());
   descriptor.has_unsaved_writes |= result.has_value();
   return finish_call(std::move(call), result, {}, &descriptor);
 }

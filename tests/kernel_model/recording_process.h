@@ -88,6 +88,7 @@ class RecordingProcess {
   bool finish_call(Call call, const Result<Value>& result,
                    std::initializer_list<int> expected_errors = {},
                    const Descriptor* descriptor = nullptr);
+  void record_zeroed_ranges(const Call& call, Inode& inode);
   void record_data(Call& call, uint64_t first_index, std::string_view data);
 
   SimulatedMount& mount_;

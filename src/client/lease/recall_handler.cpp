@@ -161,14 +161,8 @@ void RecallHandler::write_back_upper_cache(RecallIterator pending) {
     stop_using_leases(pending);
     return;
   }
-  // A call that blocks the write-back must stop waiting for pins; see LeaseCheck.
-  bool has_reservation = false;
-  for (const KeyRange& range : ranges) {
-    session_.cache.visit_reserved_inodes(range, [&](const Inode&) { has_reservation = true; });
-  }
-  if (has_reservation) {
-    session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
-  }
+  // A call that blocks the write-back must stop waiting for pins and edge backing; see LeaseCheck.
+  session_.context.runtime.post_task(lifetime_.guard_callback(session_.retry_all_operations));
   pending->write_back_ranges = std::move(ranges);
 }
 

@@ -164,9 +164,11 @@ LeaseNeed LeaseCheck::make_exclusive_need(Key key, InodeId directory_id) {
   }
   const bool prefers_edge_backing = session_.pipeline.has_edges() && !changes_shared_object_;
   // Waiting once for an edge-backed lease costs the round trip that every save would cost without.
+  // But it would arrive only after a recall, which may be waiting for the rest of this write.
   const bool is_held =
       held_mode == proto::LEASE_MODE_EDGE_BACKED ||
-      (is_exclusive(held_mode) && !(prefers_edge_backing && should_request_backing(key.inode_id)));
+      (is_exclusive(held_mode) && !(prefers_edge_backing && should_request_backing(key.inode_id) &&
+                                    !session_.recalls.is_writing_back(key.inode_id)));
   is_edge_backed_ = is_edge_backed_ && survives_expiry(held_mode);
   return {make_key_range(key.inode_id, key.position),
           prefers_edge_backing ? proto::LEASE_MODE_EDGE_BACKED : proto::LEASE_MODE_EXCLUSIVE,

@@ -14,6 +14,11 @@ namespace {
 
 constexpr uint64_t kMaxErasedBytes = kMiB;
 
+std::optional<ByteRange> intersect_ranges(const ByteRange& first, const ByteRange& second) {
+  const ByteRange range{std::max(first.begin, second.begin), std::min(first.end, second.end)};
+  return range.begin < range.end ? std::optional(range) : std::nullopt;
+}
+
 }  // namespace
 
 Result<void> Coherence::allocate_range(Request& request, client::Operation& operation,
@@ -67,72 +72,145 @@ Result<std::shared_ptr<const Coherence::Punch>> Coherence::prepare_punch(
   }
   RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
   RETURN_IF_ERROR(exclude_pages(request, inode_id, range));
-  const uint64_t page_bytes = options_.page_bytes;
-  Punch punch{range, (range.begin + page_bytes - 1) / page_bytes * page_bytes};
-  const uint64_t end_offset =
-      std::min(range.end / page_bytes * page_bytes, punch.erased_offset + kMaxErasedBytes);
-  if (punch.erased_offset < end_offset &&
-      (inode->may_be_mapped ||
-       has_held_request(
-           inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; }))) {
-    ASSIGN_OR_RETURN(punch.erased_data, operation.read_data(inode_id, punch.erased_offset,
-                                                            end_offset - punch.erased_offset));
+  Punch punch{range};
+  if (inode->may_be_mapped || has_held_request(inode_id, [](const Request& other) {
+        return other.kind == RequestKind::kPageFill;
+      })) {
+    ASSIGN_OR_RETURN(punch.erased_data,
+                     operation.read_data(inode_id, range.begin,
+                                         std::min(range.end - range.begin, kMaxErasedBytes)));
   }
   return std::make_shared<const Punch>(std::move(punch));
 }
 
+const Coherence::Resize* Coherence::find_punch(const Request& request) const {
+  const auto entry = locked_resizes_.find(request.file_id);
+  return entry != locked_resizes_.end() && entry->second.punch &&
+                 intersect_ranges(request.range, entry->second.punch->range)
+             ? &entry->second
+             : nullptr;
+}
+
+// Postpones `request` until the punch sleeps, and returns whether it does so on a page.
+Result<bool> Coherence::is_punch_blocked(Request& request, const Resize& resize) {
+  const SystemCall call = kernel_.read_system_call(resize.thread_id);
+  // The first poll lets the earlier replies reach the kernel.
+  if (!std::exchange(request.follows_punch, true) || call.kind == SystemCallKind::kRunning) {
+    return poll_request(request);
+  }
+  return call.is_punching_pages;
+}
+
+// Succeeds once a blocked punch cannot have passed the partial page of `request`. It zeroes its
+// first page before its last, and then removes the others.
+Result<void> Coherence::follow_other_fills(Request& request, const Resize& resize) {
+  const ByteRange& range = resize.punch->range;
+  if (has_held_request(request.file_id, [&](const Request& other) {
+        const bool is_first_page = other.range.begin < range.begin &&
+                                   other.range.end - other.range.begin <= options_.page_bytes;
+        return &other != &request && other.kind == RequestKind::kPageFill && !is_first_page &&
+               intersect_ranges(other.range, range);
+      })) {
+    request.idle_poll_count = 0;
+  }
+  return follow_resize(request, request.file_id, resize);
+}
+
 // The last step of a fill with `data`. A store that follows a load of the hole must not be removed,
 // so the fill waits until the punch has returned. If the punch sleeps on a fill, one page at a time
-// gets its previous content instead, so that its stores precede the punch. Either the kernel
-// removes that page, or the daemon does while the punch still sleeps.
+// gets its previous content instead, so that its stores precede the punch. Either the kernel clears
+// that page, or the daemon drops it while the punch still sleeps.
 Result<void> Coherence::fill_during_punch(Request& fill, std::string& data) {
   const InodeId inode_id = fill.file_id;
-  const auto entry = locked_resizes_.find(inode_id);
-  const Punch* punch = entry == locked_resizes_.end() ? nullptr : entry->second.punch.get();
-  if (punch == nullptr || fill.range.end <= punch->range.begin ||
-      punch->range.end <= fill.range.begin) {
+  const Resize* resize = find_punch(fill);
+  if (resize == nullptr) {
     return {};
   }
-  const SystemCall call = kernel_.read_system_call(entry->second.thread_id);
-  // The first poll lets the earlier replies reach the kernel.
-  if (!std::exchange(fill.follows_punch, true) || call.kind == SystemCallKind::kRunning) {
-    return poll_request(fill);
+  ASSIGN_OR_RETURN(const bool is_blocked, is_punch_blocked(fill, *resize));
+  if (!is_blocked) {
+    return follow_resize(fill, inode_id, *resize);
   }
-  if (!call.is_punching_pages) {
-    return follow_resize(fill, inode_id, entry->second);
+  const Punch& punch = *resize->punch;
+  const std::optional<ByteRange> part =
+      intersect_ranges({fill.range.begin, fill.range.begin + data.size()},
+                       {punch.range.begin, punch.range.begin + punch.erased_data.size()});
+  const bool is_read_ahead = fill.range.end - fill.range.begin > options_.page_bytes;
+  const bool is_partial = fill.range.begin < punch.range.begin || punch.range.end < fill.range.end;
+  if (part && is_partial && !is_read_ahead) {
+    RETURN_IF_ERROR(follow_other_fills(fill, *resize));
   }
-  if (fill.range.end - fill.range.begin > options_.page_bytes) {
+  for (const RequestPointer& other : activities_.at(inode_id).held_requests) {
+    other->idle_poll_count = 0;  // The punch may proceed.
+  }
+  if (is_read_ahead) {
     return make_error(std::errc::interrupted, "a read-ahead of inode_id={} blocks a hole punch",
                       inode_id);
   }
-  if (const uint64_t offset = fill.range.begin - punch->erased_offset;
-      offset < punch->erased_data.size()) {
-    PROBE("fuse.fill_precedes_punch");
-    punch->erased_data.copy(data.data(), data.size(), offset);
-    activities_.at(inode_id).erased_page = fill.range;
-    post_task([this, inode_id, range = fill.range] {
-      drop_pages(inode_id, range, [this, inode_id] {
-        activities_.at(inode_id).erased_page.reset();
-        update_activity(inode_id);
-      });
-    });
+  if (!part) {
+    return {};
   }
+  PROBE("fuse.fill_precedes_punch");
+  punch.erased_data.copy(&data[part->begin - fill.range.begin], part->end - part->begin,
+                         part->begin - punch.range.begin);
+  if (is_partial) {
+    kernel_.pass_inode_lock(
+        inode_id, [this, inode_id, entry = unzeroed_ranges_.emplace(inode_id, *part)] {
+          kernel_.invalidate_pages(inode_id, {}, /*may_be_dirty=*/true, {},
+                                   [this, entry] { unzeroed_ranges_.erase(entry); });
+        });
+    return {};
+  }
+  activities_.at(inode_id).erased_page = fill.range;
+  post_task([this, inode_id, range = fill.range] {
+    drop_pages(inode_id, range, [this, inode_id] {
+      activities_.at(inode_id).erased_page.reset();
+      update_activity(inode_id);
+    });
+  });
   return {};
 }
 
-// Returns `data` with zeros in place of the page that fill_during_punch has filled, if it has that.
-std::optional<std::string> Coherence::clear_erased_page(const Request& write_back,
-                                                        std::string_view data) {
+// Finds the parts of an arriving write-back to which fill_during_punch has given erased data.
+void Coherence::find_punched_parts(Request& write_back) {
+  for (auto [entry, end] = unzeroed_ranges_.equal_range(write_back.file_id); entry != end;
+       ++entry) {
+    if (const std::optional<ByteRange> part = intersect_ranges(entry->second, write_back.range)) {
+      write_back.punched_parts.push_back({*part});
+    }
+  }
   const Activity* activity = find_activity(write_back.file_id);
-  if (activity == nullptr || !activity->erased_page) {
-    return std::nullopt;
+  if (const auto part = activity != nullptr && activity->erased_page
+                            ? intersect_ranges(*activity->erased_page, write_back.range)
+                            : std::nullopt) {
+    write_back.punched_parts.push_back({*part, std::string(part->end - part->begin, '\0')});
   }
-  const uint64_t offset = activity->erased_page->begin - write_back.range.begin;
-  if (offset >= data.size()) {
-    return std::nullopt;
+}
+
+// Returns `data` with the effect of the punch. Once the kernel has zeroed a partial page, that page
+// has the right content, because no store can change it during its write-back.
+Result<std::string> Coherence::apply_punched_parts(Request& write_back, std::string_view data) {
+  std::string result(data);
+  for (PunchedPart& part : write_back.punched_parts) {
+    const uint64_t size_bytes = part.range.end - part.range.begin;
+    if (const Resize* resize = part.data ? nullptr : find_punch(write_back)) {
+      ASSIGN_OR_RETURN(const bool is_blocked, is_punch_blocked(write_back, *resize));
+      if (is_blocked) {
+        RETURN_IF_ERROR(follow_other_fills(write_back, *resize));
+        part.data.emplace(size_bytes, '\0');
+      }
+    }
+    if (!part.data) {
+      kernel_.read_cached_data(
+          write_back.file_id, part.range, {},
+          [&part, size_bytes, resume = make_resume_task(write_back)](const std::string& cached) {
+            part.data.emplace(cached).resize(size_bytes);
+            resume();
+          });
+      return tl::unexpected(Error{kPostponed});
+    }
+    result.replace(part.range.begin - write_back.range.begin, size_bytes, *part.data);
   }
-  const uint64_t size_bytes = std::min(options_.page_bytes, data.size() - offset);
-  return std::string(data).replace(offset, size_bytes, size_bytes, '\0');
+  return result;
 }
 
 }  // namespace epochfs::fuse

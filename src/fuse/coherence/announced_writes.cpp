@@ -60,6 +60,11 @@ Result<void> Coherence::classify_announcement(Request& request, InodeId inode_id
     request.data_change = call.data_change;
     if (call.data_change == DataChange::kAtOffset || call.data_change == DataChange::kAppend) {
       record_lock_holder(request, inode_id);
+    } else if (call.data_change == DataChange::kUnknown) {
+      request.file_id = inode_id;
+      if (request.is_held) {
+        track_request(request);
+      }
     }
   }
   return {};
@@ -234,7 +239,12 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
     watch_announced_write(view.inode_id);
     RETURN_IF_ERROR(follow_resize(request, view.inode_id, write));
   }
-  return write.is_applied ? Result<void>() : follow_page_truncation(request, write, view);
+  // An unknown call that waits may hold the lock, so that an earlier announcement cannot end.
+  const bool may_be_obsolete = has_held_request(view.inode_id, [](const Request& other) {
+    return other.data_change == DataChange::kUnknown;
+  });
+  return write.is_applied || may_be_obsolete ? Result<void>()
+                                             : follow_page_truncation(request, write, view);
 }
 
 }  // namespace epochfs::fuse

@@ -61,6 +61,9 @@ void Coherence::start_request(Request& request) {
     });
   }
   end_previous_resizes(request);
+  if (request.kind == RequestKind::kWriteBack) {
+    find_punched_parts(request);
+  }
 }
 
 void Coherence::hold_request(Request& request) {

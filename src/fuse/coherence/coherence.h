@@ -299,8 +299,7 @@ class Coherence final : public client::UpperCache {
   // A fallocate that zeroes a range of a file with mappings.
   struct Punch {
     ByteRange range;
-    uint64_t erased_offset = 0;
-    std::string erased_data;  // The previous content of some whole pages in `range`.
+    std::string erased_data;  // The previous content of the start of `range`.
   };
 
   // A system call that may still change the kernel's size or truncate its pages; see resizes.cpp.
@@ -315,6 +314,9 @@ class Coherence final : public client::UpperCache {
     bool has_lost_session = false;            // Its request may then wait for a lease again.
     std::optional<KernelAttributes> attributes;  // In the reply to a SETATTR.
     bool is_misplaced = false;                   // It is an announced append at an outdated size.
+    uint64_t probed_sequence = 0;                // `request_sequence` at the last probe.
+    // The size of the file after the last request, if that may be a part of a longer append.
+    std::optional<uint64_t> append_end_offset;
     std::shared_ptr<const Punch> punch;
     uint64_t stall_sequence = 0;  // The drains that started before this no longer wait for it.
   };
@@ -412,7 +414,7 @@ class Coherence final : public client::UpperCache {
                                                   Duration lease_timeout);
 
   // refreshes.cpp
-  Result<void> open_unreachable_inode(Request& request, InodeId inode_id);
+  Result<void> open_unreachable_inode(Request& request, InodeId inode_id, bool has_file_handle);
   Result<void> confirm_attributes(Request& request, const client::InodeView& view,
                                   bool has_file_handle = false);
   [[nodiscard]] bool is_shrink_blocked(InodeId inode_id);
@@ -499,6 +501,7 @@ class Coherence final : public client::UpperCache {
 
   // writes.cpp
   void record_failed_write(InodeId inode_id);
+  Result<void> check_append_continuity(Request& request, client::Operation& operation);
   Result<void> prepare_direct_write(Request& request, const KernelInode& inode, bool is_append);
   Result<void> prepare_cached_write(Request& request, client::Operation& operation,
                                     std::string_view data);
@@ -530,8 +533,11 @@ class Coherence final : public client::UpperCache {
   Result<std::shared_ptr<const Punch>> prepare_punch(Request& request, client::Operation& operation,
                                                      const ByteRange& range);
   Result<void> fill_during_punch(Request& fill, std::string& data);
-  [[nodiscard]] std::optional<std::string> clear_erased_page(const Request& write_back,
-                                                             std::string_view data);
+  [[nodiscard]] const Resize* find_punch(const Request& request) const;
+  Result<bool> is_punch_blocked(Request& request, const Resize& resize);
+  Result<void> follow_other_fills(Request& request, const Resize& resize);
+  void find_punched_parts(Request& write_back);
+  Result<std::string> apply_punched_parts(Request& write_back, std::string_view data);
 
   // resizes.cpp
   void track_locked_resize(const Request& request, uint64_t size_bytes);
@@ -596,7 +602,8 @@ class Coherence final : public client::UpperCache {
   Resizes refresh_resizes_;
   Resizes announced_writes_;  // `is_applied` tells that the call has sent its WRITE or FALLOCATE.
   absl::flat_hash_map<InodeId, AppendState> append_states_;
-  uint64_t mapped_file_count_ = 0;  // The inodes with `may_be_mapped`.
+  std::multimap<InodeId, ByteRange> unzeroed_ranges_;  // See fill_during_punch.
+  uint64_t mapped_file_count_ = 0;                     // The inodes with `may_be_mapped`.
   // The files that were open when their status was recalled, with `size_poll_count_` at that time.
   absl::btree_map<InodeId, uint64_t> unleased_files_;
   uint64_t size_poll_count_ = 0;

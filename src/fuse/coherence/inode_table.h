@@ -63,6 +63,7 @@ struct KernelInode {
   bool has_refreshed_size = false;   // The next WRITE may have its offset from an earlier size.
   bool has_pages = false;            // It may have pages that no invalidation in progress covers.
   bool has_refused_pages = false;    // The client could not reserve some of its pages.
+  bool lacks_space = false;          // The last such refusal was ENOSPC.
   bool has_recalled_name = false;
   bool may_be_mapped = false;  // It has had a page since it became mappable.
 };

@@ -120,6 +120,7 @@ Result<void> Coherence::prepare_fill(Request& request, client::Operation& operat
       return result;
     }
     PROBE("fuse.page_reservation_refused");
+    inode.lacks_space = result.error().code == std::errc::no_space_on_device;
     if (!inode.has_refused_pages) {
       spdlog::warn("cannot reserve pages of inode_id={}, so its mappings receive SIGBUS: {}",
                    request.file_id, result.error().message);

@@ -29,9 +29,13 @@ constexpr Duration kPathTimeout = std::chrono::seconds(1);
 
 // Without root, a refresh needs a descriptor. Opening the path can wait for the lock of a
 // directory, so a caller that may hold one waits for at most kPathTimeout.
-Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_id) {
+Result<void> Coherence::open_unreachable_inode(Request& request, InodeId inode_id,
+                                               bool has_file_handle) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  const bool needs_smaller_size =
+      has_file_handle && inode != nullptr && !inode->is_size_confirmed && inode->has_shrunk;
   if (request.ignored_refresh_count != kRefreshImpossible || request.close_path ||
-      !has_uncertain_access(inode_id)) {
+      !(needs_smaller_size || has_uncertain_access(inode_id))) {
     return {};
   }
   ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
@@ -123,6 +127,15 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
   }
   Activity* activity = find_activity(inode_id);
   if (request.ignored_refresh_count == kRefreshImpossible) {
+    // The refresh has not raised the size of a closed file, and an open may follow this reply.
+    if (!inode->is_size_confirmed && inode->reported.size_bytes > inode->min_size_bytes &&
+        !may_be_open(*inode) &&
+        (is_raising_size(inode_id) || !std::exchange(request.has_raised_size, true))) {
+      if (!is_raising_size(inode_id)) {
+        raise_size(inode_id, inode->reported.size_bytes, [] {});
+      }
+      return postpone_request(request, activities_.at(inode_id).waiters);
+    }
     // A lookup or a stat needs no copy of the size, so the kernel may ignore its reply.
     if (request.kind == RequestKind::kOther && !has_file_handle &&
         inode->are_permissions_confirmed && !replies_.contains(inode->last_thread_id) &&

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <system_error>
 #include <vector>
 
@@ -37,6 +38,12 @@ struct RequestArguments {
   bool is_truncation = false;
 };
 
+// A part of a write-back that a hole punch may have overtaken.
+struct PunchedPart {
+  ByteRange range;
+  std::optional<std::string> data;  // Its content after the punch, once that is known.
+};
+
 // What Coherence knows about one kernel request. It must be owned by a shared_ptr.
 struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   [[nodiscard]] bool delays_write_back() const {
@@ -55,6 +62,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   uint64_t lost_stores_end_offset = 0;
   // The inodes that this removal or rename changes either only in the kernel or only in the client.
   std::vector<InodeId> misapplied_inode_ids;
+  std::vector<PunchedPart> punched_parts;
   std::function<void()> close_path;   // Set if the daemon has opened the inode for this request.
   bool is_held = false;               // It was not answered in its first attempt.
   bool is_tracked = false;            // It is listed with the activity of `file_id`.
@@ -68,6 +76,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   std::optional<bool> is_last_name;  // Of this LOOKUP, in the paths of its call.
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
+  bool has_raised_size = false;  // After its refresh was impossible.
   bool follows_refresh = false;  // The kernel may then ignore the attributes in its reply.
   uint16_t idle_poll_count = 0;  // See follow_resize.
   bool blocks_resize = false;    // It no longer waits for a resize, which is stalled.

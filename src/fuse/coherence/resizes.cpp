@@ -168,7 +168,8 @@ bool Coherence::may_progress(InodeId inode_id, const Resize& resize) {
     if (request.arrival_sequence == resize.request_sequence) {
       return !resize.has_lost_session && (resize.is_applied || request.is_loading);
     }
-    return request.is_loading || (request.kind == RequestKind::kWriteBack && is_reserved);
+    return request.is_loading ||
+           (request.kind == RequestKind::kWriteBack && is_reserved && !request.follows_punch);
   };
   return is_raising_size(inode_id) || has_held_request(inode_id, is_independent) ||
          (kernel_.is_own_thread(resize.thread_id) &&
@@ -252,6 +253,12 @@ bool Coherence::pass_resizes(Drain& drain) {
 
 void Coherence::probe_resize(Resizes& resizes, InodeId inode_id) {
   const Resize resize = resizes.at(inode_id);
+  // Each part of a long write can wait briefly for space.
+  if (std::exchange(resizes.at(inode_id).probed_sequence, resize.request_sequence) !=
+          resize.request_sequence &&
+      resize.request_sequence != resize.sequence) {
+    return;
+  }
   probe_stall(
       inode_id, [=, this] { return may_progress(inode_id, resize); },
       [=, this, &resizes] {

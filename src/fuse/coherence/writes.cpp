@@ -23,6 +23,7 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
     request.is_pending = false;
     request.is_loading = false;
     RETURN_IF_ERROR(continue_write(request));
+    RETURN_IF_ERROR(check_append_continuity(request, operation));
     RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, range.end));
     RETURN_IF_ERROR(request.kind == RequestKind::kCachedWrite
                         ? prepare_cached_write(request, operation, data)
@@ -39,6 +40,11 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   }
   ASSIGN_OR_RETURN(const uint64_t offset, std::move(result));
   request.is_written = true;
+  const bool may_continue = request.kind == RequestKind::kCachedWrite
+                                ? range.end % options_.page_bytes == 0
+                                : data.size() > options_.page_bytes;
+  locked_resizes_.at(inode_id).append_end_offset =
+      options.is_append && may_continue ? std::optional(offset + data.size()) : std::nullopt;
   ++inode->change_count;
   const Activity* activity = find_activity(inode_id);
   inode->has_refreshed_size =
@@ -60,6 +66,25 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
     record_cleared_mode_bits(inode_id);
   }
   return {};
+}
+
+// Fails the rest of an append that has outlasted a recall or its session, if another client has
+// changed the size since its previous part. The call then returns a short count.
+Result<void> Coherence::check_append_continuity(Request& request, client::Operation& operation) {
+  const std::optional<uint64_t> end_offset =
+      belongs_to_resize(request) ? locked_resizes_.at(request.file_id).append_end_offset
+                                 : std::nullopt;
+  const auto view = end_offset ? operation.peek_attributes(request.file_id) : std::nullopt;
+  if (!view || view->get_size_bytes() == end_offset) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  if (call.write_bytes <= request.range.end - request.range.begin) {
+    return {};
+  }
+  PROBE("fuse.split_append_refused");
+  return make_error(std::errc::interrupted,
+                    "another client has resized inode_id={} during an append", request.file_id);
 }
 
 // The write is applied, but the kernel keeps its previous size after an error.
@@ -282,9 +307,12 @@ Result<void> Coherence::write_back_pages(Request& request, client::Operation& op
   if (!request.refuses_stores && !discarding_ids_.contains(inode_id) &&
       (reserved_ids_.contains(inode_id) ||
        (activity != nullptr && std::ranges::any_of(activity->held_requests, has_filled_pages)))) {
-    const std::optional<std::string> cleared = clear_erased_page(request, data);
-    result = operation.write_data(inode_id, request.range.begin, cleared ? *cleared : data,
-                                  {.is_write_back = true});
+    std::string punched_data;
+    if (!request.punched_parts.empty()) {
+      ASSIGN_OR_RETURN(punched_data, apply_punched_parts(request, data));
+      data = punched_data;
+    }
+    result = operation.write_data(inode_id, request.range.begin, data, {.is_write_back = true});
   }
   if (result) {
     ++inodes_.find_inode(inode_id)->change_count;

@@ -10,6 +10,7 @@
 #include "fuse/handlers/append_detector.h"
 #include "fuse/handlers/direct_reads.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/handlers/unreserved_fills.h"
 #include "fuse/transport/fuse_channel.h"
 #include "model/file_allocation.h"
 #include "model/range_map.h"
@@ -29,13 +30,15 @@ FuseRequestPointer make_data_request(fuse_req_t handle, RequestKind kind, InodeI
 void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_t offset,
                  fuse_file_info* info) {
   FuseAdapter& adapter = get_adapter(handle);
-  const auto read_data = [&adapter, file_handle = info->fh](
-                             FuseRequest& request, client::Operation& operation) -> Result<void> {
+  const auto read_data = [&adapter, file_handle = info->fh, fill_check = UnreservedFillCheck()](
+                             FuseRequest& request,
+                             client::Operation& operation) mutable -> Result<void> {
     ASSIGN_OR_RETURN(const OpenFile* file, adapter.find_open_file(file_handle));
     request.refuses_stores |=
         adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);
     ASSIGN_OR_RETURN(std::string data,
                      adapter.get_coherence().read_data(request, operation, file->mode));
+    RETURN_IF_ERROR(fill_check.check_fill(request));
     adapter.record_read(request.file_id);
     if (request.kind == RequestKind::kPageFill) {
       fuse_reply_buf(request.handle, data.data(), data.size());
@@ -79,10 +82,10 @@ struct DataWriter {
       RETURN_IF_ERROR(
           adapter.get_process_checks().check_write(request, operation, request.file_id));
     }
-    client::WriteOptions options;
     if (request.kind != RequestKind::kWriteBack && !request.is_replayed) {
-      ASSIGN_OR_RETURN(options.is_append, append_detector.detect_append(request, operation));
+      ASSIGN_OR_RETURN(is_append, append_detector.detect_append(request, operation));
     }
+    client::WriteOptions options{.is_append = is_append};
     // The kernel sets its flag only for a direct write.
     if (clears_set_id_bits || request.kind == RequestKind::kCachedWrite) {
       ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(request.file_id));
@@ -98,6 +101,7 @@ struct DataWriter {
   int flags = 0;
   bool clears_set_id_bits = false;
   bool is_written = false;
+  bool is_append = false;
   AppendDetector append_detector{(flags & O_APPEND) != 0};
 };
 

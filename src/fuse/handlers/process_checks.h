@@ -45,6 +45,9 @@ class ProcessChecks {
   [[nodiscard]] bool is_mappable_after_lost_lock(const FuseRequest& request,
                                                  uint64_t file_handle) const;
 
+  [[nodiscard]] std::vector<pid_t> list_read_write_openers(InodeId inode_id) const {
+    return handles_.list_read_write_openers(inode_id);
+  }
   [[nodiscard]] bool has_read_only_handle(InodeId inode_id) const {
     return handles_.has_handle(inode_id, FileUse::kRead);
   }

@@ -49,35 +49,35 @@ Result<fuse_file_info> send_open(Inode& inode, int flags) {
 }
 
 // cap_inode_need_killpriv ignores an error. The fixed delay of a directed test starts after it.
-bool has_capabilities(Inode& inode) {
+Result<FuseReply> request_capabilities(Inode& inode) {
   Thread& thread = inode.machine.scheduler.get_current_thread();
   const Duration scheduling_delay = std::exchange(thread.scheduling_delay, {});
-  const Result<FuseReply> reply = inode.machine.connection.send_request(
+  Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("GETXATTR {:x}", inode.id),
       [inode_id = inode.id](const auto& operations, fuse_req_t request) {
         operations.getxattr(request, inode_id, "security.capability", 0);
       });
   thread.scheduling_delay = std::max(thread.scheduling_delay, scheduling_delay);
-  return reply.has_value();
+  return reply;
 }
 
-// file_remove_privs.
-Result<void> remove_privileges(const File& file) {
+// file_remove_privs. Returns whether its GETXATTR was withdrawn.
+Result<bool> remove_privileges(const File& file) {
   Inode& inode = file.get_inode();
   Thread& thread = inode.machine.scheduler.get_current_thread();
   thread.descriptor_flags = file.handle->info.flags;
   const std::string previous_call =
       std::exchange(thread.system_call, fmt::format("{} 0 0 0 0 0", SYS_pwrite64));
-  const bool is_removal_needed = has_capabilities(inode);
+  const Result<FuseReply> reply = request_capabilities(inode);
   thread.system_call = previous_call;
-  if (is_removal_needed) {
+  if (reply) {
     RETURN_IF_ERROR(inode.machine.connection.send_request(
         fmt::format("REMOVEXATTR {:x}", inode.id),
         [inode_id = inode.id](const auto& operations, fuse_req_t request) {
           operations.removexattr(request, inode_id, "security.capability");
         }));
   }
-  return {};
+  return !reply && reply.error().code == std::errc::interrupted;
 }
 
 // do_open and fuse_open_common. For O_TRUNC, handle_truncate then takes the inode lock, and
@@ -94,7 +94,7 @@ Result<File> open_existing_file(const DentryPointer& dentry, int flags) {
   ASSIGN_OR_RETURN(const fuse_file_info info, send_open(inode, flags));
   File file = finish_open(dentry, info, flags);
   if ((flags & O_TRUNC) != 0) {
-    std::ignore = has_capabilities(inode);  // do_truncate.
+    std::ignore = request_capabilities(inode);  // do_truncate.
     inode.machine.scheduler.allow_preemption();
     const Semaphore::Guard lock = lock_inode(inode);
     RETURN_IF_ERROR(set_attributes(
@@ -302,7 +302,7 @@ Result<uint64_t> seek_to_end(const File& file) {
 }
 
 Result<void> truncate_file(const File& file, uint64_t size_bytes) {
-  std::ignore = has_capabilities(file.get_inode());  // do_truncate.
+  std::ignore = request_capabilities(file.get_inode());  // do_truncate.
   const Semaphore::Guard lock = lock_inode(file.get_inode());
   struct stat values{};
   values.st_size = static_cast<off_t>(size_bytes);
@@ -354,14 +354,16 @@ Result<void> write_file(const File& file, uint64_t offset, std::string_view data
     result = write_directly(file, offset, data);
     written_bytes = result ? data.size() : 0;
   } else {
-    RETURN_IF_ERROR(remove_privileges(file));
-    clear_gap(inode, inode.get_size_bytes(), offset);
+    ASSIGN_OR_RETURN(const bool is_unannounced, remove_privileges(file));
+    inode.has_unannounced_write = is_unannounced;
+    clear_gap(inode, inode.get_size_bytes(), offset, is_unannounced);
     inode.is_size_unstable = inode.get_size_bytes() < offset + data.size();
     while (result && written_bytes < data.size()) {
       result = write_through_pages(file, offset + written_bytes, data.substr(written_bytes))
                    .map([&](uint64_t size_bytes) { written_bytes += size_bytes; });
     }
   }
+  inode.has_unannounced_write = false;
   record_write(inode, written_bytes == 0 ? 0 : offset + written_bytes);
   inode.is_size_unstable = false;
   return result;

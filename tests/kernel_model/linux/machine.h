@@ -156,6 +156,9 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::multiset<uint64_t> running_truncations;  // Those at which it is truncating the pages.
   // The cached data that the current call has zeroed in clear_gap, and the daemon could not
   // protect.
+  std::vector<ByteRange> zeroed_ranges;
+  // During a write whose GETXATTR a fatal signal has withdrawn.
+  bool has_unannounced_write = false;
   std::vector<UnprotectedStore> unprotected_stores;
   std::set<pid_t> padding_reader_ids;  // Their current read has passed a Page::padding_offset.
 

@@ -214,10 +214,16 @@ Result<PagePointer> read_page(const HandlePointer& handle, uint64_t index) {
   page->is_filled_by_fault = is_refusable_fill(*handle);
   wait_for_write_back(inode, {index, index});
   const uint64_t request_version = inode.machine.attribute_version;
+  const bool had_unannounced_write = inode.has_unannounced_write;
   const Result<FuseReply> reply = inode.machine.connection.send_request(
       fmt::format("READ {:x} page={}", inode.id, index),
       make_read(inode.id, handle->info, index * kPageBytes, kPageBytes));
   finish_read(inode, {&page, 1}, request_version, reply);
+  if (!reply && reply.error().code == std::errc::io_error &&
+      (had_unannounced_write || inode.has_unannounced_write)) {
+    PROBE("check.excluded_fill");
+    return make_error(std::errc::io_error, "{}", kUnannouncedWriteMessage);
+  }
   return reply.map([&](const FuseReply&) { return page; });
 }
 
@@ -268,7 +274,8 @@ void truncate_pages(Inode& inode, uint64_t size_bytes) {
 }
 
 // truncate_pagecache_range zeroes the parts of the pages at both ends of the range.
-void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset) {
+void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset,
+               bool is_unannounced) {
   if (inode.machine.version < kStableFixesVersion || end_offset <= previous_size_bytes) {
     return;
   }
@@ -286,6 +293,11 @@ void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset) 
     } else {
       inode.machine.scheduler.log_event("zero {} bytes at {} of {:x}", size_bytes, offset,
                                         inode.id);
+      if (is_unannounced && page->is_valid &&
+          page->data.find_first_not_of('\0', offset - page_offset) <
+              offset - page_offset + size_bytes) {
+        inode.zeroed_ranges.push_back({offset, offset + size_bytes});
+      }
       page->data.replace(offset - page_offset, size_bytes, size_bytes, '\0');
       page->is_locked = false;
     }

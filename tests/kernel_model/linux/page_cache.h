@@ -8,6 +8,9 @@
 // The page cache of a regular file (mm/filemap.c, mm/truncate.c and fs/fuse/file.c).
 namespace epochfs::kernel_model {
 
+// Of a fill that has failed beside a write whose GETXATTR was withdrawn.
+inline constexpr std::string_view kUnannouncedWriteMessage = "a killed write blocks the size";
+
 // The message of the errors of take_write_back_error.
 inline constexpr std::string_view kWriteBackErrorMessage = "an earlier write-back has failed";
 
@@ -36,7 +39,8 @@ void invalidate_pages(Inode& inode, const PageRange& range);
 // truncate_pagecache: removes the pages beyond `size_bytes` without writing them back.
 void truncate_pages(Inode& inode, uint64_t size_bytes);
 // Discards what is cached between the previous size and the `end_offset` of an extension.
-void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset);
+void clear_gap(Inode& inode, uint64_t previous_size_bytes, uint64_t end_offset,
+               bool is_unannounced);
 
 // filemap_write_and_wait_range. With temporary pages it returns once the WRITEs are queued.
 void write_back_pages(Inode& inode, const PageRange& range);

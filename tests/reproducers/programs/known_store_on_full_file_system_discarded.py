@@ -33,9 +33,9 @@ def try_store(descriptor, mapping, offset, reads_first):
     """Returns whether the store was accepted. A child makes it, because it may raise SIGBUS."""
     is_accepted = mmap.mmap(-1, 1)
     if (pid := os.fork()) == 0:
-        if reads_first:
-            os.pread(descriptor, 1, offset)
-        mapping[offset] = 1
+        # The read of a mapped hole may be refused. Any other error counts as a lost store.
+        if not reads_first or get_outcome(os.pread, descriptor, 1, offset) in ("ok", "ENOSPC"):
+            mapping[offset] = 1
         is_accepted[0] = 1
         os._exit(0)
     os.waitpid(pid, 0)
