@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <utility>
 
 #include "base/probe.h"
@@ -326,14 +327,17 @@ void Coherence::join_invalidation(uint64_t invalidation_id, InodeId inode_id) {
 void Coherence::start_name_expiry(uint64_t invalidation_id, NamesByDirectory names,
                                   const std::vector<InodeId>& missing_ids) {
   absl::btree_map<InodeId, std::vector<InodeId>> missing_children;
+  NamesByDirectory missing_names;  // Those that are not also in `names` have no timeout.
   for (const InodeId inode_id : missing_ids) {
     NamesByDirectory own_names;
     if (inodes_.find_inode(inode_id) != nullptr) {
       PROBE("fuse.inode_missing");
+      inodes_.expire_names_of_inode(inode_id, /*includes_expired=*/false, names);
       inodes_.expire_names_of_inode(inode_id, /*includes_expired=*/true, own_names);
     }
     for (auto& [parent_id, list] : own_names) {
-      names[parent_id].insert(names[parent_id].end(), list.begin(), list.end());
+      names.try_emplace(parent_id);
+      std::ranges::move(list, std::back_inserter(missing_names[parent_id]));
       missing_children[parent_id].push_back(inode_id);
     }
   }
@@ -345,10 +349,14 @@ void Coherence::start_name_expiry(uint64_t invalidation_id, NamesByDirectory nam
       invalidate_attributes(directory_id);
     }
     const Task forget_names = track_recalled_names(directory_id, entry.second);
+    const Task forget_missing_names =
+        track_recalled_names(directory_id, missing_names[directory_id], /*has_timeout=*/false);
+    std::ranges::move(missing_names[directory_id], std::back_inserter(entry.second));
     kernel_.expire_names(
         directory_id, std::move(entry.second),
         [=, this, child_ids = missing_children[directory_id]] {
           forget_names();
+          forget_missing_names();
           std::ranges::for_each(child_ids, [this](InodeId id) { invalidate_attributes(id); });
           if (const auto own = invalidations_.find(invalidation_id); own != invalidations_.end()) {
             own->second.directory_ids.erase(directory_id);
