@@ -6,7 +6,6 @@ Expected: a write through an O_RDWR descriptor returns.
 Control: the lease is lowered to 8 s.
 """
 
-import os
 import re
 import signal
 import time
