@@ -22,8 +22,9 @@ working and can start.
 
 ## Tests
 
-`tests/reproducers/operator/down_server_blocks_upgraded_mounts.py` passes. It first expected an
-immediate mount. It now expects that message, and a working mount once the server has started.
+`tests/reproducers/operator/down_server_blocks_upgraded_mounts.py` expects an immediate mount, and
+is an expected failure. `upgraded_mount_names_down_server.py` checks the message, and that the mount
+works once the server has started.
 
 ## Cost
 

@@ -3,8 +3,7 @@
 Trigger: server 4 of a 0.2.0 cluster dies. The four others are upgraded. A workstation installs the
 package and mounts again.
 
-Expected: the mount works, or else it names that server and the remedy, and works once the server
-has started with the new release.
+Expected: the mount works while one of its listed servers is down.
 Control: server 4 dies after its upgrade.
 """
 
@@ -27,12 +26,7 @@ def run_case():
         cluster.kill_node("server-4")
         cluster.stop_node("mount-0")
         cluster.start_logged_process("new", EPOCHFS, *cluster.command_lines["mount-0"][1:])
-        path = cluster.get_mount_path(0)
-        advice = "waits for server_ids=[4]; start, drain or replace them"
-        wait_until(lambda: list_mount_points(path) or advice in cluster.read_log("new"), 20)
-        if advice in cluster.read_log("new"):
-            cluster.start_node("server-4", EPOCHFS)
-        is_mounted = bool(wait_until(lambda: list_mount_points(path), 20))
+        is_mounted = bool(wait_until(lambda: list_mount_points(cluster.get_mount_path(0)), 20))
         print(cluster.read_log("new"))
         return "is_mounted=True", f"{is_mounted=}"
 
