@@ -319,10 +319,24 @@ void Coherence::fence_directory(InodeId directory_id, std::vector<std::string> n
 }
 
 // may_linkat uses the kernel's mode even while it is invalid, so the next path walk must update it.
+// No name is stale, so the fence ends early if a hidden holder of the directory's lock waits at it.
 void Coherence::record_cleared_mode_bits(InodeId inode_id) {
   invalidate_attributes(inode_id);
-  for (const InodeId parent_id : inodes_.list_parent_ids(inode_id)) {
-    fence_directory(parent_id);
+  NamesByDirectory names;
+  if (inodes_.find_inode(inode_id) != nullptr) {
+    inodes_.expire_names_of_inode(inode_id, /*includes_expired=*/false, names);
+  }
+  for (const auto& entry : names) {
+    const InodeId parent_id = entry.first;
+    for (const std::string& name : entry.second) {
+      inodes_.record_name(parent_id, name, inode_id, /*is_valid=*/true);  // For the next recall.
+    }
+    invalidate_attributes(parent_id);
+    Activity& activity = activities_[parent_id];
+    activity.fence_end_time =
+        std::max(activity.fence_count++ == 0 ? Duration::zero() : activity.fence_end_time,
+                 poll_clock_ + kFenceMargin);
+    kernel_.expire_names(parent_id, entry.second, [this, parent_id] { lower_fence(parent_id); });
   }
 }
 

@@ -152,7 +152,8 @@ Result<void> Coherence::confirm_attributes(Request& request, const client::Inode
       return postpone_request(request, activity->waiters);
     }
     // A thread's second request began after the last INVAL_INODE if its first reply followed that.
-    if (!inode->are_permissions_confirmed && request.thread_id != 0 &&
+    // But a write through any handle can overtake each reply.
+    if (!inode->are_permissions_confirmed && request.thread_id != 0 && inode->open_count == 0 &&
         !invalidations_.contains(inode->invalidation_id) &&
         std::exchange(inode->last_thread_id, request.thread_id) == request.thread_id) {
       inode->are_permissions_confirmed = true;

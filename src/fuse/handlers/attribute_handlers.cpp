@@ -39,7 +39,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
         if (file_handle) {
           RETURN_IF_ERROR(adapter.find_open_file(*file_handle));
         } else {
-          RETURN_IF_ERROR(recheck_read_path(request, operation, inode_id));
+          RETURN_IF_ERROR(recheck_object_path(request, operation, inode_id));
         }
         ASSIGN_OR_RETURN(const AttributeReply reply,
                          adapter.get_coherence().get_attributes(request, operation, inode_id,
@@ -105,8 +105,11 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   FuseAdapter& adapter = get_adapter(request.handle);
   if (file_handle) {
     RETURN_IF_ERROR(check_file_handle(request, *file_handle));
-  } else if (changes.size_bytes) {
-    adapter.record_truncating_open(inode_id, request.thread_id);
+  } else {
+    RETURN_IF_ERROR(recheck_object_path(request, operation, inode_id));
+    if (changes.size_bytes) {
+      adapter.record_truncating_open(inode_id, request.thread_id);
+    }
   }
   const Caller& caller = request.caller;
   // For fchmod, fchown and futimens the kernel uses its cached owner, even if that is invalid.

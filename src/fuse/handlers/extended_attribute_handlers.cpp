@@ -62,7 +62,7 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
                          get_checked_access(request, operation,
                                             coherence.resolve_placeholder(inode_id), name, R_OK));
         if (name.starts_with(kUserPrefix)) {
-          RETURN_IF_ERROR(recheck_read_path(request, operation, inode_id));
+          RETURN_IF_ERROR(recheck_object_path(request, operation, inode_id));
         } else if (is_acl_name(name)) {
           RETURN_IF_ERROR(coherence.prepare_acl_reply(request, operation, inode_id, *access));
         } else if (name == kCapabilityName) {
@@ -83,7 +83,7 @@ void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_by
   get_adapter(handle).run_request(
       handle, [=](FuseRequest& request, client::Operation& operation) -> Result<void> {
         ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
-        RETURN_IF_ERROR(recheck_read_path(request, operation, inode_id));
+        RETURN_IF_ERROR(recheck_object_path(request, operation, inode_id));
         std::string names;
         for (const proto::ExtendedAttribute& attribute : access->extended_attributes()) {
           if (!attribute.name().starts_with(kTrustedPrefix) ||
@@ -98,6 +98,7 @@ void handle_listxattr(fuse_req_t handle, fuse_ino_t inode_id, size_t capacity_by
 Result<void> apply_changes(FuseRequest& request, client::Operation& operation, InodeId inode_id,
                            const client::AttributeChanges& changes) {
   FuseAdapter& adapter = get_adapter(request.handle);
+  RETURN_IF_ERROR(recheck_object_path(request, operation, inode_id));
   RETURN_IF_ERROR(
       adapter.get_process_checks().check_changes(request, operation, inode_id, changes));
   RETURN_IF_ERROR(adapter.get_coherence().follow_lookups(request, operation, inode_id));

@@ -11,6 +11,7 @@
 
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
+#include "fuse/process/attribute_calls.h"
 #include "fuse/process/call_registers.h"
 #include "model/executable.h"
 #include "model/posix_acl.h"
@@ -128,11 +129,12 @@ Result<bool> has_closed_ancestor(const FuseRequest& request, client::Operation& 
 }
 
 // An fstat can have the number of a stat.
-bool is_restartable_read(const SystemCall& call) {
+bool is_restartable(const SystemCall& call) {
   constexpr auto kAttributeReadNumbers =
       std::to_array<int64_t>({SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr});
   const std::optional<CallRegisters> registers = parse_call_registers(call.registers);
   return (call.is_lock_free && !call.is_stat) ||
+         parse_call_target(call.registers) == CallTarget::kPath ||
          (registers && std::ranges::count(kAttributeReadNumbers, registers->number) != 0);
 }
 
@@ -176,8 +178,8 @@ bool has_unchecked_path(const FuseRequest& request, InodeId directory_id) {
          !request.caller.may_search_all_directories();
 }
 
-Result<void> recheck_read_path(FuseRequest& request, client::Operation& operation,
-                               InodeId inode_id) {
+Result<void> recheck_object_path(FuseRequest& request, client::Operation& operation,
+                                 InodeId inode_id) {
   Coherence& coherence = get_adapter(request.handle).get_coherence();
   if (coherence.get_inodes().get_recalled_ancestors().is_empty() ||
       coherence.is_own_request(request)) {
@@ -186,7 +188,7 @@ Result<void> recheck_read_path(FuseRequest& request, client::Operation& operatio
   const std::vector<InodeId> parent_ids = coherence.get_inodes().list_parent_ids(inode_id);
   if (std::ranges::any_of(parent_ids, std::bind_front(has_unchecked_path, std::cref(request)))) {
     ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
-    if (!is_restartable_read(call)) {
+    if (!is_restartable(call)) {
       return {};
     }
   }

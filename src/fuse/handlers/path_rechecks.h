@@ -24,9 +24,9 @@ namespace epochfs::fuse {
 void record_walk_step(const FuseRequest& request, const client::InodeView& inode, bool is_lookup);
 // Whether the walk to `directory_id` may have passed a directory that was recalled since.
 [[nodiscard]] bool has_unchecked_path(const FuseRequest& request, InodeId directory_id);
-// For a request that only reads the inode, and may come from a descriptor.
-[[nodiscard]] Result<void> recheck_read_path(FuseRequest& request, client::Operation& operation,
-                                             InodeId inode_id);
+// For a request on an inode that may instead come from a descriptor.
+[[nodiscard]] Result<void> recheck_object_path(FuseRequest& request, client::Operation& operation,
+                                               InodeId inode_id);
 // For a LOOKUP.
 [[nodiscard]] Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operation,
                                                InodeId parent_id, std::string_view name);
