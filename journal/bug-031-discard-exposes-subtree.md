@@ -16,11 +16,11 @@ After the discard, that user read the restored secret through the working direct
 
 ## Fix
 
-Before the next session opens, the client reports each object whose access record the lost epochs
-had changed, even if a later lost change had undone it. `FuseAdapter::revoke_subtrees` gives those
-objects, and each inode with a dentry beneath them, new node ids. A request for an old node id fails
-with `EIO` for good. A new walk creates new kernel inodes, under the restored permissions. Inode
-numbers stay the same.
+Before the next session opens, the client reports each file whose access record the lost epochs had
+changed, and each directory that they had loosened or moved, even if a later lost change had undone
+it. `FuseAdapter::revoke_subtrees` gives those objects, and each inode with a dentry beneath them,
+new node ids. A request for an old node id fails with `EIO` for good. A new walk creates new kernel
+inodes, under the restored permissions. Inode numbers stay the same.
 
 ## Rejected options
 
@@ -38,7 +38,8 @@ reopening through `/proc`, before and after `recover`. It fails on 0.2.0 and pas
 ## Cost
 
 Working directories, descriptors and bind mounts at or beneath such an object fail until they are
-opened again by path. Each revoked inode takes two hash table entries until the unmount.
+opened again by path. Mounts beneath it are detached, and its sockets and directory locks are no
+longer found. Each revoked inode takes two hash table entries until the unmount.
 
 ## Limit
 

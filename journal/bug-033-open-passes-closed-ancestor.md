@@ -16,11 +16,17 @@ rechecked only the direct parent.
 
 ## Fix
 
-`RecalledAncestors` records the directories whose access key was recalled. The first open, change of
-an entry, or lookup of a new name that a thread makes beneath one checks the present ancestors. If
-one denies the search, the request fails with `ESTALE`. The kernel then walks the path again, which
-also gives the right answer for a working directory beneath the closed ancestor. A record ends after
-the mount has twice had no waiting request, at least 10 s apart.
+`RecalledAncestors` records the directories whose access key was recalled, with their former
+permissions and parent. A thread's next call beneath one compares those with the present ones. If it
+may have lost the search, the request fails with `ESTALE`. The kernel then walks the path again,
+which also gives the right answer for a working directory beneath the closed ancestor. A record ends
+after the mount has twice had no waiting request, at least 10 s apart.
+
+## Failed attempts
+
+The first version restarted after any recall ([bug 313](bug-313-open-beneath-closed-ancestor.md)),
+and missed some requests (bugs [315](bug-315-read-passes-closed-ancestor.md) and
+[325](bug-325-truncate-passes-closed-ancestor.md)).
 
 ## Tests
 
@@ -30,7 +36,7 @@ ancestor, which fail on 0.2.0, and calls from beneath the ancestor.
 
 ## Cost
 
-After such a recall, an unprivileged caller needs the leases on its ancestors once, even for a
+After such a recall, an unprivileged caller needs the lease on that ancestor once, even for a
 relative path. A build pays one test of an empty table per request otherwise.
 
 ## Limits

@@ -14,8 +14,8 @@ A user wrote to another user's 04777 file, and could not link it until a `stat`.
 
 ## Fix
 
-A write or `fallocate` that clears such a bit expires the names of the file's directories, so the
-next path walk updates the mode.
+A write or `fallocate` that clears such a bit expires the names of the file, so the next path walk
+updates the mode.
 
 ## Tests
 
@@ -23,7 +23,7 @@ next path walk updates the mode.
 
 ## Cost
 
-Those directories cache no name for 10 s.
+See [bug 323](bug-323-set-id-write-stalls.md).
 
 ## Limit
 
