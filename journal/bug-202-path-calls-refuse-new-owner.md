@@ -1,6 +1,6 @@
 # Bug 202: calls by path refuse the new owner beside a local writer
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
@@ -27,4 +27,6 @@ One refresh per change.
 
 ## Limit
 
-A daemon without root can refresh the file only if the caller has it open.
+A daemon without file handles can refresh the file only if the caller has it open, so it keeps the bug.
+`test_chmod_accepts_the_new_owner_if_the_daemon_cannot_open_by_handle` in `tests/cluster/test_callers.py`
+is an expected failure.

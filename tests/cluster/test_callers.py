@@ -16,7 +16,7 @@ from uuid import uuid4
 import pytest
 from conftest import run_cluster
 from harness import TIMEOUT_SECONDS, list_mount_points, wait_until
-from posix_support import USER_ID, make_mount_command, make_user_command, needs_root
+from posix_support import USER_ID, make_mount_command, make_user_command, needs_root, run_as_user
 
 GROUP_ID = 4400
 
@@ -335,3 +335,40 @@ def test_a_hidden_mkdir_of_a_moved_directory_gets_no_estale(start_cluster, tmp_p
     if caught.value.errno == errno.ESTALE:
         pytest.fail("mkdir failed with ESTALE")
     assert caught.value.errno == errno.EEXIST
+
+
+CONSTANT_WRITER = """
+import os
+descriptor = os.open("file", os.O_WRONLY)
+print(flush=True)
+while True:
+    os.pwrite(descriptor, b"x", 0)
+"""
+
+
+@needs_root
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="bug 202: no refresh; a race")
+def test_chmod_accepts_the_new_owner_if_the_daemon_cannot_open_by_handle(
+    shared_cluster, directories, tmp_path
+):
+    path = directories[0] / "file"
+    path.write_bytes(b"x")
+    prefix = ["setpriv", "--bounding-set=-dac_read_search"]
+    script = """/usr/bin/python3 -Ic 'import os; os.chmod("file", 0o600)'"""
+    errors = ""
+    with mount_with_prefix(shared_cluster, tmp_path / "mount", prefix) as mount:
+        directory = mount / directories[0].name
+        command = [sys.executable, "-Ic", CONSTANT_WRITER]
+        with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE) as writer:
+            try:
+                assert writer.stdout.readline() == b"\n"
+                for _ in range(20):
+                    os.chown(path, 0, -1)
+                    (directory / "file").stat()
+                    os.chown(path, USER_ID, -1)
+                    errors += run_as_user(directory, script).stderr
+            finally:
+                writer.kill()
+    if "Operation not permitted" in errors:
+        pytest.fail(errors)
+    assert errors == ""
