@@ -397,6 +397,11 @@ Duration Coherence::choose_attribute_timeout(const Request& request, const clien
   if (!options_.has_open_requests && !inode->is_size_confirmed) {
     return Duration::zero();
   }
+  // Otherwise the kernel would serve a descriptor with a lost lock from its cache, without a
+  // request.
+  if (inode->open_count != 0 && !client_->get_lost_lock_handles().empty()) {
+    return Duration::zero();
+  }
   inode->has_attributes = true;
   const bool is_only_thread =
       inode->attribute_thread_id.value_or(request.thread_id) == request.thread_id;
