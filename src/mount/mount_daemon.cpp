@@ -77,7 +77,8 @@ Sequence count_mutations_after(const client::ClientStatus& status, Sequence sequ
 }
 
 // Follows no symlink, because its target is a path of the host that reads it.
-Result<InodeId> look_up_directory(client::Operation& operation,
+// References the ancestors, as the kernel would. Their leases prove the lookups to the servers.
+Result<InodeId> look_up_directory(client::Client& client, client::Operation& operation,
                                   const std::vector<std::string>& names) {
   InodeId directory_id = kRootInodeId;
   for (const std::string& name : names) {
@@ -86,6 +87,7 @@ Result<InodeId> look_up_directory(client::Operation& operation,
       return make_error(std::errc::not_a_directory, "name={:?} is not a directory", name);
     }
     directory_id = child.inode_id;
+    client.add_reference(directory_id);
   }
   return directory_id;
 }
@@ -380,7 +382,7 @@ Result<void> MountDaemon::select_subdirectory() {
   const Result<void> result = run_step([this, &names](CompletionCallback on_done) {
     client_->run_operation(
         [this, &names, on_done = std::move(on_done)](client::Operation& operation) {
-          const Result<InodeId> root_id = look_up_directory(operation, names);
+          const Result<InodeId> root_id = look_up_directory(*client_, operation, names);
           if (root_id || root_id.error().code != client::kWouldBlock) {
             on_done(root_id.map([this](InodeId id) { adapter_->get_coherence().set_root(id); }));
           }
