@@ -1,5 +1,6 @@
 #include "client/operation/former_ancestors.h"
 
+#include <linux/posix_acl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -8,6 +9,21 @@
 #include "model/posix_acl.h"
 
 namespace epochfs::client {
+namespace {
+
+// A process may drop its groups, so only an entry for its user can deny what others may do.
+bool is_searchable_by_all(const proto::Access& access) {
+  if ((access.mode() & S_IXOTH) == 0) {
+    return false;
+  }
+  const std::optional<PosixAcl> acl = PosixAcl::find_in(access);
+  return !acl || std::ranges::all_of(acl->get_entries(), [&](const AclEntry& entry) {
+    return entry.tag != ACL_USER ||
+           ((entry.permission_bits & ACL_EXECUTE) != 0 && (access.mode() & S_IXGRP) != 0);
+  });
+}
+
+}  // namespace
 
 void record_former_ancestors(const ObjectCache& cache, const Inode& parent, proto::Access& orphan) {
   uint64_t total_bytes = 0;
@@ -15,7 +31,7 @@ void record_former_ancestors(const ObjectCache& cache, const Inode& parent, prot
        directory = cache.find_inode(directory->get_parent_id())) {
     const proto::Access& access = directory->access;
     const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
-    if ((access.mode() & S_IXOTH) != 0 && acl == nullptr) {
+    if (is_searchable_by_all(access)) {
       continue;
     }
     const auto is_equal = [&](const proto::Access& other) {
