@@ -44,6 +44,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
             environment.run_after_pending_unlocks),
       sharing(context, cache, [this] { sweeper.schedule_step(); }),
       sweeper(context, pipeline, cache, sharing, acquirer, relinquisher, environment.upper_cache),
+      unused_leases(context, pipeline, cache, acquirer, allocator, relinquisher),
       references(environment.references),
       paths(environment.paths) {
   link->set_handlers({

@@ -20,6 +20,7 @@
 #include "client/lease/shared_object_sweeper.h"
 #include "client/lease/sharing_tracker.h"
 #include "client/lease/space_grants.h"
+#include "client/lease/unused_lease_sweeper.h"
 #include "client/link/session_lease.h"
 #include "client/link/session_opener.h"
 #include "client/link/shard_requester.h"
@@ -100,6 +101,7 @@ struct Session {
   LockTable locks;
   SharingTracker sharing;
   SharedObjectSweeper sweeper;
+  UnusedLeaseSweeper unused_leases;
   const ReferenceTable& references;
   PathTable& paths;
 };

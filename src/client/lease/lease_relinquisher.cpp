@@ -217,13 +217,18 @@ void LeaseRelinquisher::downgrade_idle_leases() {
     idle_keys.assign_value({{make_id(shard_id, 0), 0}, {make_id(shard_id + 1, 0) - 1, 0}}, true);
   }
   remove_kept_ranges();
+  unanswered_downgrade_count_ =
+      lower_to_shared(idle_keys, [this] { --unanswered_downgrade_count_; });
+}
+
+size_t LeaseRelinquisher::lower_to_shared(const RangeMap<bool>& keys, const Task& on_reply) {
   std::vector<proto::Lease> limits;
-  idle_keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_idle) {
-    if (is_idle) {
+  keys.visit_runs(kAllKeys, [&](const KeyRange& range, bool is_lowered) {
+    if (is_lowered) {
       limits.push_back(make_lease(range, proto::LEASE_MODE_SHARED));
     }
   });
-  unanswered_downgrade_count_ = send_limits(limits, [this] { --unanswered_downgrade_count_; });
+  return send_limits(limits, on_reply);
 }
 
 size_t LeaseRelinquisher::send_limits(const std::vector<proto::Lease>& limits,

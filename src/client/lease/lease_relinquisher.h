@@ -37,9 +37,10 @@ class LeaseRelinquisher {
   // office.
   void record_shared_directory_change(InodeId directory_id);
   // Returns the number of requests, and runs `on_reply` for each.
-  size_t send_limits(const std::vector<proto::Lease>& limits, const Task& on_reply = [] {});
+  size_t lower_to_shared(const RangeMap<bool>& keys, const Task& on_reply);
 
  private:
+  size_t send_limits(const std::vector<proto::Lease>& limits, const Task& on_reply = [] {});
   void downgrade_shared_directories();
   void downgrade_idle_leases();
   void relinquish_vacant_ranges();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <vector>
 
 #include "base/probe.h"
 
@@ -58,14 +57,8 @@ void SharedObjectSweeper::run_step() {
   if (next_key_ >= kAllKeys.end) {
     next_key_ = {};
   }
-  std::vector<proto::Lease> limits;
-  lowered_keys.visit_runs(kAllKeys, [&](const KeyRange& run, bool is_lowered) {
-    if (is_lowered) {
-      limits.push_back(make_lease(run, proto::LEASE_MODE_SHARED));
-    }
-  });
   unanswered_request_count_ =
-      relinquisher_.send_limits(limits, [this] { --unanswered_request_count_; });
+      relinquisher_.lower_to_shared(lowered_keys, [this] { --unanswered_request_count_; });
 }
 
 bool SharedObjectSweeper::is_idle(const Inode& inode) const {

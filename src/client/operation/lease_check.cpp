@@ -110,6 +110,12 @@ void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& nam
   status.is_mergeable = true;
   require_mode(status, miss);
   require_pins(directory_id);
+  if (const Inode* directory = is_satisfied_ && must_wait_for_commit()
+                                   ? session_.cache.find_inode(directory_id)
+                                   : nullptr;
+      directory != nullptr && directory->status.subdirectory_count() == 0) {
+    session_.unused_leases.record_shared_directory(directory_id, start_time_);
+  }
 }
 
 void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
@@ -128,6 +134,9 @@ void LeaseCheck::require_mode(const LeaseNeed& need, LeaseMiss miss) {
     return;
   }
   is_satisfied_ = false;
+  if (need.mode > proto::LEASE_MODE_SHARED) {
+    session_.unused_leases.record_demand(start_time_);
+  }
   if (!needs_.start_time) {
     needs_.start_time = start_time_;
   }
@@ -152,6 +161,11 @@ void LeaseCheck::require_exclusive(Key key, const LeaseMiss& miss) {
 }
 
 LeaseNeed LeaseCheck::make_exclusive_need(Key key, InodeId directory_id) {
+  if (const Inode* object =
+          key.position == kStatusPosition ? session_.cache.find_inode(key.inode_id) : nullptr;
+      object != nullptr && object->last_change_sequence == 0) {
+    session_.unused_leases.record_demand(start_time_);
+  }
   const LeaseMode held_mode = session_.cache.get_mode(key);
   if (held_mode != proto::LEASE_MODE_EDGE_BACKED && session_.pipeline.has_edges()) {
     const Inode* inode = session_.cache.find_inode(key.inode_id);
@@ -185,6 +199,9 @@ void LeaseCheck::require_pins(InodeId directory_id, bool is_only_path) {
     }
     if (inode != nullptr && inode->has_access && !session_.rights.may_search(inode->access)) {
       closed_id = inode_id;
+    }
+    if (inode != nullptr) {
+      session_.unused_leases.record_pin_use(*inode, must_wait_for_commit(), start_time_);
     }
     // After an expiry, the shard lowers an exclusive lease on this key to a pin.
     require_mode({make_key_range(inode_id, kAccessPosition), proto::LEASE_MODE_PINNED,

@@ -1,0 +1,128 @@
+#include "client/lease/unused_lease_sweeper.h"
+
+#include <algorithm>
+#include <chrono>
+#include <vector>
+
+#include "base/probe.h"
+
+namespace epochfs::client {
+namespace {
+
+constexpr Duration kStepInterval = std::chrono::milliseconds(250);
+// For a lease that no edge-backed mutation has used.
+constexpr Duration kUnusedTimeout = std::chrono::seconds(1);
+// A step ends once it has visited this many objects and leases.
+constexpr uint64_t kStepVisitCount = 4096;
+
+}  // namespace
+
+UnusedLeaseSweeper::UnusedLeaseSweeper(SessionContext& context, const EpochPipeline& pipeline,
+                                       ObjectCache& cache, const LeaseAcquirer& acquirer,
+                                       const InodeAllocator& allocator,
+                                       LeaseRelinquisher& relinquisher)
+    : context_(context),
+      pipeline_(pipeline),
+      cache_(cache),
+      acquirer_(acquirer),
+      allocator_(allocator),
+      relinquisher_(relinquisher) {
+  step_timer_.start_periodic(kStepInterval, [this] {
+    accepted_sequences_.push_back(pipeline_.get_accepted_sequence());
+    if (kStepInterval * (std::ssize(accepted_sequences_) - 1) >=
+        context_.options.exclusive_idle_timeout) {
+      idle_sequence_ = accepted_sequences_.front();
+      accepted_sequences_.pop_front();
+    }
+    // A mutation that waits for one lease would lose the others that it has acquired.
+    if (acquirer_.has_mutation_request()) {
+      record_demand(context_.runtime.get_time());
+    } else if (pipeline_.has_edges() && unanswered_request_count_ == 0) {
+      run_step();
+    }
+    absl::erase_if(pin_expiry_times_, [now = context_.runtime.get_time()](const auto& pin) {
+      return pin.second <= now;
+    });
+    cache_.advance_pin_generation();  // The next mutations report the use of their pins.
+  });
+}
+
+void UnusedLeaseSweeper::record_pin_use(const Inode& directory, bool is_pending, TimePoint now) {
+  if (directory.creation_sequence == 0 ||
+      cache_.get_mode({directory.inode_id, kAccessPosition}) != proto::LEASE_MODE_EDGE_BACKED) {
+    const TimePoint time = now +
+                           (is_pending ? kUnusedTimeout : context_.options.exclusive_idle_timeout) +
+                           kStepInterval;
+    TimePoint& expiry_time = pin_expiry_times_.try_emplace(directory.inode_id, time).first->second;
+    expiry_time = std::max(expiry_time, time);
+  }
+}
+
+void UnusedLeaseSweeper::record_shared_directory(InodeId directory_id, TimePoint now) {
+  pin_expiry_times_[directory_id] = now + kUnusedTimeout;
+}
+
+void UnusedLeaseSweeper::run_step() {
+  const TimePoint now = context_.runtime.get_time();
+  // LeaseRelinquisher lowers all leases of an idle session at once.
+  if (idle_sequence_ == pipeline_.get_accepted_sequence() &&
+      now - demand_time_ >= context_.options.exclusive_idle_timeout) {
+    return;
+  }
+  const std::deque<KeyRange>& own_ranges = allocator_.get_own_ranges();
+  RangeMap<bool> unused_keys;
+  for (uint64_t visit_count = 0; visit_count < kStepVisitCount && next_key_ < kAllKeys.end;
+       ++visit_count) {
+    const auto [run, mode] = cache_.get_leases().get_run(next_key_);
+    KeyRange range{next_key_, run.end};
+    bool is_candidate = mode >= proto::LEASE_MODE_PINNED;
+    if (const auto own = std::ranges::upper_bound(own_ranges, next_key_, {}, &KeyRange::end);
+        mode == proto::LEASE_MODE_EDGE_BACKED && own != own_ranges.end()) {
+      is_candidate = !own->contains(next_key_);
+      range.end = std::min(range.end, is_candidate ? own->begin : own->end);
+    }
+    if (is_candidate) {
+      range.end = std::min(range.end, Key{range.begin.inode_id + kStepVisitCount, 0});
+      cache_.visit_inodes(range, [&](const Inode& inode) {
+        ++visit_count;
+        add_unused_keys(inode, range, now, unused_keys);
+      });
+    }
+    next_key_ = range.end;
+  }
+  if (next_key_ >= kAllKeys.end) {
+    next_key_ = {};
+  }
+  unanswered_request_count_ =
+      relinquisher_.lower_to_shared(unused_keys, [this] { --unanswered_request_count_; });
+}
+
+void UnusedLeaseSweeper::add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
+                                         RangeMap<bool>& keys) const {
+  // The kernel would have to drop the pages of a mapped file, even if it only reads them.
+  if (inode.page_reservation) {
+    return;
+  }
+  const auto add_range = [&](const KeyRange& range) {
+    if (range.overlaps(run)) {
+      PROBE("client.unused_lease_swept");
+      keys.assign_value({std::max(range.begin, run.begin), std::min(range.end, run.end)}, true);
+    }
+  };
+  const bool may_be_needed = now - demand_time_ < kUnusedTimeout;
+  const bool is_edge_backed = cache_.get_mode(run.begin) == proto::LEASE_MODE_EDGE_BACKED;
+  if (inode.last_change_sequence == 0
+          ? may_be_needed
+          : is_edge_backed && inode.last_change_sequence > idle_sequence_) {
+    return;
+  }
+  if (is_edge_backed) {
+    add_range(make_object_range(inode.inode_id,
+                                inode.is_directory() ? kStatusPosition : kAccessPosition));
+  }
+  if (inode.is_directory() && !pin_expiry_times_.contains(inode.inode_id)) {
+    add_range(make_key_range(inode.inode_id, kAccessPosition));
+  }
+}
+
+}  // namespace epochfs::client

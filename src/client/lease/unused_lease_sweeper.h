@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <deque>
+
+#include "client/lease/lease_relinquisher.h"
+
+namespace epochfs::client {
+
+// Lowers the pinned and edge-backed leases that protect no recent change, because they would block
+// other offices during a cut of this one. Objects that the session has created keep their edge
+// backing.
+class UnusedLeaseSweeper {
+ public:
+  UnusedLeaseSweeper(SessionContext& context, const EpochPipeline& pipeline, ObjectCache& cache,
+                     const LeaseAcquirer& acquirer, const InodeAllocator& allocator,
+                     LeaseRelinquisher& relinquisher);
+
+  // Reports that a mutation lacks a lease, or changes another session's object for the first time.
+  // While that continues, the leases that a prefetch has obtained for changes stay.
+  void record_demand(TimePoint now) { demand_time_ = now; }
+  // Reports a mutation beneath the directory. A pending one needs the pin only during its call.
+  void record_pin_use(const Inode& directory, bool is_pending, TimePoint now);
+  // Reports a pending change to a directory without subdirectories, which therefore has no private
+  // work beneath it.
+  void record_shared_directory(InodeId directory_id, TimePoint now);
+
+ private:
+  void run_step();
+  void add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
+                       RangeMap<bool>& keys) const;
+
+  SessionContext& context_;
+  const EpochPipeline& pipeline_;
+  ObjectCache& cache_;
+  const LeaseAcquirer& acquirer_;
+  const InodeAllocator& allocator_;
+  LeaseRelinquisher& relinquisher_;
+  TimePoint demand_time_;
+  absl::flat_hash_map<InodeId, TimePoint> pin_expiry_times_;
+  std::deque<Sequence> accepted_sequences_;  // At each step within `exclusive_idle_timeout`.
+  Sequence idle_sequence_ = 0;               // The mutations up to here are older than that.
+  Key next_key_;
+  size_t unanswered_request_count_ = 0;
+  Timer step_timer_{context_.runtime};
+};
+
+}  // namespace epochfs::client
