@@ -1,0 +1,39 @@
+# Bug 110: a cut office blocks more than it was changing
+
+Status: partly fixed.
+
+## Found by
+
+An independent tester (a model).
+
+## Symptom
+
+Other offices waited for shared directories, for files that the cut office had never changed, and for files
+that it had changed long ago.
+
+## Cause
+
+Pins and edge backing were lowered only when the whole session was idle.
+
+## Fix
+
+A sweep lowers them per object: 30 s after its last change, and after 1 s if no change has used them and the
+session has stopped changing further objects. A pin lasts 30 s after the last mutation beneath it, or 1 s
+after a pending one. Objects that the session created keep their edge backing.
+
+## What remains
+
+The sweep misses leases whose objects were evicted from the cache, and unused ones while the session keeps
+changing further objects.
+
+## Tests
+
+`tests/reproducers/sharing/cut_office_pins_shared_directory.py` and
+`tests/reproducers/sharing/cut_office_blocks_unchanged_files.py` and
+`tests/reproducers/sharing/cut_office_blocks_old_change.py` showed the bug on 0.2.0 for the tester, and passed
+in one run with the fix.
+
+## Cost
+
+On the path of a build in a tree that its session did not create: after a pause of 1 s, prefetched leases must
+be fetched again, and lowering a pin flushes the backlog. Not timed.
