@@ -24,7 +24,7 @@ after a pending one. Objects that the session created keep their edge backing.
 ## What remains
 
 The sweep misses leases whose objects were evicted from the cache, and unused ones while the session keeps
-changing further objects.
+changing further objects. `SessionEnd.ABusyClientOfACutOfficeBlocksNoUnchangedFile` is an expected failure.
 
 ## Tests
 

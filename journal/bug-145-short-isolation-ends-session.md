@@ -21,6 +21,7 @@ Each renewal carries the round trip, and the timeout allows four of them, up to 
 ## What remains
 
 A new leader does not know the round trip, and still allows 2 s to find it.
+`SlowHandshake.AnIsolationShorterThanTheLeaseKeepsTheSessionAcrossALeaderChange` is an expected failure.
 
 ## Tests
 

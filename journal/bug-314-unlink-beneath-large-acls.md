@@ -21,6 +21,7 @@ An ancestor whose ACL denies nobody is not recorded.
 ## What remains
 
 Closed ancestors with over about 250 ACL entries in total still leave an orphan only to its owner.
+`ReachedObject.IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup` is an expected failure.
 
 ## Tests
 

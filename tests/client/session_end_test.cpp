@@ -191,5 +191,35 @@ TEST(SlowHandshake, AnIsolationShorterThanTheLeaseKeepsTheSession) {
   }
 }
 
+TEST(SlowHandshake, AnIsolationShorterThanTheLeaseKeepsTheSessionAcrossALeaderChange) {
+  SimulatedCluster cluster(
+      {.server_count = 5, .shard_count = 1, .lease_duration = 8s, .wan_link = {.latency = 700ms}});
+  TestClient& client = add_writer(cluster, "/d");
+  const SessionId session_id = client.get_status().session_id;
+  cluster.isolate_host(client.get_address());
+  cluster.wait_for_leader(kRootShardId).pause_host();
+  cluster.get_server(1).pause_host();
+  cluster.run_for(7990ms);
+  cluster.heal_all_cuts();
+  cluster.run_for(30s);
+  const bool is_kept = client.get_status().session_id == session_id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept) << "bug 145", "bug 145");
+}
+
+TEST_F(SessionEnd, ABusyClientOfACutOfficeBlocksNoUnchangedFile) {
+  ASSERT_OK(reader_.create_directory("/sources"));
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_OK(reader_.create_file(fmt::format("/sources/{}", index)));
+  }
+  cluster_.run_for(40s);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_OK(writer_.write_file(fmt::format("/sources/{}", index), 0, "edited"));
+    cluster_.run_for(500ms);
+  }
+  cluster_.cut_site(0);
+  const bool is_read = reader_.read_file("/sources/39").has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read) << "bug 110", "bug 110");
+}
+
 }  // namespace
 }  // namespace epochfs::client

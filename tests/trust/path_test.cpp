@@ -1,6 +1,10 @@
 // A restricted client uses objects that it has reached earlier, without a path.
 #include <gtest/gtest-spi.h>
+#include <linux/posix_acl.h>
 
+#include <bit>
+
+#include "model/posix_acl.h"
 #include "trust/trust_fixture.h"
 
 namespace epochfs {
@@ -109,6 +113,31 @@ TEST_F(ReachedObject, IsNotWritableByAModifiedClientBeneathAClosedAncestor) {
   std::ignore = write_by_id(client, file_id, "after!");
   const std::string content = owner.read_file("/a/file").value();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(content, "before") << "bug 48", "bug 48");
+}
+
+TEST_F(ReachedObject, IsReadableAfterItsUnlinkBeneathALargeAclThatAdmitsItsGroup) {
+  std::string acl("\2\0\0\0", 4);
+  const auto add_entry = [&](uint16_t tag, uint16_t permission_bits, uint32_t id = UINT32_MAX) {
+    const auto bytes =
+        std::bit_cast<std::array<char, sizeof(AclEntry)>>(AclEntry{tag, permission_bits, id});
+    acl.append(bytes.begin(), bytes.end());
+  };
+  add_entry(ACL_USER_OBJ, 7);
+  for (uint32_t user_id = 1000; user_id < 1300; ++user_id) {
+    add_entry(ACL_USER, 5, user_id);
+  }
+  add_entry(ACL_GROUP_OBJ, 5);
+  add_entry(ACL_MASK, 5);
+  add_entry(ACL_OTHER, 0);
+  commit_directory(0, "/a", 0750);
+  ASSERT_OK(owner.set_attributes(
+      "/a", {.group_id = kGroupId,
+             .extended_attribute = client::ExtendedAttributeChange{kAccessAclName, acl}}));
+  commit_file(0, "/a/file", 0644, "public");
+  const InodeId file_id = open_file("/a/file");
+  ASSERT_OK(owner.unlink_file("/a/file"));
+  const bool is_readable = read_by_id(user, file_id).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "bug 314", "bug 314");
 }
 
 }  // namespace
