@@ -116,11 +116,17 @@ void add_import_command(CLI::App& parent) {
       "admin.pem");
   const auto arguments = std::make_shared<ImportArguments>();
   tree_import::ImportOptions& options = arguments->options;
-  command.add_option("SOURCE", options.source_path, "A local directory")->required();
+  const auto check_not_empty = [](const std::string& path) -> std::string {
+    return path.empty() ? "the path is empty" : "";
+  };
+  command.add_option("SOURCE", options.source_path, "A local directory")
+      ->required()
+      ->check(check_not_empty);
   command
       .add_option("DESTINATION", options.destination_path,
                   "The directory that becomes its copy, as a path from the file system's root")
-      ->required();
+      ->required()
+      ->check(check_not_empty);
   add_administrator_options(command, arguments->config_path, options.credential_path);
   command
       .add_option("--sessions", options.session_count,

@@ -25,7 +25,8 @@ Result<void> check_source_ancestors(const SourceAncestor& directory) {
   for (const SourceAncestor* ancestor = &directory; ancestor != nullptr;
        ancestor = ancestor->parent.get()) {
     const Result<SourceObject> current = open_source_path(ancestor->path + "/.", S_IFDIR);
-    if (!current || !have_same_permissions(current->access, ancestor->access)) {
+    if (!current || get_link_key(*current) != ancestor->key ||
+        !have_same_permissions(current->access, ancestor->access)) {
       return make_error(std::errc::resource_unavailable_try_again,
                         "directory {:?} was moved or changed its permissions during the import",
                         ancestor->path);
@@ -47,7 +48,7 @@ Result<EntryGroup> EntryImporter::import_directory(TargetDirectory& parent, cons
   const auto target = std::make_shared<TargetDirectory>();
   target->source_path = get_source_path(parent, name);
   target->source = std::make_shared<SourceAncestor>(
-      SourceAncestor{target->source_path, source.access, parent.source});
+      SourceAncestor{target->source_path, get_link_key(source), source.access, parent.source});
   target->is_restricted = parent.is_restricted;
   target->is_new = !existing || existing->access.type() != proto::FILE_TYPE_DIRECTORY;
   target->is_set_group_id = (source.access.mode() & S_ISGID) != 0;
@@ -227,7 +228,8 @@ Result<InodeId> EntryImporter::copy_file(const TargetDirectory& parent, const st
   ASSIGN_OR_RETURN(
       const InodeId inode_id,
       writer_.create_object(parent.inode_id, copy_name, source.access, parent.is_set_group_id));
-  ASSIGN_OR_RETURN(const std::optional<Error> source_error, copy_data(inode_id, source));
+  ASSIGN_OR_RETURN(const std::optional<Error> source_error,
+                   copy_data(inode_id, source, *parent.source));
   if (source_error) {
     state_.report_failure(get_source_path(parent, name), *source_error);
     RETURN_IF_ERROR(writer_.remove_entry(parent.inode_id, copy_name, {.access = source.access}));
@@ -238,8 +240,8 @@ Result<InodeId> EntryImporter::copy_file(const TargetDirectory& parent, const st
   return inode_id;
 }
 
-Result<std::optional<Error>> EntryImporter::copy_data(InodeId inode_id,
-                                                      const SourceObject& source) {
+Result<std::optional<Error>> EntryImporter::copy_data(InodeId inode_id, const SourceObject& source,
+                                                      const SourceAncestor& directory) {
   if (!S_ISREG(source.attributes.st_mode)) {
     return std::nullopt;
   }
@@ -248,6 +250,13 @@ Result<std::optional<Error>> EntryImporter::copy_data(InodeId inode_id,
     const Result<SourceReader::Chunk> chunk = reader.read_chunk();
     if (!chunk || chunk->data.empty()) {
       return chunk ? std::nullopt : std::optional(chunk.error());
+    }
+    // The chunk may have been written under other permissions than those of the copy.
+    const Result<void> result = check_source_access(source).and_then([&](bool has_changed) {
+      return has_changed ? check_source_ancestors(directory) : Result<void>();
+    });
+    if (!result) {
+      return std::optional(result.error());
     }
     if (state_.get_queue().is_stopped()) {
       return make_error(std::errc::interrupted, "the import was stopped");

@@ -49,7 +49,8 @@ class EntryImporter {
   Result<InodeId> copy_file(const TargetDirectory& parent, const std::string& name,
                             const std::string& copy_name, const SourceObject& source);
   // Returns the error of the source, if any.
-  Result<std::optional<Error>> copy_data(InodeId inode_id, const SourceObject& source);
+  Result<std::optional<Error>> copy_data(InodeId inode_id, const SourceObject& source,
+                                         const SourceAncestor& directory);
   Result<void> replace_unconfirmed_copy(ImportState::PendingLink& link);
   Result<void> create_link(const ImportState::PendingLink& link);
 

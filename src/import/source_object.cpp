@@ -12,7 +12,9 @@
 #include <cerrno>
 #include <memory>
 #include <span>
+#include <tuple>
 
+#include "base/serialization.h"
 #include "client/attribute_conversion.h"
 #include "client/operation/extended_attributes.h"
 #include "model/attribute_namespace.h"
@@ -101,6 +103,22 @@ mode_t get_entry_type_bits(int directory_descriptor, const dirent& entry) {
              : S_IFREG;
 }
 
+Result<void> read_access(int descriptor, bool is_readable, SourceObject& object) {
+  const struct stat& attributes = object.attributes;
+  proto::Access& access = object.access;
+  access.set_type(client::get_file_type(attributes.st_mode));
+  access.set_mode(attributes.st_mode & kModeMask);
+  access.set_user_id(attributes.st_uid);
+  access.set_group_id(attributes.st_gid);
+  if (S_ISCHR(attributes.st_mode) || S_ISBLK(attributes.st_mode)) {
+    access.set_device_number(attributes.st_rdev);
+  } else if (S_ISLNK(attributes.st_mode)) {
+    ASSIGN_OR_RETURN(*access.mutable_symlink_target(), read_symlink_target(descriptor));
+  }
+  RETURN_IF_ERROR(read_extended_attributes({descriptor, !is_readable}, object));
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<SourceEntry>> list_source_directory(int directory_descriptor) {
@@ -137,18 +155,28 @@ Result<SourceObject> open_source_object(int directory_descriptor, const SourceEn
     return make_error(std::errc::resource_unavailable_try_again,
                       "its type changed during the import");
   }
-  proto::Access& access = object.access;
-  access.set_type(client::get_file_type(attributes.st_mode));
-  access.set_mode(attributes.st_mode & kModeMask);
-  access.set_user_id(attributes.st_uid);
-  access.set_group_id(attributes.st_gid);
-  if (S_ISCHR(attributes.st_mode) || S_ISBLK(attributes.st_mode)) {
-    access.set_device_number(attributes.st_rdev);
-  } else if (S_ISLNK(attributes.st_mode)) {
-    ASSIGN_OR_RETURN(*access.mutable_symlink_target(), read_symlink_target(descriptor));
-  }
-  RETURN_IF_ERROR(read_extended_attributes({descriptor, !is_readable}, object));
+  RETURN_IF_ERROR(read_access(descriptor, is_readable, object));
   return object;
+}
+
+Result<bool> check_source_access(const SourceObject& object) {
+  SourceObject current;
+  if (fstat(object.descriptor.get(), &current.attributes) != 0) {
+    return make_system_error("cannot examine it");
+  }
+  const auto get_state = [](const struct stat& attributes) {
+    return std::tuple(client::get_time_ns(attributes.st_ctim), attributes.st_mode,
+                      attributes.st_uid, attributes.st_gid);
+  };
+  if (get_state(current.attributes) == get_state(object.attributes)) {
+    return false;
+  }
+  RETURN_IF_ERROR(read_access(object.descriptor.get(), /*is_readable=*/true, current));
+  if (serialize_message(current.access) != serialize_message(object.access)) {
+    return make_error(std::errc::resource_unavailable_try_again,
+                      "its permissions or attributes changed during the import");
+  }
+  return true;
 }
 
 Result<SourceObject> open_source_path(std::string_view path, mode_t type_bits) {

@@ -36,6 +36,10 @@ struct SourceObject {
 [[nodiscard]] Result<SourceObject> open_source_object(int directory_descriptor,
                                                       const SourceEntry& entry);
 
+// Returns whether `object` has changed since it was opened. Fails if its owner, mode or extended
+// attributes have.
+[[nodiscard]] Result<bool> check_source_access(const SourceObject& object);
+
 // Opens an object again, by a path of any length. This follows symbolic links among its ancestors,
 // so the caller must compare the result with what it has opened before.
 [[nodiscard]] Result<SourceObject> open_source_path(std::string_view path, mode_t type_bits);

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "import/source_object.h"
@@ -17,6 +18,7 @@ namespace epochfs::tree_import {
 // A directory of the source, as it was when the import opened it.
 struct SourceAncestor {
   std::string path;
+  std::pair<dev_t, ino_t> key;
   proto::Access access;
   std::shared_ptr<const SourceAncestor> parent;
 };

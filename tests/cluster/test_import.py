@@ -263,3 +263,23 @@ def test_repeated_import_follows_regrouped_hard_links(
 
     assert describe_tree(destination) == describe_tree(source)
     assert import_tree(shared_cluster, source, destination.name).stdout.startswith("0 copied")
+
+
+@pytest.mark.parametrize(
+    "old_acl, new_acl, expected_mode",
+    [
+        ("u:1234:rx,o::-", "o::-", 0o750),
+        ("o::-", "u:1234:rx,o::-", 0o700),
+        ("u:1234:-,o::rx", "o::rx", 0o700),
+    ],
+)
+def test_only_an_acl_that_admits_a_new_reader_is_withheld(
+    shared_cluster, source, destination, old_acl, new_acl, expected_mode
+):
+    (source / "key").touch()
+    for acl in (old_acl, new_acl):
+        subprocess.run(["setfacl", "--set", f"u::rwx,g::rx,{acl}", source], check=True)
+        import_tree(shared_cluster, source, destination.name, check=False)
+        (source / "key").unlink(missing_ok=True)
+
+    assert stat.S_IMODE(destination.stat().st_mode) == expected_mode
