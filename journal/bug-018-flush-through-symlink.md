@@ -34,3 +34,6 @@ links that it has cached for them. `recover` does the same if a discard fails th
 ## Cost
 
 `flush` of a path below the mount point needs search permission, and waits like any lookup.
+
+`flush .` and `fsck .` fail in a working directory that a discard has made unusable. They work on the mount
+point.

@@ -50,3 +50,6 @@ A mount without root has no block device, so neither call reaches it. It mounts 
 With the relay, the kernel's periodic write-back causes a save at intervals of up to about 30 s. Without
 edges that ends the folding of epochs early. `syncfs` then cannot be killed; see [bug
 116](bug-116-unkillable-save.md).
+
+By the code, before Linux 6.18 only the first `syncfs` after the death of the daemon fails. Later ones find
+the page clean, and succeed.

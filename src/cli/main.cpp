@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <exception>
+#include <span>
 #include <string>
 
 #include "cli/command.h"
@@ -61,6 +62,18 @@ void add_commands(CLI::App& app) {
   add_credential_command(app);
 }
 
+// CLI11 would read "--root=" as true, and take the next argument for the value of "--name=".
+void refuse_empty_assignments(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") {
+      return;
+    }
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(std::string(argument), "the value is empty");
+    }
+  }
+}
+
 int run_program(int argument_count, char** arguments) {
   open_standard_descriptors();
   CLI::App app("A write-back network file system for builds far from their servers.", "epochfs");
@@ -74,6 +87,7 @@ int run_program(int argument_count, char** arguments) {
   add_commands(app);
   require_decimal_numbers(app);
   try {
+    refuse_empty_assignments({arguments, static_cast<size_t>(argument_count)});
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

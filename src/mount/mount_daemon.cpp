@@ -256,10 +256,22 @@ Result<void> MountDaemon::mount_file_system(const std::filesystem::path& mount_p
   if (sync_relay_) {
     RETURN_IF_ERROR(sync_relay_->start_relaying(*adapter_));
   }
-  ASSIGN_OR_RETURN(control_server_,
-                   ControlServer::start(mount, options_.mount.admits_all_users,
-                                        make_control_handlers(*runtime_, *adapter_,
-                                                              options_.mount.subdirectory_names)));
+  ControlHandlers handlers =
+      make_control_handlers(*runtime_, *adapter_, options_.mount.subdirectory_names);
+  if (sync_relay_) {
+    ControlHandler& handler = handlers.at("recover");
+    handler = [this, recover_mount = handler](const ControlRequest& request,
+                                              const ControlReplyCallback& on_reply) {
+      recover_mount(request, [this, on_reply](Result<nlohmann::json> result) {
+        if (result) {
+          sync_relay_->clear_error();
+        }
+        on_reply(std::move(result));
+      });
+    };
+  }
+  ASSIGN_OR_RETURN(control_server_, ControlServer::start(mount, options_.mount.admits_all_users,
+                                                         std::move(handlers)));
   spdlog::info("mounted {:?}", mount_path.string());
   options_.on_mounted(state_.get_log_path());
   return {};

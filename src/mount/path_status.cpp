@@ -12,7 +12,9 @@ Result<PathStatus> query_path_status(const std::filesystem::path& path) {
   for (int symlink_count = 0; symlink_count <= system::kMaxSymlinkCount; ++symlink_count) {
     ASSIGN_OR_RETURN(system::MountEntry mount, system::find_epochfs_mount(current_path));
     ASSIGN_OR_RETURN(current_path, system::resolve_path(table, current_path));
-    const std::string relative_path = current_path.lexically_relative(mount.mount_path);
+    const std::string relative_path =
+        (mount.root_path.relative_path() / current_path.lexically_relative(mount.mount_path))
+            .lexically_normal();
     ASSIGN_OR_RETURN(
         nlohmann::json report,
         send_control_request(mount, "status", {{"path", absl::CEscape(relative_path)}}));
@@ -20,7 +22,11 @@ Result<PathStatus> query_path_status(const std::filesystem::path& path) {
     if (!absl::CUnescape(report.value("redirected_path", ""), &target) || target.empty()) {
       return PathStatus{std::move(mount), std::move(report)};
     }
-    current_path = mount.mount_path / target;
+    current_path =
+        target.starts_with('/')
+            ? std::filesystem::path(target)
+            : mount.mount_path /
+                  ("/" / std::filesystem::path(target)).lexically_relative(mount.root_path);
   }
   return make_error(std::errc::too_many_symbolic_link_levels,
                     "cannot resolve {:?}: too many symlinks", path.string());

@@ -14,6 +14,7 @@ namespace epochfs::system {
 namespace {
 
 constexpr size_t kDeviceFieldIndex = 2;
+constexpr size_t kRootPathFieldIndex = 3;
 constexpr size_t kMountPathFieldIndex = 4;
 
 uid_t parse_owner_id(const std::string& options) {
@@ -40,10 +41,12 @@ std::vector<MountEntry> parse_mount_table(std::string_view text) {
     // The separator precedes the type, the source and the options of the file system.
     const auto separator = std::ranges::find(fields, "-");
     std::string mount_path;
+    std::string root_path;
     if (fields.end() - separator >= 4 && fields.size() > kMountPathFieldIndex &&
-        absl::CUnescape(fields[kMountPathFieldIndex], &mount_path)) {
+        absl::CUnescape(fields[kMountPathFieldIndex], &mount_path) &&
+        absl::CUnescape(fields[kRootPathFieldIndex], &root_path)) {
       table.push_back({fields[kDeviceFieldIndex], mount_path, separator[1],
-                       parse_owner_id(separator[3]), fields[0], fields[1]});
+                       parse_owner_id(separator[3]), fields[0], fields[1], root_path});
     }
   }
   return table;

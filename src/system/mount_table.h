@@ -22,6 +22,7 @@ struct MountEntry {
   uid_t owner_id = 0;  // The user who mounted a FUSE file system.
   std::string mount_id;
   std::string parent_mount_id;
+  std::filesystem::path root_path = "/";  // Within the file system. It differs for a bind mount.
 
   [[nodiscard]] bool is_epochfs() const {
     return type == "fuse.epochfs" || type == "fuseblk.epochfs";

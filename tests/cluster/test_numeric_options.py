@@ -35,3 +35,10 @@ def test_bad_number_is_a_usage_error(tmp_path, command, name):
         result = run_epochfs(*arguments, check=False, cwd=tmp_path)
         assert (text, result.returncode) == (text, 2)
         assert name in result.stderr
+
+
+def test_empty_value_of_the_root_flag_is_refused(tmp_path):
+    run_epochfs("credential", "init", tmp_path)
+    options = ["--name=alice", "--role=client", "--root=", f"--output={tmp_path}/alice.pem"]
+    result = run_epochfs("credential", "issue", tmp_path, *options, check=False)
+    assert "--root=: the value is empty" in result.stderr

@@ -44,6 +44,11 @@ Result<void> SyncRelay::start_relaying(FuseAdapter& adapter) {
   return dirty_page();
 }
 
+// The range is beyond the page, so the call waits for no write and only collects the error.
+void SyncRelay::clear_error() const {
+  sync_file_range(device_.descriptor.get(), std::ssize(image_), 1, SYNC_FILE_RANGE_WAIT_BEFORE);
+}
+
 fuse_lowlevel_ops SyncRelay::make_operations() {
   fuse_lowlevel_ops operations{};
   operations.getattr = [](fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info*) {

@@ -32,6 +32,8 @@ class SyncRelay {
   [[nodiscard]] const std::string& get_device_path() const { return device_.path; }
   // Must follow the mount of the device, which drops its pages. Must not be called from a task.
   [[nodiscard]] Result<void> start_relaying(FuseAdapter& adapter);
+  // The kernel reports a failed write-back to the next syncfs, however late. Does not block.
+  void clear_error() const;
   // Makes further writes fail at once. Must be called from a task.
   void stop_relaying() { is_stopped_ = true; }
 

@@ -2,13 +2,11 @@
 
 Trigger: `epochfs mount -o sync=relay` returns. Its former process group then gets SIGKILL, as at
 the end of a CI step. The daemon has left that group and keeps serving.
-Expected: the relay's ext4 file system still exists, because sync(2) reaches the daemon only through
-it. The script does not call sync(2).
+Expected: a write-back of the relay's device, which is the last step of sync(2), still saves.
 Control: no signal.
 """
 
 import contextlib
-import glob
 import json
 import os
 import signal
@@ -21,12 +19,10 @@ from support.processes import EPOCHFS, run_epochfs
 from support.runner import IS_CONTROL, run_reproducer
 
 
-def find_relay_device(daemon_pid):
-    for child_pid in read_file(f"/proc/{daemon_pid}/task/{daemon_pid}/children").decode().split():
-        for path in glob.glob(f"/proc/{child_pid}/fd/*"):
-            if os.major(device := os.stat(path).st_dev) == 7:
-                return os.path.basename(os.readlink(f"/sys/dev/block/7:{os.minor(device)}"))
-    raise RuntimeError(f"no child of daemon_pid={daemon_pid} holds a file on a loop device")
+def sync_relay_device(mount_path):
+    device_path = subprocess.check_output(["findmnt", "-no", "SOURCE", mount_path], text=True)
+    with open(device_path.strip(), "rb") as device:
+        os.fsync(device)
 
 
 def run_case():
@@ -36,10 +32,10 @@ def run_case():
         arguments.remove("--foreground")
         mount_path = f"{cluster.directory}/extra"
         os.mkdir(mount_path)
-        arguments[arguments.index(cluster.get_path(0))] = mount_path
+        arguments[arguments.index(f"{cluster.directory}/mnt/0")] = mount_path
         arguments[arguments.index("--state-directory") + 1] = f"{cluster.directory}/data/extra"
         command = subprocess.Popen(
-            [EPOCHFS, *arguments, "-o", "sync=relay"],
+            [EPOCHFS, *arguments, "-o", "sync=relay,fold_time=1h"],
             stderr=subprocess.DEVNULL,
             start_new_session=True,
         )
@@ -47,13 +43,16 @@ def run_case():
             raise RuntimeError(f"the mount command failed with status={command.returncode}")
         daemon_pid = json.loads(run_epochfs("status", mount_path, "--json").stdout)["daemon_pid"]
         try:
-            relay_path = "/sys/fs/ext4/" + find_relay_device(daemon_pid)
             if not IS_CONTROL:
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(command.pid, signal.SIGKILL)
             time.sleep(2)
             os.mkdir(mount_path + "/directory")
-            return {"has_relay": True}, {"has_relay": os.path.exists(relay_path)}
+            sync_relay_device(mount_path)
+            backlog = json.loads(run_epochfs("status", mount_path, "--json").stdout)["backlog"]
+            return {"saved_sequence": backlog["accepted_sequence"]}, {
+                "saved_sequence": backlog["saved_sequence"]
+            }
         finally:
             os.kill(daemon_pid, signal.SIGTERM)
             time.sleep(2)
