@@ -2,15 +2,19 @@
 
 #include <linux/fuse.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <cstddef>
 #include <cstdint>
+#include <tuple>
 
 namespace epochfs::fuse {
 namespace {
 
 // The kernel headers of Linux 6.1 lack these definitions.
+constexpr int32_t kResendCode = 7;
 constexpr int32_t kPruneCode = 9;
 constexpr uint32_t kExpireOnlyFlag = 1;
 
@@ -80,6 +84,20 @@ bool send_prune_notification(int device_descriptor, std::span<const InodeId> ino
   return send_notification(device_descriptor, kPruneCode,
                            PruneRequest{static_cast<uint32_t>(inode_ids.size())}, inode_ids.data(),
                            inode_ids.size_bytes());
+}
+
+void fail_pending_requests(int device_descriptor) {
+  static struct {
+    fuse_in_header header;
+    std::array<char, 2U << 20U> arguments;  // Above the largest WRITE.
+  } request;
+  send_notification(device_descriptor, kResendCode, uint64_t{0});
+  // Callers can repeat their requests without end.
+  for (int count = 0; count < 10'000 && read(device_descriptor, &request, sizeof(request)) > 0;
+       ++count) {
+    const fuse_out_header reply{sizeof(reply), -ENOTCONN, request.header.unique};
+    std::ignore = write(device_descriptor, &reply, sizeof(reply));
+  }
 }
 
 }  // namespace epochfs::fuse

@@ -31,4 +31,8 @@ bool send_prune_notification(int device_descriptor, std::span<const InodeId> ino
 bool send_retrieve_notification(int device_descriptor, uint64_t reply_id, InodeId inode_id,
                                 const ByteRange& range);
 
+// Fails the queued requests of a dead daemon with ENOTCONN. From Linux 6.9 on, that includes those
+// which it had read. Async-signal-safe, but not thread-safe.
+void fail_pending_requests(int device_descriptor);
+
 }  // namespace epochfs::fuse

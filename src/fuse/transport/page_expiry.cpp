@@ -103,6 +103,8 @@ Duration PageExpiry::drop_expired_pages(int device_descriptor) {
 void PageExpiry::drop_all_pages(int device_descriptor) {
   state_->next_index = observed_index_ = 0;
   for (Duration idle_time{}; idle_time < kBlockedChildTimeout; idle_time += kBlockedFileTimeout) {
+    // A blocked child would keep the connection open for ever if this process were killed.
+    fail_pending_requests(device_descriptor);
     if (state_->next_index != observed_index_) {
       idle_time = {};
     }
