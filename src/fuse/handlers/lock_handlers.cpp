@@ -63,11 +63,15 @@ Result<void> check_no_deadlock(FuseRequest& request, const client::FileLock& loc
   return {};
 }
 
-// An append, sendfile or page fault uses the kernel's size without a request. Under a lock, it must
-// see the changes of the previous holder. The lock is already granted, so no error is reported.
+// An append takes its offset from the kernel's size. Under a lock, that must include the changes of
+// the previous holder. The lock is already granted, so an error or a signal only ends the wait.
 Result<void> confirm_locked_size(FuseRequest& request, client::Operation& operation,
                                  const client::FileLock& lock) {
-  request.is_cancelled_by_any_signal = false;
+  if (!get_adapter(request.handle).may_have_changed_file(lock.file_handle)) {
+    return {};
+  }
+  request.is_cancelled_by_any_signal = true;
+  request.reply_to_signal = [handle = request.handle] { fuse_reply_err(handle, 0); };
   const Result<void> result = get_adapter(request.handle)
                                   .get_coherence()
                                   .confirm_size(request, operation, lock.target.inode_id);
