@@ -22,6 +22,12 @@ Result<bool> Coherence::announce_write(Request& request, client::Operation& oper
   if (inode == nullptr || inode->open_count == 0) {
     return true;
   }
+  // notify_change repeats the GETXATTR before it sends the REMOVEXATTR.
+  if (const auto state = append_states_.find(inode_id);
+      state != append_states_.end() && state->second.is_refusal_pending &&
+      state->second.refused_thread_id == request.thread_id) {
+    return false;
+  }
   if (!request.data_change && is_ready_for_write(operation, inode_id)) {
     record_announcement(request, inode_id, inode->reported.size_bytes);
     return true;
@@ -93,11 +99,13 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, UINT64_MAX));
 
   // An append has already taken its offset from the kernel's size. While that size stays, no read
-  // reaches the pages into which it copies.
+  // reaches the pages into which it copies. But a fill by another thread could block it.
   KernelInode& inode = *inodes_.find_inode(inode_id);
   const bool is_append = request.data_change == DataChange::kAppend;
   if (const AppendState& state = append_states_[inode_id];
       is_append && would_resize(view) && state.raise_sequence == 0 && !state.has_size_waiter &&
+      inode.open_count == inode.mappable_count &&
+      state.reader_thread_id.value_or(request.thread_id) == request.thread_id &&
       !is_raising_size(inode_id) && !may_have_pages(inode_id) &&
       !has_held_request(
           inode_id, [](const Request& other) { return other.kind == RequestKind::kPageFill; })) {
@@ -243,8 +251,23 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
   const bool may_be_obsolete = has_held_request(view.inode_id, [](const Request& other) {
     return other.data_change == DataChange::kUnknown;
   });
-  return write.is_applied || may_be_obsolete ? Result<void>()
-                                             : follow_page_truncation(request, write, view);
+  if (write.is_applied || may_be_obsolete || request.kind != RequestKind::kPageFill ||
+      view.get_size_bytes() <= write.size_bytes) {
+    return {};
+  }
+  // A write faults in its buffer only after it has zeroed the gap.
+  if (std::ranges::any_of(activities_,
+                          [&](const auto& activity) {
+                            return has_held_request(activity.first, [&](const Request& other) {
+                              return other.kind == RequestKind::kPageFill &&
+                                     other.file_id != view.inode_id &&
+                                     other.thread_id == write.thread_id;
+                            });
+                          }) ||
+      kernel_.read_system_call(write.thread_id).is_faulting) {
+    return {};
+  }
+  return follow_page_truncation(request, write, view);
 }
 
 }  // namespace epochfs::fuse

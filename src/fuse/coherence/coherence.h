@@ -324,6 +324,7 @@ class Coherence final : public client::UpperCache {
 
   // What decides whether a cached append to a mappable file can proceed.
   struct AppendState {
+    std::optional<pid_t> reader_thread_id;  // Of all fills so far, or 0 for several.
     uint64_t raise_sequence = 0;  // Of the last raise_size, until the inode's lock has been free.
     std::vector<pid_t> informed_thread_ids;  // They were in another call after that raise_size.
     bool has_size_waiter = false;     // A misplaced append has delayed the refresh of the size.

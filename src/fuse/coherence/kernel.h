@@ -57,6 +57,7 @@ struct SystemCall {
   bool is_chown = false;
   DataChange data_change = DataChange::kUnknown;
   uint64_t write_bytes = 0;        // The count of a write or pwrite.
+  bool is_faulting = false;        // Its stack shows a page fault.
   bool is_punching_pages = false;  // Its stack shows the truncate_pagecache_range of a fallocate.
   bool may_rename = false;         // It may be looking up the source or the target of a rename.
   // It may be looking up the new name of a mkdir, mknod, symlink, link or bind. The kernel does not

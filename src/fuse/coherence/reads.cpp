@@ -73,13 +73,14 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   if (request.kind != RequestKind::kPageFill || inode == nullptr) {
     return operation.read_data(inode_id, range.begin, range.end - range.begin);
   }
-  request.is_loading = false;
+  request.is_loading = request.waits_for_client = false;
   RETURN_IF_ERROR(admit_fill(request, *inode));
   Result<std::string> data =
       (inode->mappable_count != 0 ? prepare_fill(request, operation, mode) : Result<void>())
           .and_then(
               [&] { return operation.read_data(inode_id, range.begin, range.end - range.begin); });
   if (!data) {
+    request.waits_for_client = data.error().code == client::kWouldBlock;
     request.is_loading = operation.peek_attributes(inode_id) &&
                          (inode->mappable_count == 0 || reserved_ids_.contains(inode_id));
     return data;

@@ -183,7 +183,10 @@ Result<void> Coherence::follow_resize(Request& request, InodeId inode_id, const 
   }
   const uint16_t poll_count = resize.thread_id == 0 && resize.sequence != 0 ? kHiddenThreadPollCount
                                                                             : kPollCountBeforeProbe;
-  if (may_progress(inode_id, resize)) {
+  // Only a drain can be what such a fill waits for.
+  if (may_progress(inode_id, resize) ||
+      (request.kind != RequestKind::kWriteBack && resize.sequence != 0 &&
+       has_held_request(inode_id, &Request::waits_for_client))) {
     request.idle_poll_count = std::min(request.idle_poll_count, poll_count);
     return poll_request(request);
   }

@@ -231,6 +231,8 @@ void Coherence::record_fill(const Request& fill, KernelInode& inode) {
                  std::max(fills.range.end, fill.range.end)};
   fills.thread_id = fills.thread_id == fill.thread_id ? fill.thread_id : 0;
   fills.precede_write = false;
+  std::optional<pid_t>& reader_id = append_states_[fill.file_id].reader_thread_id;
+  reader_id = reader_id.value_or(fill.thread_id) == fill.thread_id ? fill.thread_id : 0;
   record_mappable_page(inode);
 }
 

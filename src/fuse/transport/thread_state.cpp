@@ -276,6 +276,7 @@ SystemCall read_system_call(pid_t thread_id) {
   call.accepts_placeholder = call.is_stat || entry_call != nullptr || call.may_create_entry;
   call.data_change = is_worker ? DataChange::kUnknown : classify_data_change(call, *registers);
   call.write_bytes = number == SYS_write || number == SYS_pwrite64 ? arguments[2] : 0;
+  call.is_faulting = stack.find("handle_mm_fault") != std::string::npos;
   call.is_punching_pages = stack.find("fuse_file_fallocate") != std::string::npos &&
                            stack.find("truncate_") != std::string::npos;
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;

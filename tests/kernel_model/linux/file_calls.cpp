@@ -68,7 +68,11 @@ Result<bool> remove_privileges(const File& file) {
   thread.descriptor_flags = file.handle->info.flags;
   const std::string previous_call =
       std::exchange(thread.system_call, fmt::format("{} 0 0 0 0 0", SYS_pwrite64));
-  const Result<FuseReply> reply = request_capabilities(inode);
+  Result<FuseReply> reply = request_capabilities(inode);
+  const bool calls_notify_change = reply.has_value();
+  if (calls_notify_change) {
+    reply = request_capabilities(inode);
+  }
   thread.system_call = previous_call;
   if (reply) {
     RETURN_IF_ERROR(inode.machine.connection.send_request(
@@ -76,6 +80,9 @@ Result<bool> remove_privileges(const File& file) {
         [inode_id = inode.id](const auto& operations, fuse_req_t request) {
           operations.removexattr(request, inode_id, "security.capability");
         }));
+  }
+  if (calls_notify_change) {
+    RETURN_IF_ERROR(set_attributes(inode, {}, /*field_mask=*/0, nullptr));
   }
   return !reply && reply.error().code == std::errc::interrupted;
 }
