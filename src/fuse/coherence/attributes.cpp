@@ -22,11 +22,6 @@ KernelAttributes make_kernel_attributes(const client::InodeView& view) {
   return make_kernel_attributes(*view.access, view.get_size_bytes());
 }
 
-uint32_t hash_acl(const proto::Access& access) {
-  const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
-  return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));
-}
-
 // An ACL alone decides for all users but the owner, so it can be combined with an old mode. The
 // kernel ignores one whose mask is empty.
 bool has_other_acl_or_owner(const KernelInode& inode, const proto::Access& access) {
@@ -262,9 +257,10 @@ Result<void> Coherence::prepare_acl_reply(Request& request, const client::Operat
   if (inode == nullptr) {
     return {};
   }
-  const bool is_change_unconfirmed = !inode->are_permissions_confirmed &&
-                                     inode->acl_sequence != 0 &&
-                                     inode->acl_sequence == inode->access_sequence;
+  // The daemon's own GETATTR confirms nothing, so its walk would restart for ever.
+  const bool is_change_unconfirmed =
+      !inode->are_permissions_confirmed && inode->acl_sequence != 0 &&
+      inode->acl_sequence == inode->access_sequence && !is_own_request(request);
   if (has_other_acl_or_owner(*inode, access) || inode->acl_sequence >= request.arrival_sequence ||
       is_change_unconfirmed) {
     ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));

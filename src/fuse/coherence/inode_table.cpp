@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "model/posix_acl.h"
 #include "model/range_map.h"
 
 namespace epochfs::fuse {
@@ -27,6 +28,11 @@ void KernelInode::record_former_size(uint64_t size_bytes) {
 
 bool KernelInode::may_append_at(uint64_t offset) const {
   return offset == reported.size_bytes || (get_filter_bits(offset) & ~former_size_filter) == 0;
+}
+
+uint32_t hash_acl(const proto::Access& access) {
+  const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
+  return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));
 }
 
 InodeTable::InodeTable(uint64_t max_name_count)

@@ -68,6 +68,9 @@ struct KernelInode {
   bool may_be_mapped = false;  // It has had a page since it became mappable.
 };
 
+// Returns 0 for an object without an access ACL.
+[[nodiscard]] uint32_t hash_acl(const proto::Access& access);
+
 // See client::OverlayMap.
 struct KernelInodeCodec {
   static client::Row pack_value(KernelInode&& inode);

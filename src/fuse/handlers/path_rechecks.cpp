@@ -14,16 +14,9 @@
 #include "fuse/process/attribute_calls.h"
 #include "fuse/process/call_registers.h"
 #include "model/executable.h"
-#include "model/posix_acl.h"
 
 namespace epochfs::fuse {
 namespace {
-
-// As in KernelInode::acl_hash.
-uint32_t hash_access_acl(const proto::Access& access) {
-  const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName);
-  return acl == nullptr ? 0 : static_cast<uint32_t>(std::hash<std::string>()(acl->value()));
-}
 
 RecalledAncestors::CallerId get_caller_id(const FuseRequest& request) {
   return {request.thread_id, request.caller.get_user_id()};
@@ -57,7 +50,7 @@ bool may_have_searched(const Caller& caller, const RecalledAncestors::FormerStat
   const bool may_be_tighter = (old_access.mode() & ~access.mode() & kExecuteBits) != 0 ||
                               old_access.user_id() != access.user_id() ||
                               old_access.group_id() != access.group_id() ||
-                              former.acl_hash != hash_access_acl(access);
+                              former.acl_hash != hash_acl(access);
   if (!may_be_tighter || former.acl_hash != 0) {
     return may_be_tighter;
   }
