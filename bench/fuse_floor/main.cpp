@@ -16,7 +16,7 @@ namespace {
 
 Result<void> serve_mount(const std::string& mount_path, OpenStrategy open_strategy,
                          fuse::FuseChannelOptions options) {
-  const mount::EventWaiter waiter;
+  mount::EventWaiter waiter;
   MemoryFileSystem file_system(open_strategy);
   absl::Mutex mutex;
   const auto run_serialized = [&](absl::FunctionRef<void()> function) {

@@ -180,7 +180,7 @@ void add_file_handlers(fuse_lowlevel_ops& operations) {
     set_open_flags(*info);
     fuse_reply_create(request, &entry, info);
   };
-  operations.open = [](fuse_req_t request, fuse_ino_t inode_id, fuse_file_info* info) {
+  operations.open = [](fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
     if (get_file_system(request).get_open_strategy() != OpenStrategy::kOpen) {
       fuse_reply_err(request, ENOSYS);
       return;
