@@ -239,9 +239,6 @@ Result<void> Coherence::follow_announced_write(Request& request, const client::I
   }
   const Resize& write = entry->second;
   if (write.is_misplaced) {
-    if (request.kind == RequestKind::kPageFill && request.thread_id == write.thread_id) {
-      return {};  // The append faults in its own buffer.
-    }
     PROBE("fuse.request_follows_misplaced_append");
     append_states_[view.inode_id].has_size_waiter = true;
     watch_announced_write(view.inode_id);

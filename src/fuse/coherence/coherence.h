@@ -199,8 +199,8 @@ class Coherence final : public client::UpperCache {
   tl::unexpected<Error> refuse_ambiguous_write(Request& request, client::Operation& operation);
   Result<void> allocate_range(Request& request, client::Operation& operation, uint64_t offset,
                               uint64_t size_bytes, const client::AllocationOptions& options);
-  // Runs `on_done` once the page fills that the kernel has queued for the file are answered.
-  void end_read_ahead(InodeId inode_id, Task on_done);
+  // Runs `on_done` once the page fills that the kernel has queued for the handle are answered.
+  void end_read_ahead(InodeId inode_id, uint64_t file_handle, Task on_done);
   // Runs `task` once the stores to mappings of the files in `range` have been passed to the client:
   // at once if there can be none.
   void run_after_write_back(const KeyRange& range, Task task);
@@ -495,7 +495,8 @@ class Coherence final : public client::UpperCache {
 
   // reads.cpp
   Result<void> admit_fill(Request& fill, const KernelInode& inode);
-  void cancel_fills(InodeId inode_id, uint64_t last_sequence, const Task& on_done);
+  void cancel_fills(InodeId inode_id, uint64_t file_handle, uint64_t last_sequence,
+                    const Task& on_done);
   Result<void> follow_truncations(Request& fill);
   Result<void> prepare_fill(Request& request, client::Operation& operation, const OpenMode& mode);
   [[nodiscard]] bool is_plain_read(Request& request, const OpenMode& mode);

@@ -156,18 +156,20 @@ bool Coherence::is_plain_read(Request& request, const OpenMode& mode) {
   return !mode.is_mappable || request.is_plain_read;
 }
 
-void Coherence::end_read_ahead(InodeId inode_id, Task on_done) {
+void Coherence::end_read_ahead(InodeId inode_id, uint64_t file_handle, Task on_done) {
   kernel_.invalidate_pages(inode_id, {}, /*may_be_dirty=*/true, {},
-                           [this, inode_id, on_done = std::move(on_done)] {
-                             cancel_fills(inode_id, last_sequence_, on_done);
+                           [=, this, on_done = std::move(on_done)] {
+                             cancel_fills(inode_id, file_handle, last_sequence_, on_done);
                            });
 }
 
 // A fill of several pages is a read-ahead. After its failure, the kernel requests each page that a
 // caller needs.
-void Coherence::cancel_fills(InodeId inode_id, uint64_t last_sequence, const Task& on_done) {
+void Coherence::cancel_fills(InodeId inode_id, uint64_t file_handle, uint64_t last_sequence,
+                             const Task& on_done) {
   const auto is_earlier_fill = [=](const Request& request) {
-    return request.kind == RequestKind::kPageFill && request.arrival_sequence <= last_sequence;
+    return request.kind == RequestKind::kPageFill && request.file_handle == file_handle &&
+           request.arrival_sequence <= last_sequence;
   };
   if (!has_held_request(inode_id, is_earlier_fill)) {
     kernel_.invalidate_pages(inode_id, {}, /*may_be_dirty=*/false, {}, on_done);
@@ -181,7 +183,7 @@ void Coherence::cancel_fills(InodeId inode_id, uint64_t last_sequence, const Tas
     }
   }
   runtime_.start_timer(kFillPollInterval, lifetime_.guard_callback([=, this] {
-    cancel_fills(inode_id, last_sequence, on_done);
+    cancel_fills(inode_id, file_handle, last_sequence, on_done);
   }));
 }
 

@@ -204,6 +204,8 @@ bool Coherence::is_draining(InodeId inode_id, Drain::Phase min_phase) const {
 
 void Coherence::invalidate_ranges(std::vector<KeyRange> ranges, Task on_done) {
   if (ranges == std::vector{kAllKeys}) {  // The session has ended.
+    write_back_margin_ = {};              // The next one may have another lease period.
+    lease_timer_.cancel();
     for (const InodeId file_id : find_reserved_files(ranges)) {
       lose_reservation(file_id);
     }

@@ -50,6 +50,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
     return kind == RequestKind::kWriteBack || is_truncation;
   }
 
+  uint64_t file_handle = 0;     // Of a READ.
   pid_t thread_id = 0;          // 0 for a kernel thread and for a caller in another PID namespace.
   bool refuses_stores = false;  // No store to its pages may take effect.
   bool restarts_call =
@@ -57,6 +58,7 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
 
   // The remaining fields are owned by Coherence.
   uint64_t arrival_sequence = 0;
+  uint64_t resize_sequence = 0;       // Of the latest resize for which it has waited.
   uint64_t refreshed_size_bytes = 0;  // The size of the last refresh or raise_size for it.
   // Stores below this offset may be queued behind this truncation, and have lost their session.
   uint64_t lost_stores_end_offset = 0;

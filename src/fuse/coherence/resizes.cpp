@@ -178,6 +178,11 @@ bool Coherence::may_progress(InodeId inode_id, const Resize& resize) {
 
 // Postpones `request`, unless `resize` is stalled.
 Result<void> Coherence::follow_resize(Request& request, InodeId inode_id, const Resize& resize) {
+  if (resize.sequence > request.resize_sequence) {
+    request.resize_sequence = resize.sequence;
+    request.idle_poll_count = 0;
+    request.blocks_resize = false;
+  }
   if (request.blocks_resize) {
     return {};
   }

@@ -49,9 +49,10 @@ Result<void> Coherence::write_data(Request& request, client::Operation& operatio
   const Activity* activity = find_activity(inode_id);
   inode->has_refreshed_size =
       offset != range.begin || (activity != nullptr && activity->is_refreshing);
-  if (inode->is_size_confirmed && !inode->has_refreshed_size) {
+  if (options.is_append ? offset == range.begin
+                        : inode->is_size_confirmed && !inode->has_refreshed_size) {
     inode->former_size_filter = 0;
-  } else {
+  } else if (offset != range.begin || inode->former_size_filter != 0) {
     inode->record_former_size(range.end);
   }
   inode->has_extending_write |= range.end > inode->reported.size_bytes;

@@ -33,6 +33,7 @@ void handle_read(fuse_req_t handle, fuse_ino_t inode_id, size_t size_bytes, off_
   const auto read_data = [&adapter, file_handle = info->fh, fill_check = UnreservedFillCheck()](
                              FuseRequest& request,
                              client::Operation& operation) mutable -> Result<void> {
+    request.file_handle = file_handle;
     ASSIGN_OR_RETURN(const OpenFile* file, adapter.find_open_file(file_handle));
     request.refuses_stores |=
         adapter.get_process_checks().is_mappable_after_lost_lock(request, file_handle);

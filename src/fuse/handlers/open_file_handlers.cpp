@@ -194,7 +194,7 @@ void handle_flush(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info) 
   }
   // Only RELEASE removes a flock, and the kernel sends it after the last READ of the handle.
   if (adapter.get_client().is_lock_target({inode_id, proto::LOCK_FAMILY_FLOCK})) {
-    adapter.get_coherence().end_read_ahead(inode_id, defer_reply(handle, finish_flush));
+    adapter.get_coherence().end_read_ahead(inode_id, info->fh, defer_reply(handle, finish_flush));
   } else {
     finish_flush();
   }
