@@ -8,12 +8,13 @@ import signal
 import struct
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, is_process_stopped, wait_until
-from posix_support import add_mount, expect_errno
+from posix_support import add_mount, expect_errno, needs_root
+from test_callers import mount_in_pid_namespace
 
 PAGE_BYTES = mmap.PAGESIZE
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -81,6 +82,18 @@ def test_asynchronous_append_with_an_unknown_flag_fails_once(directories, outdat
     assert (directories[1] / "file").read_bytes().removesuffix(record) == b"..--"
 
 
+@needs_root
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 10: the caller is hidden")
+def test_append_flag_of_a_hidden_caller_overwrites_nothing(shared_cluster, directories, tmp_path):
+    (directories[1] / "file").write_bytes(b"..")
+    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
+        path = tmp_path / "mount" / directories[1].name / "file"
+        with open(os.open(path, os.O_WRONLY), "wb", buffering=0) as file:
+            (directories[1] / "file").write_bytes(b"..--")
+            os.pwritev(file.fileno(), [b"A"], 0, os.RWF_APPEND)
+    assert (directories[1] / "file").read_bytes() == b"..--A"
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 65: the call has no lock")
 def test_offset_after_an_append_is_the_end_of_its_record(outdated_file):
     os.pwritev(outdated_file.fileno(), [b"A"], -1, os.RWF_APPEND)
@@ -135,16 +148,32 @@ def test_direct_read_of_another_mount_survives_the_drop_of_its_pages(
     assert content == b"." + b"b" * PAGE_BYTES + b"a" * PAGE_BYTES
 
 
+# The fault in the buffer of the second write lies between its GETXATTR and its WRITE.
+WRITE_FROM_MAPPING = """
+import mmap, os, sys
+buffer = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+os.write(1, b".")
+os.write(2, b"r")
+os.read(0, 1)
+os.pwrite(1, buffer, 0)
+"""
+
+fails_before_close = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="bug 25: the load precedes the writer's close"
+)
+
+
+@pytest.mark.parametrize("has_writer_exited", [True, pytest.param(False, marks=fails_before_close)])
 def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
-    shared_cluster, directories
+    shared_cluster, directories, has_writer_exited
 ):
     (directories[0] / "file").write_bytes(b"." * PAGE_BYTES)
-    script = "import os; os.write(1, b'.'); os.write(2, b'r'); os.read(0, 1); os.pwrite(1, b'w', 0)"
+    (directories[1] / "buffer").write_bytes(b"w")
     with (
         open(directories[0] / "file", "r+b", buffering=0) as file,
         mmap.mmap(file.fileno(), 0) as mapping,
         subprocess.Popen(
-            [sys.executable, "-Ic", script],
+            [sys.executable, "-Ic", WRITE_FROM_MAPPING, directories[1] / "buffer"],
             stdin=subprocess.PIPE,
             stdout=file,
             stderr=subprocess.PIPE,
@@ -152,13 +181,18 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
     ):
         writer.stderr.read(1)
         assert mapping[:1] == b"."
-        with pause_node(shared_cluster, "mount-0"):
-            writer.stdin.close()
+        with ExitStack() as stack:
+            with pause_node(shared_cluster, "mount-1"):
+                writer.stdin.close()
+                wait_until(lambda: "folio" in Path(f"/proc/{writer.pid}/wchan").read_text())
+                stack.enter_context(pause_node(shared_cluster, "mount-0"))
             wait_for_request(writer.pid)
             writer.kill()
             wait_until(lambda: "VmSize" not in Path(f"/proc/{writer.pid}/status").read_text())
+            early_content = mapping[:]
         writer.wait(TIMEOUT_SECONDS)
-        assert mapping[:] == (directories[1] / "file").read_bytes()
+        content = mapping[:] if has_writer_exited else early_content
+        assert content == (directories[1] / "file").read_bytes()
         mapping[1:2] = b"s"
         assert os.pread(file.fileno(), 1, 1) == b"s"
     assert (directories[1] / "file").read_bytes()[1:2] == b"s"

@@ -860,8 +860,8 @@ TEST_P(PageCacheRace, AStoreDoesNotUndoAWriteThatRefilledItsOwnPage) {
     writer = &thread;
     thread.scheduling_delay = kSchedulingDelay;
     ASSERT_OK(write_file(file_, 0, "b"));
-    store_byte(1, 'c');
   });
+  start_thread(kSchedulingDelay * 7 / 4, [&](Thread&) { store_byte(1, 'c'); });
   // The READ carries the id of the writer, as for a fault in its buffer.
   start_thread(kSchedulingDelay * 3 / 2, [&](Thread&) {
     Inode& inode = file_.get_inode();

@@ -8,6 +8,7 @@ Expected: the store followed the punch, so both mounts read the stored value, as
 Control: the second process also waits until fallocate has returned before it stores.
 With --directory PATH the same steps run in PATH, for a comparison with a local file system.
 With --partial-page the hole covers only a part of one page.
+With --unprivileged the daemon has no root.
 """
 import ctypes
 import mmap
@@ -73,4 +74,4 @@ def run_case():
     )
 
 
-run_reproducer(run_case)
+run_reproducer(run_case, is_unprivileged="--unprivileged" in sys.argv)

@@ -4,10 +4,12 @@ Trigger: no fault. The daemon has no root and may not trace its callers. One pro
 with stat. Another has it open, and reads it after mount 0 has replaced 20,000 bytes by 100.
 Expected: read returns 100 bytes, and SEEK_END returns 100.
 Control: no stat process.
+With --unlinked the name by which the reader opened the file is removed.
 """
 
 import os
 import signal
+import sys
 import time
 
 from support.cluster import start_cluster
@@ -39,8 +41,12 @@ def run_case():
         forbid_tracing()
         source_path, path = cluster.get_path(0, "file"), cluster.get_path(1, "file")
         write_file(source_path, b"")
-        poller_id = start_poller(path)
         descriptor = os.open(path, os.O_RDONLY)
+        if "--unlinked" in sys.argv:
+            os.link(source_path, cluster.get_path(0, "link"))
+            os.unlink(source_path)
+            source_path, path = cluster.get_path(0, "link"), descriptor
+        poller_id = start_poller(path)
         sizes = {name: set() for name in calls}
         try:
             for name in list(calls) * ROUND_COUNT:

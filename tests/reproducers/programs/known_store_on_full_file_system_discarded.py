@@ -3,11 +3,13 @@
 Trigger: on a full file system, a program reads a page in a hole and then stores to it.
 Expected: each store raises SIGBUS or is saved, and another program can still delete a file.
 Control: the program does not read the page first.
+With --new-mapping the program maps the file only after that read.
 """
 
 import errno
 import mmap
 import os
+import sys
 
 from support.files import MIB, get_outcome, write_file
 from support.processes import flush_mount
@@ -35,7 +37,7 @@ def try_store(descriptor, mapping, offset, reads_first):
     if (pid := os.fork()) == 0:
         # The read of a mapped hole may be refused. Any other error counts as a lost store.
         if not reads_first or get_outcome(os.pread, descriptor, 1, offset) in ("ok", "ENOSPC"):
-            mapping[offset] = 1
+            (mapping or mmap.mmap(descriptor, 0))[offset] = 1
         is_accepted[0] = 1
         os._exit(0)
     os.waitpid(pid, 0)
@@ -47,7 +49,7 @@ def run_case(mounts):
     os.truncate(f"{mounts[0]}/sparse", STORE_COUNT * MIB)
     fill_file_system(mounts[0])
     descriptor = os.open(f"{mounts[0]}/sparse", os.O_RDWR)
-    mapping = mmap.mmap(descriptor, 0)
+    mapping = None if "--new-mapping" in sys.argv else mmap.mmap(descriptor, 0)
     accepted_offsets = []
     actual = {"fsync": "ok"}
     for offset in range(0, STORE_COUNT * MIB, MIB):
