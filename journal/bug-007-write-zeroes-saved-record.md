@@ -1,0 +1,39 @@
+# Bug 7: a write past the old end zeroes a saved record
+
+Status: fixed.
+
+Found by an independent tester (a model).
+
+## Symptom
+
+Read-ahead, a `pwrite` past the old end and one store turned another mount's saved record into zeros.
+
+## Cause
+
+`fuse_perform_write` zeroes the cached gap from the kernel's outdated size before it sends a request.
+
+## Fix
+
+With `FUSE_HANDLE_KILLPRIV` instead of its second version, a GETXATTR precedes each cached write and
+`fallocate`. It waits for the lease and the current size, and a recall then waits for the call. The
+daemon checks `CAP_FSETID` itself.
+
+## Tests
+
+`tests/reproducers/programs/store_after_read_ahead_zeroes_saved_record.py` loses 0 of 10 records. The
+kernel model sends the GETXATTR, and no longer excuses the gap of an announced write.
+
+## Cost
+
+One more request per write through `O_RDWR`, per truncation and per `fallocate`, and one read of `/proc`
+for the first such write to a file. This is on a build's path.
+
+## What remains
+
+A fatal signal that arrives before the daemon has read the GETXATTR withdraws it, and the dying call
+still zeroes the gap. The daemon receives nothing. Only the kernel model has shown such a withdrawal.
+
+## Failed attempts
+
+Answering the GETXATTR of a killed writer with `EINTR` let the write continue, because the kernel ignores
+that error. The reply now claims that the attribute exists, so that a later request fails the call.

@@ -1,0 +1,35 @@
+# Bug 25: a store beside a `write` is lost or undoes it
+
+Status: partly fixed.
+
+Found by a reviewer (a model) who read the code and the journal.
+
+## Symptom
+
+A mapping showed the data of a killed `write` that the file never got. A store could also be discarded,
+or undo a concurrent `write`.
+
+## Cause
+
+The kernel copies into pages before the WRITE, when the mount may have no lease. The daemon also ignored
+a refill by the writer's own thread.
+
+## Fix
+
+The lease now precedes the copy; see [bug 7](bug-007-write-zeroes-saved-record.md). The writer's fills
+after its GETXATTR count as refills. The `close` by a killed process drops the file's pages.
+
+## Tests
+
+A case of `tests/cluster/test_page_cache_races.py` kills a write before the daemon reads it. On 0.2.0 the
+mapping then showed its data; now it matches the file. `AStoreDoesNotUndoAWriteThatRefilledItsOwnPage`
+covers the refill.
+
+## Cost
+
+One read of `/proc` per `close` of a read-write file with cached pages.
+
+## What remains
+
+The interval between the kill and that `close`, a fault between a failed WRITE and the drop of its page,
+and a writer outside the daemon's PID namespace. An expected failure shows the first.
