@@ -29,7 +29,7 @@ EdgeRecovery::EdgeRecovery(SessionContext& session, Outbox& outbox, RecallTracke
   for (size_t index = 0; index < edges_.size(); ++index) {
     edges_[index].link = make_link(index);
   }
-  reconnect_timer_.start_periodic(kReconnectInterval, [this] { reconnect_unexpected_edges(); });
+  reconnect_timer_.start_periodic(kReconnectInterval, [this] { repeat_inconclusive_requests(); });
   // A leader that has lost its term unknowingly must not fence a session that its successor renews.
   continue_after_commit();
 }
@@ -60,7 +60,7 @@ void EdgeRecovery::send_request(size_t edge_index) {
       std::bind_front(&EdgeRecovery::handle_reply, this, edge_index, after_sequence));
 }
 
-void EdgeRecovery::reconnect_unexpected_edges() {
+void EdgeRecovery::repeat_inconclusive_requests() {
   EdgeQuorumCounter counter(session_.record, session_.revocations);
   for (size_t index = 0; are_edges_unreachable_ && index < edges_.size(); ++index) {
     Edge& edge = edges_[index];
@@ -71,6 +71,8 @@ void EdgeRecovery::reconnect_unexpected_edges() {
           session_.get_session_id(), edge.answer->credential_id,
           session_.record.edge_addresses(static_cast<int>(index)));
       edge.link = make_link(index);
+      send_request(index);
+    } else if (edge.answer && !edge.answer->is_complete && !edge.link->is_waiting()) {
       send_request(index);
     }
   }

@@ -44,8 +44,9 @@ class EdgeRecovery {
   [[nodiscard]] std::unique_ptr<EdgeLink> make_link(size_t edge_index) const;
   void request_epochs();
   void send_request(size_t edge_index);
-  // Resolves each address again that has led to a duplicate or unexpected edge.
-  void reconnect_unexpected_edges();
+  // Resolves each address again that has led to a duplicate or unexpected edge. Also asks each
+  // incomplete edge again, because the client may have attached to it since.
+  void repeat_inconclusive_requests();
   void handle_reply(size_t edge_index, Sequence after_sequence, proto::EdgeRecoverReply reply);
   [[nodiscard]] bool has_quorum(bool must_be_exhausted) const;
   void continue_recovery();
