@@ -91,7 +91,7 @@ trap 'kill -- "-$background_pid" 2>/dev/null || true' EXIT
 run_check "Unit and simulation tests" run_ctest build
 run_check "Cluster tests" run_pytest pytest -m "not calls_sync" -n "$cluster_count" --dist loadfile
 run_check "Cluster tests that call sync(2)" run_pytest pytest-sync -m calls_sync
-run_check "Reproducers" run_pytest pytest-reproducers tests/reproducers -n "$((2 * cluster_count))"
+run_check "Reproducers" run_pytest pytest-reproducers tests/reproducers -n "$((3 * cluster_count))"
 run_check "Sanitized builds and clang-tidy" finish_background_job
 trap - EXIT
 run_check "Unit and simulation tests under ASan and UBSan" run_ctest build-sanitized

@@ -1,6 +1,6 @@
 # Bug 31: a discard exposes secrets beneath a directory
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 

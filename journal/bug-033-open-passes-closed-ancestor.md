@@ -1,6 +1,6 @@
 # Bug 33: a waiting `open` passes an ancestor that was closed meanwhile
 
-Status: fixed.
+Status: partly fixed.
 
 Found by an independent tester (a model).
 
