@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -24,6 +25,8 @@ struct ShardNodeOptions {
   proto::ClusterMap file_map;     // Of the cluster file.
   // Receives each valid, committed map that the node sees and that is newer than `cluster_map`.
   std::function<void(const proto::ClusterMap&)> on_newer_map;
+  // Shared by the server's nodes. Set while the root shard's leader has a map of another history.
+  std::shared_ptr<std::atomic<bool>> is_excluded = std::make_shared<std::atomic<bool>>(false);
   ServerId server_id = 0;
   ShardId shard_id = 0;
   // What this server can store for all its shards together, after the reserve for logs and

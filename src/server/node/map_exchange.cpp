@@ -27,7 +27,7 @@ void offer_cluster_map(const ShardNodeOptions& options, const proto::ClusterMap&
 
 void send_newer_map(const ShardNodeOptions& options, uint64_t known_version,
                     const Requester& requester) {
-  if (options.cluster_map.version() > known_version) {
+  if (options.cluster_map.version() > known_version && !*options.is_excluded) {
     proto::Message message;
     *message.mutable_cluster_map() = options.cluster_map;
     requester.send_notification(std::move(message));
@@ -43,6 +43,7 @@ bool exchange_cluster_map(const ShardNodeOptions& options, const proto::Message&
   } else if (is_from_server && message.has_server_probe()) {
     // Such a server has bootstrapped groups of its own, so it must stay down and get no replica.
     const proto::ClusterMap& map = message.server_probe().cluster_map();
+    *options.is_excluded = have_diverged(map, options.cluster_map);
     if (const char* conflict =
             message.server_probe().has_cluster_map() ? find_map_conflict(options, map) : nullptr) {
       spdlog::error(

@@ -10,7 +10,9 @@
 namespace epochfs::server {
 
 void RaftTransport::send_message(ServerId destination, proto::RaftMessage raft_message) {
-  if (std::cmp_greater_equal(destination, options_.cluster_map.server_addresses_size())) {
+  // A peer with an empty disk would adopt the history of an excluded server.
+  if (*options_.is_excluded ||
+      std::cmp_greater_equal(destination, options_.cluster_map.server_addresses_size())) {
     return;
   }
   Connection& connection = get_connection({destination, raft::is_bulk_message(raft_message)});

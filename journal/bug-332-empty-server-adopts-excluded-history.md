@@ -1,0 +1,31 @@
+# Bug 332: an empty server adopts the history of an excluded one
+
+Status: fixed.
+
+Found by an independent tester (a model) who tested the fix of [bug 205](bug-205-returning-server-undoes-restore.md).
+
+## Symptom
+
+A server with a replaced disk stayed `down` while an excluded server was running.
+
+## Cause
+
+It stored the first map that it received, which could be that of the excluded server.
+
+## Fix
+
+A server whose map has diverged from that in the probe of the root shard's leader sends its peers no
+Raft message and no map.
+
+## Tests
+
+`tests/reproducers/operator/empty_server_adopts_excluded_history.py` passes.
+
+## Cost
+
+Such a server takes part in no shard, even among peers with its own history.
+
+## Limit
+
+An excluded server that no probe has reached since its start, as while shard 0 has no leader, can
+still pass on its map. Stop it, and empty the other disk again.
