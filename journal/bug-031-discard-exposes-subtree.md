@@ -45,3 +45,5 @@ longer found. Each revoked inode takes two hash table entries until the unmount.
 
 A process that was already inside such a directory, and left it by `..` during the lost epochs,
 keeps the parent that it reached.
+
+`test_a_parent_that_a_lost_move_made_reachable_gives_no_access` is an expected failure.

@@ -46,3 +46,5 @@ the kernel already had a dentry for each remaining name.
 
 Threads of one user outside the daemon's PID namespace share one check. One of them that sleeps on a
 kernel lock during that check is not checked itself.
+
+`test_a_waiting_stat_of_a_known_name_shows_no_later_size` is an expected failure.

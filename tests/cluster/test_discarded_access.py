@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 import pytest
 from harness import run_epochfs, wait_until
-from posix_support import expect_errno
+from posix_support import USER_ID, expect_errno, needs_root
 
 SECRET = b"secret"
 
@@ -99,3 +99,36 @@ def test_old_descriptors_and_mappings_fail_before_and_after_recover(start_cluste
         os.link(mount / "opened/inner/file", mount / "reclosed/inner/link")
         (mount / "reclosed/inner/link").rename(mount / "moved/inner/link")
         assert (cluster.mounts[1] / "moved/inner/link").read_bytes() == b"new"
+
+
+def open_as_user(name, directory):
+    os.seteuid(USER_ID)
+    try:
+        return os.open(name, os.O_RDONLY, dir_fd=directory)
+    finally:
+        os.seteuid(0)
+
+
+@needs_root
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="bug 31: the parent stays")
+def test_a_parent_that_a_lost_move_made_reachable_gives_no_access(start_cluster, open_descriptor):
+    cluster = start_cluster(servers=1, edges=0, rtt="2ms", lease="4s", mount_options="close=async")
+    mount = cluster.mounts[0]
+    (mount / "closed").mkdir(0o700)
+    (mount / "closed/parent").mkdir()
+    (mount / "closed/parent/file").write_bytes(SECRET)
+    (mount / "entered").mkdir()
+    entered = open_descriptor(mount / "entered", os.O_PATH)
+    cluster.flush(0)
+    cluster.partition("mount-0")
+    os.truncate(mount / "closed/parent/file", 0)
+    (mount / "entered").rename(mount / "closed/parent/entered")
+    with ExitStack() as stack:
+        parent = open_as_user("..", entered)
+        stack.callback(os.close, parent)
+        assert (cluster.mounts[1] / "closed/parent/file").read_bytes() == SECRET
+        cluster.heal()
+        wait_until(lambda: cluster.get_status(0)["discarded"])
+        run_epochfs("recover", mount)
+        with expect_errno(errno.EIO), open(open_as_user("file", parent), "rb") as file:
+            assert file.read() == SECRET

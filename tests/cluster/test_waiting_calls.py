@@ -15,6 +15,7 @@ from posix_support import USER_ID, make_user_command, needs_root
 pytestmark = needs_root
 
 LEASE_SECONDS = 4
+KNOWN_NAME_CASE = "stat_of_known_name_beneath_closed_ancestor"
 PROTECTED_LINKS_PATH = Path("/proc/sys/fs/protected_hardlinks")
 HAS_PROTECTED_LINKS = os.geteuid() == 0 and int(PROTECTED_LINKS_PATH.read_text()) != 0
 
@@ -79,6 +80,13 @@ CASES = {
     "open_beneath_moved_ancestor": make_ancestor_case(
         "open('a/b/c/key').read()", "mv a/b closed", "ENOENT"
     ),
+    KNOWN_NAME_CASE: Case(
+        setup="mkdir -p a/b/c; touch a/b/c/file",
+        cached_paths=["a/b/c/file"],
+        call="request_size('a/b/c/file')",
+        change="chmod 700 a; echo secret >a/b/c/file",
+        expected="EACCES",
+    ),
     "open_from_beneath_closed_ancestor": make_ancestor_case(
         "open('c/key').read()", "chmod 700 a", "secret", working_directory="a/b"
     ),
@@ -94,6 +102,12 @@ def exchange_entries(source_path, target_path):
     libc = ctypes.CDLL(None, use_errno=True)
     if libc.renameat2(-100, source_path.encode(), -100, target_path.encode(), 2) != 0:
         raise OSError(ctypes.get_errno(), source_path)
+
+def request_size(path):
+    libc, status = ctypes.CDLL(None, use_errno=True), (ctypes.c_uint64 * 32)()
+    if libc.statx(-100, path.encode(), 0x2000, 0x200, status) != 0:  # With AT_STATX_FORCE_SYNC.
+        raise OSError(ctypes.get_errno(), path)
+    return status[5]
 
 print(flush=True)
 input()
@@ -166,6 +180,14 @@ def outputs(tmp_path_factory):
         return {name: callers[name].communicate(timeout=TIMEOUT_SECONDS)[0] for name in CASES}
 
 
-@pytest.mark.parametrize("name", CASES)
+@pytest.mark.parametrize("name", [name for name in CASES if name != KNOWN_NAME_CASE])
 def test_a_waiting_call_follows_the_change(outputs, name):
     assert outputs[name].strip() == CASES[name].expected
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="bug 33: unchecked stat")
+def test_a_waiting_stat_of_a_known_name_shows_no_later_size(outputs):
+    output = outputs[KNOWN_NAME_CASE].strip()
+    if output == "7":
+        pytest.fail("statx returned the size from after the chmod")
+    assert output == CASES[KNOWN_NAME_CASE].expected
