@@ -30,4 +30,5 @@ has changed the size. stdio does not repeat it.
 
 ## What remains
 
-Appends that the daemon cannot identify in time: [bug 317](bug-317-asynchronous-append-beside-store.md).
+Appends of an untraceable caller, or from a submission queue that the daemon cannot read. A read can return
+such a record at the old end, and a store to that page saves it there. No test shows this.

@@ -31,3 +31,5 @@ promise to refuse up front, and the latter wins.
 ## What remains
 
 A mapping of another process, or one that is made just after the read.
+
+With `--read-only`, the script keeps the promise that the read succeeds as an expected failure.

@@ -1,6 +1,6 @@
 # Bug 316: an append from its own mapping saves wrong data
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -12,15 +12,19 @@ A cached append whose buffer maps the same file stored copies of its first page.
 
 At an outdated size, the kernel overwrites the source pages before it has copied them.
 
+## Fix
+
+If the appender has mapped the file, an append at an outdated size is refused with `EINTR`, as in
+[bug 66](bug-066-cached-append-at-old-offset.md).
+
 ## Tests
 
-`tests/reproducers/programs/append_from_own_mapping_saves_wrong_data.py` is an expected failure.
+`tests/reproducers/programs/append_from_own_mapping_saves_wrong_data.py` passed in 3 of 3 runs.
 
-## What remains
+## Cost
 
-Refusing every cached append at an outdated size would prevent it. That is untried.
+That `EINTR`, and a list of the caller's mappings for each cached append that has to wait.
 
 ## Failed attempts
 
-Letting the writer's own fills wait like others did not help, because the append is then stalled and they
-pass.
+Letting the writer's own fills wait like others did not help.

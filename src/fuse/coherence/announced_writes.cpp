@@ -127,6 +127,19 @@ Result<bool> Coherence::prepare_announced_write(Request& request, client::Operat
   return true;
 }
 
+void Coherence::require_current_offset(Request& request, InodeId inode_id) {
+  end_announced_write(inode_id);
+  record_lock_holder(request, inode_id);
+  const bool was_unknown =
+      std::exchange(request.data_change, DataChange::kAppend) == DataChange::kUnknown;
+  if (const auto state = append_states_.find(inode_id); state != append_states_.end()) {
+    state->second.has_size_waiter = true;
+    if (was_unknown) {
+      std::erase(state->second.informed_thread_ids, request.thread_id);
+    }
+  }
+}
+
 // The kernel ignores an error of the GETXATTR, but not that of the REMOVEXATTR.
 bool Coherence::take_refusal(InodeId inode_id, pid_t thread_id) {
   const auto state = append_states_.find(inode_id);

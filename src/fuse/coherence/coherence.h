@@ -182,6 +182,8 @@ class Coherence final : public client::UpperCache {
   // returns false, the reply must claim that they exist, and take_refusal recognizes their
   // REMOVEXATTR.
   Result<bool> announce_write(Request& request, client::Operation& operation, InodeId inode_id);
+  // Withdraws an announcement. Its repetition refuses an append whose offset may be outdated.
+  void require_current_offset(Request& request, InodeId inode_id);
   [[nodiscard]] bool take_refusal(InodeId inode_id, pid_t thread_id);
   [[nodiscard]] bool may_have_mappings() const { return mapped_file_count_ != 0; }
   // Applies `data` like a store to `request.range` of a mapping of `request.file_id`.

@@ -10,6 +10,7 @@
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/handlers/path_rechecks.h"
+#include "fuse/handlers/write_announcer.h"
 #include "model/attribute_namespace.h"
 #include "model/credential_rights.h"
 #include "model/posix_acl.h"
@@ -44,15 +45,15 @@ void handle_getxattr(fuse_req_t handle, fuse_ino_t inode_id, const char* raw_nam
                      size_t capacity_bytes) {
   get_adapter(handle).run_request(
       handle,
-      [=, name = std::string(raw_name)](FuseRequest& request,
-                                        client::Operation& operation) -> Result<void> {
+      [=, name = std::string(raw_name), announcer = WriteAnnouncer()](
+          FuseRequest& request, client::Operation& operation) mutable -> Result<void> {
         Coherence& coherence = get_adapter(request.handle).get_coherence();
         if (name == kCapabilityName && capacity_bytes == 0) {
           // After an error, a killed write would still change the pages.
           const auto refuse_write = [handle] { fuse_reply_xattr(handle, 1); };
           request.reply_to_signal = refuse_write;
           ASSIGN_OR_RETURN(const bool is_accepted,
-                           coherence.announce_write(request, operation, inode_id));
+                           announcer.announce_write(request, operation, inode_id));
           if (!is_accepted) {
             refuse_write();
             return {};

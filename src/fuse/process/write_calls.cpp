@@ -69,6 +69,15 @@ std::vector<Submission> list_io_uring_writes(pid_t thread_id) {
   return writes;
 }
 
+std::vector<Submission> list_submitted_writes(pid_t thread_id) {
+  std::vector<Submission> writes = list_io_uring_writes(thread_id);
+  if (const auto call = parse_call_registers(read_call_text(thread_id));
+      call && call->number == SYS_io_submit) {
+    std::ranges::copy(list_aio_writes(thread_id, call->arguments), std::back_inserter(writes));
+  }
+  return writes;
+}
+
 }  // namespace
 
 WritePosition parse_write_position(std::string_view text, bool has_append_flag) {
@@ -93,14 +102,9 @@ WritePosition parse_write_position(std::string_view text, bool has_append_flag) 
 }
 
 std::optional<bool> is_submitted_append(pid_t thread_id, uint64_t offset, std::string_view data) {
-  std::vector<Submission> writes = list_io_uring_writes(thread_id);
-  if (const auto call = parse_call_registers(read_call_text(thread_id));
-      call && call->number == SYS_io_submit) {
-    std::ranges::copy(list_aio_writes(thread_id, call->arguments), std::back_inserter(writes));
-  }
   std::optional<bool> is_append;
   uint64_t compared_bytes = 0;
-  for (const Submission& write : writes) {
+  for (const Submission& write : list_submitted_writes(thread_id)) {
     if (!write.is_append && write.offset != UINT64_MAX &&
         offset - write.offset >= (write.is_vectored ? kMaxSubmissionBytes : write.count)) {
       continue;
@@ -123,6 +127,10 @@ std::optional<bool> is_submitted_append(pid_t thread_id, uint64_t offset, std::s
     }
   }
   return is_append;
+}
+
+bool has_submitted_append(pid_t thread_id) {
+  return std::ranges::any_of(list_submitted_writes(thread_id), &Submission::is_append);
 }
 
 }  // namespace epochfs::fuse

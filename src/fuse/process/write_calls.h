@@ -25,5 +25,7 @@ enum class WritePosition : uint8_t {
 // not run under the lock of the handlers.
 [[nodiscard]] std::optional<bool> is_submitted_append(pid_t thread_id, uint64_t offset,
                                                       std::string_view data);
+// Whether any write that the caller has submitted has RWF_APPEND. The same restriction applies.
+[[nodiscard]] bool has_submitted_append(pid_t thread_id);
 
 }  // namespace epochfs::fuse

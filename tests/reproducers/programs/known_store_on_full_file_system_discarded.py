@@ -4,6 +4,7 @@ Trigger: on a full file system, a program reads a page in a hole and then stores
 Expected: each store raises SIGBUS or is saved, and another program can still delete a file.
 Control: the program does not read the page first.
 With --new-mapping the program maps the file only after that read.
+With --read-only it expects the read of a mapped hole to succeed, and makes no store.
 """
 
 import errno
@@ -50,6 +51,9 @@ def run_case(mounts):
     fill_file_system(mounts[0])
     descriptor = os.open(f"{mounts[0]}/sparse", os.O_RDWR)
     mapping = None if "--new-mapping" in sys.argv else mmap.mmap(descriptor, 0)
+    if "--read-only" in sys.argv:
+        offsets = range(0, STORE_COUNT * MIB, MIB)
+        return {"ok"}, {get_outcome(os.pread, descriptor, MIB, offset) for offset in offsets}
     accepted_offsets = []
     actual = {"fsync": "ok"}
     for offset in range(0, STORE_COUNT * MIB, MIB):

@@ -1,0 +1,47 @@
+#include "fuse/handlers/write_announcer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "fuse/handlers/handlers.h"
+#include "fuse/process/call_registers.h"
+#include "fuse/process/process_memory.h"
+#include "fuse/process/write_calls.h"
+
+namespace epochfs::fuse {
+
+Result<bool> WriteAnnouncer::announce_write(FuseRequest& request, client::Operation& operation,
+                                            InodeId inode_id) {
+  FuseAdapter& adapter = get_adapter(request.handle);
+  Coherence& coherence = adapter.get_coherence();
+  if (needs_current_offset_) {
+    if (!*needs_current_offset_) {
+      return true;
+    }
+    if (!std::exchange(is_repeated_, true)) {
+      coherence.require_current_offset(request, inode_id);
+    }
+    return coherence.announce_write(request, operation, inode_id);
+  }
+  ASSIGN_OR_RETURN(const bool is_accepted, coherence.announce_write(request, operation, inode_id));
+  const bool is_asynchronous =
+      request.data_change == DataChange::kUnknown &&
+      parse_write_position(read_call_text(request.thread_id), /*has_append_flag=*/false) ==
+          WritePosition::kAsynchronous;
+  if (!is_accepted || (!is_asynchronous && request.data_change != DataChange::kAppend)) {
+    return is_accepted;
+  }
+  needs_current_offset_ = std::make_shared<bool>(false);
+  return adapter.repeat_after_work(
+      request,
+      [is_asynchronous, inode_id, result = needs_current_offset_, thread_id = request.thread_id,
+       device_number = adapter.get_channel().get_locator().get_device_number()] {
+        const auto maps_file = [&](const MemoryMapping& mapping) {
+          return mapping.device_number == device_number && mapping.inode_number == inode_id;
+        };
+        *result = is_asynchronous ? has_submitted_append(thread_id)
+                                  : std::ranges::any_of(list_mappings(thread_id), maps_file);
+      });
+}
+
+}  // namespace epochfs::fuse
