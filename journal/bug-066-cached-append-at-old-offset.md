@@ -31,4 +31,5 @@ has changed the size. stdio does not repeat it.
 ## What remains
 
 Appends of an untraceable caller, or from a submission queue that the daemon cannot read. A read can return
-such a record at the old end, and a store to that page saves it there. No test shows this.
+such a record at the old end, and a store to that page saves it there.
+`tests/reproducers/mount/follower_reads_append_at_old_offset.py --unprivileged` is an expected failure.
