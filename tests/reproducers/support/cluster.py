@@ -25,9 +25,10 @@ from support.processes import (
 from support.user_process import UserProcess
 
 
-def detach_mount(path):
+def detach_mount(path, *options):
     run_with_timeout(
-        ["umount", "--internal-only", "--no-canonicalize", "--no-mtab", "--lazy", path], 30
+        ["umount", "--internal-only", "--no-canonicalize", "--no-mtab", "--lazy", *options, path],
+        30,
     )
 
 
@@ -58,7 +59,7 @@ class Cluster:
             process.kill()
         wait_until(lambda: not any(map(is_process_running, self.pids.values())), 10)
         for path in reversed(list_mount_points(self.work_directory)):
-            detach_mount(path)
+            detach_mount(path, "--force")  # Ends the calls that a hang has left waiting.
 
     def get_mount_path(self, index):
         return self.directory / "mnt" / str(index)
