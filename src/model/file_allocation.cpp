@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "model/space.h"
-
 namespace epochfs {
 namespace {
 
@@ -18,38 +16,9 @@ void limit_hole_count(BlockSet& holes) {
   }
 }
 
-ByteRange intersect_ranges(const ByteRange& left, const ByteRange& right) {
-  const uint64_t begin = std::max(left.begin, right.begin);
-  return {begin, std::max(begin, std::min(left.end, right.end))};
-}
-
 ByteRange get_hole_range(const proto::Status& status, int hole_index) {
   const BlockRun run = get_run(status.holes(), hole_index);
   return {run.begin * kBlockBytes, std::min(run.end * kBlockBytes, status.size_bytes())};
-}
-
-// A block is stored from its start, so a write also pays for the bytes before it in its block.
-uint64_t get_write_cost_bytes(const ByteRange& range) {
-  if (range.begin == range.end) {
-    return 0;
-  }
-  const uint64_t length_bytes = range.end - (range.begin - (range.begin % kBlockBytes));
-  return (length_bytes / kBlockBytes * get_block_cost(kBlockBytes).bytes) +
-         get_block_cost(length_bytes % kBlockBytes).bytes;
-}
-
-// Returns the cost of writing the parts of `range` that are in holes or after the end of the file.
-uint64_t get_fill_cost_bytes(const proto::Status& status, const ByteRange& range) {
-  uint64_t cost_bytes =
-      get_write_cost_bytes(intersect_ranges(range, {status.size_bytes(), kMaxFileBytes}));
-  for (int index = 0; index < get_run_count(status.holes()); ++index) {
-    cost_bytes += get_write_cost_bytes(intersect_ranges(range, get_hole_range(status, index)));
-  }
-  return cost_bytes;
-}
-
-void limit_reservation(proto::Status& status, uint64_t limit_bytes) {
-  status.set_reserved_bytes(std::min(status.reserved_bytes(), limit_bytes));
 }
 
 }  // namespace
@@ -63,7 +32,6 @@ void set_file_size(proto::Status& status, uint64_t size_bytes) {
     limit_hole_count(holes);
   } else {
     erase_blocks(holes, {get_block_count(size_bytes), UINT64_MAX});
-    limit_reservation(status, get_fill_cost_bytes(status, {0, size_bytes}));
   }
 }
 
@@ -84,22 +52,8 @@ BlockRun get_covered_blocks(const proto::Status& status, const ByteRange& range)
 }
 
 void mark_punched(proto::Status& status, const ByteRange& range) {
-  if (range.begin >= status.size_bytes()) {
-    return;
-  }
-  limit_reservation(status, get_fill_cost_bytes(status, {0, range.begin}) +
-                                get_fill_cost_bytes(status, {range.end, status.size_bytes()}));
   insert_blocks(*status.mutable_holes(), get_covered_blocks(status, range));
   limit_hole_count(*status.mutable_holes());
-}
-
-uint64_t get_required_reservation(const proto::Status& status, const ByteRange& range) {
-  // The reservation does not record its offsets, so it may already cover `range`.
-  const uint64_t limit_bytes =
-      get_fill_cost_bytes(status, {0, std::max(status.size_bytes(), range.end)});
-  return std::max(
-      status.reserved_bytes(),
-      std::min(status.reserved_bytes() + get_fill_cost_bytes(status, range), limit_bytes));
 }
 
 uint64_t get_allocated_bytes(const proto::Status& status) {

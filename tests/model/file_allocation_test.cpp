@@ -9,6 +9,8 @@
 
 #include "model/space.h"
 
+#include "model/file_reservation.h"
+
 namespace epochfs {
 namespace {
 
@@ -69,17 +71,19 @@ TEST(FileAllocation, AReservationCoversEachUnwrittenBlockOnce) {
   proto::Status status;
   mark_written(status, {0, kBlockBytes});
   set_file_size(status, 5 * kBlockBytes);
+  const auto get_stored_length = [](uint64_t) { return kBlockBytes; };
   const auto reserve_blocks = [&](uint64_t begin, uint64_t end) {
-    status.set_reserved_bytes(
-        get_required_reservation(status, {begin * kBlockBytes, end * kBlockBytes}));
+    add_reserved_range(status, {begin * kBlockBytes, end * kBlockBytes}, get_stored_length);
     return status.reserved_bytes();
   };
   EXPECT_EQ(reserve_blocks(0, 2), block_cost_bytes);
   EXPECT_EQ(reserve_blocks(2, 5), 4 * block_cost_bytes);
   EXPECT_EQ(reserve_blocks(0, 5), 4 * block_cost_bytes);
   mark_punched(status, {4 * kBlockBytes, kMaxFileBytes});
+  remove_reserved_range(status, {4 * kBlockBytes, 5 * kBlockBytes}, get_stored_length);
   EXPECT_EQ(status.reserved_bytes(), 3 * block_cost_bytes);
   set_file_size(status, 2 * kBlockBytes);
+  remove_reserved_range(status, {2 * kBlockBytes, kMaxFileBytes}, get_stored_length);
   EXPECT_EQ(status.reserved_bytes(), block_cost_bytes);
 }
 

@@ -56,6 +56,10 @@ class BlockCache {
   bool use_block(const Inode& inode, uint64_t block_index);
   // Requires use_block. Bytes after the end of the result are zero.
   [[nodiscard]] std::string_view get_data(const Inode& inode, uint64_t block_index) const;
+  // Whether the block is in memory or known to be a hole.
+  [[nodiscard]] bool has_stored_length(const Inode& inode, uint64_t block_index) const {
+    return find_block(inode, block_index) != index_.end() || is_hole(inode, block_index);
+  }
   // A lower bound on the length of the block on the server, after all accepted mutations.
   [[nodiscard]] uint64_t get_stored_length(const Inode& inode, uint64_t block_index) const;
 

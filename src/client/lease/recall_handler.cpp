@@ -179,7 +179,9 @@ bool RecallHandler::is_writing_back(InodeId inode_id) const {
 void RecallHandler::recall_held_space(ShardId shard_id) {
   std::vector<KeyRange> ranges;
   session_.cache.visit_reserved_inodes(kAllKeys, [&](const Inode& inode) {
-    if (inode.page_reservation->held_bytes != 0 && get_shard_id(inode.inode_id) == shard_id &&
+    // Pages that hold no grant may still occupy the reservation of the file, which a write needs.
+    if (inode.page_reservation->total_growth.size_bytes != 0 &&
+        get_shard_id(inode.inode_id) == shard_id &&
         space_recall_ids_.insert(inode.inode_id).second) {
       ranges.push_back(make_object_range(inode.inode_id));
     }

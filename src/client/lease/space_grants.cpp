@@ -53,31 +53,38 @@ void SpaceGrants::request_top_up(ShardId shard_id) {
   const Grant& grant = grants_[shard_id];
   const Space unused = get_unused_grant(shard_id);
   if (grant.may_top_up && grant.request_count == 0 && !(unused + unused).covers(grant.window)) {
-    request_space(shard_id, {});
+    request_space({.shard_id = shard_id}, {});
   }
 }
 
-SharedOutcome SpaceGrants::request_space(ShardId shard_id, const Space& cost,
-                                         Sequence after_sequence) {
+SharedOutcome SpaceGrants::request_space(const ShardCost& cost,
+                                         const SpaceRequestOptions& options) {
+  const ShardId shard_id = cost.shard_id;
   Grant& grant = grants_[shard_id];
-  if (cost != Space{} && grant.may_top_up) {
+  if (cost.space != Space{} && grant.may_top_up) {
     grant.window = get_minimum(grant.window + grant.window, kMaxWindow);
   }
   ++grant.request_count;
-  const Space required_total = grant.charged_total + grant.held + cost;
-  const Space desired_total = required_total + grant.window;
+  const Space required_total = grant.charged_total + grant.held + cost.space +
+                               (options.covers_earlier_requests ? grant.requested : Space{});
+  const Space requested =
+      options.covers_earlier_requests ? cost.space - Space{cost.reservation_bytes} : Space{};
+  grant.requested += requested;
+  const Space desired_total = required_total + (options.includes_window ? grant.window : Space{});
   proto::ShardRequest request;
   request.set_may_free_space(true);
+  request.mutable_space()->set_reservation_bytes(cost.reservation_bytes);
   *request.mutable_space()->mutable_required_total() = encode_space(required_total);
   *request.mutable_space()->mutable_desired_total() = encode_space(desired_total);
 
   auto outcome = std::make_shared<RequestOutcome>();
   requester_.send_request(
-      std::move(request), {.shard_id = shard_id, .after_sequence = after_sequence},
-      [this, shard_id, required_total, desired_total,
+      std::move(request), {.shard_id = shard_id, .after_sequence = options.after_sequence},
+      [this, shard_id, requested, required_total, desired_total,
        outcome](const Result<proto::ShardReply>& reply) {
         Grant& updated = grants_[shard_id];
         --updated.request_count;
+        updated.requested = updated.requested - requested;
         outcome->finish();
         if (!reply) {
           updated.may_top_up = false;
@@ -107,7 +114,8 @@ SharedOutcome SpaceGrants::request_space(ShardId shard_id, const Space& cost,
 
 void SpaceGrants::prepare_space(ShardId shard_id, const Space& cost) {
   if (!grants_.contains(shard_id)) {
-    request_space(shard_id, cost);
+    // The operation repeats this cost in its own request.
+    request_space({shard_id, cost}, {.covers_earlier_requests = false});
   }
 }
 

@@ -12,6 +12,14 @@ namespace epochfs::client {
 struct ShardCost {
   ShardId shard_id = 0;
   Space space;
+  uint64_t reservation_bytes = 0;  // The part that fallocate reserves.
+};
+
+struct SpaceRequestOptions {
+  // The operations of the unanswered requests run first, and consume the same grant.
+  bool covers_earlier_requests = true;
+  bool includes_window = true;  // Whether it also desires space for later operations.
+  Sequence after_sequence = 0;  // The shard decides after this commit.
 };
 
 // The session's space grants. It tops them up before they run out, and tells the allocator
@@ -29,9 +37,8 @@ class SpaceGrants {
   // unused grant must cover an increase.
   void set_held_bytes(Inode& inode, uint64_t held_bytes);
 
-  // Asks for an unused grant of at least `cost`, as of the commit of `after_sequence`. The outcome
-  // is ENOSPC if the shard refuses.
-  SharedOutcome request_space(ShardId shard_id, const Space& cost, Sequence after_sequence = 0);
+  // Asks for an unused grant of at least `cost`. The outcome is ENOSPC if the shard refuses.
+  SharedOutcome request_space(const ShardCost& cost, const SpaceRequestOptions& options);
   // Starts to obtain `cost` for an operation that is still waiting for leases.
   void prepare_space(ShardId shard_id, const Space& cost);
   void receive_recall(ShardId shard_id, const proto::SpaceRecall& recall);
@@ -41,6 +48,7 @@ class SpaceGrants {
     Space granted_total;
     Space charged_total;
     Space held;
+    Space requested;  // The costs of the unanswered requests, without reservations.
     // How far ahead to ask. It grows when a writer has to wait, and shrinks when a shard grants
     // less.
     Space window{16 * kMiB, 16384};

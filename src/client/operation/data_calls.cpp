@@ -8,102 +8,35 @@
 #include <utility>
 #include <vector>
 
+#include "client/cache/stored_length_query.h"
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
 #include "client/operation/privileges.h"
+#include "client/operation/space_plan.h"
 #include "client/overlay/pending_change.h"
 #include "model/file_allocation.h"
+#include "model/file_reservation.h"
 #include "model/limits.h"
 
 namespace epochfs::client {
 namespace {
 
-// Returns the worst-case growth of one block from writing up to `end_offset`, which is in or after
-// it.
-Space get_block_growth(const BlockCache& blocks, const Inode& inode, uint64_t block_index,
-                       uint64_t end_offset) {
-  return get_block_cost(std::min(kBlockBytes, end_offset - (block_index * kBlockBytes))) -
-         get_block_cost(blocks.get_stored_length(inode, block_index));
+// Returns the blocks that punching `range` frees. The last block of the file is only zeroed if a
+// reserved range continues in it, because storing it again would need more space.
+BlockRun get_freed_blocks(const proto::Status& status, const ByteRange& range) {
+  BlockRun run = get_covered_blocks(status, range);
+  const uint64_t last_index = status.size_bytes() / kBlockBytes;
+  if (run.begin <= last_index && last_index < run.end &&
+      get_reserved_length(status, last_index) > status.size_bytes() % kBlockBytes) {
+    run.end = last_index;
+  }
+  return run;
 }
 
-// Returns the worst-case growth from writing `range`, which is not empty.
-Space get_write_cost(const BlockCache& blocks, const Inode& inode, const ByteRange& range) {
-  Space cost;
-  for (uint64_t index = range.begin / kBlockBytes; index < get_block_count(range.end); ++index) {
-    cost += get_block_growth(blocks, inode, index, range.end);
-  }
-  return cost;
-}
-
-// New amounts for some blocks of a PageReservation.
-class ReservationChange {
- public:
-  // The change has no effect if `inode` has no reserved pages when it is applied.
-  explicit ReservationChange(Inode& inode)
-      : inode_(inode),
-        total_bytes_(inode.page_reservation ? inode.page_reservation->total_bytes : 0) {}
-
-  [[nodiscard]] uint64_t get_block_bytes(uint64_t block_index) const {
-    if (!inode_.page_reservation) {
-      return 0;
-    }
-    const auto& block_bytes = inode_.page_reservation->block_bytes;
-    const auto block = block_bytes.find(block_index);
-    return block == block_bytes.end() ? 0 : block->second;
-  }
-  // At most once per block.
-  void set_block_bytes(uint64_t block_index, uint64_t size_bytes) {
-    if (const uint64_t previous_bytes = get_block_bytes(block_index);
-        size_bytes != previous_bytes) {
-      total_bytes_ += size_bytes - previous_bytes;
-      changes_.emplace_back(block_index, size_bytes);
-    }
-  }
-
-  // Returns how much unused grant is needed for the change and a charge of `charge`. Afterwards the
-  // file's own reservation is `file_reservation`.
-  [[nodiscard]] Space get_needed_space(const Space& charge, const Space& file_reservation) const {
-    const Space held{inode_.page_reservation ? inode_.page_reservation->held_bytes : 0};
-    return charge + (Space{total_bytes_} - file_reservation) - held;
-  }
-  // Must precede that charge.
-  void apply_change(SpaceGrants& grants, const Space& file_reservation) const {
-    if (!inode_.page_reservation) {
-      return;
-    }
-    for (const auto& [block_index, size_bytes] : changes_) {
-      if (size_bytes == 0) {
-        inode_.page_reservation->block_bytes.erase(block_index);
-      } else {
-        inode_.page_reservation->block_bytes[block_index] = size_bytes;
-      }
-    }
-    inode_.page_reservation->total_bytes = total_bytes_;
-    grants.set_held_bytes(inode_, (Space{total_bytes_} - file_reservation).bytes);
-  }
-
- private:
-  Inode& inode_;
-  uint64_t total_bytes_;
-  std::vector<std::pair<uint64_t, uint64_t>> changes_;
-};
-
-// Returns the change by which a write of `range` consumes the space of reserved pages.
-ReservationChange consume_reservation(const BlockCache& blocks, Inode& inode,
-                                      const ByteRange& range) {
-  ReservationChange change(inode);
-  for (uint64_t index = range.begin / kBlockBytes;
-       inode.page_reservation && index < get_block_count(range.end); ++index) {
-    const Space growth = get_block_growth(blocks, inode, index, range.end);
-    change.set_block_bytes(index, (Space{change.get_block_bytes(index)} - growth).bytes);
-  }
-  return change;
-}
-
-// Returns the parts of `range` in blocks of the file that it covers only in part.
+// Returns the parts of `range` in the blocks of the file that punching it does not free.
 absl::InlinedVector<ByteRange, 2> get_partial_ranges(const proto::Status& status,
                                                      const ByteRange& range) {
-  const BlockRun covered = get_covered_blocks(status, range);
+  const BlockRun covered = get_freed_blocks(status, range);
   const uint64_t end_offset = std::min(range.end, status.size_bytes());
   absl::InlinedVector<ByteRange, 2> ranges;
   for (const ByteRange& part :
@@ -175,39 +108,37 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
       return loaded;
     }
   }
-  ReservationChange change(*inode);
+  SpacePlan plan(session_->blocks, *inode);
   for (uint64_t index = run.begin; index < run.end; ++index) {
-    change.set_block_bytes(index,
-                           get_block_growth(session_->blocks, *inode, index, file_bytes).bytes);
+    plan.add_pages(index, file_bytes);
   }
-  const Space reservation = get_reservation_cost(inode->status);
-  const ShardCost need{get_shard_id(inode_id), change.get_needed_space({}, reservation)};
+  const ShardCost need = plan.get_needed_space();
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
   if (!inode->page_reservation) {
     inode->page_reservation = std::make_unique<PageReservation>();
   }
-  change.apply_change(session_->grants, reservation);
+  plan.update_pages(session_->grants);
   return {};
 }
 
-// Only the block at the smaller size is affected. An extension lengthens its last page, and after a
-// truncation its stored length counts as 0.
+// An extension lengthens the last page of the file.
 Result<void> OperationAttempt::adjust_page_reservation(Inode& inode, uint64_t size_bytes) {
   const uint64_t file_bytes = inode.status.size_bytes();
-  const uint64_t offset = std::min(file_bytes, size_bytes);
-  if (!inode.page_reservation || size_bytes == file_bytes || offset % kBlockBytes == 0) {
+  if (size_bytes < file_bytes && size_bytes % kBlockBytes != 0 &&
+      (inode.page_reservation || inode.status.reserved_bytes() != 0) &&
+      session_->rights.may_read(inode.access)) {
+    // Mutation::resize_file preserves the stored length only of a block that is in memory.
+    const BlockRun run{size_bytes / kBlockBytes, get_block_count(size_bytes)};
+    return wait_for_blocks(inode, {&run, 1});
+  }
+  if (!inode.page_reservation || size_bytes <= file_bytes || file_bytes % kBlockBytes == 0) {
     return {};
   }
-  const uint64_t index = offset / kBlockBytes;
-  const Space growth = size_bytes < file_bytes
-                           ? get_block_cost(offset % kBlockBytes)
-                           : get_block_growth(session_->blocks, inode, index, size_bytes);
-  ReservationChange change(inode);
-  change.set_block_bytes(index, growth.bytes);
-  const Space reservation = get_reservation_cost(inode.status);
-  const ShardCost need{get_shard_id(inode.inode_id), change.get_needed_space({}, reservation)};
+  SpacePlan plan(session_->blocks, inode);
+  plan.add_pages(file_bytes / kBlockBytes, size_bytes);
+  const ShardCost need = plan.get_needed_space();
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
-  change.apply_change(session_->grants, reservation);
+  plan.update_pages(session_->grants);
   return {};
 }
 
@@ -261,30 +192,35 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
     }
     RETURN_IF_ERROR(wait_for_blocks(*inode, runs));
   }
-  // A block that is not cached counts as empty, but the reservation relies on its stored length.
-  if (options.is_write_back && session_->rights.may_read(inode->access) &&
-      !session_->grants.get_unused_grant(get_shard_id(inode_id))
-           .covers(get_write_cost(session_->blocks, *inode, {offset, end_offset}))) {
+  // A block that is not loaded counts as empty. That must neither consume the file's reservation,
+  // nor exceed that of the pages, nor fail a write that needs no space.
+  const auto exceeds_grant = [&] {
+    SpacePlan plan(session_->blocks, *inode);
+    plan.add_write({offset, end_offset});
+    return !session_->grants.get_unused_grant(get_shard_id(inode_id))
+                .covers(plan.get_charge().space);
+  };
+  const bool needs_lengths = inode->status.reserved_bytes() != 0 ||
+                             state_.space_refusal_count != 0 ||
+                             (options.is_write_back && exceeds_grant());
+  if (needs_lengths && session_->rights.may_read(inode->access)) {
     const BlockRun run{first_block_index, last_block_index + 1};
     RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
   }
   if (file_bytes / kBlockBytes < first_block_index) {
     RETURN_IF_ERROR(adjust_page_reservation(*inode, end_offset));
   }
-  const Space cost = get_write_cost(session_->blocks, *inode, {offset, end_offset});
-  const Space reservation = get_reservation_cost(inode->status);
-  const std::array<ShardCost, 1> costs = {{{get_shard_id(inode_id), cost - reservation}}};
-  const ReservationChange change =
-      consume_reservation(session_->blocks, *inode, {offset, end_offset});
-  const ShardCost need{costs[0].shard_id,
-                       change.get_needed_space(costs[0].space, reservation - cost)};
+  SpacePlan plan(session_->blocks, *inode);
+  plan.add_write({offset, end_offset});
+  const ShardCost need = plan.get_needed_space();
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
-  change.apply_change(session_->grants, reservation - cost);
+  plan.update_pages(session_->grants);
+  const std::array costs = {plan.get_charge()};
 
   Mutation mutation = begin_mutation(check, costs);
   mutation.drop_privileges(*inode, mode_bits_to_clear);
   mutation.write_data(*inode, offset, data);
-  inode->status.set_reserved_bytes((reservation - cost).bytes);
+  plan.update_status();
   return finish_mutation(mutation, offset);
 }
 
@@ -304,11 +240,13 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   const ByteRange range{offset, offset + size_bytes};
 
   proto::Status status = inode->status;
-  Space cost;
+  SpacePlan zeroing(session_->blocks, *inode);
   absl::InlinedVector<ByteRange, 2> zeroed_ranges;
+  const BlockRun freed = options.is_zeroing ? get_freed_blocks(status, range) : BlockRun{};
+  const ByteRange freed_range{freed.begin * kBlockBytes, freed.end * kBlockBytes};
+  const bool may_read = session_->rights.may_read(inode->access);
   if (options.is_zeroing) {
     const auto partial_ranges = get_partial_ranges(status, range);
-    const bool may_read = session_->rights.may_read(inode->access);
     if (may_read) {
       RETURN_IF_ERROR(wait_for_blocks(*inode, get_block_runs(partial_ranges)));
     }
@@ -320,13 +258,26 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
       }
       if (part.begin < part.end) {
         zeroed_ranges.push_back(part);
-        cost += get_write_cost(session_->blocks, *inode, part);
+        zeroing.add_write(part);
       }
     }
-    mark_punched(status, range);
   }
   if (options.is_reserving) {
-    status.set_reserved_bytes(get_required_reservation(status, range));
+    std::shared_ptr<StoredLengthQuery>& query = state_.length_query;
+    if (query == nullptr || query->get_inode_id() != inode_id) {
+      query = std::make_shared<StoredLengthQuery>(inode_id);
+    }
+    if (const SharedOutcome request =
+            options.is_zeroing || !may_read
+                ? nullptr
+                : query->continue_query(session_->blocks, session_->requester, *inode,
+                                        {range.begin / kBlockBytes, get_block_count(range.end)})) {
+      return request->error ? tl::unexpected(*request->error) : wait_in_queue(request->waiters);
+    }
+    insert_blocks(*status.mutable_holes(), freed);
+    add_reserved_range(status, range, [&](uint64_t block_index) {
+      return query->get_stored_length(session_->blocks, *inode, block_index);
+    });
   }
   if (status.reserved_bytes() > kMaxReservedBytes) {
     return make_error(std::errc::no_space_on_device, "reserved_bytes={} exceeds {}",
@@ -335,8 +286,9 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   if (!options.keeps_size && range.end > status.size_bytes()) {
     RETURN_IF_ERROR(adjust_page_reservation(*inode, range.end));
   }
-  cost += get_reservation_cost(status) - get_reservation_cost(inode->status);
-  const std::array<ShardCost, 1> costs = {{{get_shard_id(inode_id), cost}}};
+  const Space reservation = get_reservation_cost(status) - get_reservation_cost(inode->status);
+  const std::array<ShardCost, 1> costs = {
+      {{get_shard_id(inode_id), zeroing.get_growth() + reservation, reservation.bytes}}};
   RETURN_IF_ERROR(wait_for_space(costs));
 
   Mutation mutation = begin_mutation(check, costs);
@@ -345,13 +297,16 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   for (const ByteRange& part : zeroed_ranges) {
     mutation.write_data(*inode, part.begin, std::string(part.end - part.begin, '\0'));
   }
-  if (options.is_zeroing) {
-    mutation.punch_range(*inode, range);
+  if (freed.begin < freed.end) {
+    mutation.punch_range(*inode, freed_range);
   }
   if (!options.keeps_size && range.end > status.size_bytes()) {
     mutation.resize_file(*inode, range.end);
   }
-  inode->status.set_reserved_bytes(status.reserved_bytes());
+  if (options.is_reserving) {
+    inode->status.set_reserved_bytes(status.reserved_bytes());
+    inode->status.mutable_reserved_ranges()->Swap(status.mutable_reserved_ranges());
+  }
   return finish_mutation(mutation);
 }
 

@@ -4,10 +4,21 @@
 
 #include "base/check.h"
 #include "client/operation/privileges.h"
+#include "client/operation/space_plan.h"
 #include "model/hot_object.h"
 #include "model/limits.h"
 
 namespace epochfs::client {
+namespace {
+
+void release_reservations(Session& session, Inode& inode, const ByteRange& range) {
+  SpacePlan plan(session.blocks, inode);
+  plan.add_removal(range);
+  plan.update_pages(session.grants);
+  plan.update_status();
+}
+
+}  // namespace
 
 Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const ShardCost> costs)
     : session_(session),
@@ -19,8 +30,8 @@ Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const Sh
   if (check.must_wait_for_commit()) {
     pending_changes_.emplace();
   }
-  for (const auto& [shard_id, cost] : costs) {
-    session_.grants.charge_grant(shard_id, cost, epoch_);
+  for (const ShardCost& cost : costs) {
+    session_.grants.charge_grant(cost.shard_id, cost.space, epoch_);
   }
 }
 
@@ -190,11 +201,25 @@ void Mutation::change_data(Inode& inode) {
 
 void Mutation::resize_file(Inode& inode, uint64_t size_bytes) {
   change_data(inode);
-  if (size_bytes < inode.status.size_bytes()) {
+  const uint64_t file_bytes = inode.status.size_bytes();
+  const uint64_t last_index = size_bytes / kBlockBytes;
+  const uint64_t kept_bytes =
+      std::min(session_.blocks.get_stored_length(inode, last_index), size_bytes % kBlockBytes);
+  if (size_bytes < file_bytes) {
     epoch_.record_truncation(inode, size_bytes);
     session_.blocks.truncate_file(inode, size_bytes);
   }
   set_file_size(inode.status, size_bytes);
+  // Folding may drop the write that has paid for the kept part of the last block. Writing its last
+  // byte again keeps that part stored, so overwriting it needs no space.
+  if (size_bytes < file_bytes && kept_bytes != 0 && session_.rights.may_read(inode.access)) {
+    const std::string last_byte(
+        session_.blocks.get_data(inode, last_index).substr(kept_bytes - 1, 1));
+    write_data(inode, (last_index * kBlockBytes) + kept_bytes - 1, last_byte);
+  }
+  if (size_bytes <= file_bytes) {
+    release_reservations(session_, inode, {size_bytes, kMaxFileBytes});
+  }
 }
 
 void Mutation::punch_range(Inode& inode, const ByteRange& range) {
@@ -202,6 +227,7 @@ void Mutation::punch_range(Inode& inode, const ByteRange& range) {
     epoch_.record_punch(inode, run);
     session_.blocks.punch_blocks(inode, run);
     mark_punched(inode.status, range);
+    release_reservations(session_, inode, {run.begin * kBlockBytes, run.end * kBlockBytes});
   }
 }
 

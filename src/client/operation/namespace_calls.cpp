@@ -172,8 +172,8 @@ Result<InodeView> OperationAttempt::create_object(InodeId parent_id, std::string
   } else {
     costs.push_back({get_shard_id(parent_id), get_entry_cost(name)});
   }
-  for (const auto& [shard_id, cost] : costs) {
-    session_->grants.prepare_space(shard_id, cost);
+  for (const ShardCost& cost : costs) {
+    session_->grants.prepare_space(cost.shard_id, cost.space);
   }
 
   const EntryName entry_name = make_entry_name(name);

@@ -9,8 +9,10 @@
 namespace epochfs::client {
 namespace {
 
-// Near a full file system, the grants of one operation on two shards can recall each other.
-constexpr int kMaxSpaceRequestCount = 32;
+// Near a full file system, the grants of one operation on two shards can recall each other. After
+// this many requests it asks for no more than it needs. At the same interval it asks one shard for
+// the sum of its costs, which is refused if they do not fit together.
+constexpr int kSpaceProbeInterval = 4;
 // After this many fetches, a call asks for all its blocks in one reply.
 constexpr int kMaxPartialBlockRoundCount = 2;
 
@@ -261,21 +263,25 @@ Result<void> OperationAttempt::wait_for_space(std::span<const ShardCost> costs) 
   if (previous && !previous->is_finished()) {
     return wait_for_retry();
   }
-  Sequence after_sequence = 0;
-  if (previous && previous->error) {
-    if (++state_.space_refusal_count > 1) {
-      PROBE("client.no_space");
-      return tl::unexpected(*previous->error);
-    }
+  if (previous && previous->error && ++state_.space_refusal_count > 1) {
+    PROBE("client.no_space");
+    return tl::unexpected(*previous->error);
+  }
+  SpaceRequestOptions options;
+  if (state_.space_refusal_count != 0) {
+    options.covers_earlier_requests = false;
     // The commit refunds the worst-case charges and frees what was deleted.
-    after_sequence = session_->pipeline.get_accepted_sequence();
+    options.after_sequence = session_->pipeline.get_accepted_sequence();
   }
-  if (++state_.space_request_count > kMaxSpaceRequestCount) {
-    return make_error(std::errc::no_space_on_device, "shard_id={} has too little free space",
-                      missing->shard_id);
+  ShardCost requested = *missing;
+  if (costs.size() > 1 && ++state_.space_request_count > kSpaceProbeInterval) {
+    options.includes_window = false;
+    if (state_.space_request_count % kSpaceProbeInterval == 0) {
+      requested.space = {};
+      std::ranges::for_each(costs, [&](const ShardCost& cost) { requested.space += cost.space; });
+    }
   }
-  state_.space_request =
-      session_->grants.request_space(missing->shard_id, missing->space, after_sequence);
+  state_.space_request = session_->grants.request_space(requested, options);
   return wait_for_retry();
 }
 

@@ -20,6 +20,8 @@ struct RepeatedRequest {
   bool is_exact = false;  // It requires no need of an earlier attempt.
 };
 
+class StoredLengthQuery;
+
 // What an operation remembers between its attempts within one session.
 struct OperationState {
   LeaseNeeds lease_needs;                // Of the latest attempt.
@@ -32,6 +34,7 @@ struct OperationState {
   SharedOutcome space_request;
   int space_request_count = 0;
   int space_refusal_count = 0;
+  std::shared_ptr<StoredLengthQuery> length_query;
   SharedOutcome usage_request;
   std::optional<Sequence> save_sequence;
   std::shared_ptr<LockClaim> lock_claim;

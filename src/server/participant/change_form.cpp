@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "model/block_set.h"
+#include "model/file_reservation.h"
 #include "model/limits.h"
 #include "model/name.h"
 
@@ -146,6 +147,11 @@ Result<void> check_allocation(const proto::ObjectChange& change) {
   if (!is_valid_block_set(change.punched_blocks(), get_block_count(kMaxFileBytes))) {
     return make_error(kInvalid, "punched_blocks with boundary_count={} are invalid",
                       change.punched_blocks_size());
+  }
+  if (!is_valid_block_set(status.reserved_ranges(), kMaxFileBytes) ||
+      get_run_count(status.reserved_ranges()) > kMaxReservedRangeCount) {
+    return make_error(kInvalid, "reserved_ranges with boundary_count={} are invalid",
+                      status.reserved_ranges_size());
   }
   if (status.reserved_bytes() > kMaxReservedBytes) {
     return make_error(kInvalid, "reserved_bytes={} exceeds {}", status.reserved_bytes(),

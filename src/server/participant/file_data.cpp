@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "model/block_set.h"
+#include "model/file_reservation.h"
 #include "model/limits.h"
 
 namespace epochfs::server {
@@ -136,6 +137,27 @@ void resize_file(ShardBlockStore& blocks, proto::Object& record, const proto::Ob
     }
     replace_length(length_bytes, record.inline_data().size(), usage);
   }
+}
+
+Result<void> read_block_lengths(const ShardBlockStore& blocks, const proto::Object& record,
+                                const proto::BlockRange& range, proto::ReadBlocksReply& reply,
+                                uint64_t& total_bytes) {
+  const uint64_t block_count =
+      std::min<uint64_t>(range.block_count(), kMaxLengthQueryBlockCount + 1);
+  total_bytes += block_count * (kMaxReadBytes / kMaxLengthQueryBlockCount);
+  if (total_bytes > kMaxReadBytes) {
+    return make_error(std::errc::argument_list_too_long, "ranges cover more than {} blocks",
+                      kMaxLengthQueryBlockCount);
+  }
+  const uint64_t file_block_count = get_block_count(record.status().size_bytes());
+  const uint64_t begin_index = std::min(range.first_block_index(), file_block_count);
+  for (uint64_t index = begin_index; index < std::min(begin_index + block_count, file_block_count);
+       ++index) {
+    proto::Block& block = *reply.add_blocks();
+    block.set_block_index(index);
+    block.set_stored_length(get_stored_length(blocks, record, range.inode_id(), index));
+  }
+  return {};
 }
 
 Result<void> read_file_blocks(const ShardBlockStore& blocks, const proto::Object& record,

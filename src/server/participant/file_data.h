@@ -38,5 +38,11 @@ void resize_file(ShardBlockStore& blocks, proto::Object& record, const proto::Ob
                                             const proto::Object& record,
                                             const proto::BlockRange& range,
                                             proto::ReadBlocksReply& reply, uint64_t& total_bytes);
+// Like read_file_blocks, but appends only the stored length of each block. Each block of `range`
+// counts as so many bytes that kMaxLengthQueryBlockCount blocks reach the limit.
+[[nodiscard]] Result<void> read_block_lengths(const ShardBlockStore& blocks,
+                                              const proto::Object& record,
+                                              const proto::BlockRange& range,
+                                              proto::ReadBlocksReply& reply, uint64_t& total_bytes);
 
 }  // namespace epochfs::server

@@ -199,11 +199,11 @@ class ShardParticipant final : public Participant {
         // One unreadable file must not fail the read-ahead of the others.
         blocks.add_unleased_inode_ids(range.inode_id());
         ++denied_count;
-      } else if (const auto result =
-                     read_file_blocks(tables_.blocks, record, range, blocks, total_bytes);
+      } else if (const auto result = (request.omits_data() ? read_block_lengths : read_file_blocks)(
+                     tables_.blocks, record, range, blocks, total_bytes);
                  !result) {
         return make_shard_request_failure(result.error());
-      } else {
+      } else if (!request.omits_data()) {
         apply_block_format(context_, request.format(), range.inode_id(), record.status(),
                            first_index, blocks);
       }

@@ -1,0 +1,115 @@
+#include "client/operation/space_plan.h"
+
+#include <algorithm>
+
+#include "model/file_reservation.h"
+
+namespace epochfs::client {
+
+SpacePlan::SpacePlan(const BlockCache& blocks, Inode& inode)
+    : blocks_(blocks),
+      inode_(inode),
+      total_page_growth_(inode.page_reservation ? inode.page_reservation->total_growth : Growth{}) {
+}
+
+void SpacePlan::add_pages(uint64_t block_index, uint64_t file_bytes) {
+  set_page_growth(block_index, compute_growth(block_index, file_bytes));
+}
+
+void SpacePlan::add_write(const ByteRange& range) {
+  for (uint64_t index = range.begin / kBlockBytes; index < get_block_count(range.end); ++index) {
+    const Growth growth = compute_growth(index, range.end);
+    const uint64_t consumed_bytes =
+        std::min(growth.reserved_bytes, inode_.status.reserved_bytes() - consumed_bytes_);
+    consumed_bytes_ += consumed_bytes;
+    charge_bytes_ += growth.size_bytes - consumed_bytes;
+    const Growth pages = get_page_growth(index);
+    set_page_growth(index,
+                    {pages.size_bytes - std::min(pages.size_bytes, growth.size_bytes),
+                     pages.reserved_bytes - std::min(pages.reserved_bytes, growth.reserved_bytes)});
+  }
+}
+
+void SpacePlan::add_removal(const ByteRange& range) {
+  removed_range_ = range;
+  if (!inode_.page_reservation) {
+    return;
+  }
+  const auto& growths = inode_.page_reservation->block_growths;
+  for (auto element = growths.lower_bound(range.begin / kBlockBytes);
+       element != growths.end() && element->first < get_block_count(range.end); ++element) {
+    const auto& [index, pages] = *element;
+    const uint64_t kept_bytes =
+        index * kBlockBytes < range.begin ? compute_growth(index, range.begin).size_bytes : 0;
+    set_page_growth(index, {std::min(pages.size_bytes, kept_bytes), pages.reserved_bytes});
+  }
+}
+
+ShardCost SpacePlan::get_charge() const {
+  return {get_shard_id(inode_.inode_id), Space{charge_bytes_}};
+}
+
+ShardCost SpacePlan::get_needed_space() const {
+  const Space held{inode_.page_reservation ? inode_.page_reservation->held_bytes : 0};
+  return {get_shard_id(inode_.inode_id), Space{charge_bytes_ + get_held_bytes()} - held};
+}
+
+void SpacePlan::update_pages(SpaceGrants& grants) const {
+  if (!inode_.page_reservation) {
+    return;
+  }
+  for (const auto& [block_index, growth] : page_changes_) {
+    if (growth.size_bytes == 0) {
+      inode_.page_reservation->block_growths.erase(block_index);
+    } else {
+      inode_.page_reservation->block_growths[block_index] = growth;
+    }
+  }
+  inode_.page_reservation->total_growth = total_page_growth_;
+  grants.set_held_bytes(inode_, get_held_bytes());
+}
+
+// The remaining pages lie in the remaining ranges, so the remaining amount still covers them.
+void SpacePlan::update_status() const {
+  consume_reserved_bytes(inode_.status, consumed_bytes_);
+  if (removed_range_) {
+    remove_reserved_range(inode_.status, *removed_range_, [this](uint64_t block_index) {
+      return blocks_.get_stored_length(inode_, block_index);
+    });
+  }
+}
+
+SpacePlan::Growth SpacePlan::compute_growth(uint64_t block_index, uint64_t end_offset) const {
+  const uint64_t length_bytes = std::min(kBlockBytes, end_offset - (block_index * kBlockBytes));
+  const uint64_t reserved_length =
+      std::min(length_bytes, get_reserved_length(inode_.status, block_index));
+  const Space stored = get_block_cost(blocks_.get_stored_length(inode_, block_index));
+  return {(get_block_cost(length_bytes) - stored).bytes,
+          (get_block_cost(reserved_length) - stored).bytes};
+}
+
+SpacePlan::Growth SpacePlan::get_page_growth(uint64_t block_index) const {
+  if (!inode_.page_reservation) {
+    return {};
+  }
+  const auto& growths = inode_.page_reservation->block_growths;
+  const auto element = growths.find(block_index);
+  return element == growths.end() ? Growth{} : element->second;
+}
+
+void SpacePlan::set_page_growth(uint64_t block_index, const Growth& growth) {
+  const Growth previous = get_page_growth(block_index);
+  const Growth next{growth.size_bytes, std::min(growth.size_bytes, growth.reserved_bytes)};
+  if (next.size_bytes != previous.size_bytes || next.reserved_bytes != previous.reserved_bytes) {
+    total_page_growth_.size_bytes += next.size_bytes - previous.size_bytes;
+    total_page_growth_.reserved_bytes += next.reserved_bytes - previous.reserved_bytes;
+    page_changes_.emplace_back(block_index, next);
+  }
+}
+
+uint64_t SpacePlan::get_held_bytes() const {
+  return total_page_growth_.size_bytes - std::min(total_page_growth_.reserved_bytes,
+                                                  inode_.status.reserved_bytes() - consumed_bytes_);
+}
+
+}  // namespace epochfs::client

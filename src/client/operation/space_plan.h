@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "client/cache/block_cache.h"
+#include "client/lease/space_grants.h"
+#include "client/overlay/inode.h"
+#include "model/file_allocation.h"
+
+namespace epochfs::client {
+
+// The space accounting of one call on a regular file. The growth of a block is paid by the file's
+// reservation within its reserved ranges, and by the grant elsewhere. The same holds for the growth
+// that the write-back of reserved pages may cause, whose part of the grant is held until then.
+//
+// Nothing changes before the two update methods. A plan may concern each block once.
+class SpacePlan {
+ public:
+  SpacePlan(const BlockCache& blocks, Inode& inode);
+
+  // Reserves for writing back the pages of a block, once the file has `file_bytes`.
+  void add_pages(uint64_t block_index, uint64_t file_bytes);
+  // `range` is not empty.
+  void add_write(const ByteRange& range);
+  // The data of `range` is removed, and with it the reservations. It is a run of whole blocks, or
+  // ends at kMaxFileBytes. This never needs space.
+  void add_removal(const ByteRange& range);
+
+  // The worst case for the writes, whatever pays for it.
+  [[nodiscard]] Space get_growth() const { return {charge_bytes_ + consumed_bytes_}; }
+  // What the mutation must charge to the grant.
+  [[nodiscard]] ShardCost get_charge() const;
+  // The unused grant that update_pages and the charge need.
+  [[nodiscard]] ShardCost get_needed_space() const;
+
+  // Must precede the charge. Has no effect on a file without reserved pages.
+  void update_pages(SpaceGrants& grants) const;
+  // Must be part of a mutation of the file's data.
+  void update_status() const;
+
+ private:
+  using Growth = PageReservation::Growth;
+
+  // The worst case for a write up to `end_offset`, which is in or after the block.
+  [[nodiscard]] Growth compute_growth(uint64_t block_index, uint64_t end_offset) const;
+  [[nodiscard]] Growth get_page_growth(uint64_t block_index) const;
+  void set_page_growth(uint64_t block_index, const Growth& growth);
+  [[nodiscard]] uint64_t get_held_bytes() const;
+
+  const BlockCache& blocks_;
+  Inode& inode_;
+  uint64_t charge_bytes_ = 0;
+  uint64_t consumed_bytes_ = 0;  // Of the file's reservation.
+  std::optional<ByteRange> removed_range_;
+  Growth total_page_growth_;
+  std::vector<std::pair<uint64_t, Growth>> page_changes_;
+};
+
+}  // namespace epochfs::client

@@ -1,0 +1,169 @@
+// What fallocate and reserved pages guarantee on a full file system.
+#include <algorithm>
+#include <array>
+#include <string>
+
+#include "client/client_fixture.h"
+#include "model/file_allocation.h"
+#include "support/seeded_random.h"
+
+namespace epochfs::client {
+namespace {
+
+constexpr AllocationOptions kPunch{.is_zeroing = true, .is_reserving = false, .keeps_size = true};
+
+class Reservation : public testing::TestWithParam<uint64_t> {
+ protected:
+  Result<void> allocate_range(TestClient& client, const ByteRange& range,
+                              const AllocationOptions& options) const {
+    return client.run_attempt([=, this](Operation& operation) {
+      return operation.allocate_range(inode_id_, range.begin, range.end - range.begin, options);
+    });
+  }
+
+  Result<void> write_range(TestClient& client, const ByteRange& range, bool is_write_back = false) {
+    const std::string data(range.end - range.begin, random_.draw_chance(50) ? '\0' : 'x');
+    size_bytes_ = std::max(size_bytes_, range.end);
+    return client.run_attempt([&](Operation& operation) {
+      return operation.write_data(inode_id_, range.begin, data, {.is_write_back = is_write_back})
+          .map([](uint64_t) {});
+    });
+  }
+
+  void fill_file_system() {
+    for (uint64_t step_bytes = kMiB; step_bytes != 0; step_bytes /= 16) {
+      while (filler_.write_file("/filler/file", filler_bytes_, std::string(step_bytes, 'x'))) {
+        filler_bytes_ += step_bytes;
+      }
+    }
+  }
+
+  ByteRange draw_range() {
+    constexpr std::array<uint64_t, 4> kBlockOffsets = {0, 0, 700, 40'000};
+    const uint64_t begin =
+        (random_.draw_below(12) * kBlockBytes) + random_.draw_element(kBlockOffsets);
+    const uint64_t size_bytes =
+        (random_.draw_below(4) * kBlockBytes) + random_.draw_element(kBlockOffsets);
+    return {begin, begin + std::max<uint64_t>(size_bytes, 1)};
+  }
+
+  // Punches a range or shrinks the file, which ends the guarantees there.
+  Result<void> free_space(TestClient& client) {
+    ByteRange range = draw_range();
+    Result<void> result;
+    if (random_.draw_chance(70)) {
+      result = allocate_range(client, range, kPunch);
+      range.end = std::max(range.begin, std::min(range.end, size_bytes_));
+    } else {
+      size_bytes_ = std::min(size_bytes_, range.end);
+      range = {size_bytes_, kMaxFileBytes};
+      result = client.set_attributes("/d/file", {.size_bytes = size_bytes_});
+    }
+    erase_blocks(allocated_, {range.begin, range.end});
+    erase_blocks(mapped_, {range.begin, range.end});
+    return result;
+  }
+
+  Result<void> change_file(TestClient& client) {
+    if (random_.draw_chance(25)) {
+      return free_space(client);
+    }
+    const ByteRange range = draw_range();
+    if (random_.draw_chance(50)) {
+      return write_range(client, range);
+    }
+    const bool keeps_size = random_.draw_chance(50);
+    size_bytes_ = keeps_size ? size_bytes_ : std::max(size_bytes_, range.end);
+    insert_blocks(allocated_, {range.begin, range.end});
+    return allocate_range(client, range, {.keeps_size = keeps_size});
+  }
+
+  Result<void> map_range(TestClient& client) {
+    const ByteRange range = draw_range();
+    if (range.begin >= size_bytes_) {
+      return {};
+    }
+    RETURN_IF_ERROR(client.run_attempt([&](Operation& operation) {
+      return operation.reserve_pages(inode_id_, range.begin, range.end - range.begin);
+    }));
+    insert_blocks(mapped_, {range.begin, std::min(range.end, size_bytes_)});
+    return {};
+  }
+
+  Result<void> write_ranges(TestClient& client, const BlockSet& ranges, bool is_write_back) {
+    for (int index = 0; index < get_run_count(ranges); ++index) {
+      const BlockRun range = get_run(ranges, index);
+      RETURN_IF_ERROR(write_range(client, {range.begin, range.end}, is_write_back));
+    }
+    return {};
+  }
+
+  uint64_t get_reserved_bytes() {
+    return clients_[0]->get_attributes("/d/file").value().status.reserved_bytes();
+  }
+
+  SeededRandom random_{GetParam()};
+  SimulatedCluster cluster_{{.seed = GetParam(),
+                             .server_count = 1,
+                             .shard_count = 1,
+                             .edge_count = 0,
+                             .capacity_bytes = 4 * kMiB}};
+  std::array<TestClient*, 2> clients_ = {&add_writer(cluster_, "/d"), &cluster_.add_client()};
+  TestClient& filler_ = add_writer(cluster_, "/filler");
+  InodeId filler_id_ = filler_.create_file("/filler/file").value();
+  uint64_t filler_bytes_ = 0;
+  InodeId inode_id_ = clients_[0]->create_file("/d/file").value();
+  // The model. Both sets hold byte offsets.
+  uint64_t size_bytes_ = 0;
+  BlockSet allocated_;
+  BlockSet mapped_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Reservation, testing::Range<uint64_t>(0, 40));
+
+TEST_P(Reservation, AllocatedAndMappedBytesStayWritableOnAFullFileSystem) {
+  for (int count = 0; count < 16; ++count) {
+    ASSERT_OK(change_file(*random_.draw_element(clients_)));
+  }
+  TestClient& mapper = *random_.draw_element(clients_);
+  ASSERT_OK(map_range(mapper));
+  ASSERT_OK(map_range(mapper));
+  for (int count = 0; count < 2; ++count) {
+    fill_file_system();
+    std::ignore = map_range(mapper);
+    ASSERT_OK(free_space(mapper));
+  }
+  fill_file_system();
+
+  ASSERT_OK(write_ranges(mapper, mapped_, /*is_write_back=*/true));
+  mapper.get_client().release_pages(inode_id_);
+  for (TestClient* client : clients_) {
+    fill_file_system();
+    ASSERT_OK(write_ranges(*client, allocated_, /*is_write_back=*/false));
+  }
+  ASSERT_OK(mapper.set_attributes("/d/file", {.size_bytes = 0}));
+  EXPECT_EQ(get_reserved_bytes(), 0);
+  ASSERT_OK(mapper.flush_mutations());
+  EXPECT_THAT(mapper.check_file_system().value().defects, testing::IsEmpty());
+}
+
+TEST(ReservedAmount, IsExactlyWhatAnotherMountsShortBlocksAndUnlistedHolesLack) {
+  constexpr uint64_t kBlockCount = 4 * uint64_t{kMaxHoleCount};
+  SimulatedCluster cluster;
+  TestClient& writer = add_writer(cluster, "/d");
+  const InodeId inode_id = writer.create_file("/d/file").value();
+  for (uint64_t index = 0; index < kBlockCount; index += 2) {
+    ASSERT_OK(writer.write_file("/d/file", index * kBlockBytes, "x"));
+  }
+  TestClient& client = cluster.add_client();
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(client.run_attempt([&](Operation& operation) {
+      return operation.allocate_range(inode_id, 0, kBlockCount * kBlockBytes, {});
+    }));
+    EXPECT_EQ(client.get_attributes("/d/file").value().status.reserved_bytes(),
+              (kBlockCount * get_block_cost(kBlockBytes).bytes) -
+                  (kBlockCount / 2 * get_block_cost(1).bytes));
+  }
+}
+
+}  // namespace
+}  // namespace epochfs::client

@@ -1,0 +1,47 @@
+// An operation gets ENOSPC exactly if the servers lack its space.
+#include "client/client_fixture.h"
+#include "model/limits.h"
+
+namespace epochfs::client {
+namespace {
+
+TEST(SpaceRequest, ManyConcurrentWritesFillTheCapacity) {
+  constexpr uint64_t kWriteCount = 250;
+  SimulatedCluster cluster(
+      {.server_count = 1, .shard_count = 20, .edge_count = 0, .capacity_bytes = 256 * kBlockBytes});
+  TestClient& client = add_writer(cluster, "/d");
+  const InodeId inode_id = client.create_file("/d/file").value();
+  const std::string data(kBlockBytes, 'x');
+  uint64_t success_count = 0;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    client.get_client().run_operation([&, index](Operation& operation) {
+      success_count += operation.write_data(inode_id, index * kBlockBytes, data, {}) ? 1 : 0;
+    });
+  }
+  cluster.run_for(60s);
+  EXPECT_EQ(success_count, kWriteCount);
+}
+
+// The object and its entry are on different shards. The parameter varies the final remainder.
+class TwoShardCreation : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(FreedBytes, TwoShardCreation, testing::Values(130, 176, 177, 180, 400));
+
+TEST_P(TwoShardCreation, SucceedsExactlyIfBothCostsFit) {
+  SimulatedCluster cluster({.server_count = 1, .edge_count = 0, .capacity_bytes = 32 * kKiB});
+  TestClient& client = cluster.add_client({.client = {.home_shard_id = 1}});
+  ASSERT_EQ(get_shard_id(client.create_file("/filler").value()), 1);
+  uint64_t size_bytes = 0;
+  for (uint64_t step_bytes = 16 * kKiB; step_bytes != 0; step_bytes /= 2) {
+    size_bytes +=
+        client.write_file("/filler", size_bytes, std::string(step_bytes, 'x')) ? step_bytes : 0;
+  }
+  ASSERT_OK(client.set_attributes("/filler", {.size_bytes = size_bytes - GetParam()}));
+  const Space cost = get_object_cost(proto::Access()) + get_entry_cost("0");
+  for (uint64_t index = 0; index < GetParam() / cost.bytes; ++index) {
+    ASSERT_OK(client.create_file(fmt::format("/{}", index)));
+  }
+  EXPECT_THAT(client.create_file("/x"), FailsWith(std::errc::no_space_on_device));
+}
+
+}  // namespace
+}  // namespace epochfs::client
