@@ -1,6 +1,6 @@
 # Bug 333: a server that has used its overdraft cannot be replaced
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model).
 
@@ -10,13 +10,17 @@ Found by an independent tester (a model).
 
 ## Cause
 
-The shards of the old server exceed its capacity by the overdraft, which a destination does not get.
+The shards of the old server exceeded its capacity by the overdraft, which a destination did not
+get.
 
 ## Fix
 
-None yet. Including the overdraft in `SpacePool::has_capacity` and `has_capacity_for_used_bytes`
-made the script pass in one run.
+The check of a destination includes its overdraft.
 
 ## Tests
 
-`tests/reproducers/operator/overdraft_blocks_server_replacement.py` is an expected failure.
+`tests/reproducers/operator/overdraft_blocks_server_replacement.py` passes.
+
+## Cost
+
+A move can use up the overdraft of its destination.

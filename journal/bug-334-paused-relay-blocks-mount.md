@@ -1,6 +1,6 @@
 # Bug 334: a paused follower blocks the mount for which it relays
 
-Status: open.
+Status: fixed.
 
 Found by an independent tester (a model) who tested the fix of [bug 98](bug-098-broken-link-blocks-mount.md).
 
@@ -10,13 +10,16 @@ A save took over 5 s although all links were intact again.
 
 ## Cause
 
-A relayed client ignores silence while the leader stays the same, and so waits for the timeouts of
-its connections.
+A relayed client ignored silence while the leader stayed the same.
 
 ## Fix
 
-None yet. Trying the leader directly after three reports of silence made the script pass in one run.
+After about 2.5 s without a byte, it tries the leader directly again.
 
 ## Tests
 
-`tests/reproducers/faults/paused_follower_blocks_relayed_mount.py` is an expected failure.
+`tests/reproducers/faults/paused_follower_blocks_relayed_mount.py` passes.
+
+## Cost
+
+None.

@@ -29,6 +29,8 @@ constexpr uint64_t kFailuresPerBootstrapRequest = 4;
 // that is merely busy with handshakes must not cause that.
 constexpr Duration kRelayDelay = std::chrono::seconds(5);
 constexpr int kMinRelayHintCount = 3;
+// So many reports of silence take longer than the interval of the keepalives.
+constexpr int kMaxRelaySilenceCount = 3;
 
 std::optional<ServerId> get_hinted_leader_id(const proto::NotLeader& hint) {
   return hint.has_leader_server_id() ? std::optional(hint.leader_server_id()) : std::nullopt;
@@ -414,6 +416,15 @@ LeaderSearch::Handlers ShardLink::make_search_handlers() {
             adopt_cluster_map(hint.cluster_map());
             if (hint.leader_server_id() != relayed_leader_id_) {
               follow_hint(hint, "it is silent, and another server leads");
+              return;
+            }
+            const uint64_t size_bytes = get_received_bytes();
+            relay_silence_count_ = std::exchange(relay_received_bytes_, size_bytes) == size_bytes
+                                       ? relay_silence_count_ + 1
+                                       : 1;
+            if (relay_silence_count_ >= kMaxRelaySilenceCount) {
+              relay_silence_count_ = 0;
+              handle_failure("it no longer relays", relayed_leader_id_);
             }
           },
       .on_attempt =

@@ -137,7 +137,9 @@ class ShardLink {
   };
   std::optional<RepeatedHint> repeated_hint_;
   std::optional<ServerId> relayed_leader_id_;  // The candidate relays the connections to it.
-  uint64_t failure_count_ = 0;                 // Since a leader last answered.
+  uint64_t relay_received_bytes_ = 0;          // At the latest report of silence.
+  int relay_silence_count_ = 0;
+  uint64_t failure_count_ = 0;  // Since a leader last answered.
   std::unique_ptr<Connection> bootstrap_connection_;
   LeaderSearch search_;
   std::vector<Lane> lanes_;  // Empty between connection attempts.

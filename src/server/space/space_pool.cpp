@@ -50,7 +50,8 @@ void SpacePool::set_server_capacity(int server_id, uint64_t capacity_bytes) {
 bool SpacePool::has_capacity(ServerId server_id, ShardId shard_id) const {
   // A shard that joins the map in the same step has no allowance yet.
   return std::cmp_greater_equal(shard_id, record_.loans_size()) ||
-         list_unlent_spaces()[server_id].covers(get_allowance(static_cast<int>(shard_id)));
+         list_unlent_spaces(/*includes_overdraft=*/true)[server_id].covers(
+             get_allowance(static_cast<int>(shard_id)));
 }
 
 bool SpacePool::has_capacity_for_used_bytes(ServerId server_id, ShardId shard_id) const {
@@ -59,7 +60,8 @@ bool SpacePool::has_capacity_for_used_bytes(ServerId server_id, ShardId shard_id
     total_bytes +=
         is_hosted_on(cluster_map_.shards(other_id), server_id) ? used_bytes_[other_id] : 0;
   }
-  return total_bytes <= record_.server_capacity_bytes(static_cast<int>(server_id));
+  const uint64_t capacity_bytes = record_.server_capacity_bytes(static_cast<int>(server_id));
+  return total_bytes <= capacity_bytes + (capacity_bytes / kOverdraftDivisor);
 }
 
 proto::PeerReply SpacePool::handle_request(const proto::AllowanceRequest& request) {
