@@ -20,12 +20,17 @@ from support.cluster import start_cluster
 from support.processes import is_process_running, wait_until
 from support.runner import IS_CONTROL, run_reproducer
 
+# The read of a hole fails while it is mapped for writing, so the mapping becomes writable after it.
 MAPPER = """
-import mmap, os, resource, sys
+import ctypes, mmap, os, resource, sys
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 descriptor = os.open(sys.argv[1], os.O_RDWR)
 mapping = mmap.mmap(descriptor, 0)
+mprotect = ctypes.CDLL(None).mprotect
+address = ctypes.byref(ctypes.c_char.from_buffer(mapping))
+assert mprotect(address, 65536, mmap.PROT_READ) == 0
 os.pread(descriptor, 4096, 61440)
+mprotect(address, 65536, mmap.PROT_READ | mmap.PROT_WRITE)
 if sys.argv[2] == "store":
     mapping[61440] = 1
 os._exit(0)
