@@ -100,7 +100,9 @@ TEST_F(RocksDbStoreTest, SpaceOfDeletedBlocksIsReclaimed) {
     }
   }
   // Compactions have a low CPU priority, so on a busy machine they fall behind the writes.
+  // RocksDB starts no further one without writes, so a node then relies on its collector.
   for (int poll_count = 0; poll_count < 3000; ++poll_count) {
+    store->collect_garbage({.temporary_bytes = kGiB});
     if (is_mostly_reclaimed(kMaxFlushCount)) {
       return;
     }
