@@ -23,7 +23,7 @@ class RocksDbStoreTest : public StorageFixture {
   }
 
   std::filesystem::path directory = root_directory / "store";
-  std::unique_ptr<KeyValueStore> store;
+  std::unique_ptr<DiskStore> store;
 };
 
 TEST_F(RocksDbStoreTest, WritesOfABatchApplyInOrder) {
