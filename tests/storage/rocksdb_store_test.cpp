@@ -23,7 +23,7 @@ class RocksDbStoreTest : public StorageFixture {
   }
 
   std::filesystem::path directory = root_directory / "store";
-  std::unique_ptr<DiskStore> store;
+  std::unique_ptr<KeyValueStore> store;
 };
 
 TEST_F(RocksDbStoreTest, WritesOfABatchApplyInOrder) {
@@ -100,9 +100,10 @@ TEST_F(RocksDbStoreTest, SpaceOfDeletedBlocksIsReclaimed) {
     }
   }
   // Compactions have a low CPU priority, so on a busy machine they fall behind the writes.
-  // RocksDB starts no further one without writes, so a node then relies on its collector.
+  // RocksDB starts no further one without new tables, so small writes continue.
   for (int poll_count = 0; poll_count < 3000; ++poll_count) {
-    store->collect_garbage({.temporary_bytes = kGiB});
+    store->apply_batch(make_batch({{"0", ""}, {"9", ""}}));
+    store->flush_batches();
     if (is_mostly_reclaimed(kMaxFlushCount)) {
       return;
     }
