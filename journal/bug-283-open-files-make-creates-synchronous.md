@@ -24,3 +24,6 @@ those objects too.
 ## Tests
 
 `tests/reproducers/mount/open_read_write_files_make_creates_synchronous.py` is an expected failure.
+
+The bug depends on timing. On the same code, the script stalled near 5,800 files on a busy machine, and
+once created all 7,000 in time on a less busy one. Its expected failure is therefore not strict.
