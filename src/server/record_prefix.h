@@ -41,6 +41,7 @@ enum class RecordPrefix : char {
   kEndedLeases = 'E',    // Ended sessions whose leases are not erased yet.
   kLeaseRelease = 'R',   // Releases that are in progress.
   kLeaseBoundary = 'l',  // Leases by session, in format version 1.
+  kWatch = 'W',          // Watches, by object and session.
 };
 
 // The compiler rejects a missing case, and two cases with one byte.
@@ -61,6 +62,7 @@ constexpr bool is_record_prefix(char byte) {
     case RecordPrefix::kEndedLeases:
     case RecordPrefix::kLeaseRelease:
     case RecordPrefix::kLeaseBoundary:
+    case RecordPrefix::kWatch:
     case RecordPrefix::kParticipant:
     case RecordPrefix::kSession:
     case RecordPrefix::kOutcome:

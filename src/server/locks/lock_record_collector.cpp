@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "proto/lock.pb.h"
 #include "server/message_record.h"
+#include "server/participant/record_format.h"
 #include "server/participant/session_progress.h"
 
 namespace epochfs::server {
@@ -17,6 +18,9 @@ constexpr size_t kRecordsPerStep = 1024;
 constexpr uint64_t kBytesPerStep = kMiB;
 
 SessionId get_owner_id(RecordPrefix prefix, std::string_view key, std::string_view value) {
+  if (prefix == RecordPrefix::kWatch) {
+    return require_well_formed(decode_record_key_field(key, 1));
+  }
   return prefix == RecordPrefix::kLockCreator
              ? parse_message_record<proto::LockCreatorRecord>(key, value).session_id()
              : parse_message_record<proto::LockDelegationRecord>(key, value).session_id();
@@ -43,6 +47,8 @@ void LockRecordCollector::run_step() {
   const auto prefix = static_cast<RecordPrefix>(begin_key.front());
   if (prefix == RecordPrefix::kLockDelegation) {
     next_key_ = encode_record_key(RecordPrefix::kLockCreator);
+  } else if (prefix == RecordPrefix::kLockCreator) {
+    next_key_ = encode_record_key(RecordPrefix::kWatch);
   }
   std::vector<std::string> unused_keys;
   size_t record_count = 0;

@@ -8,8 +8,8 @@
 
 namespace epochfs::server {
 
-// Erases the delegation and creator records of ended sessions, in passes of bounded steps. Each
-// term begins with a pass, which finishes the work of earlier leaders.
+// Erases the delegation, creator and watch records of ended sessions, in passes of bounded steps.
+// Each term begins with a pass, which finishes the work of earlier leaders.
 class LockRecordCollector {
  public:
   explicit LockRecordCollector(ShardContext& context);

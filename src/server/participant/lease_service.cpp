@@ -68,7 +68,8 @@ LeaseService::LeaseService(ShardContext& context, ShardTables& tables, OrphanCol
 
 void LeaseService::acquire_leases(const proto::RelayedRequest& request, PeerResponder responder) {
   schedule_maintenance();  // The cluster's format version may have risen.
-  scheduler_.handle_request(request, std::move(responder));
+  scheduler_.handle_request(
+      request, watches_.report_watches(request.request().session_id(), std::move(responder)));
 }
 
 void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequest& request,
@@ -119,6 +120,8 @@ void LeaseService::release_leases(SessionId session_id, const proto::ReleaseRequ
       }
     });
   });
+  watches_.add_watches(session_id, request);
+  watches_.finish_recall(session_id, request.generation(), /*is_expired=*/false);
   recalls_.mark_answered(session_id, request.generation());
   releases_.start_release(session_id, request.generation(), std::move(released));
 }
@@ -142,8 +145,8 @@ void LeaseService::finish_release(SessionId session_id, uint64_t generation,
   scheduler_.handle_release(session_id, recalls_.complete_recall(session_id, generation));
 }
 
-void LeaseService::relinquish_leases(SessionId session_id,
-                                     const proto::RelinquishRequest& request) {
+void LeaseService::relinquish_leases(SessionId session_id, const proto::RelinquishRequest& request,
+                                     CredentialRights rights, Task on_done) {
   // Ids that are allocated later must stay outside the recall, because granting them never waits.
   const KeyRange allocated = tables_.inode_ids.get_allocated_range();
   LeaseLimits limits;
@@ -154,6 +157,12 @@ void LeaseService::relinquish_leases(SessionId session_id,
   }
   if (!limits.is_empty()) {
     recalls_.start_voluntary_recall(session_id, std::move(limits));
+  }
+  watches_.remove_watches(session_id, request);
+  if (request.has_awaited_update()) {
+    watches_.await_update(session_id, request.awaited_update(), rights, std::move(on_done));
+  } else {
+    on_done();
   }
 }
 
@@ -176,6 +185,7 @@ void LeaseService::revoke_leases(const proto::RevokeRequest& request) {
     return;
   }
   PROBE("participant.revoke");
+  watches_.finish_recall(session_id, request.generation(), /*is_expired=*/true);
   RevocationProgress& progress = recalls_.get_revocation(session_id, request.generation());
   const LeaseLimits step_limits = take_step_limits(tables_.leases, *limits, progress.next_key);
   lower_directories_to_pins(session_id, step_limits);
@@ -229,6 +239,7 @@ void LeaseService::end_session(SessionId session_id) {
   recalls_.remove_session(session_id);
   releases_.remove_session(session_id);
   tables_.leases.end_session(session_id);
+  watches_.end_session(session_id);
   orphans_.recheck_orphans(kAllKeys);
   scheduler_.handle_session_end(session_id);
   schedule_maintenance();

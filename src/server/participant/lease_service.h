@@ -10,6 +10,7 @@
 #include "server/participant/orphan_collector.h"
 #include "server/participant/recall_dispatcher.h"
 #include "server/participant/shard_tables.h"
+#include "server/participant/watch_service.h"
 #include "server/step_scheduler.h"
 
 namespace epochfs::server {
@@ -30,14 +31,19 @@ class LeaseService {
     scheduler_.prepare_part(session_id, part);
   }
   // Call it after the last slice of a part is applied.
-  void finish_part(SessionId session_id) { scheduler_.finish_part(session_id); }
+  void finish_part(SessionId session_id) {
+    scheduler_.finish_part(session_id);
+    watches_.finish_part(session_id);
+  }
   // Call it before a part is applied.
   void record_part(SessionId session_id, const proto::ChangeSet& part) {
     scheduler_.record_part(session_id, part);
+    watches_.record_part(session_id, part);
   }
   void release_leases(SessionId session_id, const proto::ReleaseRequest& request,
                       CredentialRights rights);
-  void relinquish_leases(SessionId session_id, const proto::RelinquishRequest& request);
+  void relinquish_leases(SessionId session_id, const proto::RelinquishRequest& request,
+                         CredentialRights rights, Task on_done);
   void revoke_leases(const proto::RevokeRequest& request);
   void end_session(SessionId session_id);
 
@@ -60,6 +66,7 @@ class LeaseService {
   ShardTables& tables_;
   OrphanCollector& orphans_;
   RecallDispatcher recalls_;
+  WatchService watches_{context_, tables_, recalls_};
   AcquireScheduler scheduler_;
   ReleaseQueue releases_;
   StepScheduler maintenance_;

@@ -62,15 +62,18 @@ class ShardParticipant final : public Participant {
     } else if (request.has_read_blocks()) {
       handle_block_request(relayed, std::move(responder));
     } else {
+      const CredentialRights rights(relayed.credential());
+      Task send_reply = [responder = std::move(responder)] {
+        proto::PeerReply reply;
+        reply.mutable_shard();
+        responder(std::move(reply));
+      };
       if (request.has_release()) {
-        leases_.release_leases(session_id, request.release(),
-                               CredentialRights(relayed.credential()));
+        leases_.release_leases(session_id, request.release(), rights);
+        send_reply();
       } else {
-        leases_.relinquish_leases(session_id, request.relinquish());
+        leases_.relinquish_leases(session_id, request.relinquish(), rights, std::move(send_reply));
       }
-      proto::PeerReply reply;
-      reply.mutable_shard();
-      responder(std::move(reply));
     }
   }
 

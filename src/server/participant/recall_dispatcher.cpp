@@ -28,6 +28,14 @@ void RecallDispatcher::start_voluntary_recall(SessionId holder_id, LeaseLimits l
   send_recall(holder_id, generation, recall);
 }
 
+uint64_t RecallDispatcher::start_update(SessionId holder_id, const proto::WatchUpdate& update) {
+  const uint64_t generation = take_generation();
+  Recall& recall = add_recall(holder_id, generation, {});
+  recall.update = update;
+  send_recall(holder_id, generation, recall);
+  return generation;
+}
+
 bool RecallDispatcher::share_or_start_recall(SessionId holder_id, const LeaseLimits& limits,
                                              const RecallOrigin& origin,
                                              const proto::Speculation* speculation,
@@ -172,6 +180,9 @@ void RecallDispatcher::send_recall(SessionId holder_id, uint64_t generation, Rec
                                             recall.status_read_ids.end());
   if (recall.speculation) {
     *message.mutable_speculation() = *recall.speculation;
+  }
+  if (recall.update) {
+    *message.mutable_update() = *recall.update;
   }
   recall.limits.visit_limits(kAllKeys, [&](const KeyRange& range, LeaseMode limit) {
     *message.add_limits() = make_lease(range, limit);

@@ -46,6 +46,8 @@ class RecallDispatcher {
 
   // Recalls the leases that the holder has asked to give up.
   void start_voluntary_recall(SessionId holder_id, LeaseLimits limits);
+  // Starts a recall without limits, and returns its generation.
+  uint64_t start_update(SessionId holder_id, const proto::WatchUpdate& update);
 
   // Recalls the part of `limits` that no outstanding recall covers, and returns whether there was
   // one. Repeats at once the overlapping recalls whose origin is younger than `origin`. With
@@ -103,6 +105,7 @@ class RecallDispatcher {
     RecallOrigin origin;
     std::optional<proto::Speculation> speculation;
     std::vector<InodeId> status_read_ids;
+    std::optional<proto::WatchUpdate> update;
     bool is_voluntary = false;
     bool is_answered = false;
     bool is_stalled = false;

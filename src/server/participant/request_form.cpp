@@ -68,7 +68,17 @@ Result<void> check_acquire(const proto::AcquireRequest& request,
   return {};
 }
 
-Result<void> check_relinquish(const proto::RelinquishRequest& request) {
+Result<void> check_relinquish(const proto::RelinquishRequest& request,
+                              const InodeIdAllocator& inode_ids) {
+  RETURN_IF_ERROR(
+      check_range_count("unwatched_inode_ids", request.unwatched_inode_ids_size(), kMaxRangeCount));
+  if (const proto::WatchUpdate& update = request.awaited_update();
+      request.has_awaited_update() && (!inode_ids.is_allocated(update.inode_id()) ||
+                                       (update.kind() != proto::WatchUpdate::KIND_SIZE &&
+                                        update.kind() != proto::WatchUpdate::KIND_ACCESS))) {
+    return make_error(kInvalid, "an update of kind={} for inode_id={} cannot be awaited",
+                      static_cast<int>(update.kind()), update.inode_id());
+  }
   for (const proto::Lease& limit : request.limits()) {
     if (limit.mode() != proto::LEASE_MODE_NONE && limit.mode() != proto::LEASE_MODE_SHARED) {
       return make_error(kInvalid, "limit mode={} is neither NONE nor SHARED",
@@ -87,7 +97,7 @@ Result<void> check_shard_request_form(const proto::ShardRequest& request,
                       request.session_id());
   }
   RETURN_IF_ERROR(check_acquire(request.acquire(), inode_ids));
-  RETURN_IF_ERROR(check_relinquish(request.relinquish()));
+  RETURN_IF_ERROR(check_relinquish(request.relinquish(), inode_ids));
   return check_range_count("ranges", request.read_blocks().ranges_size(), kMaxRangeCount);
 }
 

@@ -1,0 +1,159 @@
+"""A change returns only once the kernels that use it without a request have it."""
+
+import errno
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import termios
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from harness import TIMEOUT_SECONDS, wait_until
+from posix_support import USER_ID, needs_root
+
+
+@contextmanager
+def open_descriptor(path, flags=os.O_RDONLY):
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def get_kernel_size(descriptor):
+    """Sends no request."""
+    unread_bytes = struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0]
+    return unread_bytes + os.lseek(descriptor, 0, os.SEEK_CUR)
+
+
+def get_kernel_path(descriptor):
+    return os.readlink(f"/proc/self/fd/{descriptor}")
+
+
+def get_probe_count(cluster, mount_index, name):
+    return cluster.get_status(mount_index)["probes"].get(name, 0)
+
+
+def call_as_user(function, *arguments):
+    """Returns the errno of the call, or 0."""
+    if (pid := os.fork()) == 0:
+        try:
+            os.seteuid(USER_ID)
+            function(*arguments)
+            os._exit(0)
+        except OSError as error:
+            os._exit(error.errno)
+    return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_WRONLY, os.O_RDWR])
+def test_each_resize_reaches_the_other_kernel(directories, flags):
+    (directories[0] / "file").write_bytes(b"old")
+    with (
+        open_descriptor(directories[1] / "file", flags) as watcher,
+        open_descriptor(directories[0] / "file", os.O_RDWR) as writer,
+    ):
+        for size, resize in [
+            (6, lambda: os.pwrite(writer, b"new", 3)),
+            (9000, lambda: os.ftruncate(writer, 9000)),
+            (70_000, lambda: os.posix_fallocate(writer, 0, 70_000)),
+            (5000, lambda: os.ftruncate(writer, 5000)),
+            (0, lambda: (directories[0] / "file").write_bytes(b"")),
+            (3 << 20, lambda: os.pwrite(writer, bytes(3 << 20), 0)),
+        ]:
+            resize()
+            assert get_kernel_size(watcher) == size
+
+
+def test_concurrent_appenders_end_with_the_whole_size(directories):
+    (directories[0] / "file").touch()
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        descriptors = [
+            stack.enter_context(open_descriptor(directory / "file", os.O_WRONLY | os.O_APPEND))
+            for directory in directories
+        ]
+        for round_count in range(1, 11):
+            list(pool.map(os.write, descriptors, [b"a", b"b"], timeout=TIMEOUT_SECONDS))
+            assert list(map(get_kernel_size, descriptors)) == [2 * round_count] * 2
+
+
+def test_appends_are_local_again_after_the_last_close(start_cluster):
+    cluster = start_cluster(rtt="2ms")
+
+    def count_waiting_appends():
+        start_count = get_probe_count(cluster, 0, "client.resize_waits_for_watchers")
+        os.write(writer, b"x")
+        return get_probe_count(cluster, 0, "client.resize_waits_for_watchers") - start_count
+
+    with open_descriptor(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT) as writer:
+        (cluster.mounts[1] / "file").stat()
+        assert count_waiting_appends() == 0
+        with open_descriptor(cluster.mounts[1] / "file"):
+            assert count_waiting_appends() == 1
+        wait_until(lambda: count_waiting_appends() == 0)
+
+
+def test_a_paused_watcher_delays_one_append_and_watches_again(start_cluster):
+    cluster = start_cluster(rtt="2ms", lease="4s")
+    (cluster.mounts[0] / "file").touch()
+    with (
+        open_descriptor(cluster.mounts[1] / "file") as watcher,
+        open_descriptor(cluster.mounts[0] / "file", os.O_WRONLY) as writer,
+    ):
+        os.write(writer, b"x")
+        pid = cluster.get_pid("mount-1")
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            start_time = time.monotonic()
+            for _ in range(100):
+                os.write(writer, b"x")
+            assert time.monotonic() - start_time < 60
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: get_kernel_size(watcher) == 101)
+        os.write(writer, b"x")
+        assert get_kernel_size(watcher) == 102
+
+
+@needs_root
+@pytest.mark.parametrize("create_object", [os.mkdir, os.mknod])
+def test_each_chown_reaches_the_other_kernel(directories, create_object):
+    create_object(directories[0] / "object")
+    with open_descriptor(directories[1] / "object") as watcher:
+        os.chown(directories[0] / "object", USER_ID + 1, -1)
+        os.chown(directories[0] / "object", USER_ID, -1)
+        assert call_as_user(os.fchmod, watcher, 0o700) == 0
+        os.chown(directories[0] / "object", 0, -1)
+        assert call_as_user(os.fchmod, watcher, 0o777) == errno.EPERM
+
+
+def test_each_rename_reaches_the_other_kernel(directories):
+    (directories[0] / "first" / "child").mkdir(parents=True)
+    with open_descriptor(directories[1] / "first" / "child", os.O_PATH) as watcher:
+        (directories[0] / "new" / "parent").mkdir(parents=True)
+        paths = ["first", "second", "new/parent/second", "new/third", "first"]
+        for source, target in zip(paths, paths[1:]):
+            (directories[0] / source).rename(directories[0] / target)
+            assert get_kernel_path(watcher) == str(directories[1] / target / "child")
+
+
+def test_two_mounts_move_directories_that_the_other_watches(directories):
+    for name in ("a/0", "a/1", "b"):
+        (directories[0] / name).mkdir(parents=True)
+    subprocess.run(["ls", "-lR", *directories], check=True, stdout=subprocess.DEVNULL)
+
+    def move_directory(index):
+        for source, target in ["ab", "ba"] * 3:
+            os.rename(*(f"{directories[index]}/{parent}/{index}" for parent in (source, target)))
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(move_directory, range(2)))
+    assert time.monotonic() - start_time < 30  # Each deadlock would last 18 s.
+    for directory in directories:
+        assert sorted(os.listdir(directory / "a")) == ["0", "1"]
