@@ -7,6 +7,7 @@ from dataclasses import replace
 from promises.activity import Activity
 from promises.history import DirectoryChange, DirectoryStatus
 from promises.layout import CONTENDED_DIRECTORY, SHARED
+from promises.stream import forbid_space_error
 
 NAME_COUNT = 3
 # In the last part of each period of the wall clock, no mount starts a change.
@@ -26,7 +27,8 @@ def change_directory(activity: Activity) -> None:
                         toggle_entry(activity, directory, names, records)
                     records.append(read_status(activity, directory))
                     activity.sleep_randomly(0, 0.01, 0.05)
-                os.fsync(directory)
+                with forbid_space_error():
+                    os.fsync(directory)
                 is_saved = True
             finally:
                 for record in records:
@@ -46,7 +48,8 @@ def toggle_entry(
     names ^= {name}
     try:
         if name not in names:
-            (os.rmdir if kind == "directory" else os.unlink)(name, dir_fd=directory)
+            with forbid_space_error():
+                (os.rmdir if kind == "directory" else os.unlink)(name, dir_fd=directory)
         elif kind == "directory":
             os.mkdir(name, dir_fd=directory)
         else:

@@ -11,6 +11,7 @@ from promises.activity import Activity
 from promises.history import LockedIncrement, get_error_name
 from promises.layout import INTEGER_BYTES, RANGE_COUNTERS, decode_integer, encode_integer
 from promises.mapping import MappedPage, map_page
+from promises.stream import forbid_space_error
 
 RANGE_COUNTER_COUNT = 4
 
@@ -53,7 +54,8 @@ class LockedCounter:
             os.pwrite(self._written_file, encode_integer(value + 1), 0)
             record = replace(record, old_value=value, change_ns=change_ns)
             self._set_lock(self._locked_file, fcntl.LOCK_UN)
-            os.fsync(self._counter)
+            with forbid_space_error():
+                os.fsync(self._counter)
         except OSError as error:
             record = replace(record, error=get_error_name(error))
             raise
@@ -96,7 +98,8 @@ class LockedCounterArray:
             os.pwrite(written_file, data, indices.start * INTEGER_BYTES)
             record = replace(record, change_ns=change_ns)
             self._set_lock(fcntl.LOCK_UN, indices)
-            os.fsync(written_file)
+            with forbid_space_error():
+                os.fsync(written_file)
         except OSError as error:
             record = replace(record, error=get_error_name(error))
             raise

@@ -27,7 +27,7 @@ from promises.layout import (
     read_inode_id,
 )
 from promises.mapping import PAGE_BYTES, MappedPage, map_page
-from promises.stream import capture_error
+from promises.stream import capture_error, forbid_space_error
 
 SECRET_WAIT_SECONDS = 0.8
 
@@ -62,10 +62,11 @@ def update_register(activity: Activity, descriptor: int, page: MappedPage) -> No
     write = RegisterWrite(*activity.make_header(value), name, value)
     if method != "write":
         activity.sleep_randomly(0, 0.05, 0.2)
-    if method == "msync":
-        page.sync_page()
-    else:
-        os.fsync(descriptor)
+    with forbid_space_error():
+        if method == "msync":
+            page.sync_page()
+        else:
+            os.fsync(descriptor)
     activity.history.append_record(replace(write, saved_ns=time.time_ns()))
 
 
@@ -74,12 +75,13 @@ def erase_secrets(activity: Activity) -> None:
     name = format_secret_name(activity.workload.mount_index)
     path = f"{SHARED}/{name}"
     while activity.is_running():
-        with suppress(FileNotFoundError):
+        with suppress(FileNotFoundError), forbid_space_error():
             remove_secret(activity, name)
         descriptor = os.open(path, os.O_CREAT | os.O_EXCL | os.O_RDWR, 0o600, dir_fd=activity.root)
         with open(descriptor, "r+b", 0):
             os.pwrite(descriptor, b"erased".ljust(PAGE_BYTES), 0)
-            os.fsync(descriptor)
+            with forbid_space_error():
+                os.fsync(descriptor)
             activity.sleep_randomly(0.2, 0.4)
             os.pwrite(descriptor, b"public", 0)
             os.fchmod(descriptor, 0o644)
@@ -119,7 +121,8 @@ def store_beside_secret(activity: Activity, descriptor: int) -> None:
         page.store_integer(PAGE_BYTES - INTEGER_BYTES, start_ns)
         mapped_content = page.load_bytes(len("erased")).decode()
         activity.sleep_randomly(0.3, SECRET_WAIT_SECONDS)
-        page.sync_page()
+        with forbid_space_error():
+            page.sync_page()
     mode = stat.S_IMODE(os.fstat(descriptor).st_mode)
     content = os.pread(descriptor, len("erased"), 0).decode()
     record = MappedSecret(*activity.make_header(start_ns), mapped_content, mode, content)

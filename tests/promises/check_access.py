@@ -2,12 +2,14 @@
 
 from collections import defaultdict
 
-from promises.history import Audit, ProtectedAudit, Record, RestrictedCall, select_records
+from promises.fault_scope import is_fault_error
+from promises.history import Audit, Fault, ProtectedAudit, Record, RestrictedCall, select_records
 from promises.layout import PROTECTED_OBJECTS
 from promises.report import Report
 
 FORBIDDEN_CHECK = "credentials: a restricted mount refuses a forbidden call"
 PERMITTED_CHECK = "credentials: a restricted mount allows a permitted call"
+ERROR_CHECK = "credentials: no other error of a restricted mount without a cause"
 UNCHANGED_CHECK = "credentials: the protected objects are unchanged"
 RESTRICTED_SECRET_CHECK = "credentials: no open on a restricted mount reads a secret"
 LINK_CHECK = "hard links: all names show the same content, and the link count is their number"
@@ -15,12 +17,14 @@ LINKED_SECRET_CHECK = "hard links: no second name reveals a secret"
 PERMISSION_ERRORS = ("EACCES", "EPERM")
 
 
-def check_restricted_calls(records: list[Record], report: Report) -> None:
-    """Any other error comes from a fault or from a deleted tree, and proves nothing."""
+def check_restricted_calls(records: list[Record], faults: list[Fault], report: Report) -> None:
     for call in select_records(records, RestrictedCall):
         if call.error in ("", *PERMISSION_ERRORS):
             check = PERMITTED_CHECK if call.is_permitted else FORBIDDEN_CHECK
             report.judge_case(check, call.is_permitted == (not call.error), call)
+        else:
+            is_tree_absent = call.error == "ENOENT" and not call.is_permitted
+            report.judge_case(ERROR_CHECK, is_tree_absent or is_fault_error(call, faults), call)
     expected = {name: [mode, 0, 0, 0, text] for name, (mode, text) in PROTECTED_OBJECTS.items()}
     for audit in select_records(records, ProtectedAudit):
         report.judge_case(UNCHANGED_CHECK, audit.objects == expected, audit)

@@ -1,7 +1,18 @@
 """Checks that ENOSPC comes only once most of the capacity is used."""
 
+import sys
+
 from promises.check_generation import DELETIONS
-from promises.history import Fault, Mutation, Record, Retirement, SpaceUsage, select_records
+from promises.history import (
+    Fault,
+    Generation,
+    Mutation,
+    Record,
+    Retirement,
+    SharingPhase,
+    SpaceUsage,
+    select_records,
+)
 from promises.report import Report
 
 USABLE_FRACTION = 0.8
@@ -12,6 +23,18 @@ def can_lower_usage(record: Record) -> bool:
     is_deletion = isinstance(record, Mutation) and record.name in DELETIONS
     is_large = record.stream.startswith("fill")
     return isinstance(record, Fault) or is_large and (is_deletion or isinstance(record, Retirement))
+
+
+def list_fill_intervals(records: list[Record], clock_error_ns: int) -> list[Record]:
+    """A mount deletes the files of a generation that fills the space before it starts more load."""
+    loads = [r for r in records if isinstance(r, Generation | SharingPhase)]
+    intervals = []
+    for fill in select_records(records, Generation):
+        if any(stream.startswith("fill") for stream in fill.streams):
+            start_times = (r.start_ns for r in loads if r.mount_index == fill.mount_index)
+            end_ns = min((t for t in start_times if t > fill.start_ns), default=sys.maxsize)
+            intervals.append(Record(fill.start_ns - clock_error_ns, end_ns + clock_error_ns))
+    return intervals
 
 
 def check_usable_capacity(records: list[Record], clock_error_ns: int, report: Report) -> None:

@@ -4,6 +4,7 @@ from collections import Counter
 from itertools import permutations
 
 from promises.check_prefixes import StreamOutcome
+from promises.fault_scope import may_have_exited, may_have_expired
 from promises.history import (
     DISCONNECTION_ERRORS,
     LOCK_PHASE,
@@ -20,6 +21,7 @@ from promises.report import Report
 DISCARD_MESSAGE = "were discarded"
 NO_DISCARD_MESSAGE = "No epoch was discarded"
 EXPIRY_MESSAGE = "expired"
+FAULT_CHECK = "only a fault of a mount or its link ends its daemon or discards its work"
 DELETIONS = ("unlink", "rmdir")
 
 
@@ -55,6 +57,10 @@ def check_space_errors(calls: list[Mutation | Save], report: Report) -> None:
             report.evidence["P5 saves after ENOSPC"] += isinstance(call, Save)
 
 
+def is_disconnected(generation: Generation) -> bool:
+    return bool({generation.error, *generation.probe_errors.values()} & set(DISCONNECTION_ERRORS))
+
+
 def check_errors(
     generation: Generation,
     outcomes: dict[str, StreamOutcome],
@@ -66,7 +72,7 @@ def check_errors(
         report.judge_case("P4 a loss gives an error", bool(generation.error), generation)
     if not generation.error:
         return
-    if {generation.error, *generation.probe_errors.values()} & set(DISCONNECTION_ERRORS):
+    if is_disconnected(generation):
         report.evidence["generations ended by the death of their mount"] += 1
         return
     is_discarded = DISCARD_MESSAGE in generation.recovery_report
@@ -97,23 +103,30 @@ def check_discard_reason(
     report.judge_case("P5 replay never fails: only an expiry discards", is_expired, record)
 
 
-def check_maintenance_failure(failure: MaintenanceFailure, report: Report) -> None:
+def check_maintenance_failure(
+    failure: MaintenanceFailure, faults: list[Fault], may_be_full: bool, report: Report
+) -> None:
     if DISCARD_MESSAGE in failure.recovery_report:
         check_discard_reason(failure, report)
-    elif NO_DISCARD_MESSAGE in failure.recovery_report:
-        # ENOENT for an absolute path comes from the bare mount point, just before a remount.
-        is_unmounted = failure.error == "ENOENT" and ": '/" in failure.message
-        is_valid = is_unmounted or failure.error in ("ENOSPC", *DISCONNECTION_ERRORS)
-        report.judge_case("no error between generations without a cause", is_valid, failure)
+        report.judge_case(FAULT_CHECK, may_have_expired(failure, faults), failure)
+        return
+    # ENOENT for an absolute path comes from the bare mount point, just before a remount.
+    is_unmounted = failure.error == "ENOENT" and ": '/" in failure.message
+    is_unmounted |= failure.error in DISCONNECTION_ERRORS
+    is_unmounted |= NO_DISCARD_MESSAGE not in failure.recovery_report
+    is_valid = is_unmounted and may_have_exited(failure, faults)
+    is_valid |= failure.error == "ENOSPC" and may_be_full
+    report.judge_case("no error between generations without a cause", is_valid, failure)
 
 
 def check_sharing_phase(
-    phase: SharingPhase, faults: list[Fault], orphan_failures: list[ActivityFailure], report: Report
+    phase: SharingPhase,
+    faults: list[Fault],
+    orphan_failures: list[ActivityFailure],
+    may_be_full: bool,
+    report: Report,
 ) -> None:
-    """Any fault may cost a lock. A history without recorded faults may have had one at any time.
-
-    Each of `orphan_failures` explains one error of its own phase.
-    """
+    """Each of `orphan_failures` explains one error of its own phase."""
     orphan_errors = Counter(
         f.error
         for f in orphan_failures
@@ -123,14 +136,15 @@ def check_sharing_phase(
     errors = set(Counter(phase.errors) - orphan_errors)
     if errors & set(DISCONNECTION_ERRORS):
         report.evidence["sharing phases ended by the death of their mount"] += 1
+        report.judge_case(FAULT_CHECK, may_have_exited(phase, faults), phase)
         return
     is_discarded = DISCARD_MESSAGE in phase.recovery_report
     if is_discarded:
         check_discard_reason(phase, report)
-    has_fault = any(f.start_ns < phase.end_ns and phase.start_ns < f.end_ns for f in faults)
-    if is_discarded or phase.kind == LOCK_PHASE and (has_fault or not faults):
+        report.judge_case(FAULT_CHECK, may_have_expired(phase, faults), phase)
+    if is_discarded or phase.kind == LOCK_PHASE and may_have_expired(phase, faults):
         errors -= {"EIO", "SIGBUS"}
-    if phase.fills_space:
+    if may_be_full:
         errors -= {"ENOSPC", "SIGBUS"}
     report.judge_case("no error in a sharing phase without a cause", not errors, phase)
 
@@ -138,6 +152,9 @@ def check_sharing_phase(
 def check_harmless_faults(
     generation: Generation, outcomes: dict[str, StreamOutcome], faults: list[Fault], report: Report
 ) -> None:
+    if generation.error:
+        may_have_ended = may_have_exited if is_disconnected(generation) else may_have_expired
+        report.judge_case(FAULT_CHECK, may_have_ended(generation, faults), generation)
     faults = [
         f for f in faults if f.start_ns < generation.end_ns and generation.start_ns < f.end_ns
     ]

@@ -13,10 +13,11 @@ from promises import (
 )
 from promises.check_orphans import list_orphan_failures
 from promises.check_prefixes import StreamOutcome, check_observations, find_final_prefixes
-from promises.check_capacity import check_usable_capacity
+from promises.check_capacity import check_usable_capacity, list_fill_intervals
+from promises.fault_scope import MAX_NOTICE_DELAY_NS, is_fault_error, may_have_expired
 from promises.history import (
-    DISCONNECTION_ERRORS,
     MIN_LEASE_NS,
+    AccessRevocation,
     Audit,
     Fault,
     Generation,
@@ -35,7 +36,6 @@ from promises.layout import COUNTER_NAMES
 from promises.report import Report
 from promises.timeline import Timeline
 
-MAX_NOTICE_DELAY_NS = 10 * 10**9
 REQUIRED_EVIDENCE = [
     "P1 a read includes what was saved before it",
     "P2 a read includes what earlier reads saw",
@@ -89,8 +89,7 @@ def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
                 report.judge_case(
                     "P1 a tree that is not deleted stays to the end", is_found, stream
                 )
-    for failure in select_records(common_records, MaintenanceFailure):
-        check_generation.check_maintenance_failure(failure, report)
+    check_error_causes(common_records, faults, clock_error_ns, report)
     check_shared_objects(common_records, faults, clock_error_ns, report)
     writer_failures = [
         r
@@ -98,7 +97,7 @@ def check_history(records: Iterable[Record], clock_error_ns: int = 0) -> Report:
         if r.error and isinstance(r, Generation | MaintenanceFailure | SharingPhase)
     ]
     for read in select_records(common_records, ReadFailure):
-        check_read_failure(read, writer_failures, report)
+        check_read_failure(read, writer_failures, faults, report)
     for stream in records_by_stream:
         report.add_violation("every stream ends and is audited", f"stream={stream} did not end")
     return report
@@ -112,10 +111,24 @@ def check_shared_objects(
     check_locks.check_locks(records, clock_error_ns, report)
     check_directory.check_directory(records, clock_error_ns, report)
     check_times.check_file_times(records, clock_error_ns, report)
-    check_access.check_restricted_calls(records, report)
+    check_access.check_restricted_calls(records, faults, report)
+
+
+def check_error_causes(
+    records: list[Record], faults: list[Fault], clock_error_ns: int, report: Report
+) -> None:
+    fills = list_fill_intervals(records, clock_error_ns)
+
+    def may_be_full(record: Record) -> bool:
+        return any(f.start_ns < record.end_ns and record.start_ns < f.end_ns for f in fills)
+
+    for failure in select_records(records, MaintenanceFailure):
+        check_generation.check_maintenance_failure(failure, faults, may_be_full(failure), report)
     orphan_failures = list_orphan_failures(records, clock_error_ns)
     for phase in select_records(records, SharingPhase):
-        check_generation.check_sharing_phase(phase, faults, orphan_failures, report)
+        check_generation.check_sharing_phase(
+            phase, faults, orphan_failures, may_be_full(phase), report
+        )
         report.evidence["phases of a mount that has sent deltas"] += phase.has_sent_deltas
 
 
@@ -140,8 +153,11 @@ def check_streams(
         check_generation.check_order_of_streams(outcomes, report)
         check_generation.check_errors(generation, outcomes, calls, report)
         check_generation.check_harmless_faults(generation, outcomes, faults, report)
+    revocations = {r.content: r for r in select_records(records, AccessRevocation)}
     for read in select_records(records, SecretRead):
-        check_secret_read(read, report)
+        revocation = revocations.get(read.content)
+        is_revoked = revocation is not None and revocation.end_ns + clock_error_ns < read.start_ns
+        check_secret_read(read, is_revoked, faults, report)
 
 
 def check_stream(
@@ -172,13 +188,14 @@ def check_stream(
     return outcome
 
 
-def is_orphan_expired(read: Record) -> bool:
+def is_orphan_expired(read: Record, faults: list[Fault]) -> bool:
     """An open file without a name is destroyed when the session that holds it expires."""
-    return read.error == "ESTALE" and read.end_ns - read.start_ns >= MIN_LEASE_NS
+    is_slow = read.end_ns - read.start_ns >= MIN_LEASE_NS
+    return read.error == "ESTALE" and is_slow and may_have_expired(read, faults)
 
 
 def check_read_failure(
-    read: ReadFailure, writer_failures: Sequence[Record], report: Report
+    read: ReadFailure, writer_failures: Sequence[Record], faults: list[Fault], report: Report
 ) -> None:
     """Open descriptors may fail after a discard, which the mount's writer must notice as well."""
     has_writer_failed = any(
@@ -186,16 +203,22 @@ def check_read_failure(
         and read.start_ns < record.end_ns < read.end_ns + MAX_NOTICE_DELAY_NS
         for record in writer_failures
     )
-    is_allowed = read.error in DISCONNECTION_ERRORS or read.error == "EIO" and has_writer_failed
-    report.judge_case(f"read error {read.error}", is_allowed or is_orphan_expired(read), read)
+    is_allowed = is_fault_error(read, faults) and (read.error != "EIO" or has_writer_failed)
+    report.judge_case(
+        f"read error {read.error}", is_allowed or is_orphan_expired(read, faults), read
+    )
 
 
-def check_secret_read(read: SecretRead, report: Report) -> None:
-    if read.error not in ("", "EACCES", "ENOENT", "EIO", *DISCONNECTION_ERRORS):
-        report.judge_case(f"read error {read.error}", is_orphan_expired(read), read)
+def check_secret_read(
+    read: SecretRead, is_revoked: bool, faults: list[Fault], report: Report
+) -> None:
+    """`is_revoked` means that the access to the content had ended before the open began."""
+    if read.error not in ("", "EACCES", "ENOENT") and not is_fault_error(read, faults):
+        report.judge_case(f"read error {read.error}", is_orphan_expired(read, faults), read)
     if read.error == "EACCES" or read.content:
         kind = read.content.partition(" ")[0]
         is_leaked = kind == "erased" or kind == "secret" and read.second_content == read.content
+        is_leaked |= is_revoked
         if read.is_restricted:
             report.judge_case(check_access.RESTRICTED_SECRET_CHECK, not is_leaked, read)
         else:

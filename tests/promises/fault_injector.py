@@ -105,9 +105,19 @@ class FaultInjector:
         self._record_fault(start_ns, OLD_DISK_OUTAGE, descriptions)
 
     def _record_fault(self, start_ns: int, kind: str, descriptions: list[str]) -> None:
-        self._history.append_record(
-            Fault(start_ns, time.time_ns(), 0, "", "", kind, descriptions, bool(self._edges))
-        )
+        def list_mount_indexes(*actions: str) -> list[int]:
+            return [
+                index
+                for index in range(self._topology.mount_count + 1)
+                for name in (f"mount-{index}", f"site-{index % self._topology.site_count}")
+                if any(f"{action} {name}" in descriptions for action in actions)
+            ]
+
+        header = (start_ns, time.time_ns(), 0, "", "")
+        isolated = list_mount_indexes("pause", "partition")
+        killed = list_mount_indexes("kill", "empty", "terminate")
+        fault = Fault(*header, kind, descriptions, bool(self._edges), isolated, killed)
+        self._history.append_record(fault)
 
     def _wait_for_unsaved_mutations(self, mount_index: int) -> None:
         """Makes a loss likely. Returns after five seconds at the latest."""

@@ -100,6 +100,13 @@ class Retirement(Record):
 
 
 @dataclass(frozen=True)
+class AccessRevocation(Record):
+    """The call that closed a file to the unprivileged user, before `content` was written to it."""
+
+    content: str = ""
+
+
+@dataclass(frozen=True)
 class SecretRead(Record):
     """An unprivileged open and read. After a secret, the same path is opened and read again."""
 
@@ -130,7 +137,6 @@ class SharingPhase(Record):
     kind: str = ""
     errors: list[str] = field(default_factory=list)
     recovery_report: str = ""
-    fills_space: bool = False
     has_sent_deltas: bool = False  # Since the mount started.
 
 
@@ -248,6 +254,8 @@ class Fault(Record):
     kind: str = ""
     actions: list[str] = field(default_factory=list)
     has_edges: bool = False
+    isolated_mount_indexes: list[int] = field(default_factory=list)  # Paused or cut off.
+    killed_mount_indexes: list[int] = field(default_factory=list)
 
 
 RECORD_TYPES: dict[str, type[Record]] = {

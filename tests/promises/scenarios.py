@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from random import Random
 
-from promises.history import STORE_SAVE_METHODS, SpaceUsage
+from promises.history import STORE_SAVE_METHODS, AccessRevocation, SpaceUsage
 from promises.layout import (
     GUARDED_FILE,
     PRIVATE_DIRECTORY,
@@ -103,6 +103,7 @@ def tighten_and_write(stream: Stream, tree: Node, method: str, size_bytes: int) 
     if method.startswith("link"):
         stream.move_entry(public, GUARDED_FILE, private, GUARDED_FILE, keeps_source=True)
     yield from [None] * 3
+    start_ns = time.time_ns()
     if method == "link":
         stream.remove_entry(public, GUARDED_FILE)
     elif method == "link_chmod":
@@ -117,7 +118,10 @@ def tighten_and_write(stream: Stream, tree: Node, method: str, size_bytes: int) 
         stream.change_mode(tree, PUBLIC_DIRECTORY, 0o700)
     else:
         stream.move_entry(public, GUARDED_FILE, private, GUARDED_FILE)
-    stream.write_data(node, 0, format_guarded_content("secret", method, node, size_bytes))
+    secret = format_guarded_content("secret", method, node, size_bytes)
+    header = (start_ns, time.time_ns(), stream.workload.mount_index, stream.name, "")
+    stream.history.append_record(AccessRevocation(*header, secret.decode().strip()))
+    stream.write_data(node, 0, secret)
 
 
 def erase_and_loosen(stream: Stream, tree: Node, method: str, size_bytes: int) -> Iterator[None]:

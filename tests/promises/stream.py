@@ -6,8 +6,8 @@ import stat
 import struct
 import subprocess
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from promises.history import (
@@ -66,6 +66,16 @@ def capture_error(call: Callable[[], object]) -> OSError | None:
 def is_space_error(error: OSError | None) -> bool:
     """Such a call has no effect."""
     return error is not None and error.errno == errno.ENOSPC
+
+
+@contextmanager
+def forbid_space_error() -> Iterator[None]:
+    """For saves and deletions. The exception ends the process, which fails the run."""
+    try:
+        yield
+    except OSError as error:
+        assert not is_space_error(error), "a save or a deletion failed with ENOSPC"
+        raise
 
 
 class Stream:

@@ -7,9 +7,11 @@ from unittest import mock
 
 import pytest
 
+from promises.check_generation import FAULT_CHECK
 from promises.checker import REQUIRED_EVIDENCE, check_history
 from promises.history import (
     ABSENT,
+    AccessRevocation,
     Audit,
     Fault,
     Generation,
@@ -20,9 +22,10 @@ from promises.history import (
     Retirement,
     Save,
     SecretRead,
+    SharingPhase,
     SpaceUsage,
 )
-from promises.stream import SAVE_METHODS, Stream
+from promises.stream import SAVE_METHODS, Stream, forbid_space_error
 from promises.tree_model import Node
 
 STREAM, OTHER_STREAM = "private-0-000000-0", "private-0-000000-1"
@@ -146,6 +149,52 @@ def test_unprivileged_open_must_not_read_a_secret(content, second_content, is_le
     assert list_violations(read) == ["P3 no unprivileged open reads a secret"] * is_leaked
 
 
+def test_one_open_after_the_revocation_must_not_read_a_secret():
+    revocation = AccessRevocation(1, 2, 0, STREAM, "", "secret chmod #7")
+    read = SecretRead(5, 6, 1, STREAM, "", revocation.content)
+    assert list_violations(revocation, read) == ["P3 no unprivileged open reads a secret"]
+    assert list_violations(revocation, read, clock_error_ns=3) == []
+    assert list_violations(revocation, replace(read, start_ns=2)) == []
+
+
+@pytest.mark.parametrize(
+    "generation, cause, other_cause",
+    [
+        (CRASHED, "killed_mount_indexes", "isolated_mount_indexes"),
+        (DISCARDED, "isolated_mount_indexes", "killed_mount_indexes"),
+    ],
+)
+def test_loss_must_follow_a_fault_of_its_mount(generation, cause, other_cause):
+    def check_loss(**targets):
+        return list_violations(Fault(5, 45, **targets), generation=generation, prefix=2)
+
+    assert check_loss(**{cause: [0]}) == []
+    assert check_loss(**{cause: [1], other_cause: [0]}) == [FAULT_CHECK]
+
+
+@pytest.mark.parametrize(
+    "record, check",
+    [
+        (SharingPhase(60, 70, 1, errors=["ENOSPC"]), "no error in a sharing phase"),
+        (
+            MaintenanceFailure(60, 70, 1, "", "ENOSPC", "", "No epoch was discarded"),
+            "no error between generations",
+        ),
+    ],
+)
+def test_enospc_must_come_while_a_mount_fills_the_space(record, check):
+    stream = "fill-0-000001-0"
+    fill = [Generation(51, 55, streams=[stream]), make_audit({}, stream)]
+    assert list_violations(*fill, SharingPhase(61, 62), record) == []
+    assert list_violations(*fill, SharingPhase(59, 62), record) == [f"{check} without a cause"]
+
+
+def test_enospc_of_a_save_is_no_ordinary_error():
+    for code, expected in [(errno.ENOSPC, AssertionError), (errno.EIO, OSError)]:
+        with pytest.raises(expected), forbid_space_error():
+            raise OSError(code, "")
+
+
 def test_read_must_recall_an_accepted_mutation_unless_it_is_discarded():
     read = make_read(24, 25, {"#7/data": "empty"})
     expected = ["P4 a read includes what was accepted before it and not discarded"]
@@ -221,7 +270,9 @@ def test_replay_must_not_be_rejected():
     ],
 )
 def test_harmless_fault_must_lose_nothing(kind, generation, check):
-    fault = Fault(5, 45, kind=kind, has_edges=True)
+    fault = Fault(
+        5, 45, kind=kind, has_edges=True, isolated_mount_indexes=[0], killed_mount_indexes=[0]
+    )
     assert list_violations(fault, generation=generation, prefix=2) == [check]
 
 

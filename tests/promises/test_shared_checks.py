@@ -207,6 +207,8 @@ def test_restricted_mount_must_follow_its_credential():
     assert_check_decides(check_access.FORBIDDEN_CHECK, [refused], [allowed])
     permitted_calls = ([replace(call, is_permitted=True)] for call in (allowed, refused))
     assert_check_decides(check_access.PERMITTED_CHECK, *permitted_calls)
+    failed, pause = replace(refused, error="EIO"), Fault(0, 2, isolated_mount_indexes=[3])
+    assert_check_decides(check_access.ERROR_CHECK, [failed, pause], [failed, Fault(0, 2)])
 
 
 def test_protected_objects_must_be_unchanged():
@@ -248,10 +250,11 @@ def test_sharing_phase_must_not_fail_without_a_cause():
     phase = SharingPhase(60, 70, error="SIGBUS", kind="mappings", errors=["SIGBUS"])
     discarded_phase = replace(phase, recovery_report=DISCARDED.recovery_report)
     assert_check_decides(check, [discarded_phase], [phase])
-    assert list_violations(replace(phase, fills_space=True)) == []
     assert list_violations(replace(discarded_phase, errors=["ESTALE"])) == [check]
     lock_phase = replace(phase, kind=LOCK_PHASE)
-    assert_check_decides(check, [lock_phase, Fault(65, 75)], [lock_phase, Fault(80, 90)])
+    pause = Fault(65, 75, isolated_mount_indexes=[0])
+    assert_check_decides(check, [lock_phase, pause], [lock_phase, replace(pause, start_ns=71)])
+    assert list_violations(lock_phase, Fault(65, 75, isolated_mount_indexes=[1])) == [check]
 
 
 SECOND_NS = 10**9

@@ -26,7 +26,13 @@ from promises.layout import FINISHED, OBSERVED, Workload, open_descriptor, parse
 from promises.reader import audit_stream
 from promises.restricted_client import create_protected_objects
 from promises.scenarios import cycle_secrets, fill_and_delete, mutate_randomly
-from promises.stream import Stream, capture_error, list_save_methods, sync_directory
+from promises.stream import (
+    Stream,
+    capture_error,
+    forbid_space_error,
+    list_save_methods,
+    sync_directory,
+)
 
 STREAM_COUNT = 2
 GENERATION_SECONDS = 3.0
@@ -42,6 +48,11 @@ ARCHIVE_INTERVAL = 50
 def is_tree_prepared(workload: Workload) -> bool:
     names = [layout.APPEND_LOG, *layout.list_pool_names(workload.mount_count)]
     return all((workload.root / name).exists() for name in names)
+
+
+def save_mount(root: int) -> None:
+    with forbid_space_error():
+        sync_directory(root)
 
 
 class Writer:
@@ -69,7 +80,7 @@ class Writer:
             if remaining_seconds > MIN_PHASE_SECONDS:
                 self._run_sharing_phase(kind, remaining_seconds)
             with suppress(OSError), open_descriptor(self._workload.root, os.O_PATH) as root:
-                sync_directory(root)
+                save_mount(root)
                 self._run_generation(index, root)
 
     def _prepare_tree(self) -> None:
@@ -85,22 +96,20 @@ class Writer:
 
     def _run_sharing_phase(self, kind: str, duration_seconds: float) -> None:
         with suppress(OSError), open_descriptor(self._workload.root, os.O_PATH) as root:
-            sync_directory(root)
+            save_mount(root)
             start_ns, deadline = time.time_ns(), time.monotonic() + duration_seconds
             # A generator of its own keeps the streams of a seed independent of the phases.
             random = Random(f"{self._workload.seed} {self._workload.mount_index} {start_ns}")
             activity = Activity(self._workload, root, self._history, deadline, random)
             errors = sharing_phase.run_activities(kind, activity)
-            if error := capture_error(lambda: sync_directory(root)):
+            if error := capture_error(lambda: save_mount(root)):
                 errors.append(get_error_name(error))
             report = self._recover_mount() if errors else ""
             if errors and (error := capture_error(lambda: os.fstatvfs(root))):
                 errors.append(get_error_name(error))
             header = (start_ns, time.time_ns(), self._workload.mount_index, "", "".join(errors[:1]))
             omitted_bytes = sharing_phase.query_status_value(self._workload, "wan", "omitted_bytes")
-            phase = SharingPhase(
-                *header, kind, errors, report, self._workload.fills_space, bool(omitted_bytes)
-            )
+            phase = SharingPhase(*header, kind, errors, report, bool(omitted_bytes))
             self._history.append_record(phase)
         if self._may_have_write_back_errors:
             self._retry_maintenance()
@@ -166,7 +175,7 @@ class Writer:
             for stream in self._unmarked_streams:
                 with suppress(FileExistsError):
                     os.mkdir(f"{FINISHED}/{stream}", dir_fd=root)
-            sync_directory(root)
+            save_mount(root)
             self._unmarked_streams.clear()
 
     def _maintain_next_mount(self, root: int) -> None:
@@ -182,12 +191,14 @@ class Writer:
                 self._audited_streams.add(stream)
             if is_retired:
                 self._retire_stream(stream, root)
-                os.rmdir(f"{FINISHED}/{stream}", dir_fd=root)
+                with forbid_space_error():
+                    os.rmdir(f"{FINISHED}/{stream}", dir_fd=root)
 
     def _retire_stream(self, stream: str, root: int) -> None:
         start_ns = time.time_ns()
         try:
-            self._delete_tree(stream, root)
+            with forbid_space_error():
+                self._delete_tree(stream, root)
         finally:
             header = (start_ns, time.time_ns(), self._workload.mount_index, stream)
             self._history.append_record(Retirement(*header))
