@@ -84,7 +84,11 @@ DeliveryFault FaultInjector::draw_delivery_fault(const Transmission& transmissio
     world_.schedule_task(random_.draw_duration(Duration(0), kMaxTriggerDelay),
                          [this, address] { inject_fault(address); });
   }
-  return message_faults_.draw_fault(transmission);
+  const DeliveryFault fault = message_faults_.draw_fault(transmission);
+  if (fault.delay != Duration(0) || fault.is_connection_reset) {
+    record_outage(fault.delay);
+  }
+  return fault;
 }
 
 void FaultInjector::observe_edge_save(const std::string& client_address) {

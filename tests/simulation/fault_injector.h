@@ -36,6 +36,8 @@ class FaultInjector {
   // When stop_faults is due. A long outage postpones it beyond the scenario's duration.
   [[nodiscard]] Duration get_end_time() const { return end_time_; }
   [[nodiscard]] bool has_lost_servers() const { return !lost_addresses_.empty(); }
+  // Faults that leave no time for a recovery between them count as one outage.
+  [[nodiscard]] Duration get_longest_outage() const { return longest_outage_; }
 
  private:
   // The roles of a shard's replicas in form_stale_majority.
@@ -70,6 +72,7 @@ class FaultInjector {
   void postpone_end(Duration remaining_duration);
   // Runs `undo` after `duration`, or in stop_faults.
   void schedule_undo(Duration duration, Task undo);
+  void record_outage(Duration duration);
 
   [[nodiscard]] bool is_server(const std::string& address) const;
   [[nodiscard]] WorkloadClient* find_running_client(const std::string& address);
@@ -93,6 +96,9 @@ class FaultInjector {
   std::map<uint64_t, Task> pending_undos_;
   std::vector<WorkloadClient*> recovering_clients_;  // Whose recovery is to be interrupted.
   Duration end_time_;
+  Duration outage_start_time_{0};
+  Duration outage_end_time_{0};
+  Duration longest_outage_{0};
   uint32_t remaining_site_strike_count_;
   uint64_t last_id_ = 0;
   bool is_stopped_ = false;

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMaxClockStep = std::chrono::hours(1);
 // Unlike the other faults, a long task does not end in stop_faults.
 constexpr Duration kMaxBusyDuration = std::chrono::seconds(5);
+// The documented delay of calls after the failure of a server.
+constexpr Duration kRecoveryDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -41,6 +43,7 @@ void FaultInjector::crash_node(const std::string& address, CrashKind kind, Durat
 void FaultInjector::pause_node(const std::string& address, Duration duration) {
   if (const auto entry = hosts_.find(address); entry != hosts_.end() && random_.draw_chance(30)) {
     TRACE_SIMULATION(spdlog::level::debug, world_, "{} is busy instead", address);
+    record_outage(std::min(duration, kMaxBusyDuration));
     entry->second->occupy_threads(std::min(duration, kMaxBusyDuration));
   } else if (entry != hosts_.end()) {
     entry->second->pause_host();
@@ -76,6 +79,7 @@ void FaultInjector::lose_server() {
   if (const std::string& address = random_.draw_element(backups_).first; is_server(address)) {
     PROBE("simulation.server_lost_for_good");
     TRACE_SIMULATION(spdlog::level::debug, world_, "{} is lost for good", address);
+    record_outage(Duration(0));
     lost_addresses_.insert(address);
     hosts_.at(address)->crash_host(CrashKind::kPowerLoss);
   }
@@ -123,7 +127,17 @@ void FaultInjector::step_wall_clock(const std::string& address) {
   }
 }
 
+void FaultInjector::record_outage(Duration duration) {
+  const Duration time = world_.get_elapsed_time();
+  if (time > outage_end_time_) {
+    outage_start_time_ = time;
+  }
+  outage_end_time_ = std::max(outage_end_time_, time + duration + kRecoveryDuration);
+  longest_outage_ = std::max(longest_outage_, outage_end_time_ - outage_start_time_);
+}
+
 void FaultInjector::schedule_undo(Duration duration, Task undo) {
+  record_outage(duration);
   const uint64_t undo_id = ++last_id_;
   pending_undos_.emplace(undo_id, std::move(undo));
   world_.schedule_task(duration, [this, undo_id] {

@@ -58,7 +58,8 @@ class HistoryChecker {
     const PermittedErrors permitted_errors = {
         .is_stale_permitted = call.uses_expired_reference,
         .is_denial_permitted = facts_.is_credential_restricted,
-        .is_no_space_permitted = facts_.capacity_bytes != 0,
+        .is_no_space_permitted =
+            call.outcome.error == std::errc::no_space_on_device && may_lack_space(call.call),
         .lost_targets = loss != nullptr ? &lost_targets_[loss->session_id] : nullptr};
     if (call.sequence != 0 && loss != nullptr && loss->session_id != event.session_id) {
       return make_violation("P3: accepted although session_id={} lost sequence={}",
@@ -117,6 +118,18 @@ class HistoryChecker {
     PROBE("simulation.loss_acknowledged");
     loss->acknowledgement_index = event_index_;
     return {};
+  }
+
+  // P5 promises 80% of the capacity. Mutations that will be lost use space until then.
+  [[nodiscard]] bool may_lack_space(const FileSystemCall& call) const {
+    const uint64_t common_bytes = model_.get_maximum_used_bytes(call);
+    uint64_t used_bytes = common_bytes;
+    for (const auto& [session_id, view] : private_views_) {
+      if (view) {
+        used_bytes += std::max(view->get_maximum_used_bytes(call), common_bytes) - common_bytes;
+      }
+    }
+    return facts_.capacity_bytes != 0 && used_bytes > facts_.capacity_bytes / 5 * 4;
   }
 
   void record_lost_mutation(const HistoryEvent& event, const CallEvent& call) {

@@ -170,6 +170,14 @@ TEST_F(CheckHistory, AcceptedStateMustFitTheCapacity) {
   EXPECT_THAT(find_violation(2, 4000), HasSubstr("P5"));
 }
 
+TEST_F(CheckHistory, CreateMustWorkWhileMostSpaceIsFree) {
+  add_event(kWriter, CallEvent{{.kind = CallKind::kCreate, .inode_id = kRootInodeId, .name = "a"},
+                               {.error = std::errc::no_space_on_device}});
+
+  EXPECT_EQ(find_violation(0, 2000), "");
+  EXPECT_THAT(find_violation(0, 8000), HasSubstr("expected success"));
+}
+
 TEST_F(CheckHistory, DeletionMustWorkWithoutFreeSpace) {
   add_create(kWriter, 1, "a", kFileId);
   add_event(kWriter, CallEvent{{.kind = CallKind::kUnlink, .inode_id = kRootInodeId, .name = "a"},

@@ -68,6 +68,15 @@ uint64_t ReferenceModel::get_minimum_used_bytes() const {
   return used_bytes;
 }
 
+uint64_t ReferenceModel::get_maximum_used_bytes(const FileSystemCall& call) const {
+  // An object counts as 1 KiB, because the capacity admits one inode for each.
+  uint64_t used_bytes = kKiB + call.offset + call.size_bytes;
+  for (const auto& [inode_id, object] : objects_) {
+    used_bytes += kKiB + object.content.size() + object.reserved_bytes;
+  }
+  return used_bytes;
+}
+
 Result<void> ReferenceModel::check_attributes(const FileSystemCall& call,
                                               const CallOutcome& outcome) {
   if (outcome.inode_id == 0) {

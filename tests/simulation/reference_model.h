@@ -50,6 +50,8 @@ class ReferenceModel {
 
   // A lower bound on the space that the reachable objects use.
   [[nodiscard]] uint64_t get_minimum_used_bytes() const;
+  // An upper bound on the space that all objects would use after `call`. Any orphan may be open.
+  [[nodiscard]] uint64_t get_maximum_used_bytes(const FileSystemCall& call) const;
 
  private:
   using ErrorSet = std::set<std::errc>;
@@ -66,7 +68,8 @@ class ReferenceModel {
     std::map<std::string, InodeId> entries;
     std::vector<EntryChange> entry_changes;
     std::string content;
-    uint64_t written_bytes = 0;  // The part of `content` that is not a hole.
+    uint64_t written_bytes = 0;   // The part of `content` that is not a hole.
+    uint64_t reserved_bytes = 0;  // The sum of all allocations.
 
     [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
     [[nodiscard]] bool is_orphan() const { return access.parent_ids().empty(); }

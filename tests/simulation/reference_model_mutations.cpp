@@ -131,6 +131,9 @@ void ReferenceModel::set_attributes(const FileSystemCall& call, const CallOutcom
 void ReferenceModel::allocate_range(const FileSystemCall& call) {
   Object& object = objects_.at(call.inode_id);
   std::string& content = object.content;
+  if (call.allocation_options.is_reserving) {
+    object.reserved_bytes += call.offset + call.size_bytes;
+  }
   if (!call.allocation_options.keeps_size) {
     resize_file(object, std::max<uint64_t>(content.size(), call.offset + call.size_bytes));
   }

@@ -108,7 +108,9 @@ class Simulation {
       client.stop_threads();
     }
     RETURN_IF_ERROR(wait_until_clients_are_idle());
-    if (scenario_.faults.empty()) {
+    if (scenario_.faults.empty() ||
+        injector_.get_longest_outage() < scenario_.cluster.lease_duration) {
+      PROBE("simulation.no_expiry_checked");
       RETURN_IF_ERROR(check_no_expiry());
     }
     if (is_free_of_faults()) {
