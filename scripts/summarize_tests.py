@@ -1,11 +1,13 @@
 """Usage: summarize_tests.py ELAPSED_SECONDS JUNIT_REPORT...
 
-Prints the totals of the reports in the format of pytest.
+Prints each failed test with the end of its output, and then the totals in the format of pytest.
 """
 
 import sys
 from collections import Counter
 from xml.etree import ElementTree
+
+EXCERPT_LENGTH = 600
 
 
 def get_outcome(test_case: ElementTree.Element) -> str:
@@ -17,12 +19,21 @@ def get_outcome(test_case: ElementTree.Element) -> str:
     return "skipped" if "skipped" in tags else "passed"
 
 
+def print_failure(report_path: str, test_case: ElementTree.Element) -> None:
+    lines = [line for line in "".join(test_case.itertext()).splitlines() if line.strip()]
+    # Lines that start with a bracket are GoogleTest's progress and the logs of nodes.
+    excerpt = "\n".join(line for line in lines if not line.startswith("["))[-EXCERPT_LENGTH:]
+    print(f"{excerpt}\nFAILED: {test_case.get('name')} in {report_path}")
+
+
 def print_summary(elapsed_seconds: str, *report_paths: str) -> None:
-    counts = Counter(
-        get_outcome(test_case)
-        for path in report_paths
-        for test_case in ElementTree.parse(path).iter("testcase")
-    )
+    counts: Counter[str] = Counter()
+    for path in report_paths:
+        for test_case in ElementTree.parse(path).iter("testcase"):
+            outcome = get_outcome(test_case)
+            counts[outcome] += 1
+            if outcome == "failed":
+                print_failure(path, test_case)
     totals = ", ".join(
         f"{counts[outcome]} {outcome}"
         for outcome in ("failed", "passed", "skipped", "xfailed")
