@@ -1,0 +1,65 @@
+"""On an unprivileged mount, a rename between two shared directories stalls for 20 s.
+
+Trigger: no fault. The daemons have no root; they may trace their callers. As in a maildir, four
+processes on two mounts create files in tmp/, rename them into new/, and claim the files of new/ by
+a rename into cur/. Each round of 1.5 s uses new directories.
+Expected: no rename takes over 15 s.
+Control: the daemons run as root.
+"""
+
+import contextlib
+import os
+import time
+
+from support.cluster import start_cluster
+from support.files import write_file
+from support.runner import IS_CONTROL, make_outcome, run_reproducer
+
+PROCESS_COUNT = 4
+ROUND_COUNT = 25
+ROUND_SECONDS = 1.5
+MAX_RENAME_SECONDS = 15
+
+
+def measure_rename(source_path, target_path):
+    start_time = time.monotonic()
+    with contextlib.suppress(FileNotFoundError):
+        os.rename(source_path, target_path)
+    return time.monotonic() - start_time
+
+
+def run_queue(directory):
+    """Returns the longest duration of a rename, in seconds."""
+    os.chdir(directory)
+    durations = []
+    deadline = time.monotonic() + ROUND_SECONDS
+    while time.monotonic() < deadline:
+        name = os.urandom(6).hex()
+        write_file(f"tmp/{name}", b"message")
+        durations.append(measure_rename(f"tmp/{name}", f"new/{name}"))
+        for name in os.listdir("new"):
+            durations.append(measure_rename(f"new/{name}", f"cur/{name}"))
+    return int(max(durations))
+
+
+def run_case():
+    with start_cluster("--servers=1", "--rtt=1ms", "-o", "busy_poll=0") as cluster:
+        for round_index in range(ROUND_COUNT):
+            for name in ("tmp", "new", "cur"):
+                os.makedirs(cluster.get_path(0, f"{round_index}/{name}"))
+            caller_ids = [
+                cluster.start_caller(run_queue, cluster.get_path(index % 2, round_index))
+                for index in range(PROCESS_COUNT)
+            ]
+            durations = [cluster.wait_for_caller(caller_id, 90) for caller_id in caller_ids]
+            assert not {None, 255} & set(durations), durations
+            if max(durations) > MAX_RENAME_SECONDS:
+                break
+        return make_outcome(
+            max(durations) <= MAX_RENAME_SECONDS,
+            f"no rename above {MAX_RENAME_SECONDS} s",
+            f"longest renames of {durations} s in round {round_index}",
+        )
+
+
+run_reproducer(run_case, is_unprivileged=not IS_CONTROL)
