@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
+
 namespace epochfs::server {
 namespace {
 
@@ -24,9 +26,11 @@ void EdgeLink::send_request(std::vector<proto::Message> messages, ReplyHandler o
   send_messages();
   record_progress();
   progress_timer_.start_periodic(kProgressCheckInterval, [this] {
-    if (connection_ != nullptr &&
-        connection_->get_received_bytes() >= progress_bytes_ + kMinProgressBytes) {
+    if (is_awaiting_turn() || (connection_ != nullptr && connection_->get_received_bytes() >=
+                                                             progress_bytes_ + kMinProgressBytes)) {
       record_progress();
+    } else if (runtime_.get_time() - progress_time_ >= kStallTimeout) {
+      leave_queue();
     }
   });
 }
@@ -52,23 +56,55 @@ void EdgeLink::send_messages() {
         {.on_message = [this](proto::Message message) { handle_message(std::move(message)); },
          .on_closed = [this](const Error&) { handle_failure(); }});
   }
-  for (const proto::Message& message : messages_) {
-    connection_->send_message(message);
+  if (queue_ != nullptr && queue_->empty()) {
+    queue_position_ = queue_->insert(queue_->end(), this);
+  }
+  // A link waits for its turn only after the edge has answered, so is_unreachable is not delayed.
+  is_probing_ = queue_ != nullptr && !queue_position_;
+  for (proto::Message message : messages_) {
+    if (is_probing_ && message.has_edge_recover_request()) {
+      message.mutable_edge_recover_request()->set_after_sequence(INT64_MAX);
+    }
+    connection_->send_message(std::move(message));
+  }
+}
+
+void EdgeLink::leave_queue() {
+  if (!queue_position_) {
+    return;
+  }
+  const bool had_turn = !is_awaiting_turn();
+  queue_->erase(*queue_position_);
+  queue_position_.reset();
+  if (had_turn && !queue_->empty()) {
+    EdgeLink* next = queue_->front();
+    next->retry_timer_.start_once(Duration::zero(), [next] { next->send_messages(); });
   }
 }
 
 void EdgeLink::handle_message(proto::Message message) {
-  if (!is_waiting() || !message.has_edge_recover_reply()) {
+  if (!is_waiting() || is_awaiting_turn() || !message.has_edge_recover_reply()) {
     handle_failure();
     return;
   }
   retry_delay_ = {};
+  if (std::exchange(is_probing_, false)) {
+    PROBE("coordinator.edge_transfer_queued");
+    record_progress();
+    queue_position_ = queue_->insert(queue_->end(), this);
+    if (!is_awaiting_turn()) {
+      send_messages();
+    }
+    return;
+  }
+  leave_queue();
   progress_timer_.cancel();
   credential_id_ = connection_->get_peer_credential().credential_id();
   std::exchange(on_reply_, nullptr)(std::move(*message.mutable_edge_recover_reply()));
 }
 
 void EdgeLink::handle_failure() {
+  leave_queue();
   connection_.reset();
   progress_bytes_ = 0;
   has_failed_ = true;

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <list>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,12 +20,21 @@ namespace epochfs::server {
 class EdgeLink {
  public:
   using ReplyHandler = std::function<void(proto::EdgeRecoverReply)>;
+  // By edge address, the links that read epochs in turn, so that they leave most of the office link
+  // to the active sessions. Only the first of each queue has sent its request.
+  using TransferQueues = std::map<std::string, std::list<EdgeLink*>>;
 
-  EdgeLink(Runtime& runtime, const RevocationSet& revocations, std::string address)
+  // `queues` is optional, and must outlive the link.
+  EdgeLink(Runtime& runtime, const RevocationSet& revocations, std::string address,
+           TransferQueues* queues = nullptr)
       : runtime_(runtime),
         revocations_(revocations),
         address_(std::move(address)),
+        queue_(queues != nullptr ? &(*queues)[address_] : nullptr),
         retry_timer_(runtime) {}
+  EdgeLink(const EdgeLink&) = delete;
+  EdgeLink& operator=(const EdgeLink&) = delete;
+  ~EdgeLink() { leave_queue(); }
 
   // Sends `messages`, of which the last is an EdgeRecoverRequest, and repeats them on new
   // connections until the edge answers. `on_reply` may destroy this object. Requires !is_waiting().
@@ -39,10 +51,15 @@ class EdgeLink {
   void handle_message(proto::Message message);
   void handle_failure();
   void record_progress();
+  void leave_queue();
+  [[nodiscard]] bool is_awaiting_turn() const { return queue_position_ && queue_->front() != this; }
 
   Runtime& runtime_;
   const RevocationSet& revocations_;
   std::string address_;
+  std::list<EdgeLink*>* queue_;
+  std::optional<std::list<EdgeLink*>::iterator> queue_position_;
+  bool is_probing_ = false;  // The request that was sent asks for no epoch.
   std::unique_ptr<Connection> connection_;
   std::vector<proto::Message> messages_;
   ReplyHandler on_reply_;

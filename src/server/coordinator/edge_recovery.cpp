@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "server/coordinator/flow_control.h"
 
 namespace epochfs::server {
 namespace {
@@ -49,7 +50,8 @@ bool EdgeRecovery::is_blocked() const {
 
 std::unique_ptr<EdgeLink> EdgeRecovery::make_link(size_t edge_index) const {
   return std::make_unique<EdgeLink>(session_.leader.get_runtime(), session_.revocations,
-                                    session_.record.edge_addresses(static_cast<int>(edge_index)));
+                                    session_.record.edge_addresses(static_cast<int>(edge_index)),
+                                    &session_.flow_control.edge_transfers);
 }
 
 void EdgeRecovery::send_request(size_t edge_index) {

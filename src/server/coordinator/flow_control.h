@@ -4,6 +4,7 @@
 
 #include "server/coordinator/commit_scheduler.h"
 #include "server/coordinator/credit_issuer.h"
+#include "server/coordinator/edge_link.h"
 #include "server/coordinator/session_context.h"
 
 namespace epochfs::server {
@@ -28,6 +29,7 @@ struct FlowControl {
 
   CommitScheduler scheduler;
   CreditIssuer credits;
+  EdgeLink::TransferQueues edge_transfers;
 };
 
 }  // namespace epochfs::server
