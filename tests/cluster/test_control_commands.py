@@ -60,6 +60,14 @@ def test_commands_follow_symlinks_to_another_mount(start_cluster, tmp_path):
         assert "is not in an epochfs mount" in result.stderr
 
 
+def test_status_follows_a_symlink_that_the_mount_has_not_cached(start_cluster):
+    cluster = start_cluster(servers=1, edges=0, rtt="2ms")
+    first, second = cluster.mounts
+    (second / "link").symlink_to(second)
+    cluster.flush(1)
+    assert get_mount_status(first / "link/absent")["daemon_pid"] == cluster.get_pid("mount-1")
+
+
 @needs_root
 def test_connections_of_a_user_do_not_fail_a_flush_by_root(shared_cluster):
     with hold_control_connections(shared_cluster.mounts[0]):

@@ -159,6 +159,9 @@ bool Inspector::advance_query(PendingInspection& pending) {
   if (get_shard_id(report.inode_id()) != shard->shard_id()) {
     return name_count != 0;
   }
+  if (report.has_symlink_target() && pending.resolved_name_count != 0) {
+    pending.result.symlink = {pending.resolved_name_count - 1, report.symlink_target()};
+  }
   pending.result.path_holders = {pending.resolved_name_count,
                                  {report.holders().begin(), report.holders().end()}};
   return false;

@@ -47,6 +47,10 @@ proto::PathReport make_path_report(const ShardTables& tables, const proto::PathQ
     }
   }
   add_holders(tables.leases, report);
+  if (proto::Object object; tables.objects.read_inode(report.inode_id(), object) &&
+                            object.access().type() == proto::FILE_TYPE_SYMLINK) {
+    report.set_symlink_target(object.access().symlink_target());
+  }
   return report;
 }
 
