@@ -16,6 +16,14 @@ constexpr size_t kMaxRefusedRenewalCount = 1024;
 constexpr size_t kMaxUndeliveredNotificationCount = 1024;
 // After an isolation, a client may connect to several former leaders before it reaches this one.
 constexpr Duration kLeaderDiscoveryDuration = std::chrono::seconds(2);
+// With a long round trip, each of them takes a handshake or its timeout.
+constexpr int kLeaderDiscoveryRoundTripCount = 16;
+constexpr Duration kMaxDiscoveryRoundTrip = std::chrono::seconds(2);
+
+Duration get_discovery_duration(Duration round_trip) {
+  return std::max(kLeaderDiscoveryDuration,
+                  kLeaderDiscoveryRoundTripCount * std::min(round_trip, kMaxDiscoveryRoundTrip));
+}
 
 // Whether another session waits for the flush that `notification` causes.
 bool has_other_waiter(const proto::ShardNotification& notification) {
@@ -45,13 +53,19 @@ ActiveSession::ActiveSession(SessionContext& session, Outbox& outbox, RecallTrac
 }
 
 void ActiveSession::extend_first_timeout() {
-  lease_timer_.start_once(kLeaderDiscoveryDuration, [this] { restart_lease_timer(); });
+  round_trip_ = std::chrono::milliseconds(session_.record.round_trip_ms());
+  lease_timer_.start_once(get_discovery_duration(round_trip_), [this] { restart_lease_timer(); });
 }
 
 void ActiveSession::renew_lease(const proto::RenewSessionRequest& request,
                                 const Requester& requester) {
   if (!is_renewal_refused_) {
     round_trip_ = std::chrono::milliseconds(request.round_trip_ms());
+    if (get_discovery_duration(round_trip_) !=
+        get_discovery_duration(std::chrono::milliseconds(session_.record.round_trip_ms()))) {
+      session_.record.set_round_trip_ms(request.round_trip_ms());
+      session_.store_record();
+    }
     is_client_uploading_ = request.is_uploading();
     // The client awaits this reply before its next renewal, however long the shard cannot commit.
     lease_timer_.cancel();

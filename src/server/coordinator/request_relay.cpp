@@ -1,6 +1,7 @@
 #include "server/coordinator/request_relay.h"
 
 #include "base/probe.h"
+#include "model/session_timing.h"
 
 namespace epochfs::server {
 namespace {
@@ -60,6 +61,12 @@ void RequestRelay::answer_all_requests(const proto::Message& reply) {
   }
 }
 
+bool RequestRelay::is_awaiting_shard() const {
+  return !immediate_keys_.empty() &&
+         session_.leader.get_runtime().get_time() - immediate_keys_.begin()->first >=
+             get_renewal_interval(session_.get_lease_duration());
+}
+
 bool RequestRelay::must_hold(const proto::ShardRequest& request) const {
   return request.after_sequence() > session_.get_committed_sequence() ||
          (request.has_release() && committer_.depends_on_leases(request.shard_id()));
@@ -72,10 +79,11 @@ void RequestRelay::relay_request(uint64_t request_id) {
     on_release_relayed_(shard_id, request.held_request.release().generation());
   }
   // The path check of a restricted session may recall leases.
-  request.is_immediate =
-      request.held_request.has_relinquish() ||
-      (request.held_request.has_read_blocks() && session_.record.credential().may_act_as_root());
-  immediate_request_count_ += request.is_immediate ? 1 : 0;
+  if (request.held_request.has_relinquish() ||
+      (request.held_request.has_read_blocks() && session_.record.credential().may_act_as_root())) {
+    request.relay_time = session_.leader.get_runtime().get_time();
+    immediate_keys_.emplace(request.relay_time, request_id);
+  }
   proto::PeerRequest peer_request;
   proto::RelayedRequest& relayed = *peer_request.mutable_relayed();
   *relayed.mutable_request() = std::move(request.held_request);
@@ -109,7 +117,7 @@ void RequestRelay::forward_reply(uint64_t request_id, proto::PeerReply reply) {
     *message.mutable_shard_reply() = std::move(*reply.mutable_shard());
   }
   if (const auto request = requests_.extract(request_id)) {
-    immediate_request_count_ -= request.mapped().is_immediate ? 1 : 0;
+    immediate_keys_.erase({request.mapped().relay_time, request_id});
     request.mapped().requesters.send_reply(std::move(message));
   }
 }

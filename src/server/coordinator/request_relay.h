@@ -31,8 +31,8 @@ class RequestRelay {
   // Must be called between batches.
   void relay_held_requests();
   [[nodiscard]] bool has_held_requests() const { return !held_keys_.empty(); }
-  // Whether a shard has not answered a request that waits for no other session.
-  [[nodiscard]] bool is_awaiting_shard() const { return immediate_request_count_ != 0; }
+  // Whether a shard is late with its reply to a request that waits for no other session.
+  [[nodiscard]] bool is_awaiting_shard() const;
   // Sends `reply` for every unanswered request. The relay must not be used afterwards.
   void answer_all_requests(const proto::Message& reply);
 
@@ -41,7 +41,7 @@ class RequestRelay {
     proto::ShardRequest held_request;  // Moved out when it is relayed.
     RequesterGroup requesters;
     std::unique_ptr<PeerCall> call;
-    bool is_immediate = false;  // Relayed, and its shard answers it without waiting.
+    TimePoint relay_time;
   };
 
   [[nodiscard]] bool must_hold(const proto::ShardRequest& request) const;
@@ -54,7 +54,8 @@ class RequestRelay {
   std::map<uint64_t, Request> requests_;               // By request_id.
   std::set<std::pair<Sequence, uint64_t>> held_keys_;  // after_sequence and request_id.
   uint64_t held_bytes_ = 0;
-  size_t immediate_request_count_ = 0;
+  // The relay_time and request_id of each request that its shard answers without waiting.
+  std::set<std::pair<TimePoint, uint64_t>> immediate_keys_;
   Lifetime lifetime_;
 };
 
