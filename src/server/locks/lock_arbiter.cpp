@@ -19,13 +19,16 @@ constexpr Duration kRecallRepeatInterval = std::chrono::seconds(1);
 constexpr LockRange kWholeFileShared{.mode = proto::LOCK_MODE_SHARED};
 constexpr LockRange kWholeFileExclusive{.mode = proto::LOCK_MODE_EXCLUSIVE};
 
+// Further probes are dropped while the coordinator of a holder does not answer. Each is repeated.
+constexpr size_t kMaxProbeCallCount = 1024;
+
+}  // namespace
+
 void reply_without_outcomes(const PeerResponder& responder) {
   proto::PeerReply reply;
   reply.mutable_shard()->mutable_lock();
   responder(std::move(reply));
 }
-
-}  // namespace
 
 void LockArbiter::load_delegation(const proto::LockDelegationRecord& record) {
   Session& session = sessions_[record.session_id()];
@@ -214,15 +217,38 @@ void LockArbiter::update_recall(SessionId session_id, Session& session) {
   }
 }
 
-// The repetition continues after the holder has answered, to detect the expiry of its lease.
-void LockArbiter::send_recall(SessionId session_id, Recall& recall) {
+proto::PeerRequest LockArbiter::make_recall(SessionId session_id, uint64_t generation) const {
   proto::PeerRequest request;
   proto::ShardNotification& notification = *request.mutable_notify();
   notification.set_session_id(session_id);
   notification.set_shard_id(context_.shard.get_shard_id());
   *notification.mutable_lock_recall()->mutable_target() = encode_lock_target(target_);
-  notification.mutable_lock_recall()->set_generation(recall.generation);
+  notification.mutable_lock_recall()->set_generation(generation);
+  return request;
+}
 
+void LockArbiter::forward_probe(SessionId session_id, const proto::DeadlockProbe& probe) {
+  const LockRange range = decode_lock_range(probe.range());
+  if (std::ranges::none_of(claims_, [&](const Claim& claim) {
+        return claim.session_id == session_id && claim.is_blocking && claim.range == range;
+      })) {
+    return;
+  }
+  for (const auto& [holder_id, holder] : sessions_) {
+    if (holder_id != session_id && holder.delegation.find_conflict(range) &&
+        probe_calls_.size() < kMaxProbeCallCount) {
+      proto::PeerRequest request = make_recall(holder_id, /*generation=*/0);
+      *request.mutable_notify()->mutable_lock_recall()->mutable_probe() = probe;
+      const auto call = probe_calls_.emplace(probe_calls_.end());
+      *call = context_.shard.call_shard(
+          get_shard_id(holder_id), std::move(request),
+          [this, call](const proto::PeerReply&) { probe_calls_.erase(call); });
+    }
+  }
+}
+
+// The repetition continues after the holder has answered, to detect the expiry of its lease.
+void LockArbiter::send_recall(SessionId session_id, Recall& recall) {
   // `recall` owns the timer and the call, so it outlives their callbacks.
   const auto on_reply = [this, session_id, &recall](const proto::PeerReply& reply) {
     if (reply.notify().is_session_expired() || reply.notify().is_session_ended()) {
@@ -233,7 +259,8 @@ void LockArbiter::send_recall(SessionId session_id, Recall& recall) {
     recall.repeat_timer.start_once(
         kRecallRepeatInterval, [this, session_id, &recall] { send_recall(session_id, recall); });
   };
-  recall.call = context_.shard.call_shard(get_shard_id(session_id), std::move(request), on_reply);
+  recall.call = context_.shard.call_shard(get_shard_id(session_id),
+                                          make_recall(session_id, recall.generation), on_reply);
 }
 
 void LockArbiter::persist_delegation(SessionId session_id, const Session& session) {

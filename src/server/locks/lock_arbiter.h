@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -23,6 +24,8 @@ struct LockArbiterContext {
   std::function<void(SessionId)> on_session_expired;
 };
 
+void reply_without_outcomes(const PeerResponder& responder);
+
 // The delegations and claims of one LockTarget; see proto/lock.proto. Delegations are replicated.
 // Claims and recalls are not, because requests are repeated to a new leader.
 class LockArbiter {
@@ -38,6 +41,7 @@ class LockArbiter {
   void handle_request(SessionId session_id, const proto::LockRequest& request,
                       const Result<void>& permission, PeerResponder responder);
   void remove_session(SessionId session_id);
+  void forward_probe(SessionId session_id, const proto::DeadlockProbe& probe);
 
   // Without claims, the records have all of its state, so it may be destroyed.
   [[nodiscard]] bool has_claims() const { return !claims_.empty(); }
@@ -78,6 +82,7 @@ class LockArbiter {
   [[nodiscard]] bool has_other_claimant(SessionId session_id) const;
   [[nodiscard]] bool has_other_holder(SessionId session_id, const LockRange& range) const;
   void update_recall(SessionId session_id, Session& session);
+  [[nodiscard]] proto::PeerRequest make_recall(SessionId session_id, uint64_t generation) const;
   void send_recall(SessionId session_id, Recall& recall);
   void persist_delegation(SessionId session_id, const Session& session);
 
@@ -85,6 +90,7 @@ class LockArbiter {
   LockTarget target_;
   std::map<SessionId, Session> sessions_;  // Those with a delegation or a claim.
   std::vector<Claim> claims_;              // Oldest first.
+  std::list<std::unique_ptr<PeerCall>> probe_calls_;
 };
 
 }  // namespace epochfs::server

@@ -57,12 +57,19 @@ LockService::LockService(ShardContext& context, const ShardTables& tables)
 
 void LockService::handle_request(const proto::RelayedRequest& relayed, PeerResponder responder) {
   const proto::LockRequest& request = relayed.request().lock();
+  const SessionId session_id = relayed.request().session_id();
+  const LockTarget target = decode_lock_target(request.target());
+  if (request.has_probe()) {
+    if (const auto arbiter = arbiters_.find(target); arbiter != arbiters_.end()) {
+      arbiter->second.forward_probe(session_id, request.probe());
+    }
+    reply_without_outcomes(responder);
+    return;
+  }
   if (const Result<void> form = check_request_form(request); !form) {
     responder(make_shard_request_failure(form.error()));
     return;
   }
-  const SessionId session_id = relayed.request().session_id();
-  const LockTarget target = decode_lock_target(request.target());
   const Result<void> permission = request.claims().empty()
                                       ? Result<void>()
                                       : check_permission(session_id, request, relayed.credential());
