@@ -53,7 +53,7 @@ class SessionClient final : public Client {
     Inode* inode = session != nullptr ? session->cache.find_inode(inode_id) : nullptr;
     if (inode != nullptr && inode->page_reservation) {
       session->grants.set_held_bytes(*inode, 0);
-      inode->page_reservation.reset();
+      session->cache.erase_page_reservation(*inode);
     }
   }
 

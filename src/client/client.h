@@ -39,6 +39,11 @@ struct ClientOptions {
   // among several clients, each of which would otherwise fetch the parts of the others.
   bool prefetches_trees = true;
 
+  // Each mutation except a write-back returns only once it is saved.
+  bool saves_each_mutation = false;
+  // If false, UpperCache::is_file_open misses open files, so each referenced object may be one.
+  bool knows_open_files = true;
+
   // How long epochs wait to be folded if nothing needs them in the datacenter.
   Duration fold_duration = std::chrono::seconds(5);
   // An epoch is sealed at this size, if no save, recall or timeout seals it earlier.
@@ -172,6 +177,9 @@ struct ClientCallbacks {
   // Runs the task later, once each unlock of the file that has completed for its program has
   // reached the client. close(2) does not wait for that. By default no unlock is under way.
   std::function<void(InodeId, Task)> run_after_pending_unlocks;
+  // Whether an owner that waits for an fcntl lock is known to be a process, and not an open file
+  // description. Only those can be part of a deadlock. By default each is.
+  std::function<bool(uint64_t owner_id)> is_process_waiting;
 };
 
 // `runtime` must outlive the result. Fails if the disk cache cannot be created.

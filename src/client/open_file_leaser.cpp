@@ -5,14 +5,19 @@ namespace {
 
 // Each file has its own request, so that a denial or a cut holder delays no other one.
 constexpr size_t kMaxOperationCount = 1024;
+// For all objects that the kernel knows, which must not overload the servers after a cut.
+constexpr size_t kMaxSpeculativeOperationCount = 32;
 
 }  // namespace
 
 OpenFileLeaser::OpenFileLeaser(Runtime& runtime, OperationQueue& operations,
-                               const ReferenceTable& references, UpperCache& upper_cache)
-    : runtime_(runtime), operations_(operations) {
+                               const ReferenceTable& references, UpperCache& upper_cache,
+                               bool knows_open_files)
+    : runtime_(runtime),
+      operations_(operations),
+      max_operation_count_(knows_open_files ? kMaxOperationCount : kMaxSpeculativeOperationCount) {
   for (const auto& [inode_id, count] : references) {
-    if (upper_cache.is_file_open(inode_id)) {
+    if (!knows_open_files || upper_cache.is_file_open(inode_id)) {
       remaining_ids_.push_back(inode_id);
     }
   }
@@ -26,7 +31,7 @@ OpenFileLeaser::~OpenFileLeaser() {
 }
 
 void OpenFileLeaser::start_operations() {
-  while (!remaining_ids_.empty() && operation_ids_.size() < kMaxOperationCount) {
+  while (!remaining_ids_.empty() && operation_ids_.size() < max_operation_count_) {
     const InodeId inode_id = remaining_ids_.back();
     remaining_ids_.pop_back();
     operation_ids_[inode_id] = operations_.run_operation([this, inode_id](Operation& operation) {

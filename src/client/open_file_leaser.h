@@ -13,7 +13,7 @@ namespace epochfs::client {
 class OpenFileLeaser {
  public:
   OpenFileLeaser(Runtime& runtime, OperationQueue& operations, const ReferenceTable& references,
-                 UpperCache& upper_cache);
+                 UpperCache& upper_cache, bool knows_open_files);
   OpenFileLeaser(const OpenFileLeaser&) = delete;
   OpenFileLeaser& operator=(const OpenFileLeaser&) = delete;
   ~OpenFileLeaser();
@@ -23,6 +23,7 @@ class OpenFileLeaser {
 
   Runtime& runtime_;
   OperationQueue& operations_;
+  size_t max_operation_count_;
   std::vector<InodeId> remaining_ids_;
   std::map<InodeId, Client::OperationId> operation_ids_;
   Lifetime lifetime_;

@@ -147,8 +147,8 @@ class Operation {
 
   // Not null from the call of a pending mutation on, and throughout the following attempt.
   //
-  // A mutation is pending if the edges cannot save it or it changes a hot object.
-  // Its call fails with kWouldBlock. The next attempt runs after the commit and must repeat the
+  // A mutation is pending if it must be committed or saved before it returns; see LeaseCheck.
+  // Its call fails with kWouldBlock. The next attempt runs after that and must repeat the
   // same calls, which get the same answers, while the mutation returns its result. If the session
   // ends without the commit, the operation starts again instead. Cancelling does not undo the
   // mutation.

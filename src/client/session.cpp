@@ -16,7 +16,8 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
               *link,
               opened.session_id,
               environment.retry_operations},
-      lease(context, opened.lease_duration, opened.request_time, environment.on_inactive),
+      lease(context, opened.lease_duration, opened.request_time, environment.on_inactive,
+            environment.retry_all_operations),
       office_cache(context.runtime, link->get_revocations(),
                    {.max_queued_bytes = context.get_data_limit_bytes() / 4}),
       blocks(environment.disk_cache, rights, environment.counters.prefetch),
@@ -24,7 +25,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       pipeline(context, lease, cache, blocks, office_cache, opened.cluster_map,
                opened.edge_addresses, environment.on_epoch_rejected),
       requester(context, pipeline),
-      pending_mutations(context, requester, environment.upper_cache),
+      pending_mutations(context, pipeline, requester, environment.upper_cache),
       acquirer(context, requester, pipeline, cache, environment.disk_cache, office_cache),
       allocator(context, acquirer, cache),
       relinquisher(context, requester, pipeline, pending_mutations, cache, acquirer, allocator,
@@ -42,6 +43,7 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
       usage(context),
       locks(context, requester, acquirer, cache, environment.references,
             environment.run_after_pending_unlocks),
+      deadlocks(context, requester, locks, environment.is_process_waiting),
       sharing(context, cache, [this] { sweeper.schedule_step(); }),
       sweeper(context, pipeline, cache, sharing, acquirer, relinquisher, environment.upper_cache),
       unused_leases(context, pipeline, cache, acquirer, allocator, relinquisher),
@@ -60,6 +62,9 @@ Session::Session(const SessionEnvironment& environment, OpenedSession opened)
             } else if (notification.has_space_recall()) {
               grants.receive_recall(notification.shard_id(), notification.space_recall());
               recalls.recall_held_space(notification.shard_id());
+            } else if (notification.lock_recall().has_probe()) {
+              deadlocks.receive_probe(decode_lock_target(notification.lock_recall().target()),
+                                      notification.lock_recall().probe());
             } else if (notification.has_lock_recall()) {
               locks.receive_recall(notification.lock_recall());
             }

@@ -25,6 +25,7 @@
 #include "client/link/session_opener.h"
 #include "client/link/shard_requester.h"
 #include "client/link/usage_cache.h"
+#include "client/locks/deadlock_detector.h"
 #include "client/locks/lock_table.h"
 #include "client/memory_governor.h"
 #include "client/prefetch/read_ahead.h"
@@ -51,6 +52,7 @@ struct SessionEnvironment {
   std::function<void(const std::string& reason)> on_epoch_rejected;
   std::function<void(const proto::ClusterMap&)> on_newer_map;
   std::function<void(InodeId, Task)> run_after_pending_unlocks;  // See ClientCallbacks.
+  std::function<bool(uint64_t)> is_process_waiting;              // The same.
 };
 
 // The components of one session, wired together. Only the disk cache outlives it.
@@ -99,6 +101,7 @@ struct Session {
   MemoryGovernor memory;
   UsageCache usage;
   LockTable locks;
+  DeadlockDetector deadlocks;
   SharingTracker sharing;
   SharedObjectSweeper sweeper;
   UnusedLeaseSweeper unused_leases;

@@ -154,7 +154,8 @@ void SessionLifeCycle::start_session(OpenedSession opened) {
     mover_.emplace(*session_, count_open_shards(cluster_map_), make_mover_handlers());
   }
   if (callbacks_.upper_cache != nullptr) {
-    open_file_leaser_.emplace(runtime_, operations_, references_, *callbacks_.upper_cache);
+    open_file_leaser_.emplace(runtime_, operations_, references_, *callbacks_.upper_cache,
+                              options_.knows_open_files);
   }
   if (callbacks_.on_session_opened) {
     callbacks_.on_session_opened(session_id);
@@ -192,6 +193,7 @@ SessionEnvironment SessionLifeCycle::make_environment() {
             }
           },
       .run_after_pending_unlocks = callbacks_.run_after_pending_unlocks,
+      .is_process_waiting = callbacks_.is_process_waiting,
   };
 }
 
@@ -252,9 +254,9 @@ void SessionLifeCycle::end_session(const proto::SessionState& state) {
   pipeline.seal_epoch();
   const Sequence committed_sequence =
       std::max(state.committed_sequence(), pipeline.get_committed_sequence());
-  // Recovery has committed only the empty epochs that stand for pending mutations on the edges.
-  session_->pending_mutations.record_final_sequence(
-      state.has_expiry_sequence() ? state.expiry_sequence() : committed_sequence);
+  session_->pending_mutations.record_final_sequences(
+      state.has_expiry_sequence() ? state.expiry_sequence() : committed_sequence,
+      committed_sequence);
   // Repeating a pending mutation is wrong if its outcome is forgotten, and futile if it is invalid.
   const bool may_repeat = state.phase() == proto::SESSION_PHASE_ENDED && !is_epoch_rejected_;
   if ((may_repeat ? pipeline.get_last_returned_sequence() : pipeline.get_last_user_sequence()) >

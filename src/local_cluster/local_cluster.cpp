@@ -139,8 +139,9 @@ void add_mounts(LocalCluster& cluster, const Settings& settings) {
     for (const std::string& address : map.server_addresses()) {
       append_option(node, "--server", address);
     }
-    // Only root can admit other users, or observe sync(2).
-    append_option(node, "-o", is_root ? "allow_other" : "sync=ignore");
+    if (is_root) {  // Only root can admit other users.
+      append_option(node, "-o", "allow_other");
+    }
     // The caches of all mounts fit in the reserve of one server.
     const uint64_t cache_bytes = settings.disk_limit_bytes / 4 / settings.mount_count;
     append_option(node, "-o", fmt::format("disk_cache={}", std::min(cache_bytes, 8 * kGiB)));

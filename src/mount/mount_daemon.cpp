@@ -44,10 +44,16 @@ constexpr Duration kMinPageTimeout = 200ms;
 constexpr uint64_t kMinDeltaMemoryLimitBytes = 128 * kMiB;
 
 tl::unexpected<Error> make_sync_error(std::string_view reason) {
-  return make_error(std::errc::operation_not_permitted,
-                    "this mount cannot observe sync(2): {}. With -o sync=ignore it mounts anyway, "
-                    "and only close, fsync and `epochfs flush` save",
-                    reason);
+  return make_error(
+      std::errc::operation_not_permitted,
+      "this mount cannot observe sync(2): {}. With -o sync=always it saves each "
+      "change instead. With -o sync=ignore only close, fsync and `epochfs flush` save",
+      reason);
+}
+
+// The kernel reports sync(2) only to the mount of a block device, which needs root.
+bool must_save_each_mutation(SyncMode mode) {
+  return mode == SyncMode::kAlways || (mode == SyncMode::kAutomatic && geteuid() != 0);
 }
 
 // Whether the kernel sends SYNCFS to fuseblk mounts.
@@ -327,10 +333,10 @@ Result<fuse::FuseChannelOptions> MountDaemon::make_channel_options() {
   const MountOptions& mount = options_.mount;
   std::vector<std::string> kernel_options = mount.kernel_options;
   kernel_options.emplace_back("default_permissions,noatime,subtype=epochfs");
-  if (mount.sync_mode != SyncMode::kIgnore && geteuid() != 0) {
+  if (mount.sync_mode == SyncMode::kRelay && geteuid() != 0) {
     return make_sync_error("that needs root");
   }
-  if (mount.sync_mode != SyncMode::kIgnore) {
+  if (mount.sync_mode != SyncMode::kIgnore && !must_save_each_mutation(mount.sync_mode)) {
     const Result<std::string> device_path = attach_source_device();
     if (!device_path) {
       return make_sync_error(device_path.error().message);
@@ -356,6 +362,8 @@ Result<client::ClientOptions> MountDaemon::make_client_options() const {
   ASSIGN_OR_RETURN(client.previous_session_id, state_.read_session_id());
   client.memory_limit_bytes = budget_.client_bytes;
   client.min_delta_job_count = mount.memory_limit_bytes >= kMinDeltaMemoryLimitBytes ? 1 : 0;
+  client.saves_each_mutation = must_save_each_mutation(mount.sync_mode);
+  client.knows_open_files = mount.has_open_requests;
   client.fold_duration = mount.fold_duration.value_or(client.fold_duration);
   ASSIGN_OR_RETURN(client.disk_cache, make_disk_cache_options(state_.get_disk_cache_path(),
                                                               options_.network.credential_path,
@@ -386,7 +394,11 @@ client::ClientCallbacks MountDaemon::make_client_callbacks() {
       .on_access_discarded = std::bind_front(&fuse::FuseAdapter::revoke_subtrees, adapter_.get()),
       .has_open_files = [this] { return adapter_->has_open_files(); },
       .run_after_pending_unlocks =
-          std::bind_front(&fuse::KernelNotifier::run_after_queued_requests, notifier_.get())};
+          std::bind_front(&fuse::KernelNotifier::run_after_queued_requests, notifier_.get()),
+      .is_process_waiting =
+          [this](uint64_t owner_id) {
+            return adapter_->get_process_checks().get_lock_waiters().is_process_waiting(owner_id);
+          }};
 }
 
 Result<void> MountDaemon::select_subdirectory() {

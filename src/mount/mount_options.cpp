@@ -23,10 +23,13 @@ Result<SyncMode> parse_sync_mode(std::string_view value) {
   if (value == "relay") {
     return SyncMode::kRelay;
   }
+  if (value == "always") {
+    return SyncMode::kAlways;
+  }
   if (value == "ignore") {
     return SyncMode::kIgnore;
   }
-  return make_error(std::errc::invalid_argument, "expected auto, relay or ignore");
+  return make_error(std::errc::invalid_argument, "expected auto, relay, always or ignore");
 }
 
 Result<bool> parse_switch(std::string_view value) {
@@ -99,8 +102,9 @@ const char* const kMountOptionsHelp = R"(Mount options (-o):
   open_requests=on|off     With off, the kernel opens and closes files without a request. Needs
                            ro. Locks fail, and running programs cause no ETXTBSY (default: on)
   close=sync|async         Whether close saves a changed file (default: sync)
-  sync=auto|relay|ignore   How sync(2) is observed. Only ignore works without root; with it,
-                           sync and syncfs return without saving (default: auto)
+  sync=auto|relay|always|ignore
+                           How sync(2) is served. Without root, auto means always, which saves
+                           each change. With ignore, sync returns without saving (default: auto)
   memory_limit=SIZE        Limit on the daemon's resident size, from 64MiB (default: 1GiB)
   disk_cache=SIZE          Limit on the data cached in the state directory (default: 8GiB,
                            or a tenth of its file system if that is less)

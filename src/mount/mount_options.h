@@ -13,7 +13,8 @@ namespace epochfs::mount {
 
 // How sync(2) reaches the daemon.
 enum class SyncMode : uint8_t {
-  kAutomatic,  // A fuseblk mount on Linux 6.18 or later, and otherwise kRelay. Needs root.
+  kAutomatic,  // A fuseblk mount on Linux 6.18 or later, kRelay before, and kAlways without root.
+  kAlways,     // Each mutation is saved before it returns.
   kRelay,      // See SyncRelay. Needs root.
   kIgnore,     // sync and syncfs return without saving.
 };

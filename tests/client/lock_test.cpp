@@ -66,6 +66,49 @@ TEST_F(Locks, ANewFileIsLockedWithoutWaitingAndExcludesOtherClients) {
   EXPECT_TRUE(try_lock(first_, lock));
 }
 
+TEST_F(Locks, OnlyTheNewestWaitOfACycleAcrossClientsAndShardsFails) {
+  const InodeId other_id = first_.create_file("/other").value();
+  ASSERT_OK(first_.flush_mutations());
+  const std::array clients{&creator_, &first_, &first_, &second_};
+  const auto get_byte_lock = [&](uint64_t index, uint64_t owner_id) {
+    return make_lock(index % 2 == 0 ? file_id_ : other_id, owner_id,
+                     {index, index + 1, kExclusive});
+  };
+  for (uint64_t index = 0; index < clients.size(); ++index) {
+    ASSERT_TRUE(try_lock(*clients.at(index), get_byte_lock(index, index)));
+  }
+  std::vector<std::shared_ptr<std::optional<LockResult>>> outcomes;
+  for (uint64_t index = 0; index < 3; ++index) {
+    outcomes.push_back(
+        start_lock(*clients.at(index), get_byte_lock(index + 1, index), LockAction::kWait));
+  }
+  cluster_.run_for(5s);
+  EXPECT_THAT(run_lock(second_, get_byte_lock(0, 3), LockAction::kWait),
+              FailsWith(std::errc::resource_deadlock_would_occur));
+  for (uint64_t index = 3; index > 0; --index) {
+    cluster_.run_for(2s);
+    EXPECT_FALSE(outcomes[index - 1]->has_value());
+    remove_locks(*clients.at(index), get_byte_lock(index, index));
+    cluster_.run_for(1s);
+    EXPECT_TRUE(is_granted(outcomes[index - 1]));
+  }
+}
+
+TEST_F(Locks, ClientsThatWaitForEachOtherWithoutACycleOfOwnersKeepWaiting) {
+  const std::array clients{&first_, &second_};
+  std::vector<std::shared_ptr<std::optional<LockResult>>> outcomes;
+  for (const uint64_t index : {0, 1}) {
+    ASSERT_TRUE(try_lock(*clients.at(index), get_lock({index, index + 1, kExclusive}, 1)));
+    ASSERT_TRUE(try_lock(*clients.at(index), get_lock({index + 2, index + 3, kExclusive}, 2)));
+  }
+  for (const uint64_t index : {0, 1}) {
+    outcomes.push_back(start_lock(
+        *clients.at(index), get_lock({1 - index, 2 - index, kExclusive}, 2), LockAction::kWait));
+  }
+  cluster_.run_for(10s);
+  EXPECT_FALSE(outcomes[0]->has_value() || outcomes[1]->has_value());
+}
+
 TEST_F(Locks, ACreatorThatReturnedItsDelegationMustRequestItAgain) {
   const FileLock lock = make_lock(creator_.create_file("/d/new").value(), 1, kWholeExclusive);
   ASSERT_OK(creator_.flush_mutations());

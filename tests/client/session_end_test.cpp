@@ -202,8 +202,87 @@ TEST(SlowHandshake, AnIsolationShorterThanTheLeaseKeepsTheSessionAcrossALeaderCh
   cluster.run_for(7990ms);
   cluster.heal_all_cuts();
   cluster.run_for(30s);
-  const bool is_kept = client.get_status().session_id == session_id;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept) << "bug 145", "bug 145");
+  EXPECT_EQ(client.get_status().session_id, session_id);
+}
+
+TEST(SlowLink, ALargeListingKeepsAShortLease) {
+  SimulatedCluster cluster({.site_count = 2, .lease_duration = 3s});
+  TestClient& writer = add_writer(cluster, "/d");
+  for (int index = 0; index < 5000; ++index) {
+    ASSERT_OK(writer.create_file(fmt::format("/d/{}", index)));
+  }
+  ASSERT_OK(writer.shut_down());
+  TestClient& reader = add_writer(cluster, "/other", {.site_index = 1});
+  const SessionId session_id = reader.get_status().session_id;
+  for (ServerId server_id = 0; server_id < cluster.get_server_count(); ++server_id) {
+    cluster.get_network().set_link(cluster.get_server(server_id).get_address(),
+                                   reader.get_address(),
+                                   {.latency = 20ms, .bytes_per_second = 16'000});
+  }
+  EXPECT_EQ(reader.list_directory("/d").value().size(), 5000);
+  EXPECT_EQ(reader.get_status().session_id, session_id);
+}
+
+TEST_F(SessionEnd, AMutationThatAwaitsItsSaveReturnsIfRecoveryCommitsIt) {
+  TestClient& saver = add_writer(cluster_, "/e", {.client = {.saves_each_mutation = true}});
+  ASSERT_OK(saver.create_file("/e/first"));
+  EXPECT_EQ(saver.get_status().saved_sequence, saver.get_status().accepted_sequence);
+  EXPECT_LT(saver.get_status().committed_sequence, saver.get_status().saved_sequence);
+  const InodeId directory_id = saver.get_attributes("/e")->inode_id;
+  cluster_.cut_site(0);
+  get_edge(0).pause_host();
+  get_edge(1).pause_host();
+  const auto outcome = saver.start_attempt([=](Operation& operation) {
+    return operation.create_object(directory_id, "second", {}).map([](const InodeView&) {});
+  });
+  cluster_.run_for(40s);
+  get_edge(0).resume_host();
+  get_edge(1).resume_host();
+  cluster_.run_for(5s);
+  ASSERT_FALSE(outcome->has_value());
+  cluster_.heal_all_cuts();
+  cluster_.run_for(20s);
+  EXPECT_THAT(*outcome, testing::Optional(Succeeds()));
+  EXPECT_THAT(reader_.list_directory("/e").value(), testing::ElementsAre("first", "second"));
+}
+
+TEST_F(SessionEnd, ABusyClientOfACutOfficeBlocksNoEvictedFile) {
+  TestClient& editor = add_writer(cluster_, "/e", {.client = {.memory_limit_bytes = 256 * kKiB}});
+  const auto get_path = [](int index) { return fmt::format("/{}/{}", index / 100, index); };
+  for (int index = 0; index < 3000; ++index) {
+    if (index % 100 == 0) {
+      ASSERT_OK(reader_.create_directory(fmt::format("/{}", index / 100)));
+    }
+    ASSERT_OK(reader_.create_file(get_path(index)));
+  }
+  cluster_.run_for(40s);
+  for (int index = 0; index < 3000; ++index) {
+    ASSERT_OK(editor.set_attributes(get_path(index), {.mode = 0600}));
+  }
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_OK(editor.create_file(fmt::format("/e/{}", index)));
+    cluster_.run_for(1s);
+  }
+  cluster_.cut_site(0);
+  for (int index = 0; index < 3000; ++index) {
+    ASSERT_OK(reader_.read_file(get_path(index)));
+  }
+}
+
+TEST_F(SessionEnd, ABusyClientOfACutOfficeBlocksNoFileThatItPrefetchedLongAgo) {
+  ASSERT_OK(reader_.create_directory("/sources"));
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_OK(reader_.create_file(fmt::format("/sources/{}", index)));
+    ASSERT_OK(reader_.create_file(fmt::format("/d/{}", index)));
+  }
+  cluster_.run_for(40s);
+  for (int index = 0; index < 120; ++index) {
+    ASSERT_OK(writer_.write_file(fmt::format("/{}/{}", index < 20 ? "sources" : "d", index), 0,
+                                 "edited"));
+    cluster_.run_for(500ms);
+  }
+  cluster_.cut_site(0);
+  ASSERT_OK(reader_.read_file("/sources/39"));
 }
 
 TEST_F(SessionEnd, ABusyClientOfACutOfficeBlocksNoUnchangedFile) {

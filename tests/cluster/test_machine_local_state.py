@@ -57,7 +57,6 @@ def test_a_writer_on_another_mount_prevents_a_read_lease(directories):
             fcntl.fcntl(reader, fcntl.F_SETLEASE, fcntl.F_RDLCK)
 
 
-@mark_open_bug(121)
 def test_a_cycle_of_lock_waits_across_mounts_fails_with_edeadlk(directories):
     (directories[0] / "file").touch()
     with ExitStack() as stack:

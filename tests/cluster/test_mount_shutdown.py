@@ -1,6 +1,7 @@
 """Each way to stop or sync a mount saves its mutations, and affects no other mount."""
 
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -36,14 +37,49 @@ def test_each_write_back_of_the_relay_device_saves(start_cluster):
         assert get_unsaved_count(cluster.mounts[0]) == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 27: the kernel sends no request")
-def test_syncfs_saves_with_the_only_sync_mode_that_needs_no_root(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER, mounts=1, mount_options="sync=ignore,fold_time=1h")
-    descriptor = os.open(cluster.mounts[0], os.O_RDONLY)
-    (cluster.mounts[0] / "directory").mkdir()
-    call_libc("syncfs", descriptor)
+@pytest.mark.parametrize("edge_count", [0, 3])
+def test_syncfs_saves_with_the_sync_mode_that_needs_no_root(start_cluster, edge_count):
+    options = {**SMALL_CLUSTER, "edges": edge_count, "mount_options": "sync=always,fold_time=1h"}
+    (mount,) = start_cluster(**options, mounts=1).mounts
+    descriptor = os.open(mount / "file", os.O_RDWR | os.O_CREAT)
+    for change in (
+        (mount / "directory").mkdir,
+        lambda: os.write(descriptor, b"data"),
+        lambda: os.ftruncate(descriptor, 2),
+        lambda: (mount / "file").chmod(0o600),
+        lambda: (mount / "file").rename(mount / "directory/file"),
+    ):
+        change()
+        call_libc("syncfs", descriptor)
+        assert get_unsaved_count(mount) == 0
     os.close(descriptor)
-    assert get_unsaved_count(cluster.mounts[0]) == 0
+    assert (mount / "directory/file").read_bytes() == b"da"
+
+
+STORE_AND_SYNCFS = """
+import ctypes, mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+mapping = mmap.mmap(descriptor, 0)
+input(f"{mapping[:]}\\n")
+mapping[:] = b"new"
+input(f"{ctypes.CDLL(None).syncfs(descriptor)}\\n")
+"""
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="bug 27: syncfs does not wait")
+def test_syncfs_without_root_waits_for_the_save_of_a_mapped_store(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER, mounts=1, mount_options="sync=always")
+    (cluster.mounts[0] / "file").write_text("old")
+    command = [sys.executable, "-c", STORE_AND_SYNCFS, cluster.mounts[0] / "file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        cluster.partition("mount-0")
+        os.write(process.stdin.fileno(), b"\n")
+        has_returned = select.select([process.stdout], [], [], 30)[0]
+        cluster.heal()
+        assert process.communicate(b"\n")[0] == b"0\n"
+    if has_returned:
+        pytest.fail("syncfs returned while the mount was isolated")
 
 
 @pytest.mark.parametrize("call", ["umount", "syncfs"])

@@ -172,6 +172,12 @@ void BlockCache::write_block(const Inode& inode, uint64_t block_index, uint64_t 
   block.stored_length = std::max(block.stored_length, offset + data.size());
 }
 
+void BlockCache::erase_partial_block(InodeId inode_id, uint64_t block_index) {
+  erase_blocks(inode_id, {block_index, block_index + 1});
+  ChangedFile& file = changed_files_.at(inode_id);
+  file.refetch_sequence = file.version.sequence;
+}
+
 void BlockCache::truncate_file(const Inode& inode, uint64_t size_bytes) {
   changed_files_.at(inode.inode_id).size_bytes = size_bytes;
   punch_blocks(inode, {get_block_count(size_bytes), UINT64_MAX});

@@ -84,6 +84,8 @@ class BlockCache {
   // read the file.
   void write_block(const Inode& inode, uint64_t block_index, uint64_t offset,
                    std::string_view data);
+  // Must follow a write_block that lacked use_block although it requires it, once that is sealed.
+  void erase_partial_block(InodeId inode_id, uint64_t block_index);
   // Removes the data from `size_bytes` on.
   void truncate_file(const Inode& inode, uint64_t size_bytes);
   void punch_blocks(const Inode& inode, const BlockRun& run);

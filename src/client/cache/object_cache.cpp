@@ -15,6 +15,7 @@ namespace {
 // Estimates that include the index elements and small heap allocations.
 constexpr uint64_t kInodeBytes = sizeof(Inode) + 176;
 constexpr uint64_t kLeaseBoundaryBytes = 48;
+constexpr uint64_t kPageReservationBytes = sizeof(PageReservation) + 48;
 
 uint64_t get_unpacked_bytes(const Inode& inode) {
   return kInodeBytes + inode.access_bytes + inode.entries.get_memory_bytes();
@@ -47,10 +48,32 @@ const ObjectCache::LeaseRun& ObjectCache::find_run(Key key) const {
 }
 
 Inode* ObjectCache::unpack_inode(InodeId inode_id) const {
-  return inodes_.find_value(inode_id, [this](const Inode& inode) {
+  return inodes_.find_value(inode_id, [this](Inode& inode) {
     PROBE("client.object_unpacked");
     overlay_bytes_ += get_unpacked_bytes(inode);
+    attach_page_reservation(inode);
   });
+}
+
+const Inode* ObjectCache::read_inode(InodeId inode_id, std::optional<Inode>& buffer) const {
+  const Inode* inode = inodes_.peek_value(inode_id, buffer);
+  if (buffer && inode == &*buffer) {
+    attach_page_reservation(*buffer);
+  }
+  return inode;
+}
+
+void ObjectCache::attach_page_reservation(Inode& inode) const {
+  if (const auto element = page_reservations_.find(inode.inode_id);
+      element != page_reservations_.end()) {
+    inode.page_reservation = &element->second;
+  }
+}
+
+void ObjectCache::erase_page_reservation(Inode& inode) {
+  if (std::exchange(inode.page_reservation, nullptr) != nullptr) {
+    page_reservations_.erase(inode.inode_id);
+  }
 }
 
 Inode* ObjectCache::find_inode(InodeId inode_id) const {
@@ -59,29 +82,19 @@ Inode* ObjectCache::find_inode(InodeId inode_id) const {
 }
 
 const Inode* ObjectCache::peek_inode(InodeId inode_id) const {
-  const Inode* inode = inodes_.peek_value(inode_id, peek_buffer_);
+  const Inode* inode = read_inode(inode_id, peek_buffer_);
   return inode == nullptr || inode->is_destroyed ? nullptr : inode;
 }
 
 void ObjectCache::visit_inodes(const KeyRange& range,
                                const std::function<void(const Inode&)>& visitor) const {
   std::optional<Inode> buffer;
-  inodes_.visit_ids(range,
-                    [&](InodeId inode_id) { visitor(*inodes_.peek_value(inode_id, buffer)); });
+  inodes_.visit_ids(range, [&](InodeId inode_id) { visitor(*read_inode(inode_id, buffer)); });
 }
 
 void ObjectCache::visit_inode_ids(const KeyRange& range,
                                   const std::function<void(InodeId)>& visitor) const {
   inodes_.visit_ids(range, visitor);
-}
-
-void ObjectCache::visit_reserved_inodes(const KeyRange& range,
-                                        const std::function<void(const Inode&)>& visitor) const {
-  inodes_.visit_unpacked_values(range, [&](const Inode& inode) {
-    if (inode.page_reservation) {
-      visitor(inode);
-    }
-  });
 }
 
 void ObjectCache::update_inodes(const KeyRange& range, const std::function<void(Inode&)>& updater) {
@@ -223,6 +236,7 @@ void ObjectCache::erase_inode(Inode& inode) {
   drop_records(inode, make_object_range(inode.inode_id));
   overlay_bytes_ -= get_unpacked_bytes(inode);
   retention_.set_count(inode.inode_id, 0);
+  erase_page_reservation(inode);
   inodes_.erase_value(inode.inode_id);
 }
 
@@ -285,7 +299,7 @@ void ObjectCache::evict_page(uint64_t page_index, uint64_t limit_bytes, bool mus
   for (uint64_t mask = ~retention_.decrement_counts(page_index) & inodes_.get_slot_mask(page_index);
        mask != 0 && get_memory_bytes() > limit_bytes; mask &= mask - 1) {
     const Inode& inode =
-        *inodes_.peek_value(first_id + static_cast<unsigned>(std::countr_zero(mask)), buffer);
+        *read_inode(first_id + static_cast<unsigned>(std::countr_zero(mask)), buffer);
     const bool keeps_pin = must_keep_pins && inode.is_directory() &&
                            get_mode({inode.inode_id, kAccessPosition}) >= proto::LEASE_MODE_PINNED;
     // A directory that keeps its pin frees only its entries, and splits its lease.
@@ -296,7 +310,7 @@ void ObjectCache::evict_page(uint64_t page_index, uint64_t limit_bytes, bool mus
     wasted_object_count_ += inode.is_prefetched ? 1 : 0;
     const KeyRange range =
         keeps_pin ? make_object_range(inode.inode_id, kStatusPosition) : get_eviction_range(inode);
-    limit_leases(range, proto::LEASE_MODE_NONE);
+    evict_range(range);
     if (!ranges.empty() && ranges.back().begin <= range.end && range.begin <= ranges.back().end) {
       ranges.back() = {std::min(ranges.back().begin, range.begin),
                        std::max(ranges.back().end, range.end)};
@@ -305,6 +319,15 @@ void ObjectCache::evict_page(uint64_t page_index, uint64_t limit_bytes, bool mus
     }
   }
   pack_idle_objects();  // The directories that have kept their pins are unpacked now.
+}
+
+void ObjectCache::evict_range(const KeyRange& range) {
+  leases_.visit_runs(range, [this](const KeyRange& run, LeaseMode mode) {
+    if (survives_expiry(mode)) {
+      evicted_leases_.assign_value(run, mode);
+    }
+  });
+  limit_leases(range, proto::LEASE_MODE_NONE);
 }
 
 void ObjectCache::trim_entries(Inode& directory, uint64_t limit_bytes,
@@ -326,7 +349,7 @@ void ObjectCache::trim_entries(Inode& directory, uint64_t limit_bytes,
   const auto last = current + std::min(count_per_eighth, positions.end() - current);
   const InodeId inode_id = directory.inode_id;
   const auto drop_range = [&](const KeyRange& range) {
-    limit_leases(range, proto::LEASE_MODE_NONE);
+    evict_range(range);
     dropped_ranges.push_back(range);
   };
   if (first != positions.begin()) {
@@ -358,6 +381,7 @@ uint64_t ObjectCache::estimate_object_count(uint64_t size_bytes) {
 
 uint64_t ObjectCache::get_memory_bytes() const {
   return overlay_bytes_ + inodes_.get_packed_bytes() +
+         (kPageReservationBytes * page_reservations_.size()) +
          (kLeaseBoundaryBytes * leases_.get_boundary_count());
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -32,7 +33,7 @@ class ObjectCache {
   void advance_pin_generation() { ++pin_generation_; }
 
   // Unpacks the object. Returns null for a destroyed one. The result is valid until the next
-  // pack_idle_objects, and while it has a pending change or a page reservation.
+  // pack_idle_objects, and while it has a pending change.
   [[nodiscard]] Inode* find_inode(InodeId inode_id) const;
   // For walks over many objects: it leaves the object packed. Its next call invalidates the result.
   [[nodiscard]] const Inode* peek_inode(InodeId inode_id) const;
@@ -40,10 +41,16 @@ class ObjectCache {
   // so a reference is valid only during its visit.
   void visit_inodes(const KeyRange& range, const std::function<void(const Inode&)>& visitor) const;
   void visit_inode_ids(const KeyRange& range, const std::function<void(InodeId)>& visitor) const;
-  // Visits only the objects with a page reservation.
-  void visit_reserved_inodes(const KeyRange& range,
-                             const std::function<void(const Inode&)>& visitor) const;
   void update_inodes(const KeyRange& range, const std::function<void(Inode&)>& updater);
+
+  [[nodiscard]] const std::map<InodeId, PageReservation>& get_page_reservations() const {
+    return page_reservations_;
+  }
+  // Keeps an existing reservation.
+  void add_page_reservation(Inode& inode) {
+    inode.page_reservation = &page_reservations_[inode.inode_id];
+  }
+  void erase_page_reservation(Inode& inode);
 
   // Reports that an operation uses the object.
   void record_use(Inode& inode) {
@@ -79,6 +86,10 @@ class ObjectCache {
   // Returns the ranges that it dropped.
   std::vector<KeyRange> evict_objects(uint64_t limit_bytes, bool must_keep_pins,
                                       const std::function<bool(const Inode&)>& is_evictable);
+  // Returns and forgets the pinned and edge-backed leases that evict_objects has dropped.
+  [[nodiscard]] RangeMap<LeaseMode> take_evicted_leases() {
+    return std::exchange(evicted_leases_, {});
+  }
   [[nodiscard]] uint64_t get_memory_bytes() const;
   [[nodiscard]] uint64_t get_object_count() const { return inodes_.get_value_count(); }
   // Counts the prefetched objects that were evicted unused.
@@ -95,12 +106,16 @@ class ObjectCache {
   [[nodiscard]] const LeaseRun& find_run(Key key) const;
   // Like find_inode, but also returns a destroyed object.
   [[nodiscard]] Inode* unpack_inode(InodeId inode_id) const;
+  // Like peek_inode, but also returns a destroyed object. A packed one is copied to `buffer`.
+  [[nodiscard]] const Inode* read_inode(InodeId inode_id, std::optional<Inode>& buffer) const;
+  void attach_page_reservation(Inode& inode) const;
   Inode& get_or_add_inode(InodeId inode_id);
   // Returns null if no record is new.
   Inode* install_object(proto::Object& object, const RangeMap<LeaseMode>& granted);
   [[nodiscard]] bool is_in_use(const Inode& inode) const;
   void drop_records(Inode& inode, const KeyRange& range);
   void erase_inode(Inode& inode);
+  void evict_range(const KeyRange& range);
   // Advances the eviction clock over one page of ids. Appends the ranges that it dropped.
   void evict_page(uint64_t page_index, uint64_t limit_bytes, bool must_keep_pins,
                   const std::function<bool(const Inode&)>& is_evictable,
@@ -113,10 +128,12 @@ class ObjectCache {
   BlockCache& blocks_;
   PrefetchCounters& counters_;
   RangeMap<LeaseMode> leases_;
+  RangeMap<LeaseMode> evicted_leases_;
   // Unpacking changes only the representation, so const methods may do it.
   mutable OverlayMap<Inode, InodeCodec> inodes_;
   mutable uint64_t overlay_bytes_ = 0;
   mutable std::optional<Inode> peek_buffer_;
+  mutable std::map<InodeId, PageReservation> page_reservations_;
   RetentionCounts retention_;
   // A cache of `leases_`, cleared by each update. One call checks the same few runs many times.
   mutable std::array<LeaseRun, 4> recent_runs_{};

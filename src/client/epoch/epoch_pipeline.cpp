@@ -77,8 +77,9 @@ OpenEpoch& EpochPipeline::begin_sequence(bool is_edge_backed) {
     is_edge_backed = true;
     last_edgeless_sequence_ = get_accepted_sequence() + 1;
   }
-  if (is_edge_backed && !open_epoch_.is_edge_backed()) {
-    seal_epoch();  // That epoch is sent at once. This mutation need not be.
+  // An epoch that is not edge-backed is sent at once, and a cut can discard it.
+  if (is_edge_backed != open_epoch_.is_edge_backed()) {
+    seal_epoch();
   }
   if (!is_edge_backed && open_epoch_.is_edge_backed()) {
     seal_timer_.start_once(std::min(kUnbackedEpochDuration, context_.options.epoch_duration),

@@ -54,6 +54,10 @@ class EpochPipeline {
   [[nodiscard]] Sequence get_committed_sequence() const {
     return backlog_.get_committed_sequence();
   }
+  // Whether an uncommitted mutation has returned although the edges cannot save it.
+  [[nodiscard]] bool has_unbacked_mutations() const {
+    return !unbacked_sequences_.empty() || !open_epoch_.is_edge_backed();
+  }
   [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
   [[nodiscard]] bool has_edges() const { return edges_.get_edge_count() > 0; }
   [[nodiscard]] const EdgeQuorum& get_edges() const { return edges_; }

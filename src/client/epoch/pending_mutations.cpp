@@ -30,6 +30,17 @@ std::shared_ptr<CommitWait> PendingMutations::add_mutation(Sequence sequence, Ch
     sequences_by_key_.update_runs(
         range, [&](const KeyRange&, auto& sequences) { sequences.push_back(sequence); });
   }
+  entry.awaits_save = changes.awaits_save;
+  if (entry.awaits_save) {
+    PROBE("client.mutation_waits_for_save");
+    unsaved_sequences_.push_back(sequence);
+    context_.runtime.post_task(lifetime_.guard_callback([this, sequence] {
+      if (pipeline_.request_save(sequence)) {
+        context_.retry_operations();
+      }
+    }));
+    return wait;
+  }
   for (const ShardId shard_id : shard_ids) {
     // This request changes nothing. The shard answers it after it has applied the mutation.
     proto::ShardRequest request;
@@ -45,10 +56,22 @@ std::shared_ptr<CommitWait> PendingMutations::add_mutation(Sequence sequence, Ch
   return wait;
 }
 
-void PendingMutations::record_final_sequence(Sequence sequence) {
+void PendingMutations::confirm_saved_mutations() {
+  while (!unsaved_sequences_.empty() &&
+         unsaved_sequences_.front() <= pipeline_.get_saved_sequence()) {
+    const Sequence sequence = unsaved_sequences_.front();
+    unsaved_sequences_.pop_front();
+    receive_confirmation(sequence);
+  }
+}
+
+void PendingMutations::record_final_sequences(Sequence expiry_sequence,
+                                              Sequence committed_sequence) {
   for (const auto& [mutation_sequence, entry] : mutations_) {
     if (const std::shared_ptr<CommitWait> wait = entry.wait.lock()) {
-      wait->is_committed = wait->is_committed || mutation_sequence <= sequence;
+      wait->is_committed =
+          wait->is_committed ||
+          mutation_sequence <= (entry.awaits_save ? committed_sequence : expiry_sequence);
     }
   }
 }

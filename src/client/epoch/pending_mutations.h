@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -19,7 +20,7 @@ namespace epochfs::client {
 // The state of one pending mutation, as its operation sees it. It may outlive the session.
 struct CommitWait {
   Sequence sequence = 0;
-  bool is_committed = false;
+  bool is_committed = false;  // With `awaits_save`, a save suffices.
   bool has_returned = false;  // The operation has passed the result to its caller.
   WaitQueue waiters;          // For `is_committed`.
 };
@@ -31,6 +32,9 @@ struct CommitWait {
 // No call uses a key that a pending mutation has changed. Nothing therefore depends on it, and the
 // edges get an empty epoch in its place: if the session ends before the commit, recovery keeps all
 // later work, and the call is repeated in the next session.
+//
+// A mutation with `awaits_save` is part of an ordinary epoch instead, and returns once that is
+// saved.
 class PendingMutations {
  public:
   // What one mutation has changed.
@@ -40,18 +44,23 @@ class PendingMutations {
     // returns only after they have applied the mutation.
     absl::btree_set<ShardId> hot_shard_ids;
     absl::btree_set<InodeId> reserved_file_ids;  // Its files that have reserved pages.
+    bool awaits_save = false;
   };
 
   // `upper_cache` may be null.
-  PendingMutations(SessionContext& context, ShardRequester& requester, UpperCache* upper_cache)
-      : context_(context), requester_(requester), upper_cache_(upper_cache) {}
+  PendingMutations(SessionContext& context, EpochPipeline& pipeline, ShardRequester& requester,
+                   UpperCache* upper_cache)
+      : context_(context), pipeline_(pipeline), requester_(requester), upper_cache_(upper_cache) {}
 
   // Starts the commit. The keys are blocked until it is complete and the result has been destroyed.
   // If the call has not returned by then, the keys are invalidated in the upper cache, and stay
   // blocked until that is done, except those of files with reserved pages.
   [[nodiscard]] std::shared_ptr<CommitWait> add_mutation(Sequence sequence, Changes changes);
-  // Marks the mutations up to `sequence` as committed. Call it when the session has ended.
-  void record_final_sequence(Sequence sequence);
+  // Completes the mutations with `awaits_save` that are saved.
+  void confirm_saved_mutations();
+  // Marks the committed mutations when the session has ended. After `expiry_sequence`, recovery has
+  // committed what the edges held.
+  void record_final_sequences(Sequence expiry_sequence, Sequence committed_sequence);
 
   [[nodiscard]] bool is_empty() const { return mutations_.empty(); }
   // Returns the sequence of the last mutation with a key in `range`, or 0.
@@ -74,6 +83,7 @@ class PendingMutations {
     std::weak_ptr<CommitWait> wait;
     size_t request_count = 0;      // The shards that have not confirmed the mutation.
     bool has_stale_names = false;  // It was cancelled, and the upper cache is not invalidated yet.
+    bool awaits_save = false;
     WaitQueue blocked_operations;
   };
   struct DelayedTask {
@@ -86,10 +96,12 @@ class PendingMutations {
   void remove_mutation_if_finished(Sequence sequence);
 
   SessionContext& context_;
+  EpochPipeline& pipeline_;
   ShardRequester& requester_;
   UpperCache* upper_cache_;
   std::map<Sequence, Entry> mutations_;
   RangeMap<absl::InlinedVector<Sequence, 1>> sequences_by_key_;  // Ascending.
+  std::deque<Sequence> unsaved_sequences_;  // Of the mutations with `awaits_save`.
   std::list<DelayedTask> delayed_tasks_;
   Lifetime lifetime_;
 };

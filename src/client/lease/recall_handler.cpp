@@ -178,14 +178,13 @@ bool RecallHandler::is_writing_back(InodeId inode_id) const {
 // may itself have to wait, so a series of overlapping ones would never end.
 void RecallHandler::recall_held_space(ShardId shard_id) {
   std::vector<KeyRange> ranges;
-  session_.cache.visit_reserved_inodes(kAllKeys, [&](const Inode& inode) {
+  for (const auto& [inode_id, reservation] : session_.cache.get_page_reservations()) {
     // Pages that hold no grant may still occupy the reservation of the file, which a write needs.
-    if (inode.page_reservation->total_growth.size_bytes != 0 &&
-        get_shard_id(inode.inode_id) == shard_id &&
-        space_recall_ids_.insert(inode.inode_id).second) {
-      ranges.push_back(make_object_range(inode.inode_id));
+    if (reservation.total_growth.size_bytes != 0 && get_shard_id(inode_id) == shard_id &&
+        space_recall_ids_.insert(inode_id).second) {
+      ranges.push_back(make_object_range(inode_id));
     }
-  });
+  }
   const Task on_done = lifetime_.guard_callback([this, ranges] {
     for (const KeyRange& range : ranges) {
       space_recall_ids_.erase(range.begin.inode_id);

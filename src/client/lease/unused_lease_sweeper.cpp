@@ -26,7 +26,8 @@ UnusedLeaseSweeper::UnusedLeaseSweeper(SessionContext& context, const EpochPipel
       cache_(cache),
       acquirer_(acquirer),
       allocator_(allocator),
-      relinquisher_(relinquisher) {
+      relinquisher_(relinquisher),
+      full_pass_time_(context.runtime.get_time()) {
   step_timer_.start_periodic(kStepInterval, [this] {
     accepted_sequences_.push_back(pipeline_.get_accepted_sequence());
     if (kStepInterval * (std::ssize(accepted_sequences_) - 1) >=
@@ -34,6 +35,7 @@ UnusedLeaseSweeper::UnusedLeaseSweeper(SessionContext& context, const EpochPipel
       idle_sequence_ = accepted_sequences_.front();
       accepted_sequences_.pop_front();
     }
+    lower_evicted_leases();
     // A mutation that waits for one lease would lose the others that it has acquired.
     if (acquirer_.has_mutation_request()) {
       record_demand(context_.runtime.get_time());
@@ -62,11 +64,31 @@ void UnusedLeaseSweeper::record_shared_directory(InodeId directory_id, TimePoint
   pin_expiry_times_[directory_id] = now + kUnusedTimeout;
 }
 
+// The servers still record these leases, and no pass finds them.
+void UnusedLeaseSweeper::lower_evicted_leases() {
+  RangeMap<bool> keys;
+  cache_.take_evicted_leases().visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {
+    if (mode != proto::LEASE_MODE_NONE && pipeline_.has_edges()) {
+      cache_.get_leases().visit_runs(range, [&](const KeyRange& run, LeaseMode current_mode) {
+        keys.assign_value(run, current_mode < proto::LEASE_MODE_PINNED);
+      });
+    }
+  });
+  if (keys.get_boundary_count() == 0) {
+    return;
+  }
+  for (const KeyRange& range : allocator_.get_own_ranges()) {
+    keys.assign_value(range, false);
+  }
+  relinquisher_.lower_to_shared(keys, [] {});
+}
+
 void UnusedLeaseSweeper::run_step() {
   const TimePoint now = context_.runtime.get_time();
   // LeaseRelinquisher lowers all leases of an idle session at once.
   if (idle_sequence_ == pipeline_.get_accepted_sequence() &&
       now - demand_time_ >= context_.options.exclusive_idle_timeout) {
+    full_pass_time_ = now;
     return;
   }
   const std::deque<KeyRange>& own_ranges = allocator_.get_own_ranges();
@@ -92,6 +114,10 @@ void UnusedLeaseSweeper::run_step() {
   }
   if (next_key_ >= kAllKeys.end) {
     next_key_ = {};
+    if (ignores_demand_ || now - demand_time_ >= kUnusedTimeout) {
+      full_pass_time_ = now;
+    }
+    ignores_demand_ = now - full_pass_time_ >= context_.options.exclusive_idle_timeout;
   }
   unanswered_request_count_ =
       relinquisher_.lower_to_shared(unused_keys, [this] { --unanswered_request_count_; });
@@ -109,7 +135,7 @@ void UnusedLeaseSweeper::add_unused_keys(const Inode& inode, const KeyRange& run
       keys.assign_value({std::max(range.begin, run.begin), std::min(range.end, run.end)}, true);
     }
   };
-  const bool may_be_needed = now - demand_time_ < kUnusedTimeout;
+  const bool may_be_needed = !ignores_demand_ && now - demand_time_ < kUnusedTimeout;
   const bool is_edge_backed = cache_.get_mode(run.begin) == proto::LEASE_MODE_EDGE_BACKED;
   if (inode.last_change_sequence == 0
           ? may_be_needed

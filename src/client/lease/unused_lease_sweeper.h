@@ -19,7 +19,8 @@ class UnusedLeaseSweeper {
                      LeaseRelinquisher& relinquisher);
 
   // Reports that a mutation lacks a lease, or changes another session's object for the first time.
-  // While that continues, the leases that a prefetch has obtained for changes stay.
+  // While that continues, the leases that a prefetch has obtained for changes stay, except in
+  // one pass per `exclusive_idle_timeout`.
   void record_demand(TimePoint now) { demand_time_ = now; }
   // Reports a mutation beneath the directory. A pending one needs the pin only during its call.
   void record_pin_use(const Inode& directory, bool is_pending, TimePoint now);
@@ -29,6 +30,7 @@ class UnusedLeaseSweeper {
 
  private:
   void run_step();
+  void lower_evicted_leases();
   void add_unused_keys(const Inode& inode, const KeyRange& run, TimePoint now,
                        RangeMap<bool>& keys) const;
 
@@ -39,6 +41,8 @@ class UnusedLeaseSweeper {
   const InodeAllocator& allocator_;
   LeaseRelinquisher& relinquisher_;
   TimePoint demand_time_;
+  bool ignores_demand_ = false;  // In the current pass.
+  TimePoint full_pass_time_;     // The end of the latest pass that ignored the demand, or had none.
   absl::flat_hash_map<InodeId, TimePoint> pin_expiry_times_;
   std::deque<Sequence> accepted_sequences_;  // At each step within `exclusive_idle_timeout`.
   Sequence idle_sequence_ = 0;               // The mutations up to here are older than that.

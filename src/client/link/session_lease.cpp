@@ -18,10 +18,12 @@ constexpr Duration kMaxRenewalInterval = std::chrono::seconds(5);
 
 SessionLease::SessionLease(SessionContext& context, Duration lease_duration,
                            TimePoint open_request_time,
-                           std::function<void(const proto::SessionState&)> on_inactive)
+                           std::function<void(const proto::SessionState&)> on_inactive,
+                           Task on_overdue)
     : context_(context),
       lease_duration_(lease_duration),
       on_inactive_(std::move(on_inactive)),
+      on_overdue_(std::move(on_overdue)),
       last_confirmed_time_(open_request_time),
       timer_(context.runtime),
       probe_timer_(context.runtime) {}
@@ -33,6 +35,13 @@ void SessionLease::renew_session() {
     probe_timer_.start_once(
         std::max(get_remaining_duration(), get_renewal_probe_interval(lease_duration_)),
         [this] { probe_coordinator(); });
+  }
+  if (!is_overdue_ && !overdue_timer_.is_pending()) {
+    overdue_timer_.start_once(
+        std::max(lease_duration_ / 2, get_remaining_duration() - (lease_duration_ / 4)), [this] {
+          is_overdue_ = true;
+          on_overdue_();
+        });
   }
   request_id_ = context_.link.send_request(
       make_renewal(), Channel::kControl,
@@ -85,6 +94,8 @@ TimePoint SessionLease::get_deadline() const {
 
 void SessionLease::receive_reply(const proto::Message& reply, TimePoint request_time) {
   probe_timer_.cancel();
+  overdue_timer_.cancel();
+  is_overdue_ = false;
   if (reply.session_state().phase() == proto::SESSION_PHASE_ACTIVE) {
     const bool was_valid = is_valid();
     last_confirmed_time_ = request_time;

@@ -11,9 +11,10 @@ namespace epochfs::client {
 // Renews a session, and knows until when the coordinator cannot have expired it.
 class SessionLease {
  public:
-  // `on_inactive` receives each reply that reports the session as no longer active.
+  // `on_inactive` receives each reply that reports the session as no longer active. `on_overdue`
+  // runs when is_renewal_overdue becomes true.
   SessionLease(SessionContext& context, Duration lease_duration, TimePoint open_request_time,
-               std::function<void(const proto::SessionState&)> on_inactive);
+               std::function<void(const proto::SessionState&)> on_inactive, Task on_overdue);
 
   // Sends a renewal now, in place of an outstanding one.
   void renew_session();
@@ -23,6 +24,8 @@ class SessionLease {
   [[nodiscard]] Duration get_remaining_duration() const;
   [[nodiscard]] bool is_valid() const { return is_valid_at(context_.runtime.get_time()); }
   [[nodiscard]] bool is_valid_at(TimePoint time) const { return time < get_deadline(); }
+  // Whether a renewal is unanswered for half a period, and at most a quarter of the lease remains.
+  [[nodiscard]] bool is_renewal_overdue() const { return is_overdue_ && !is_invalidated_; }
 
  private:
   [[nodiscard]] TimePoint get_deadline() const;
@@ -34,11 +37,14 @@ class SessionLease {
   SessionContext& context_;
   Duration lease_duration_;
   std::function<void(const proto::SessionState&)> on_inactive_;
+  Task on_overdue_;
   TimePoint last_confirmed_time_;  // When the last confirmed renewal was sent.
   bool is_invalidated_ = false;
+  bool is_overdue_ = false;
   uint64_t request_id_ = 0;
   Timer timer_;
   Timer probe_timer_;
+  Timer overdue_timer_{context_.runtime};
 };
 
 }  // namespace epochfs::client

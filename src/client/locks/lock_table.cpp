@@ -139,6 +139,34 @@ std::vector<uint64_t> LockTable::list_file_handles() const {
   return file_handles;
 }
 
+std::set<uint64_t> LockTable::list_fcntl_owner_ids() const {
+  std::set<uint64_t> owner_ids;
+  for (const auto& [target, file] : files_) {
+    if (target.family == proto::LOCK_FAMILY_FCNTL && !file.locks.get_locks().empty()) {
+      owner_ids.merge(list_conflicting_owner_ids(target, {.mode = proto::LOCK_MODE_EXCLUSIVE}));
+    }
+  }
+  return owner_ids;
+}
+
+std::set<uint64_t> LockTable::list_conflicting_owner_ids(const LockTarget& target,
+                                                         const LockRange& range) const {
+  std::set<uint64_t> owner_ids;
+  if (const auto file = files_.find(target); file != files_.end()) {
+    for (const FileLock& lock : file->second.locks.get_locks()) {
+      if (lock.range.conflicts_with(range)) {
+        owner_ids.insert(lock.owner_id);
+      }
+    }
+  }
+  return owner_ids;
+}
+
+bool LockTable::has_blocking_claim(const FileLock& lock) const {
+  const auto file = files_.find(lock.target);
+  return file != files_.end() && is_behind_claim(file->second, lock.range);
+}
+
 LockTable::File& LockTable::get_or_add_file(const LockTarget& target) {
   const auto [element, is_new] = files_.try_emplace(target);
   if (is_new) {

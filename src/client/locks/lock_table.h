@@ -51,6 +51,11 @@ class LockTable {
   [[nodiscard]] std::optional<FileLock> find_local_conflict(const FileLock& lock) const;
   // Returns the handle of each flock and fcntl lock.
   [[nodiscard]] std::vector<uint64_t> list_file_handles() const;
+  [[nodiscard]] std::set<uint64_t> list_fcntl_owner_ids() const;
+  [[nodiscard]] std::set<uint64_t> list_conflicting_owner_ids(const LockTarget& target,
+                                                              const LockRange& range) const;
+  // Whether the range of `lock` awaits an unlock by another session.
+  [[nodiscard]] bool has_blocking_claim(const FileLock& lock) const;
 
  private:
   // An operation that waits for an unlock on this client, or behind the claim of another operation.

@@ -114,9 +114,7 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   }
   const ShardCost need = plan.get_needed_space();
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
-  if (!inode->page_reservation) {
-    inode->page_reservation = std::make_unique<PageReservation>();
-  }
+  session_->cache.add_page_reservation(*inode);
   plan.update_pages(session_->grants);
   return {};
 }
@@ -148,7 +146,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
     return make_error(std::errc::invalid_argument, "data has {} bytes, the limit is {}",
                       data.size(), kMaxTransferBytes);
   }
-  ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_write(inode_id, options.is_write_back));
   const Inode* cached = session_->cache.find_inode(inode_id);
   // The kernel clears no bit for a store to a mapping, but the servers require it.
   const uint32_t mode_bits_to_clear =
@@ -182,6 +180,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   const uint64_t last_block_index = (end_offset - 1) / kBlockBytes;
   const bool is_head_kept = offset % kBlockBytes != 0;
   const bool is_tail_kept = end_offset % kBlockBytes != 0 && end_offset < file_bytes;
+  absl::InlinedVector<BlockRun, 2> unloaded_runs;
   if ((is_head_kept || is_tail_kept) && session_->rights.may_read(inode->access)) {
     absl::InlinedVector<BlockRun, 2> runs;
     if (is_head_kept) {
@@ -189,6 +188,12 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
     }
     if (is_tail_kept && (runs.empty() || last_block_index != first_block_index)) {
       runs.push_back({last_block_index, last_block_index + 1});
+    }
+    // In a cut, a download would complete only after the end of the session.
+    if (options.is_write_back && session_->lease.is_renewal_overdue()) {
+      for (const BlockRun& run : std::exchange(runs, {})) {
+        (session_->blocks.has_blocks(*inode, run) ? runs : unloaded_runs).push_back(run);
+      }
     }
     RETURN_IF_ERROR(wait_for_blocks(*inode, runs));
   }
@@ -221,6 +226,10 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   mutation.drop_privileges(*inode, mode_bits_to_clear);
   mutation.write_data(*inode, offset, data);
   plan.update_status();
+  for (const BlockRun& run : unloaded_runs) {
+    session_->pipeline.seal_epoch();
+    session_->blocks.erase_partial_block(inode_id, run.begin);
+  }
   return finish_mutation(mutation, offset);
 }
 
@@ -231,7 +240,7 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
     return make_error(std::errc::invalid_argument, "size_bytes=0 is not a range");
   }
   RETURN_IF_ERROR(check_file_range(offset, size_bytes));
-  ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_write(inode_id));
   check.require_object_change(
       inode_id, has_privileges(session_->cache.find_inode(inode_id), options.mode_bits_to_clear));
   RETURN_IF_ERROR(wait_for_leases(check));

@@ -32,7 +32,7 @@ Result<proto::Access> apply_access_changes(proto::Access access, const Attribute
 Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
                                                    const AttributeChanges& changes) {
   RETURN_IF_ERROR(check_file_range(0, changes.size_bytes.value_or(0)));
-  ASSIGN_OR_RETURN(LeaseCheck check, begin_write());
+  ASSIGN_OR_RETURN(LeaseCheck check, begin_write(inode_id));
   const bool is_access_changed =
       changes.mode || changes.user_id || changes.group_id || changes.extended_attribute ||
       (changes.size_bytes && has_privileges(session_->cache.find_inode(inode_id), 0));

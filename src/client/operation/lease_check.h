@@ -45,6 +45,13 @@ class LeaseCheck {
     return changes_hot_object_ ||
            (!is_edge_backed_ && !skips_commit_wait_ && session_.pipeline.has_edges());
   }
+  // Whether the call waits at least until the mutation is saved. A cut can discard a write-back
+  // that is not edge-backed, together with all later mutations, so none of those may have returned.
+  [[nodiscard]] bool must_wait_for_save() const {
+    return must_wait_for_commit() ||
+           (!skips_commit_wait_ && (session_.context.options.saves_each_mutation ||
+                                    session_.pipeline.has_unbacked_mutations()));
+  }
   // Fails with EACCES if the credential may not search a directory above a changed object. Requires
   // is_satisfied().
   [[nodiscard]] Result<void> authorize_ancestors() const;

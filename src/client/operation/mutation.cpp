@@ -27,8 +27,8 @@ Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const Sh
                  : session.pipeline.begin_mutation(check.is_edge_backed())),
       start_time_(check.get_start_time()),
       time_ns_(session.context.clock.take_timestamp(start_time_)) {
-  if (check.must_wait_for_commit()) {
-    pending_changes_.emplace();
+  if (check.must_wait_for_save()) {
+    pending_changes_ = PendingMutations::Changes{.awaits_save = !check.must_wait_for_commit()};
   }
   for (const ShardCost& cost : costs) {
     session_.grants.charge_grant(cost.shard_id, cost.space, epoch_);
@@ -76,7 +76,7 @@ void Mutation::add_link(Inode& parent, const EntryName& name, Inode& child) {
               parent_ids.end() - 1, parent_ids.end());
   change_entry(parent, name, child, true);
   session_.record_path(child.inode_id, {parent.inode_id, name.position});
-  if (pending_changes_ && should_end_edge_backing(child)) {
+  if (awaits_commit() && should_end_edge_backing(child)) {
     end_edge_backing(child);
   }
 }
@@ -126,7 +126,7 @@ void Mutation::change_entry(Inode& parent, const EntryName& name, Inode& child, 
     DirectoryDelta delta;
     delta.count_entry(child.access.type(), is_added ? 1 : -1);
     delta.add_counts_to(parent.status);
-    if (pending_changes_) {
+    if (awaits_commit()) {
       session_.relinquisher.record_shared_directory_change(parent.inode_id);
     }
   }
@@ -148,7 +148,7 @@ void Mutation::report_change(Inode& inode) {
   }
   session_.activity.record_change(inode, start_time_);
   // The number of edge-backed writes to a file says nothing about its directory.
-  if (inode.is_directory() || pending_changes_) {
+  if (inode.is_directory() || awaits_commit()) {
     session_.sharing.record_change(inode, epoch_.get_accepted_sequence());
   }
   if (inode.last_change_sequence == 0) {

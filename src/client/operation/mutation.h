@@ -51,6 +51,9 @@ class Mutation {
   void punch_range(Inode& inode, const ByteRange& range);
 
  private:
+  [[nodiscard]] bool awaits_commit() const {
+    return pending_changes_ && !pending_changes_->awaits_save;
+  }
   // Tells the components that adapt to the workload. Call it before the epoch records the change.
   [[nodiscard]] bool should_end_edge_backing(const Inode& child) const;
   void end_edge_backing(Inode& inode);

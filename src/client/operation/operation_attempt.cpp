@@ -231,10 +231,23 @@ Result<LeaseCheck> OperationAttempt::begin_read() {
   return LeaseCheck(*session_, state_.lease_needs, now);
 }
 
-Result<LeaseCheck> OperationAttempt::begin_write() {
+Result<LeaseCheck> OperationAttempt::begin_write(InodeId file_id, bool is_write_back) {
   RETURN_IF_ERROR(gate_.check_nothing_discarded());
   if (gate_.is_shutting_down) {
     return make_error(std::errc::read_only_file_system, "the client is shutting down");
+  }
+  // In a cut, stores are lost unless their write-back reaches the edges before the session ends. So
+  // the backlog's limits delay neither that, nor a call that blocks it. Recovery validates the
+  // epoch.
+  if (const Inode* file = session_ != nullptr && session_->lease.is_renewal_overdue()
+                              ? session_->cache.find_inode(file_id)
+                              : nullptr;
+      file != nullptr && file->page_reservation != nullptr) {
+    PROBE("client.reserved_file_changed_in_cut");
+    if (!is_write_back) {
+      return begin_read();
+    }
+    return LeaseCheck(*session_, state_.lease_needs, session_->context.runtime.get_time());
   }
   if (session_ != nullptr && !session_->memory.has_capacity()) {
     PROBE("client.writer_waits_for_memory");
@@ -343,7 +356,7 @@ Result<void> OperationAttempt::flush_mutations() {
 Mutation OperationAttempt::begin_mutation(const LeaseCheck& check,
                                           std::span<const ShardCost> costs) {
   has_mutated_ = true;
-  if (check.must_wait_for_commit()) {
+  if (check.must_wait_for_save()) {
     state_.replay =
         std::make_unique<MutationReplay>(session_->cache, state_.lease_needs.needs, has_waited_);
   }

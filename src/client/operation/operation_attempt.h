@@ -95,7 +95,8 @@ class OperationAttempt final : public Operation {
   tl::unexpected<Error> wait_in_queue(WaitQueue& queue);
   // Each starts a call, and fails unless the client can serve it now.
   Result<LeaseCheck> begin_read();
-  Result<LeaseCheck> begin_write();
+  // `file_id` names the changed object if it may have reserved pages.
+  Result<LeaseCheck> begin_write(InodeId file_id = 0, bool is_write_back = false);
   Result<void> wait_for_leases(const LeaseCheck& check);
   // Succeeds once the grants cover `costs`, which must name distinct shards.
   Result<void> wait_for_space(std::span<const ShardCost> costs);

@@ -41,6 +41,7 @@ bool OperationQueue::cancel_operation(Client::OperationId operation_id) {
 void OperationQueue::resume_operations() {
   if (gate_.session != nullptr) {
     wake_lease_waiters();
+    gate_.session->pending_mutations.confirm_saved_mutations();
     conditions_.wake_satisfied_waiters(*gate_.session);
   }
   do {

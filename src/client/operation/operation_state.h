@@ -7,6 +7,7 @@
 
 #include "client/lease/lease_needs.h"
 #include "client/link/shard_requester.h"
+#include "client/locks/deadlock_detector.h"
 #include "client/locks/lock_table.h"
 #include "client/operation/mutation_replay.h"
 
@@ -38,6 +39,7 @@ struct OperationState {
   SharedOutcome usage_request;
   std::optional<Sequence> save_sequence;
   std::shared_ptr<LockClaim> lock_claim;
+  std::shared_ptr<LockWait> lock_wait;
   bool is_waiting_for_lock = false;
   std::unique_ptr<MutationReplay> replay;  // Set once a pending mutation is applied.
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 
 #include "base/units.h"
@@ -49,7 +48,8 @@ struct Inode {
   // Until then an exclusive lease is used without asking for an edge-backed one.
   std::optional<TimePoint> backing_retry_time;
 
-  std::unique_ptr<PageReservation> page_reservation;  // See Operation::reserve_pages.
+  // See Operation::reserve_pages. ObjectCache owns it, also while the object is packed.
+  PageReservation* page_reservation = nullptr;
 
   [[nodiscard]] bool is_directory() const { return access.type() == proto::FILE_TYPE_DIRECTORY; }
   // Whether the directory's entries have outgrown the cache, and it has not shrunk much since.

@@ -106,8 +106,8 @@ void read_status(ColumnReader& reader, std::string_view& bytes, proto::Status& s
 }  // namespace
 
 bool InodeCodec::is_packable(const Inode& inode) {
-  return inode.pending_change == nullptr && !inode.page_reservation &&
-         inode.access_bytes <= kMaxAccessBytes && inode.entries.is_single_leaf();
+  return inode.pending_change == nullptr && inode.access_bytes <= kMaxAccessBytes &&
+         inode.entries.is_single_leaf();
 }
 
 Row InodeCodec::pack_value(Inode&& inode) {

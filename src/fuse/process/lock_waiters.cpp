@@ -37,6 +37,13 @@ Task LockWaiters::add_waiter(const client::FileLock& lock, pid_t thread_id) {
   };
 }
 
+bool LockWaiters::is_process_waiting(uint64_t owner_id) const {
+  return std::ranges::any_of(waiters_, [&](const Waiter& waiter) {
+    return waiter.lock.owner_id == owner_id &&
+           classify_cycle({waiter.thread_id}) == Deadlock::kCertain;
+  });
+}
+
 // Like posix_locks_deadlock in Linux, it follows one conflict of each wait.
 Deadlock LockWaiters::detect_deadlock(const client::Client& client, const client::FileLock& lock,
                                       pid_t thread_id) const {

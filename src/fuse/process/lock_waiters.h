@@ -25,6 +25,8 @@ class LockWaiters {
   // Linux, a wait for an open file description lock never counts, because its owner is no process.
   [[nodiscard]] Deadlock detect_deadlock(const client::Client& client, const client::FileLock& lock,
                                          pid_t thread_id) const;
+  // See ClientCallbacks.
+  [[nodiscard]] bool is_process_waiting(uint64_t owner_id) const;
 
  private:
   struct Waiter {

@@ -1,0 +1,90 @@
+// The write-back of mapped pages in a long cut of an office.
+#include "client/client_fixture.h"
+#include "model/limits.h"
+
+namespace epochfs::client {
+namespace {
+
+class MappingCut : public testing::Test {
+ protected:
+  MappingCut() {
+    file_id_ = mapper_.create_file("/d/mapped", content_).value();
+    mapper_.get_client().add_reference(file_id_);
+    EXPECT_THAT(mapper_.create_directory("/d/own"), Succeeds());
+    EXPECT_THAT(mapper_.flush_mutations(), Succeeds());
+  }
+
+  Result<void> reserve_pages() {
+    return mapper_.run_attempt([this](Operation& operation) {
+      return operation.reserve_pages(file_id_, 0, content_.size());
+    });
+  }
+
+  Result<uint64_t> write_back_page(uint64_t offset) {
+    const std::string page(4 * kKiB, 'x');
+    content_.replace(offset, page.size(), page);
+    return mapper_.run_attempt([&](Operation& operation) {
+      return operation.write_data(file_id_, offset, page, {.is_write_back = true});
+    });
+  }
+
+  // Ends the edge backing of the file.
+  void share_file() {
+    for (int round = 0; round < 8; ++round) {
+      for (TestClient* writer : {&mapper_, &other_}) {
+        ASSERT_OK(writer->write_file("/d/mapped", 0, "shared"));
+      }
+    }
+    ASSERT_OK(reserve_pages());
+    ASSERT_OK(mapper_.create_file("/d/own/first"));
+    cluster_.run_for(200ms);
+  }
+
+  std::string content_ = make_content(2 * kBlockBytes);
+  SimulatedCluster cluster_{{.site_count = 2}};
+  TestClient& mapper_ = add_writer(cluster_, "/d", {.client = {.memory_limit_bytes = 8 * kMiB}});
+  TestClient& other_ = cluster_.add_client({.site_index = 1});
+  InodeId file_id_ = 0;
+};
+
+TEST_F(MappingCut, AWriteBackNeedsNeitherTheLeaseNorItsEvictedBlock) {
+  ASSERT_OK(reserve_pages());
+  ASSERT_OK(mapper_.create_file("/d/own/large", make_content(2 * kMiB)));
+  ASSERT_OK(mapper_.flush_mutations());
+  cluster_.cut_site(0);
+  cluster_.run_for(40s);
+  for (const uint64_t offset : {4 * kKiB, 20 * kKiB, kBlockBytes}) {
+    ASSERT_OK(write_back_page(offset));
+  }
+  cluster_.run_for(1s);
+  cluster_.heal_all_cuts();
+  EXPECT_EQ(other_.read_file("/d/mapped"), content_);
+  EXPECT_EQ(mapper_.read_file("/d/mapped"), content_);
+  EXPECT_EQ(mapper_.get_client().get_discard_count(), 0);
+}
+
+TEST_F(MappingCut, AReadSeesAWriteBackToAnEvictedBlockAfterAShortCut) {
+  ASSERT_OK(reserve_pages());
+  ASSERT_OK(mapper_.create_file("/d/own/large", make_content(2 * kMiB)));
+  ASSERT_OK(mapper_.flush_mutations());
+  const SessionId session_id = mapper_.get_status().session_id;
+  cluster_.cut_site(0);
+  ASSERT_OK(write_back_page(4 * kKiB));
+  cluster_.heal_all_cuts();
+  EXPECT_EQ(mapper_.read_file("/d/mapped"), content_);
+  EXPECT_EQ(mapper_.get_status().session_id, session_id);
+}
+
+TEST_F(MappingCut, ALostWriteBackDiscardsNoOtherMutationThatHasReturned) {
+  share_file();
+  cluster_.cut_site(0);
+  ASSERT_OK(mapper_.create_file("/d/own/earlier"));
+  ASSERT_OK(write_back_page(0));
+  EXPECT_THAT(mapper_.create_file("/d/own/later"), FailsWith(std::errc::timed_out));
+  ASSERT_OK(other_.write_file("/d/mapped", 0, "other"));
+  cluster_.heal_all_cuts();
+  EXPECT_THAT(other_.list_directory("/d/own").value(), testing::ElementsAre("earlier", "first"));
+}
+
+}  // namespace
+}  // namespace epochfs::client
