@@ -171,7 +171,15 @@ bool Coherence::may_progress(InodeId inode_id, const Resize& resize) {
     return request.is_loading ||
            (request.kind == RequestKind::kWriteBack && is_reserved && !request.follows_punch);
   };
+  // The buffer of a write can be a mapping of another file.
+  const auto loads_buffer = [&](const auto& activity) {
+    return has_held_request(activity.first, [&](const Request& request) {
+      return request.kind == RequestKind::kPageFill && request.is_loading &&
+             request.thread_id == resize.thread_id;
+    });
+  };
   return is_raising_size(inode_id) || has_held_request(inode_id, is_independent) ||
+         (resize.append_end_offset && std::ranges::any_of(activities_, loads_buffer)) ||
          (kernel_.is_own_thread(resize.thread_id) &&
           kernel_.read_system_call(resize.thread_id).kind == SystemCallKind::kRunning);
 }
