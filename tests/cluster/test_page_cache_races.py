@@ -2,12 +2,15 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import signal
 import struct
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -19,7 +22,7 @@ from test_callers import mount_in_pid_namespace
 PAGE_BYTES = mmap.PAGESIZE
 LIBC = ctypes.CDLL(None, use_errno=True)
 SYS_IO_SETUP, SYS_IO_DESTROY, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 207, 208, 209
-IOCB_CMD_PWRITE = 1
+IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
 
 needs_x86_64 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="uses call numbers")
 
@@ -39,12 +42,11 @@ def wait_for_request(thread_id):
     wait_until(lambda: Path(f"/proc/{thread_id}/wchan").read_text() == "request_wait_answer")
 
 
-def submit_write(file, data, offset, flags):
+def submit_transfer(opcode, descriptor, buffer, offset, flags=0):
     context = ctypes.c_ulong()
     assert LIBC.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0
-    buffer = ctypes.create_string_buffer(data, len(data))
     request, event = ctypes.create_string_buffer(64), ctypes.create_string_buffer(32)
-    fields = (IOCB_CMD_PWRITE, 0, file.fileno(), ctypes.addressof(buffer), len(data), offset)
+    fields = (opcode, 0, descriptor, ctypes.addressof(buffer), len(buffer), offset)
     struct.pack_into("QIIHhIQQq", request, 0, 0, 0, flags, *fields)
     count = ctypes.c_long(1)
     assert LIBC.syscall(SYS_IO_SUBMIT, context, count, ctypes.byref(ctypes.pointer(request))) == 1
@@ -52,7 +54,12 @@ def submit_write(file, data, offset, flags):
     LIBC.syscall(SYS_IO_DESTROY, context)
     if (result := struct.unpack_from("QQq", event)[2]) < 0:
         raise OSError(-result, os.strerror(-result))
-    assert result == len(data)
+    assert result == len(buffer)
+
+
+def submit_write(file, data, offset, flags):
+    buffer = ctypes.create_string_buffer(data, len(data))
+    submit_transfer(IOCB_CMD_PWRITE, file.fileno(), buffer, offset, flags)
 
 
 @pytest.fixture
@@ -100,52 +107,58 @@ def test_offset_after_an_append_is_the_end_of_its_record(outdated_file):
     assert outdated_file.tell() == 5
 
 
-# Copies two pages from offset 1 of the source, in reverse order, to offset 1 of the target.
-READ_INTO_MAPPING = """
-import mmap, os, sys
-source = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
-view = memoryview(mmap.mmap(os.open(sys.argv[2], os.O_RDWR), 0))[1:]
-view.tobytes()
-print(flush=True)
-input()
-os.preadv(source, [view[mmap.PAGESIZE :], view[: mmap.PAGESIZE]], 1)
-"""
-
-
-def read_into_dropped_pages(cluster, directories, source_path):
-    """Returns the saved content of the target, whose pages were dropped during the read."""
-    target = directories[0] / "target"
-    target.write_bytes(b"." * (2 * PAGE_BYTES + 1))
-    source_path.touch()
-    command = [sys.executable, "-Ic", READ_INTO_MAPPING, source_path, target]
-    with subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
-    ) as reader:
-        reader.stdout.readline()
-        (directories[1] / "source").write_bytes(b"-" + b"a" * PAGE_BYTES + b"b" * PAGE_BYTES)
-        with open(target, "rb") as file, pause_node(cluster, "mount-1"):
-            reader.stdin.write(b"\n")
-            wait_for_request(reader.pid)
-            os.lseek(file.fileno(), 0, os.SEEK_DATA)  # Writes back and drops the pages.
-    if reader.returncode != 0:
-        raise subprocess.CalledProcessError(reader.returncode, command)
-    return (directories[1] / "target").read_bytes()
-
-
-def test_direct_read_into_a_mapping_survives_the_drop_of_its_pages(shared_cluster, directories):
-    content = read_into_dropped_pages(shared_cluster, directories, directories[0] / "source")
-    assert content == b"." + b"b" * PAGE_BYTES + b"a" * PAGE_BYTES
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="bug 11: the source is on another mount"
-)
-def test_direct_read_of_another_mount_survives_the_drop_of_its_pages(
-    shared_cluster, directories, tmp_path
+def test_append_through_a_read_write_descriptor_succeeds_beside_a_reader(
+    directories, outdated_file
 ):
-    with add_mount(shared_cluster, tmp_path, f"subdir={directories[0].name}") as mount:
-        content = read_into_dropped_pages(shared_cluster, directories, mount / "source")
-    assert content == b"." + b"b" * PAGE_BYTES + b"a" * PAGE_BYTES
+    with open(directories[0] / "file", "r+b", buffering=0) as file:
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+        with mmap.mmap(file.fileno(), 2) as mapping:
+            assert mapping[:] == b".."
+            (directories[1] / "file").write_bytes(b"..--++")
+            assert LIBC.write(file.fileno(), b"A", 1) == 1  # Python would repeat it after EINTR.
+    assert (directories[1] / "file").read_bytes() == b"..--++A"
+
+
+def read_by_vectors(descriptor, buffer):
+    view = memoryview(buffer)
+    assert os.preadv(descriptor, [view[:3], view[3:]], 1) == len(buffer)
+
+
+def read_by_submission(descriptor, buffer):
+    submit_transfer(IOCB_CMD_PREAD, descriptor, buffer, 1)
+
+
+@pytest.mark.parametrize("has_other_mount", [False, True])
+@pytest.mark.parametrize(
+    "read_data", [read_by_vectors, pytest.param(read_by_submission, marks=needs_x86_64)]
+)
+def test_direct_read_into_a_mapping_survives_the_drop_of_its_pages(
+    shared_cluster, directories, tmp_path, read_data, has_other_mount
+):
+    data = os.urandom(2 * PAGE_BYTES)
+    (directories[0] / "target").write_bytes(b"." * (len(data) + 2))
+    with ExitStack() as stack:
+        source_directory = directories[0]
+        if has_other_mount:
+            option = f"subdir={directories[0].name}"
+            source_directory = stack.enter_context(add_mount(shared_cluster, tmp_path, option))
+        source = stack.enter_context(open(source_directory / "source", "a+b"))
+        source.truncate(1 + len(data))
+        target = stack.enter_context(open(directories[0] / "target", "r+b"))
+        mapping = stack.enter_context(mmap.mmap(target.fileno(), 0))
+        assert set(mapping[:]) == set(b".")
+        executor = stack.enter_context(ThreadPoolExecutor(1))
+        reader_id = executor.submit(threading.get_native_id).result()
+        (directories[1] / "source").write_bytes(b"-" + data)
+        with pause_node(shared_cluster, "mount-1"):
+            buffer_type = ctypes.c_char * len(data)
+            read = executor.submit(
+                lambda: read_data(source.fileno(), buffer_type.from_buffer(mapping, 2))
+            )
+            wait_for_request(reader_id)
+            os.lseek(target.fileno(), 0, os.SEEK_DATA)  # Writes back and drops the pages.
+        read.result()
+    assert (directories[1] / "target").read_bytes() == b".." + data
 
 
 # The fault in the buffer of the second write lies between its GETXATTR and its WRITE.
@@ -158,14 +171,16 @@ os.read(0, 1)
 os.pwrite(1, buffer, 0)
 """
 
-fails_before_close = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="bug 25: the load precedes the writer's close"
-)
+
+def load_page(mapping):
+    """Other threads run while the load waits for the daemon."""
+    content = ctypes.create_string_buffer(PAGE_BYTES)
+    LIBC.memcpy(content, (ctypes.c_char * PAGE_BYTES).from_buffer(mapping), PAGE_BYTES)
+    return content.raw
 
 
-@pytest.mark.parametrize("has_writer_exited", [True, pytest.param(False, marks=fails_before_close)])
 def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
-    shared_cluster, directories, has_writer_exited
+    shared_cluster, directories
 ):
     (directories[0] / "file").write_bytes(b"." * PAGE_BYTES)
     (directories[1] / "buffer").write_bytes(b"w")
@@ -178,7 +193,9 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
             stdout=file,
             stderr=subprocess.PIPE,
         ) as writer,
+        ThreadPoolExecutor(1) as executor,
     ):
+        loader_state = Path(f"/proc/{executor.submit(threading.get_native_id).result()}/wchan")
         writer.stderr.read(1)
         assert mapping[:1] == b"."
         with ExitStack() as stack:
@@ -189,10 +206,10 @@ def test_mapping_matches_the_file_after_a_write_was_killed_without_a_request(
             wait_for_request(writer.pid)
             writer.kill()
             wait_until(lambda: "VmSize" not in Path(f"/proc/{writer.pid}/status").read_text())
-            early_content = mapping[:]
+            load = executor.submit(load_page, mapping)
+            wait_until(lambda: load.done() or "folio" in loader_state.read_text())
         writer.wait(TIMEOUT_SECONDS)
-        content = mapping[:] if has_writer_exited else early_content
-        assert content == (directories[1] / "file").read_bytes()
+        assert load.result() == mapping[:] == (directories[1] / "file").read_bytes()
         mapping[1:2] = b"s"
         assert os.pread(file.fileno(), 1, 1) == b"s"
     assert (directories[1] / "file").read_bytes()[1:2] == b"s"

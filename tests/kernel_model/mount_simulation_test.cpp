@@ -1,6 +1,5 @@
 #include "kernel_model/mount_simulation.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -17,8 +16,6 @@ constexpr uint64_t kSeedsPerGroup = 10;  // Sanitizers make each seed much slowe
 constexpr uint64_t kSeedsPerGroup = 250;
 #endif
 constexpr uint64_t kGroupCount = 8;
-// An expected failure. Remove it if a change of timing makes this seed pass.
-constexpr uint64_t kHiddenTruncationSeed = kFirstResizeSeed + 564;
 
 class MountSimulation : public testing::TestWithParam<uint64_t> {
  protected:
@@ -28,12 +25,6 @@ class MountSimulation : public testing::TestWithParam<uint64_t> {
 void check_seed_group(uint64_t first_seed) {
   for (uint64_t seed = first_seed; seed < first_seed + kSeedsPerGroup; ++seed) {
     const Result<uint64_t> result = run_mount_simulation(seed);
-    if (seed == kHiddenTruncationSeed) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << "bug 401: " << result.error().message << '.',
-                              "bug 401: unexpected error: EIO in [#565 mount2 read 1 cells at 4 of "
-                              "d0/a (6, flags=0)].");
-      continue;
-    }
     EXPECT_TRUE(result) << result.error().message << "\nReplay it with: simulate_mounts -v "
                         << seed;
   }

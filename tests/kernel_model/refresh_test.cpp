@@ -42,6 +42,7 @@ class RecordingKernel final : public Kernel {
   void release_inodes(std::vector<UnusedInode>) override {}
   void look_up_path(std::string, PathCallback) override {}
   void read_arguments(const SystemCall&, PathListCallback) override {}
+  void run_inspection(Task, Task) override {}
   void look_up_arguments(const SystemCall&, std::function<void(bool)>) override {}
   [[nodiscard]] bool has_direct_mappings() const override { return false; }
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override {

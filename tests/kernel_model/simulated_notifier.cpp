@@ -231,6 +231,13 @@ void SimulatedNotifier::look_up_arguments(const fuse::SystemCall& call,
   });
 }
 
+void SimulatedNotifier::run_inspection(Task work, Task on_done) {
+  start_job("run_inspection", [work = std::move(work), on_done = std::move(on_done)] {
+    work();
+    return on_done;
+  });
+}
+
 Result<DentryPointer> SimulatedNotifier::open_path(const std::string& path) {
   enter_kernel();
   return retry_if_stale([&](bool is_forced) { return walk_path(machine_, path, is_forced); });

@@ -39,6 +39,7 @@ class SimulatedNotifier final : public fuse::Kernel {
   void look_up_path(std::string path, PathCallback on_done) override;
   void read_arguments(const fuse::SystemCall& call, PathListCallback on_done) override;
   void look_up_arguments(const fuse::SystemCall& call, std::function<void(bool)> on_done) override;
+  void run_inspection(Task work, Task on_done) override;
 
   [[nodiscard]] bool has_direct_mappings() const override;
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;

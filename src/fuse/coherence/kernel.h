@@ -59,7 +59,8 @@ struct SystemCall {
   uint64_t write_bytes = 0;        // The count of a write or pwrite.
   bool is_faulting = false;        // Its stack shows a page fault.
   bool is_punching_pages = false;  // Its stack shows the truncate_pagecache_range of a fallocate.
-  bool may_rename = false;         // It may be looking up the source or the target of a rename.
+  bool may_punch_pages = false;  // Its stack is unreadable, and it sleeps on a page in a fallocate.
+  bool may_rename = false;       // It may be looking up the source or the target of a rename.
   // It may be looking up the new name of a mkdir, mknod, symlink, link or bind. The kernel does not
   // restart it if that lookup fails.
   bool may_create_entry = false;
@@ -148,6 +149,8 @@ class Kernel {
   virtual void read_arguments(const SystemCall& call, PathListCallback on_done) = 0;
   // Looks up each path argument of `call` once. `on_done` receives whether a result was ESTALE.
   virtual void look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) = 0;
+  // Runs `work` on another thread. It may use the memory of a caller, and so wait for a page fault.
+  virtual void run_inspection(Task work, Task on_done) = 0;
 
   // Whether a direct handle allows shared mappings, as it does from Linux 6.6 on.
   [[nodiscard]] virtual bool has_direct_mappings() const = 0;

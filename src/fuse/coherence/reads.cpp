@@ -71,6 +71,9 @@ Result<std::string> Coherence::read_data(Request& request, client::Operation& op
   const ByteRange& range = request.range;
   KernelInode* inode = inodes_.find_inode(inode_id);
   if (request.kind != RequestKind::kPageFill || inode == nullptr) {
+    if (mode.is_mappable) {  // A page fault in the data of this read needs the kernel's size.
+      RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
+    }
     return operation.read_data(inode_id, range.begin, range.end - range.begin);
   }
   request.is_loading = request.waits_for_client = false;

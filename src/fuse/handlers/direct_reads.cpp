@@ -1,5 +1,6 @@
 #include "fuse/handlers/direct_reads.h"
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -7,19 +8,22 @@
 
 #include "base/probe.h"
 #include "fuse/handlers/handlers.h"
-#include "fuse/process/call_registers.h"
 #include "fuse/process/read_calls.h"
 
 namespace epochfs::fuse {
 namespace {
 
 struct DirectRead {
+  [[nodiscard]] std::string_view get_data(const MappedBuffer& buffer) const {
+    return std::string_view(data).substr(buffer.data_offset, buffer.size_bytes);
+  }
+
   InodeId source_id = 0;
   uint64_t offset = 0;
   std::string data;
-  bool has_followed_caller = false;
-  bool has_buffers = false;
-  std::vector<MappedBuffer> buffers;  // Those that have yet to receive their data.
+  bool is_inspected = false;
+  ReadBuffers buffers;  // Those on this mount that have yet to receive their data.
+  Result<void> copy_result;
 };
 
 using DirectReadPointer = std::shared_ptr<DirectRead>;
@@ -34,39 +38,61 @@ void start_step(fuse_req_t handle, FuseRequest::Body body, const RequestArgument
 }
 
 void store_next_buffer(fuse_req_t handle, const DirectReadPointer& read) {
-  if (read->buffers.empty()) {
+  if (read->buffers.parts.empty()) {
     fuse_reply_buf(handle, read->data.data(), read->data.size());
     return;
   }
   PROBE("fuse.direct_read_into_mapping");
-  const MappedBuffer buffer = read->buffers.front();
-  read->buffers.erase(read->buffers.begin());
+  const MappedBuffer buffer = read->buffers.parts.front();
+  read->buffers.parts.erase(read->buffers.parts.begin());
   const auto store_data = [read, buffer](FuseRequest& request,
                                          client::Operation& operation) -> Result<void> {
     FuseAdapter& adapter = get_adapter(request.handle);
     RETURN_IF_ERROR(adapter.get_process_checks().check_mutation(request));
-    RETURN_IF_ERROR(adapter.get_coherence().store_data(
-        request, operation,
-        std::string_view(read->data)
-            .substr(buffer.data_offset, request.range.end - request.range.begin)));
+    RETURN_IF_ERROR(adapter.get_coherence().store_data(request, operation, read->get_data(buffer)));
     store_next_buffer(request.handle, read);
     return {};
   };
-  start_step(handle, store_data, {.file_id = buffer.inode_id, .range = buffer.file_range});
+  start_step(handle, store_data,
+             {.file_id = buffer.inode_id,
+              .range = {buffer.file_offset, buffer.file_offset + buffer.size_bytes}});
+}
+
+// Runs outside the lock of the handlers. Also fills the buffers that belong to other mounts.
+void inspect_reader(const DirectReadPointer& read, pid_t thread_id, dev_t device_number) {
+  read->buffers = find_mapped_buffers(thread_id, read->source_id,
+                                      {read->offset, read->offset + read->data.size()});
+  for (const MappedBuffer& buffer : std::exchange(read->buffers.parts, {})) {
+    if (buffer.device_number == device_number) {
+      read->buffers.parts.push_back(buffer);
+    } else if (read->copy_result && !read->buffers.is_ambiguous) {
+      read->copy_result = copy_to_mapping(thread_id, buffer.address, read->get_data(buffer));
+    }
+  }
 }
 
 Result<void> find_buffers(const DirectReadPointer& read, FuseRequest& request,
                           client::Operation& /*operation*/) {
   FuseAdapter& adapter = get_adapter(request.handle);
-  if (!std::exchange(read->has_followed_caller, true) &&
-      read_call_text(request.thread_id) == kRunningCallText) {
+  if (!std::exchange(read->is_inspected, true)) {
+    return adapter.repeat_after_work(
+        request, std::bind_front(inspect_reader, read, request.thread_id,
+                                 adapter.get_channel().get_locator().get_device_number()));
+  }
+  if (read->buffers.is_pending) {
+    read->is_inspected = false;
     return adapter.get_coherence().follow_caller(request);
   }
-  if (!std::exchange(read->has_buffers, true)) {
-    return adapter.repeat_after_work(request, [read, thread_id = request.thread_id] {
-      read->buffers = find_mapped_buffers(thread_id, read->source_id,
-                                          {read->offset, read->offset + read->data.size()});
-    });
+  RETURN_IF_ERROR(read->copy_result);
+  const auto is_dropped = [&](const MappedBuffer& buffer) {
+    const KernelInode* inode = adapter.get_coherence().get_inodes().find_inode(buffer.inode_id);
+    return inode != nullptr && !inode->has_pages;
+  };
+  if (read->buffers.is_ambiguous &&
+      std::ranges::any_of(std::exchange(read->buffers.parts, {}), is_dropped)) {
+    return make_error(std::errc::io_error,
+                      "the buffer for offset={} of inode_id={} may be a page that was dropped",
+                      read->offset, read->source_id);
   }
   store_next_buffer(request.handle, read);
   return {};
@@ -75,8 +101,7 @@ Result<void> find_buffers(const DirectReadPointer& read, FuseRequest& request,
 }  // namespace
 
 void reply_to_direct_read(const FuseRequest& request, std::string data) {
-  if (data.empty() || request.thread_id == 0 ||
-      !get_adapter(request.handle).get_coherence().may_have_mappings()) {
+  if (data.empty() || request.thread_id == 0) {
     fuse_reply_buf(request.handle, data.data(), data.size());
     return;
   }

@@ -14,6 +14,7 @@ FuseAdapter::FuseAdapter(net::ThreadedRuntime& runtime, const FuseChannel& chann
     : runtime_(runtime),
       save_replier_(runtime, options.may_poll),
       channel_(channel),
+      kernel_(kernel),
       options_(options),
       coherence_(runtime, kernel, options.coherence) {
   if (!options.coherence.has_open_requests) {
@@ -96,8 +97,8 @@ tl::unexpected<Error> FuseAdapter::wait_for_caller_sleep(FuseRequest& request) {
 }
 
 tl::unexpected<Error> FuseAdapter::repeat_after_work(FuseRequest& request, Task work) {
-  runtime_.run_in_background(std::move(work),
-                             [this, held = request.get_pointer()] { runner_->run_request(held); });
+  kernel_.run_inspection(std::move(work),
+                         [this, held = request.get_pointer()] { runner_->run_request(held); });
   return tl::unexpected(Error{kPostponed});
 }
 

@@ -100,6 +100,7 @@ class FuseAdapter {
   Runtime& runtime_;
   SaveReplier save_replier_;
   const FuseChannel& channel_;
+  Kernel& kernel_;
   FuseAdapterOptions options_;
   Coherence coherence_;
   client::Client* client_ = nullptr;

@@ -22,6 +22,9 @@ struct MemoryMapping {
 };
 
 [[nodiscard]] std::vector<MemoryMapping> list_mappings(pid_t thread_id);
+// Returns those that overlap `addresses`, possibly without their paths.
+[[nodiscard]] std::vector<MemoryMapping> list_shared_writable_mappings(pid_t thread_id,
+                                                                       const ByteRange& addresses);
 
 [[nodiscard]] std::string read_memory(pid_t thread_id, const ByteRange& addresses);
 

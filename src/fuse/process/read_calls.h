@@ -3,23 +3,39 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
+#include "base/result.h"
 #include "model/file_allocation.h"
 #include "model/identifiers.h"
 
+// None of these functions may run under the lock of the handlers.
 namespace epochfs::fuse {
 
-// A part of the buffer of a read that is a shared mapping of a file on the same mount.
+// A part of the buffer of a read that is a shared writable mapping of a file on any epochfs mount.
 struct MappedBuffer {
+  dev_t device_number = 0;
   InodeId inode_id = 0;
-  ByteRange file_range;
+  uint64_t file_offset = 0;
+  uint64_t address = 0;
   uint64_t data_offset = 0;  // In the data of the READ.
+  uint64_t size_bytes = 0;
+
+  friend bool operator==(const MappedBuffer&, const MappedBuffer&) = default;
 };
 
-// Returns the parts that receive `range` of the file `source_id`, if the thread sleeps in a read of
-// that file. Must not run under the lock of the handlers.
-[[nodiscard]] std::vector<MappedBuffer> find_mapped_buffers(pid_t thread_id, InodeId source_id,
-                                                            const ByteRange& range);
+struct ReadBuffers {
+  bool is_pending = false;    // The thread is not asleep, so the kernel does not show its call.
+  bool is_ambiguous = false;  // Several submissions match, and `parts` has those of all of them.
+  std::vector<MappedBuffer> parts;
+};
+
+// Finds the parts that receive `range` of the file `source_id`, for whose READ the thread waits.
+[[nodiscard]] ReadBuffers find_mapped_buffers(pid_t thread_id, InodeId source_id,
+                                              const ByteRange& range);
+
+// Copies `data` to a mapping of the thread, until the file's current pages have it.
+Result<void> copy_to_mapping(pid_t thread_id, uint64_t address, std::string_view data);
 
 }  // namespace epochfs::fuse

@@ -254,6 +254,13 @@ void KernelNotifier::look_up_arguments(const SystemCall& call, std::function<voi
   });
 }
 
+void KernelNotifier::run_inspection(Task work, Task on_done) {
+  submit_job([work = std::move(work), on_done = std::move(on_done)]() mutable {
+    work();
+    return std::move(on_done);
+  });
+}
+
 bool KernelNotifier::is_own_thread(pid_t thread_id) const {
   return thread_id != 0 && tgkill(getpid(), thread_id, 0) == 0;
 }

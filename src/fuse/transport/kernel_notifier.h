@@ -45,6 +45,7 @@ class KernelNotifier final : public Kernel {
   void look_up_path(std::string path, PathCallback on_done) override;
   void read_arguments(const SystemCall& call, PathListCallback on_done) override;
   void look_up_arguments(const SystemCall& call, std::function<void(bool)> on_done) override;
+  void run_inspection(Task work, Task on_done) override;
   [[nodiscard]] bool has_direct_mappings() const override { return channel_.has_direct_mappings(); }
   [[nodiscard]] bool is_own_thread(pid_t thread_id) const override;
   [[nodiscard]] bool is_checking_permission(pid_t thread_id) const override;

@@ -33,7 +33,7 @@ print("locked", flush=True)
 if sys.stdin.readline() == "store\\n":
     for attempt_index in range(200):
         if os.fork() == 0:
-            os.pread(descriptor, 4096, 0)
+            os.sendfile(os.pipe()[1], descriptor, 0, 4096)
             mapping[0] = 1
             os._exit(0)
         if os.wait()[1] == 0:

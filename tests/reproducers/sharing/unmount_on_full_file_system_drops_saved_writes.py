@@ -29,7 +29,7 @@ mapping = mmap.mmap(descriptor, 0)
 mprotect = ctypes.CDLL(None).mprotect
 address = ctypes.byref(ctypes.c_char.from_buffer(mapping))
 assert mprotect(address, 65536, mmap.PROT_READ) == 0
-os.pread(descriptor, 4096, 61440)
+os.sendfile(os.pipe()[1], descriptor, 61440, 4096)
 mprotect(address, 65536, mmap.PROT_READ | mmap.PROT_WRITE)
 if sys.argv[2] == "store":
     mapping[61440] = 1
