@@ -98,7 +98,11 @@ Result<bool> Coherence::is_punch_blocked(Request& request, const Resize& resize)
   if (!std::exchange(request.follows_punch, true) || call.kind == SystemCallKind::kRunning) {
     return poll_request(request);
   }
-  return call.is_punching_pages;
+  // The next fallocate of that thread can sleep on a page too, but only until its write-back.
+  if (call.may_punch_pages) {
+    RETURN_IF_ERROR(follow_resize(request, request.file_id, resize));
+  }
+  return call.is_punching_pages || call.may_punch_pages;
 }
 
 // Succeeds once a blocked punch cannot have passed the partial page of `request`. It zeroes its
@@ -112,6 +116,7 @@ Result<void> Coherence::follow_other_fills(Request& request, const Resize& resiz
                intersect_ranges(other.range, range);
       })) {
     request.idle_poll_count = 0;
+    request.blocks_resize = false;
   }
   return follow_resize(request, request.file_id, resize);
 }
@@ -141,6 +146,7 @@ Result<void> Coherence::fill_during_punch(Request& fill, std::string& data) {
   }
   for (const RequestPointer& other : activities_.at(inode_id).held_requests) {
     other->idle_poll_count = 0;  // The punch may proceed.
+    other->blocks_resize = false;
   }
   if (is_read_ahead) {
     return make_error(std::errc::interrupted, "a read-ahead of inode_id={} blocks a hole punch",

@@ -279,6 +279,10 @@ SystemCall read_system_call(pid_t thread_id) {
   call.is_faulting = stack.find("handle_mm_fault") != std::string::npos;
   call.is_punching_pages = stack.find("fuse_file_fallocate") != std::string::npos &&
                            stack.find("truncate_") != std::string::npos;
+  if (std::string function_name; number == SYS_fallocate && stack.empty() &&
+                                 open_thread_file(thread_id, "wchan") >> function_name) {
+    call.may_punch_pages = function_name.find("folio") != std::string::npos;
+  }
   const bool is_splice = std::ranges::count(kSpliceNumbers, number) != 0;
   const bool has_source = is_splice || std::ranges::count(kReadNumbers, number) != 0;
   call.is_read = (has_source || std::ranges::count(kAsynchronousNumbers, number) != 0) &&
