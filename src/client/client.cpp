@@ -61,11 +61,21 @@ class SessionClient final : public Client {
     sessions_.report_lost_pages(inode_id, error);
   }
 
-  void read_committed_statuses(const std::vector<InodeId>& inode_ids,
-                               const StatusCallback& on_status) override {
+  void read_committed_status(InodeId inode_id, const StatusCallback& on_status) override {
     if (Session* session = sessions_.get_session()) {
-      session->acquirer.get_snapshots().read_committed_statuses(inode_ids, on_status);
+      session->acquirer.get_snapshots().read_committed_status(inode_id, on_status);
     }
+  }
+
+  void stop_watch(InodeId inode_id) override {
+    if (Session* session = sessions_.get_session()) {
+      session->acquirer.get_watches().stop_watch(inode_id);
+    }
+  }
+
+  [[nodiscard]] bool has_watchers(InodeId inode_id) const override {
+    const Session* session = sessions_.get_session();
+    return session != nullptr && session->acquirer.get_watches().has_watchers(inode_id);
   }
 
   Result<void> unlock_range(const FileLock& lock) override {

@@ -18,6 +18,7 @@
 #include "client/operation.h"
 #include "disk_cache/disk_cache_options.h"
 #include "model/key.h"
+#include "proto/shard.pb.h"
 #include "runtime/runtime.h"
 
 namespace epochfs::client {
@@ -87,16 +88,27 @@ class UpperCache {
   // Should drop the references to an object without a name, unless a program uses it. Called every
   // few seconds while the servers keep such an object for this client.
   virtual void release_orphan(InodeId /*inode_id*/) {}
+
+  // Returns the objects that this cache may still use after it has dropped `range`. The client
+  // watches them until Client::stop_watch.
+  [[nodiscard]] virtual std::vector<InodeId> list_watched_inodes(const KeyRange& /*range*/) {
+    return {};
+  }
+  // Runs `on_done` as a later task, once this cache has another client's change of a watched
+  // object. Returns false instead if it needs no update.
+  virtual bool apply_update(const proto::WatchUpdate& /*update*/, const Task& /*on_done*/) {
+    return false;
+  }
 };
 
 // The file system client. It opens a session at once, and a new one whenever a session ends. All
 // methods follow the threading rule of its Runtime. An attempt may call only the const methods,
-// add_reference and check_file_system.
+// add_reference, stop_watch and check_file_system.
 class Client {
  public:
   using OperationId = uint64_t;
   using Attempt = std::function<void(Operation&)>;
-  using StatusCallback = std::function<void(InodeId, const proto::Status&)>;
+  using StatusCallback = std::function<void(const proto::Status*)>;
 
   virtual ~Client() = default;
 
@@ -117,11 +129,14 @@ class Client {
   // absent if the end of the session has ended the reservation of the pages.
   virtual void report_lost_pages(InodeId inode_id, const std::optional<Error>& error) = 0;
 
-  // Reads the committed status of files without a lease or a recall. Runs `on_status`, as a later
-  // task, for each that is still not leased then. Skips a shard that has not answered the previous
-  // call.
-  virtual void read_committed_statuses(const std::vector<InodeId>& inode_ids,
-                                       const StatusCallback& on_status) = 0;
+  // Reads the committed status of a file without a lease or a recall. Runs `on_status` as a later
+  // task, unless the session ends. It gets null if the file is leased then, or is out of the
+  // credential's reach.
+  virtual void read_committed_status(InodeId inode_id, const StatusCallback& on_status) = 0;
+  // See UpperCache::list_watched_inodes.
+  virtual void stop_watch(InodeId inode_id) = 0;
+  // Whether another client may watch an object that the current attempt has changed.
+  [[nodiscard]] virtual bool has_watchers(InodeId inode_id) const = 0;
 
   // Removes the owner's advisory locks within `lock.range`. Never waits. Fails with ENOLCK if that
   // would split a lock of a file that has too many.

@@ -1,5 +1,7 @@
 #include "client/open_file_leaser.h"
 
+#include "model/watch_update.h"
+
 namespace epochfs::client {
 namespace {
 
@@ -15,6 +17,7 @@ OpenFileLeaser::OpenFileLeaser(Runtime& runtime, OperationQueue& operations,
                                bool knows_open_files)
     : runtime_(runtime),
       operations_(operations),
+      upper_cache_(upper_cache),
       max_operation_count_(knows_open_files ? kMaxOperationCount : kMaxSpeculativeOperationCount) {
   for (const auto& [inode_id, count] : references) {
     if (!knows_open_files || upper_cache.is_file_open(inode_id)) {
@@ -38,6 +41,11 @@ void OpenFileLeaser::start_operations() {
       if (const auto access = operation.get_access(inode_id);
           access || access.error().code != kWouldBlock) {
         runtime_.post_task(lifetime_.guard_callback([this, inode_id] {
+          // The file may have changed since the previous session expired.
+          if (upper_cache_.is_file_open(inode_id)) {
+            upper_cache_.apply_update(make_watch_update(inode_id, proto::WatchUpdate::KIND_ACCESS),
+                                      [] {});
+          }
           operation_ids_.erase(inode_id);
           start_operations();
         }));

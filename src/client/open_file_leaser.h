@@ -9,7 +9,7 @@
 namespace epochfs::client {
 
 // Leases the files that are open when a session starts. Only a lease keeps a shard from destroying
-// a file whose last name another session removes.
+// a file whose last name another session removes, and only its release starts a watch.
 class OpenFileLeaser {
  public:
   OpenFileLeaser(Runtime& runtime, OperationQueue& operations, const ReferenceTable& references,
@@ -23,6 +23,7 @@ class OpenFileLeaser {
 
   Runtime& runtime_;
   OperationQueue& operations_;
+  UpperCache& upper_cache_;
   size_t max_operation_count_;
   std::vector<InodeId> remaining_ids_;
   std::map<InodeId, Client::OperationId> operation_ids_;

@@ -212,6 +212,10 @@ class Operation {
   virtual Result<void> allocate_range(InodeId inode_id, uint64_t offset, uint64_t size_bytes,
                                       const AllocationOptions& options) = 0;
 
+  // Commits the earlier mutations, and succeeds once the other clients that watch these objects
+  // have their current owners and paths. It delays no recall.
+  virtual Result<void> update_watchers(std::span<const InodeId> /*inode_ids*/) { return {}; }
+
   // Tests or sets an advisory lock, whose mode is not NONE. Returns a lock that conflicts with it,
   // on any client. See Client::unlock_range.
   virtual Result<std::optional<FileLock>> lock_range(const FileLock& lock, LockAction action) = 0;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "model/watch_update.h"
 
 namespace epochfs::client {
 
@@ -18,7 +19,10 @@ std::shared_ptr<CommitWait> PendingMutations::add_mutation(Sequence sequence, Ch
                                      on_destroyed(*owner);
                                    });
   absl::btree_set<ShardId> shard_ids = std::move(changes.hot_shard_ids);
-  if (shard_ids.empty()) {
+  if (changes.watched_file_id != 0) {
+    PROBE("client.resize_waits_for_watchers");
+    shard_ids.insert(get_shard_id(changes.watched_file_id));
+  } else if (shard_ids.empty()) {
     shard_ids.insert(get_shard_id(context_.session_id));
   }
   Entry& entry = mutations_[sequence];
@@ -44,7 +48,11 @@ std::shared_ptr<CommitWait> PendingMutations::add_mutation(Sequence sequence, Ch
   for (const ShardId shard_id : shard_ids) {
     // This request changes nothing. The shard answers it after it has applied the mutation.
     proto::ShardRequest request;
-    request.mutable_relinquish();
+    proto::RelinquishRequest& relinquish = *request.mutable_relinquish();
+    if (changes.watched_file_id != 0) {
+      *relinquish.mutable_awaited_update() =
+          make_watch_update(changes.watched_file_id, proto::WatchUpdate::KIND_SIZE);
+    }
     requester_.send_request(std::move(request), {.shard_id = shard_id, .after_sequence = sequence},
                             [this, sequence](const Result<proto::ShardReply>& reply) {
                               // A failure means that the session is ending, which decides the call.
@@ -77,16 +85,18 @@ void PendingMutations::record_final_sequences(Sequence expiry_sequence,
 }
 
 void PendingMutations::run_after_replies(std::span<const KeyRange> ranges, Task task) {
-  Sequence sequence = 0;
+  absl::btree_set<Sequence> sequences;
   for (const KeyRange& range : ranges) {
     const InodeId end_id = range.end.inode_id + (range.end.position == 0 ? 0 : 1);
-    sequence = std::max(sequence, find_last_mutation({{range.begin.inode_id, 0}, {end_id, 0}}));
+    sequences_by_key_.visit_runs(
+        {{range.begin.inode_id, 0}, {end_id, 0}},
+        [&](const KeyRange&, const auto& run) { sequences.insert(run.begin(), run.end()); });
   }
-  if (sequence == 0) {
+  if (sequences.empty()) {
     task();
   } else {
     PROBE("client.invalidation_waits_for_reply");
-    delayed_tasks_.push_back({sequence, std::move(task)});
+    delayed_tasks_.push_back({std::move(sequences), std::move(task)});
   }
 }
 
@@ -158,9 +168,9 @@ void PendingMutations::remove_mutation_if_finished(Sequence sequence) {
     return;
   }
   mutations_.erase(element);
-  const Sequence first_sequence = is_empty() ? UINT64_MAX : mutations_.begin()->first;
   for (DelayedTask& delayed : std::exchange(delayed_tasks_, {})) {
-    if (delayed.sequence < first_sequence) {
+    delayed.sequences.erase(sequence);
+    if (delayed.sequences.empty()) {
       delayed.task();
     } else {
       delayed_tasks_.push_back(std::move(delayed));

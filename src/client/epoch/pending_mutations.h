@@ -43,6 +43,8 @@ class PendingMutations {
     // Those of its hot objects. A status read there does not wait for a lease, so the call
     // returns only after they have applied the mutation.
     absl::btree_set<ShardId> hot_shard_ids;
+    // A file that it resizes and that other sessions watch, or 0. The call waits for them.
+    InodeId watched_file_id = 0;
     absl::btree_set<InodeId> reserved_file_ids;  // Its files that have reserved pages.
     bool awaits_save = false;
   };
@@ -87,7 +89,7 @@ class PendingMutations {
     WaitQueue blocked_operations;
   };
   struct DelayedTask {
-    Sequence sequence = 0;
+    absl::btree_set<Sequence> sequences;  // Of the mutations for which it still waits.
     Task task;
   };
 

@@ -376,6 +376,7 @@ void LeaseAcquirer::install_grant(const Request& request, proto::AcquireReply& r
   }
   cache_.install_grant(granted, request.required, *reply.mutable_objects());
   install_snapshots(request, reply);
+  watches_.record_grant(reply);
 
   const TimePoint retry_time = context_.runtime.get_time() + kBackingRetryDelay;
   request.required.visit_runs(kAllKeys, [&](const KeyRange& range, LeaseMode mode) {

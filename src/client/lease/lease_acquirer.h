@@ -16,6 +16,7 @@
 #include "client/lease/listing_snapshots.h"
 #include "client/lease/page_resolver.h"
 #include "client/lease/status_snapshots.h"
+#include "client/lease/watch_table.h"
 #include "client/link/shard_requester.h"
 #include "client/prefetch/prefetch_planner.h"
 #include "client/working_set/working_set.h"
@@ -79,6 +80,8 @@ class LeaseAcquirer {
   }
   void record_recall(InodeId inode_id) { planner_.record_recall(inode_id); }
   [[nodiscard]] StatusSnapshots& get_snapshots() { return snapshots_; }
+  [[nodiscard]] WatchTable& get_watches() { return watches_; }
+  [[nodiscard]] const WatchTable& get_watches() const { return watches_; }
   [[nodiscard]] ListingSnapshots& get_listings() { return listings_; }
   [[nodiscard]] const WorkingSet& get_working_set() const { return working_set_; }
   [[nodiscard]] TreePrefetcher& get_prefetcher() { return prefetcher_; }
@@ -134,6 +137,7 @@ class LeaseAcquirer {
   WorkingSet working_set_;
   StatusSnapshots snapshots_;
   ListingSnapshots listings_;
+  WatchTable watches_{context_.runtime, requester_, cache_};
   std::list<Request> requests_;
   // By each object that they require, then by number.
   absl::btree_map<std::pair<InodeId, uint64_t>, const Request*> requests_by_object_;

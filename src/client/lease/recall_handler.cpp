@@ -108,7 +108,11 @@ void RecallHandler::start_ready_recalls() {
       check_delay = std::min(check_delay, delay);
     } else if (is_ready(pending)) {
       pending->is_started = true;
-      write_back_upper_cache(pending);
+      if (pending->recall.has_update()) {
+        apply_update(pending);
+      } else {
+        write_back_upper_cache(pending);
+      }
     } else {
       PROBE("client.recall_deferred");
       check_delay = std::min(check_delay, kDeferralCheckInterval);
@@ -151,6 +155,22 @@ bool RecallHandler::is_ready(RecallIterator pending) const {
     return other.is_started && !other.is_invalidated && other.shard_id == pending->shard_id &&
            are_overlapping(other.recall, pending->recall);
   });
+}
+
+void RecallHandler::apply_update(RecallIterator pending) {
+  const proto::WatchUpdate& update = pending->recall.update();
+  WatchTable& watches = session_.acquirer.get_watches();
+  if (update.kind() == proto::WatchUpdate::KIND_UNWATCHED) {
+    watches.record_unwatched_object(update.inode_id(), pending->recall.generation());
+    send_release(pending);
+    return;
+  }
+  watches.record_watch(update.inode_id());
+  if (session_.upper_cache == nullptr ||
+      !session_.upper_cache->apply_update(
+          update, lifetime_.guard_callback([this, pending] { send_release(pending); }))) {
+    send_release(pending);
+  }
 }
 
 void RecallHandler::write_back_upper_cache(RecallIterator pending) {
@@ -258,6 +278,7 @@ void RecallHandler::stop_using_leases(RecallIterator pending) {
     const std::optional<proto::StatusSnapshot> directory = find_changing_directory(recall, limit);
     session_.cache.limit_leases(range, limit.mode());
     session_.acquirer.add_barrier({range, limit.mode(), recall.generation(), sequence});
+    session_.acquirer.get_watches().record_recall(range, recall.generation());
     if (directory) {
       // Path walks use the outdated status, and a listing does not take the lease again.
       PROBE("client.directory_returned_to_writer");
@@ -331,6 +352,11 @@ void RecallHandler::send_release(RecallIterator pending) {
     if (!is_readable(limit.mode())) {
       for (const InodeId inode_id : session_.relinquisher.retain_references(get_range(limit))) {
         release.add_referenced_inode_ids(inode_id);
+      }
+      if (session_.upper_cache != nullptr) {
+        for (const InodeId inode_id : session_.upper_cache->list_watched_inodes(get_range(limit))) {
+          session_.acquirer.get_watches().start_watch(inode_id, release);
+        }
       }
     }
   }

@@ -74,6 +74,7 @@ class RecallHandler {
   // ActiveReads.
   [[nodiscard]] Duration get_recall_delay(const PendingRecall& pending) const;
   [[nodiscard]] bool is_ready(RecallIterator pending) const;
+  void apply_update(RecallIterator pending);
   void write_back_upper_cache(RecallIterator pending);
   [[nodiscard]] bool is_file_open(InodeId inode_id) const;
   [[nodiscard]] bool should_keep_status(const Inode& inode, const proto::Recall& recall) const;

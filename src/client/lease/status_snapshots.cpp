@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "model/limits.h"
-
 namespace epochfs::client {
 namespace {
 
@@ -83,26 +81,16 @@ bool StatusSnapshots::count_leased_name(InodeId directory_id) {
   return ++snapshots_.at(directory_id).leased_name_count % kMaxLeasedNameCount == 0;
 }
 
-void StatusSnapshots::read_committed_statuses(const std::vector<InodeId>& inode_ids,
-                                              const Client::StatusCallback& on_status) {
-  std::map<ShardId, proto::AcquireRequest> requests;
-  for (const InodeId inode_id : inode_ids) {
-    const ShardId shard_id = get_shard_id(inode_id);
-    if (!is_status_leased(inode_id) && !is_in_flight(committed_status_requests_[shard_id]) &&
-        std::cmp_less(requests[shard_id].committed_status_ids_size(), kMaxGrantRecordCount)) {
-      requests[shard_id].add_committed_status_ids(inode_id);
-    }
-  }
-  const auto on_grant = [this, on_status](const proto::AcquireReply& reply) {
-    for (const proto::StatusSnapshot& snapshot : reply.snapshots()) {
-      if (!is_status_leased(snapshot.inode_id())) {
-        on_status(snapshot.inode_id(), snapshot.status());
-      }
-    }
-  };
-  for (auto& [shard_id, request] : requests) {
-    committed_status_requests_[shard_id] = send_request_(shard_id, std::move(request), on_grant);
-  }
+void StatusSnapshots::read_committed_status(InodeId inode_id,
+                                            const Client::StatusCallback& on_status) {
+  proto::AcquireRequest request;
+  request.add_committed_status_ids(inode_id);
+  send_request_(get_shard_id(inode_id), std::move(request),
+                [=, this](const proto::AcquireReply& reply) {
+                  on_status(reply.snapshots().empty() || is_status_leased(inode_id)
+                                ? nullptr
+                                : &reply.snapshots(0).status());
+                });
 }
 
 bool StatusSnapshots::is_status_leased(InodeId inode_id) const {

@@ -4,9 +4,7 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <utility>
-#include <vector>
 
 #include "client/cache/object_cache.h"
 #include "client/link/shard_requester.h"
@@ -51,9 +49,8 @@ class StatusSnapshots {
   // each takes memory on the shard. Call it after install_status.
   bool count_leased_name(InodeId directory_id);
 
-  // Implements Client::read_committed_statuses.
-  void read_committed_statuses(const std::vector<InodeId>& inode_ids,
-                               const Client::StatusCallback& on_status);
+  // Implements Client::read_committed_status.
+  void read_committed_status(InodeId inode_id, const Client::StatusCallback& on_status);
 
  private:
   struct Snapshot {
@@ -74,7 +71,6 @@ class StatusSnapshots {
   const ObjectCache& cache_;
   RequestSender send_request_;
   absl::btree_map<InodeId, Snapshot> snapshots_;
-  std::map<ShardId, SharedOutcome> committed_status_requests_;  // The latest ones.
   Timer timer_;
 };
 

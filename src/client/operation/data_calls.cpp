@@ -222,6 +222,7 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   plan.update_pages(session_->grants);
   const std::array costs = {plan.get_charge()};
 
+  check.record_new_size(*inode, std::max(file_bytes, end_offset));
   Mutation mutation = begin_mutation(check, costs);
   mutation.drop_privileges(*inode, mode_bits_to_clear);
   mutation.write_data(*inode, offset, data);
@@ -300,6 +301,7 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
       {{get_shard_id(inode_id), zeroing.get_growth() + reservation, reservation.bytes}}};
   RETURN_IF_ERROR(wait_for_space(costs));
 
+  check.record_new_size(*inode, std::max(status.size_bytes(), options.keeps_size ? 0 : range.end));
   Mutation mutation = begin_mutation(check, costs);
   mutation.drop_privileges(*inode, options.mode_bits_to_clear);
   mutation.change_data(*inode);

@@ -8,6 +8,7 @@
 #include "client/operation/privileges.h"
 #include "model/executable.h"
 #include "model/limits.h"
+#include "model/watch_update.h"
 
 namespace epochfs::client {
 namespace {
@@ -59,6 +60,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
     RETURN_IF_ERROR(wait_for_space(costs));
   }
 
+  check.record_new_size(*inode, changes.size_bytes.value_or(inode->status.size_bytes()));
   Mutation mutation = begin_mutation(check, costs);
   mutation.change_status(*inode);
   if (is_access_changed) {
@@ -73,6 +75,28 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   }
   mutation.set_times(*inode, changes);
   return finish_mutation(mutation, *inode);
+}
+
+Result<void> OperationAttempt::update_watchers(std::span<const InodeId> inode_ids) {
+  RETURN_IF_ERROR(gate_.check_nothing_discarded());
+  RETURN_IF_ERROR(begin_read());
+  for (const InodeId inode_id : inode_ids.subspan(state_.update_requests.size())) {
+    proto::ShardRequest request;
+    *request.mutable_relinquish()->mutable_awaited_update() =
+        make_watch_update(inode_id, proto::WatchUpdate::KIND_ACCESS);
+    state_.update_requests.push_back(session_->requester.send_request(
+        std::move(request),
+        {.shard_id = get_shard_id(inode_id),
+         .after_sequence = session_->pipeline.get_accepted_sequence()},
+        [](const Result<proto::ShardReply>&) {}));
+  }
+  for (const SharedOutcome& request : state_.update_requests) {
+    // A failure means that the session is ending. The next one repeats the request.
+    if (!request->is_finished() || request->error) {
+      return wait_in_queue(request->waiters);
+    }
+  }
+  return {};
 }
 
 }  // namespace epochfs::client

@@ -99,6 +99,13 @@ void LeaseCheck::require_write_back(InodeId inode_id, bool is_access_changed) {
   skips_missing_leases_ = false;
 }
 
+void LeaseCheck::record_new_size(const Inode& file, uint64_t size_bytes) {
+  if (size_bytes != file.status.size_bytes() &&
+      session_.acquirer.get_watches().has_watchers(file.inode_id)) {
+    watched_file_id_ = file.inode_id;
+  }
+}
+
 void LeaseCheck::require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding) {
   const LeaseMiss miss{
       .inode_id = directory_id, .directory_id = directory_id, .is_adding_entry = is_adding};

@@ -32,6 +32,10 @@ class LeaseCheck {
   void require_write_back(InodeId inode_id, bool is_access_changed);
   // For the write-back of pages, which arrives one page at a time and has no caller to inform.
   void skip_commit_wait() { skips_commit_wait_ = true; }
+  // Makes the mutation pending if it resizes a file that another session watches.
+  void record_new_size(const Inode& file, uint64_t size_bytes);
+  // Returns that file, or 0.
+  [[nodiscard]] InodeId get_watched_file_id() const { return watched_file_id_; }
 
   // For a change to one name. It pins the directory and its ancestors.
   void require_entry_change(InodeId directory_id, const EntryName& name, bool is_adding);
@@ -42,7 +46,7 @@ class LeaseCheck {
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
   // Whether the mutation is pending (PendingMutations), so that its call waits for the commit.
   [[nodiscard]] bool must_wait_for_commit() const {
-    return changes_hot_object_ ||
+    return changes_hot_object_ || watched_file_id_ != 0 ||
            (!is_edge_backed_ && !skips_commit_wait_ && session_.pipeline.has_edges());
   }
   // Whether the call waits at least until the mutation is saved. A cut can discard a write-back
@@ -72,6 +76,7 @@ class LeaseCheck {
   LeaseNeeds& needs_;
   TimePoint start_time_;
   InodeId closed_ancestor_id_ = 0;
+  InodeId watched_file_id_ = 0;
   bool is_satisfied_ = true;
   bool is_blocked_ = false;
   bool skips_missing_leases_ = false;

@@ -29,6 +29,7 @@ Mutation::Mutation(Session& session, const LeaseCheck& check, std::span<const Sh
       time_ns_(session.context.clock.take_timestamp(start_time_)) {
   if (check.must_wait_for_save()) {
     pending_changes_ = PendingMutations::Changes{.awaits_save = !check.must_wait_for_commit()};
+    pending_changes_->watched_file_id = check.get_watched_file_id();
   }
   for (const ShardCost& cost : costs) {
     session_.grants.charge_grant(cost.shard_id, cost.space, epoch_);

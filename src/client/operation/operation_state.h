@@ -37,6 +37,7 @@ struct OperationState {
   int space_refusal_count = 0;
   std::shared_ptr<StoredLengthQuery> length_query;
   SharedOutcome usage_request;
+  std::vector<SharedOutcome> update_requests;
   std::optional<Sequence> save_sequence;
   std::shared_ptr<LockClaim> lock_claim;
   std::shared_ptr<LockWait> lock_wait;

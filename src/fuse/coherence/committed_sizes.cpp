@@ -59,9 +59,15 @@ void Coherence::poll_committed_sizes() {
     std::ranges::transform(due_ids, inodes.begin(), [](InodeId id) { return UnusedInode{id}; });
     kernel_.release_inodes(std::move(inodes));
   }
-  client_->read_committed_statuses(
-      due_ids, lifetime_.guard_callback(
-                   std::bind_front(&Coherence::apply_committed_size, this, last_sequence_)));
+  for (const InodeId inode_id : due_ids) {
+    client_->read_committed_status(
+        inode_id, lifetime_.guard_callback(
+                      [this, inode_id, sequence = last_sequence_](const proto::Status* status) {
+                        if (status != nullptr) {
+                          apply_committed_size(sequence, inode_id, *status);
+                        }
+                      }));
+  }
 }
 
 // `status` may be outdated, so the size stays unconfirmed. A page could expose its padding.
