@@ -4,18 +4,18 @@ import os
 import signal
 import subprocess
 import time
-from dataclasses import dataclass
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import pytest
 from conftest import run_cluster
-from harness import TIMEOUT_SECONDS, is_process_stopped, wait_until
-from posix_support import USER_ID, make_user_command, needs_root
+from harness import TIMEOUT_SECONDS, is_process_stopped, list_mount_points, wait_until
+from posix_support import USER_ID, make_mount_command, make_user_command, needs_root
 
 pytestmark = needs_root
 
 LEASE_SECONDS = 4
-KNOWN_NAME_CASE = "stat_of_known_name_beneath_closed_ancestor"
 PROTECTED_LINKS_PATH = Path("/proc/sys/fs/protected_hardlinks")
 HAS_PROTECTED_LINKS = os.geteuid() == 0 and int(PROTECTED_LINKS_PATH.read_text()) != 0
 
@@ -32,6 +32,7 @@ class Case:
     working_directory: str = "."
     # If set, the daemon answers the earlier requests, so that the call waits in this function.
     kernel_function: str = ""
+    is_hidden: bool = False  # The caller is outside the PID namespace of its daemon.
 
 
 def make_ancestor_case(call, change, expected="EACCES", working_directory="."):
@@ -39,6 +40,18 @@ def make_ancestor_case(call, change, expected="EACCES", working_directory="."):
     change += "; mkdir a/b/c/new || mkdir closed/b/c/new; echo secret >$(echo */b/c)/key"
     setup = "mkdir -p a/b/c; mkdir -m 700 closed; chmod 777 a/b/c"
     return Case(setup, [cached_path], call, change, expected, working_directory)
+
+
+def make_known_name_case(call, change="echo secret >a/b/c/file", is_hidden=False):
+    setup = "mkdir -p a/b/c; install -m 666 /dev/null a/b/c/file"
+    return Case(
+        setup, ["a/b/c/file"], call, f"chmod 700 a; {change}", "EACCES", is_hidden=is_hidden
+    )
+
+
+def make_bind_case(path, *arguments):
+    case = make_ancestor_case(f"bind_socket({path!r})", "chmod 700 a", *arguments)
+    return replace(case, kernel_function="create_new_")
 
 
 CASES = {
@@ -80,13 +93,13 @@ CASES = {
     "open_beneath_moved_ancestor": make_ancestor_case(
         "open('a/b/c/key').read()", "mv a/b closed", "ENOENT"
     ),
-    KNOWN_NAME_CASE: Case(
-        setup="mkdir -p a/b/c; touch a/b/c/file",
-        cached_paths=["a/b/c/file"],
-        call="request_size('a/b/c/file')",
-        change="chmod 700 a; echo secret >a/b/c/file",
-        expected="EACCES",
-    ),
+    "stat_of_known_name": make_known_name_case("request_size('a/b/c/file')"),
+    "hidden_stat_of_known_name": make_known_name_case("request_size('a/b/c/file')", is_hidden=True),
+    "hidden_truncation": make_known_name_case("os.truncate('a/b/c/file', 0)", is_hidden=True),
+    "hidden_listxattr": make_known_name_case("os.listxattr('a/b/c/file')", is_hidden=True),
+    "bind_beneath_closed_ancestor": make_bind_case("a/b/c/socket"),
+    "bind_from_beneath_closed_ancestor": make_bind_case("c/socket", "None", "a/b"),
+    "mkdir_of_later_name": make_ancestor_case("os.mkdir('a/b/c/new')", "chmod 700 a"),
     "open_from_beneath_closed_ancestor": make_ancestor_case(
         "open('c/key').read()", "chmod 700 a", "secret", working_directory="a/b"
     ),
@@ -96,7 +109,10 @@ CASES = {
 }
 
 CALLER = """
-import ctypes, errno, os, sys
+import ctypes, errno, os, socket, sys
+
+def bind_socket(path):
+    socket.socket(socket.AF_UNIX).bind(path)
 
 def exchange_entries(source_path, target_path):
     libc = ctypes.CDLL(None, use_errno=True)
@@ -152,14 +168,34 @@ def run_shell_command(directory, command):
     subprocess.run(command, shell=True, cwd=directory, check=True, timeout=TIMEOUT_SECONDS)
 
 
+@contextmanager
+def start_hidden_daemon(cluster, path):
+    """Yields the process id of a daemon that has its own PID namespace."""
+    path.mkdir()
+    command = ["unshare", "--pid", "--fork", "--kill-child", *make_mount_command(cluster, path)]
+    with subprocess.Popen([*command, "--foreground", "-o", "allow_other"]) as parent:
+        try:
+            wait_until(lambda: list_mount_points(path))
+            yield int(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text())
+        finally:
+            subprocess.run(["umount", "-ifl", path], check=True)
+
+
 @pytest.fixture(scope="module")
 def outputs(tmp_path_factory):
-    """Runs all cases together. Mount 1 is paused from before the calls until after the changes."""
+    """Runs all cases together. Their daemons are paused until after the changes."""
     options = {"servers": 1, "edges": 0, "rtt": "2ms", "lease": f"{LEASE_SECONDS}s"}
-    with run_cluster(tmp_path_factory.mktemp("cluster"), **options) as cluster:
+    hidden_mount = tmp_path_factory.mktemp("hidden") / "mount"
+    with (
+        run_cluster(tmp_path_factory.mktemp("cluster"), **options) as cluster,
+        start_hidden_daemon(cluster, hidden_mount) as hidden_process_id,
+    ):
         for name, case in CASES.items():
             run_shell_command(cluster.mounts[0] / name, case.setup)
-        callers = {name: start_caller(cluster.mounts[1] / name, CASES[name]) for name in CASES}
+        callers = {
+            name: start_caller((hidden_mount if case.is_hidden else cluster.mounts[1]) / name, case)
+            for name, case in CASES.items()
+        }
         assert all(caller.stdout.readline() for caller in callers.values())
         for caller in callers.values():
             print(file=caller.stdin, flush=True)
@@ -168,6 +204,8 @@ def outputs(tmp_path_factory):
         start_waiting_calls(callers, [name for name in CASES if CASES[name].kernel_function])
         cluster.signal_node("mount-1", signal.SIGSTOP)
         try:
+            os.kill(hidden_process_id, signal.SIGSTOP)
+            wait_until(lambda: is_process_stopped(hidden_process_id))
             wait_until(lambda: is_process_stopped(cluster.get_pid("mount-1")))
             start_waiting_calls(
                 callers, [name for name in CASES if not CASES[name].kernel_function]
@@ -176,18 +214,11 @@ def outputs(tmp_path_factory):
                 run_shell_command(cluster.mounts[0] / name, case.change)
         finally:
             cluster.signal_node("mount-1", signal.SIGCONT)
+            os.kill(hidden_process_id, signal.SIGCONT)
             cluster.heal()
         return {name: callers[name].communicate(timeout=TIMEOUT_SECONDS)[0] for name in CASES}
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if name != KNOWN_NAME_CASE])
+@pytest.mark.parametrize("name", CASES)
 def test_a_waiting_call_follows_the_change(outputs, name):
     assert outputs[name].strip() == CASES[name].expected
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="bug 33: unchecked stat")
-def test_a_waiting_stat_of_a_known_name_shows_no_later_size(outputs):
-    output = outputs[KNOWN_NAME_CASE].strip()
-    if output == "7":
-        pytest.fail("statx returned the size from after the chmod")
-    assert output == CASES[KNOWN_NAME_CASE].expected

@@ -123,6 +123,7 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     }
     RETURN_IF_ERROR(pass_fence(request, inode_id));
   }
+  end_fence_wait(request);
   if (!is_own) {
     RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, inode_id)));
     // The client shows a cancelled mutation of a reserved file before its names are invalidated.
@@ -331,6 +332,9 @@ void Coherence::record_attributes(KernelInode& inode, const client::InodeView& v
   }
   if (!view.is_status_leased && !inode.is_directory) {
     revalidated_files_.try_emplace(view.inode_id);  // No recall waits for the thread of this reply.
+  }
+  if (inode.is_directory) {
+    inodes_.get_recalled_ancestors().record_acl(view.inode_id, *view.access);
   }
   if (has_other_acl_or_owner(inode, *view.access)) {
     inode.acl_sequence = last_sequence_;

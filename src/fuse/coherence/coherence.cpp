@@ -49,6 +49,11 @@ bool Coherence::may_be_open(const KernelInode& inode) const {
   return options_.has_open_requests ? inode.open_count != 0 : !inode.is_directory;
 }
 
+bool Coherence::may_have_descriptor(InodeId inode_id) {
+  return !options_.has_open_requests || is_file_open(inode_id) ||
+         inodes_.is_directory_open(inode_id);
+}
+
 void Coherence::start_request(Request& request) {
   request.arrival_sequence = ++last_sequence_;
   replies_.erase(request.thread_id);  // The thread has applied its previous reply.
@@ -71,6 +76,7 @@ void Coherence::hold_request(Request& request) {
     return;
   }
   ++held_request_count_;
+  hold_start_times_.emplace(request.arrival_sequence, poll_clock_);
   track_request(request);
 }
 
@@ -97,6 +103,9 @@ void Coherence::finish_request(Request& request, std::errc code) {
   if (const Task close_path = std::exchange(request.close_path, nullptr)) {
     close_path();
   }
+  if (request.restarts_call || request.kind == RequestKind::kMutation) {
+    restarted_lookups_.erase(request.thread_id);
+  }
   if (request.restarts_call) {
     fence_placeholders(request);
     restarted_calls_.try_emplace(request.thread_id, kUnreadRegisters);
@@ -117,6 +126,7 @@ void Coherence::finish_request(Request& request, std::errc code) {
   if (request.kind == RequestKind::kDirectWrite && request.is_written && code != std::errc{}) {
     record_failed_write(request.file_id);
   }
+  hold_start_times_.erase(request.arrival_sequence);
   held_request_count_ -= request.is_held ? 1 : 0;
   const bool was_tracked = std::exchange(request.is_tracked, false);
   if (was_tracked) {
@@ -187,6 +197,17 @@ Result<SystemCall> Coherence::read_system_call(Request& request) {
     return poll_request(request);
   }
   return call;
+}
+
+Result<std::vector<std::string>> Coherence::read_paths(Request& request, const SystemCall& call) {
+  if (request.paths || call.kind == SystemCallKind::kUnknown) {
+    return request.paths.value_or(std::vector<std::string>());
+  }
+  kernel_.read_arguments(call, [&request, resume = make_resume_task(request)](const auto& paths) {
+    request.paths = paths;
+    resume();
+  });
+  return tl::unexpected(Error{kPostponed});
 }
 
 tl::unexpected<Error> Coherence::postpone_request(Request& request,

@@ -93,6 +93,10 @@ class Coherence final : public client::UpperCache {
   void forget_inode(InodeId inode_id, uint64_t lookup_count);
   // Postpones `request` until its thread sleeps, so the kind is never kRunning.
   Result<SystemCall> read_system_call(Request& request);
+  // Postpones `request` until the path arguments of its `call` are read. Omits unreadable ones.
+  Result<std::vector<std::string>> read_paths(Request& request, const SystemCall& call);
+  // Whether the inode may be open, other than with O_PATH.
+  [[nodiscard]] bool may_have_descriptor(InodeId inode_id);
   // Whether `request` comes from an effect of this object.
   [[nodiscard]] bool is_own_request(const Request& request) const {
     return own_call_count_ != 0 && kernel_.is_own_thread(request.thread_id);
@@ -143,6 +147,9 @@ class Coherence final : public client::UpperCache {
   // Names; see names.cpp.
   Result<EntryReply> look_up_entry(Request& request, client::Operation& operation,
                                    InodeId parent_id, std::string_view name);
+  // Returns the reply that instantiates the inode of a file handle, which has no name.
+  Result<EntryReply> look_up_inode(Request& request, client::Operation& operation,
+                                   InodeId inode_id);
   // Returns the reply to a request that has created or linked `child`.
   EntryReply make_entry(const Request& request, InodeId parent_id, std::string_view name,
                         const std::optional<client::InodeView>& child);
@@ -238,6 +245,7 @@ class Coherence final : public client::UpperCache {
     Duration fence_end_time{};         // On `poll_clock_`, when the stale dentries have timed out.
     // Threads whose next GETATTR comes from a restarted call that trusts no dentry.
     std::vector<pid_t> revalidating_thread_ids;
+    std::vector<pid_t> restarted_thread_ids;  // See wait_at_fence.
     // Each has one of the `move_count` fences, at which only its own thread waits.
     std::vector<SystemCall> repeated_calls;
 
@@ -438,6 +446,10 @@ class Coherence final : public client::UpperCache {
   // names.cpp
   void record_entry_change(const Request& request, InodeId directory_id);
   Result<void> pass_fence(Request& request, InodeId directory_id);
+  Result<void> wait_at_fence(Request& request, Activity& activity);
+  Result<bool> has_looked_up_last_name(Request& request);
+  void end_fence_wait(Request& request);
+  KernelInode& record_lookup(const client::InodeView& view);
   bool claim_restart(Request& request, const std::string& registers);
   void raise_fence(InodeId directory_id);
   void start_fence_timeout(Activity& activity) const;
@@ -621,6 +633,8 @@ class Coherence final : public client::UpperCache {
   // The files for follow_revalidations, each with the sequence since which opens wait, or 0.
   absl::flat_hash_map<InodeId, uint64_t> revalidated_files_;
   absl::flat_hash_map<pid_t, std::string> restarted_calls_;  // See claim_restart.
+  // The name in the last LOOKUP of each of those threads, and whether it was found.
+  absl::flat_hash_map<pid_t, std::pair<std::string, bool>> restarted_lookups_;
   RecalledNames recalled_names_;
   std::multimap<Key, RecalledNames::iterator> recalled_name_keys_;
   absl::flat_hash_set<InodeId> substituted_ids_;  // The inodes that have had a placeholder.
@@ -639,6 +653,8 @@ class Coherence final : public client::UpperCache {
 
   uint64_t last_sequence_ = 0;  // Numbers requests, replies, invalidations and page jobs.
   uint64_t held_request_count_ = 0;
+  // On `poll_clock_` and by arrival sequence, for those of them that wait at no fence.
+  absl::btree_map<uint64_t, Duration> hold_start_times_;
   uint32_t own_call_count_ = 0;  // Effects in progress that send requests.
   bool is_scanning_threads_ = false;
   bool is_trimming_replies_ = false;

@@ -63,6 +63,7 @@ bool InodeTable::drop_lookups(InodeId inode_id, uint64_t count) {
   }
   inodes_.erase_value(inode_id);
   aliases_.erase(inode_id);
+  recalled_ancestors_.forget_directory(inode_id);
   return true;
 }
 

@@ -145,6 +145,13 @@ class InodeTable {
   [[nodiscard]] NamesByDirectory take_evicted_names();
   void confirm_eviction(InodeId parent_id, const std::vector<std::string>& names);
 
+  // Each reports one OPENDIR or RELEASEDIR.
+  void open_directory(InodeId directory_id) { open_directory_ids_.insert(directory_id); }
+  void close_directory(InodeId directory_id) { open_directory_ids_.extract(directory_id); }
+  [[nodiscard]] bool is_directory_open(InodeId directory_id) const {
+    return open_directory_ids_.contains(directory_id);
+  }
+
   [[nodiscard]] RecalledAncestors& get_recalled_ancestors() { return recalled_ancestors_; }
   [[nodiscard]] uint64_t get_inode_count() const { return inodes_.get_value_count(); }
   [[nodiscard]] uint64_t get_name_count() const { return names_.get_name_count(); }
@@ -169,6 +176,7 @@ class InodeTable {
   NameTable names_;
   absl::flat_hash_map<InodeId, DirectoryAlias> aliases_;
   RecalledAncestors recalled_ancestors_;
+  absl::btree_multiset<InodeId> open_directory_ids_;
   Key sweep_key_;
   InodeId sweep_inode_id_ = 0;  // The sweep continues after it.
   uint32_t insertions_since_sweep_ = 0;

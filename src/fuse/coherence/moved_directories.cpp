@@ -50,15 +50,8 @@ Result<bool> Coherence::can_use_placeholder(Request& request, const SystemCall& 
       (call.may_create_entry && call.kind == SystemCallKind::kOutsidePathWalk)) {
     return call.accepts_placeholder;
   }
-  if (request.is_last_name) {
-    return *request.is_last_name;
-  }
-  kernel_.read_arguments(call, [&request, name = std::string(name),
-                                resume = make_resume_task(request)](const auto& paths) {
-    request.is_last_name = is_last_name(paths, name);
-    resume();
-  });
-  return tl::unexpected(Error{kPostponed});
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, read_paths(request, call));
+  return is_last_name(paths, name);
 }
 
 // A restarted removal or rename could not restart again for an outdated dentry; see check_dentry.

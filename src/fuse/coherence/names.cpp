@@ -5,6 +5,8 @@
 // takes no lock. So while every reply gives them no timeout, each use of the directory sends a
 // GETATTR, and postponing that GETATTR postpones the use. The directory is then fenced.
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
@@ -21,6 +23,8 @@ namespace {
 constexpr Duration kContentionDuration = std::chrono::seconds(10);
 // Covers the rounding of the kernel's timeouts.
 constexpr Duration kFenceMargin = std::chrono::seconds(1);
+// After this long, the holder of the lock that a fence needs is presumed to wait at a fence.
+constexpr Duration kFenceStallTimeout = std::chrono::seconds(1);
 // Threads that have exited leave their restarted call behind.
 constexpr size_t kCallsPerSweep = 1024;
 
@@ -41,6 +45,9 @@ Result<EntryReply> Coherence::look_up_entry(Request& request, client::Operation&
   // Another client has moved the root of this mount into a directory that was below it.
   if (child && child->inode_id == root_id_) {
     return make_error(std::errc{ELOOP}, "name={:?} is the root of the mount", name);
+  }
+  if (restarted_calls_.contains(request.thread_id)) {
+    restarted_lookups_[request.thread_id] = {std::string(name), child.has_value()};
   }
   if (child) {
     RETURN_IF_ERROR(follow_threads(request, find_unlinking_threads(request, child->inode_id)));
@@ -88,29 +95,55 @@ bool Coherence::claim_restart(Request& request, const std::string& registers) {
       return call.first != 0 && !read_thread_status(call.first);
     });
   }
+  absl::erase_if(restarted_lookups_,
+                 [this](const auto& lookup) { return !restarted_calls_.contains(lookup.first); });
   const auto [entry, is_new] = restarted_calls_.try_emplace(request.thread_id);
   request.has_claimed_restart = true;
   return std::exchange(entry->second, registers) != registers || is_new;
+}
+
+KernelInode& Coherence::record_lookup(const client::InodeView& view) {
+  KernelInode& inode =
+      inodes_.add_lookup(view.inode_id, view.access->type() == proto::FILE_TYPE_DIRECTORY);
+  if (inode.lookup_count == 1) {
+    client_->add_reference(view.inode_id);
+  }
+  record_attributes(inode, view);
+  return inode;
+}
+
+// The attributes get no timeout, because an invalidation misses an inode until it is instantiated.
+Result<EntryReply> Coherence::look_up_inode(Request& request, client::Operation& operation,
+                                            InodeId inode_id) {
+  if (kernel_.is_own_thread(request.thread_id)) {
+    return make_error(std::errc{ESTALE}, "inode_id={} needs no refresh", inode_id);
+  }
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
+  if (view.access->parent_ids().empty() && inode_id != kRootInodeId) {
+    return make_error(std::errc{ESTALE}, "inode_id={} was removed", inode_id);
+  }
+  RETURN_IF_ERROR(confirm_size(request, operation, inode_id));
+  const bool drops_pages = would_drop_pages(record_lookup(view), view);
+  record_reply(request, 0, inode_id, drops_pages);
+  return EntryReply{.child = view,
+                    .attribute_timeout = choose_attribute_timeout(request, view, Duration::zero())};
 }
 
 EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std::string_view name,
                                  const std::optional<client::InodeView>& child) {
   const Duration lease_timeout = begin_lease_timeout();
   const auto contention_end_time = contention_end_times_.find(parent_id);
-  bool is_cached = lease_timeout > Duration::zero() && !has_uncertain_access(parent_id) &&
+  // The expiry of a name can need a fence, at which a hidden holder of the lock would wait.
+  bool is_cached = lease_timeout > Duration::zero() && request.thread_id != 0 &&
+                   !has_uncertain_access(parent_id) &&
                    (contention_end_time == contention_end_times_.end() ||
                     contention_end_time->second <= runtime_.get_time());
   EntryReply reply{.child = child};
   bool has_changed = false;
   if (child) {
-    KernelInode& inode =
-        inodes_.add_lookup(child->inode_id, child->access->type() == proto::FILE_TYPE_DIRECTORY);
-    if (inode.lookup_count == 1) {
-      client_->add_reference(child->inode_id);
-    }
-    record_attributes(inode, *child);
+    KernelInode& inode = record_lookup(*child);
     // A revalidation sets its timeout without the lock of the directory, so an expiry must wait for
-    // the thread. It cannot if the thread is unknown, or may first sleep on a page of the file.
+    // the thread. It cannot if the thread may first sleep on a page of the file.
     has_changed = inode.lookup_count != 1 && would_drop_pages(inode, *child);
     // This reply may overtake an earlier one, and then applies its change.
     const bool may_apply_change =
@@ -120,8 +153,7 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
     const bool may_drop_pages =
         inode.open_count != 0 ||
         (may_apply_change && (may_be_open(inode) || may_have_pages(child->inode_id)));
-    if (request.kind == RequestKind::kOther && inode.lookup_count != 1 &&
-        (request.thread_id == 0 || may_drop_pages)) {
+    if (request.kind == RequestKind::kOther && inode.lookup_count != 1 && may_drop_pages) {
       is_cached = false;
     }
     if (is_cached && inode.lookup_count != 1 && !inode.is_directory && may_apply_change) {
@@ -139,9 +171,9 @@ EntryReply Coherence::make_entry(const Request& request, InodeId parent_id, std:
   if (request.kind == RequestKind::kMutation) {
     record_entry_change(request, parent_id);
   }
+  max_entry_timeout_ = std::max(max_entry_timeout_, lease_timeout);
   if (is_cached) {
     reply.entry_timeout = lease_timeout;
-    max_entry_timeout_ = std::max(max_entry_timeout_, reply.entry_timeout);
   }
   inodes_.record_name(parent_id, name, child ? child->inode_id : 0, is_cached);
   evict_unused_entries();
@@ -222,7 +254,7 @@ void Coherence::record_rename(const Request& request, InodeId source_parent_id,
 
 // A GETATTR for a fenced directory may also come from the holder of the lock that the expiry needs.
 // So only path walks wait. A caller that may be either is restarted, which releases the lock. If a
-// caller cannot be inspected, it waits until the stale dentries have timed out.
+// caller cannot be inspected, it waits, at most until the stale dentries have timed out.
 Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   Activity& activity = activities_.at(directory_id);
   const std::vector<SystemCall>& repeated_calls = activity.repeated_calls;
@@ -234,6 +266,7 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
   SystemCall call;
   if (!request.is_classified) {
     ASSIGN_OR_RETURN(call, read_system_call(request));
+    request.has_unknown_call = call.kind == SystemCallKind::kUnknown;
   }
   if (call.kind == SystemCallKind::kPathWalk && std::ranges::count(repeated_calls, call) != 0) {
     return postpone_request(request, activity.waiters);  // No timeout moves a dentry.
@@ -243,7 +276,7 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
     return {};
   }
   if (call.kind == SystemCallKind::kUnknown) {
-    return poll_request(request);
+    return wait_at_fence(request, activity);
   }
   const bool is_revalidating = std::erase(activity.revalidating_thread_ids, request.thread_id) != 0;
   if (call.may_hold_lock()) {
@@ -266,7 +299,58 @@ Result<void> Coherence::pass_fence(Request& request, InodeId directory_id) {
     request.has_passed_fence = true;
     return {};
   }
-  return poll_request(request);
+  return wait_at_fence(request, activity);
+}
+
+// If only requests at fences wait for long, one of them holds the lock. The restart of an unknown
+// call releases it. Each thread is restarted once, because a second ESTALE could reach the program.
+Result<void> Coherence::wait_at_fence(Request& request, Activity& activity) {
+  hold_request(request);
+  hold_start_times_.erase(request.arrival_sequence);
+  if (!request.stall_start_time ||
+      (!hold_start_times_.empty() &&
+       poll_clock_ >= hold_start_times_.begin()->second + kFenceStallTimeout / 4)) {
+    request.stall_start_time = poll_clock_;
+  }
+  if (poll_clock_ < *request.stall_start_time + kFenceStallTimeout) {
+    return poll_request(request);
+  }
+  if (!request.has_unknown_call) {
+    ASSIGN_OR_RETURN(request.has_passed_fence, has_looked_up_last_name(request));
+    request.stall_start_time = poll_clock_;
+    return request.has_passed_fence ? Result<void>() : poll_request(request);
+  }
+  if (activity.fence_count == activity.move_count) {
+    request.has_passed_fence = true;  // No name is stale.
+    return {};
+  }
+  if (std::ranges::count(activity.restarted_thread_ids, request.thread_id) != 0) {
+    return poll_request(request);
+  }
+  activity.restarted_thread_ids.push_back(request.thread_id);
+  return make_error(std::errc{ESTALE}, "thread_id={} may block a fence", request.thread_id);
+}
+
+// A restarted entry mutation looks up its last name under the lock, and then checks the directory.
+Result<bool> Coherence::has_looked_up_last_name(Request& request) {
+  if (!restarted_lookups_.contains(request.thread_id)) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const SystemCall call, read_system_call(request));
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, read_paths(request, call));
+  if (call.kind != SystemCallKind::kEntryMutation || paths.empty()) {
+    return false;
+  }
+  const auto& [name, is_found] = restarted_lookups_.at(request.thread_id);
+  const std::vector<std::string> names = absl::StrSplit(paths.back(), '/', absl::SkipEmpty());
+  const bool is_removal = call.accepts_placeholder && !call.may_create_entry;
+  return !names.empty() && names.back() == name && (call.may_rename || is_found == is_removal);
+}
+
+void Coherence::end_fence_wait(Request& request) {
+  if (std::exchange(request.stall_start_time, std::nullopt)) {
+    hold_start_times_.emplace(request.arrival_sequence, poll_clock_);
+  }
 }
 
 // The attributes of the directory must be invalid in the kernel.

@@ -3,17 +3,53 @@
 #include <algorithm>
 #include <chrono>
 
+#include "model/posix_acl.h"
+
 namespace epochfs::fuse {
 namespace {
 
 // A thread that is preempted for longer uses old permissions on a local file system too.
 constexpr Duration kMaxPreemptionDuration = std::chrono::seconds(10);
 
+void expire_records(auto& records) {
+  absl::erase_if(records, [](const auto& entry) { return entry.second.precedes_idle_time; });
+  for (auto& entry : records) {
+    entry.second.precedes_idle_time = true;
+  }
+  records.rehash(0);
+}
+
 }  // namespace
 
-void RecalledAncestors::add_directory(InodeId directory_id, const FormerState& state) {
+proto::Access RecalledAncestors::FormerState::make_access() const {
+  proto::Access access;
+  access.set_type(proto::FILE_TYPE_DIRECTORY);
+  access.set_mode(attributes.mode);
+  access.set_user_id(attributes.user_id);
+  access.set_group_id(attributes.group_id);
+  if (!acl_value.empty()) {
+    proto::ExtendedAttribute& acl = *access.add_extended_attributes();
+    acl.set_name(std::string(kAccessAclName));
+    acl.set_value(acl_value);
+  }
+  return access;
+}
+
+void RecalledAncestors::record_acl(InodeId directory_id, const proto::Access& access) {
+  if (const proto::ExtendedAttribute* acl = find_extended_attribute(access, kAccessAclName)) {
+    acl_values_[directory_id] = acl->value();
+  } else {
+    acl_values_.erase(directory_id);
+  }
+}
+
+void RecalledAncestors::add_directory(InodeId directory_id, InodeId parent_id,
+                                      const KernelAttributes& attributes, uint64_t sequence) {
+  const auto acl = acl_values_.find(directory_id);
+  const FormerState state{parent_id, attributes, acl == acl_values_.end() ? "" : acl->second};
   Directory& directory = directories_[directory_id];
   directory.check_sequences.clear();
+  directory.recall_sequence = sequence;
   directory.precedes_idle_time = false;
   if (std::ranges::count(directory.former_states, state) == 0) {
     directory.former_states.push_back(state);
@@ -28,31 +64,49 @@ std::vector<RecalledAncestors::FormerState> RecalledAncestors::list_former_state
 }
 
 void RecalledAncestors::record_idle_time(TimePoint time) {
-  if (time < idle_time_ + kMaxPreemptionDuration) {
-    return;
+  if (time >= idle_time_ + kMaxPreemptionDuration) {
+    idle_time_ = time;
+    expire_records(directories_);
+    expire_records(walks_);
   }
-  idle_time_ = time;
-  absl::erase_if(directories_, [](const auto& entry) { return entry.second.precedes_idle_time; });
-  for (auto& entry : directories_) {
-    entry.second.precedes_idle_time = true;
-  }
-  directories_.rehash(0);
 }
 
-bool RecalledAncestors::needs_check(InodeId directory_id, CallerId caller_id,
-                                    uint64_t arrival_sequence) const {
-  const auto directory = directories_.find(directory_id);
-  if (directory == directories_.end()) {
+bool RecalledAncestors::record_request(InodeId directory_id, CallerId caller_id,
+                                       uint64_t arrival_sequence) {
+  const auto entry = directories_.find(directory_id);
+  if (entry == directories_.end()) {
     return false;
   }
-  const auto check = directory->second.check_sequences.find(caller_id);
-  return check == directory->second.check_sequences.end() || arrival_sequence <= check->second;
+  Directory& directory = entry->second;
+  if (arrival_sequence <= directory.recall_sequence) {
+    directory.waiting_caller_ids.insert(caller_id);
+  }
+  const auto check = directory.check_sequences.find(caller_id);
+  return check == directory.check_sequences.end() || arrival_sequence <= check->second;
+}
+
+bool RecalledAncestors::has_waited(InodeId directory_id, CallerId caller_id) const {
+  const auto directory = directories_.find(directory_id);
+  return directory != directories_.end() &&
+         directory->second.waiting_caller_ids.contains(caller_id);
 }
 
 void RecalledAncestors::record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence) {
   if (const auto directory = directories_.find(directory_id); directory != directories_.end()) {
     directory->second.check_sequences[caller_id] = sequence;
+    directory->second.waiting_caller_ids.erase(caller_id);
   }
+}
+
+RecalledAncestors::Walk* RecalledAncestors::find_walk(CallerId caller_id) {
+  const auto walk = walks_.find(caller_id);
+  return walk == walks_.end() ? nullptr : &walk->second;
+}
+
+RecalledAncestors::Walk& RecalledAncestors::add_walk(CallerId caller_id) {
+  Walk& walk = walks_[caller_id];
+  walk.precedes_idle_time = false;
+  return walk;
 }
 
 }  // namespace epochfs::fuse

@@ -1,15 +1,20 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "base/units.h"
 #include "fuse/coherence/kernel.h"
 #include "model/identifiers.h"
+#include "model/key.h"
+#include "proto/model.pb.h"
 
 namespace epochfs::fuse {
 
@@ -23,34 +28,68 @@ class RecalledAncestors {
 
   // What a walk may have seen of a directory.
   struct FormerState {
+    [[nodiscard]] proto::Access make_access() const;
+
     InodeId parent_id = 0;  // 0 for the root.
     KernelAttributes attributes;
-    uint32_t acl_hash = 0;
+    std::string acl_value;  // Empty without an access ACL.
 
     friend bool operator==(const FormerState&, const FormerState&) = default;
   };
 
-  // Reports a recall of the access key of a directory.
-  void add_directory(InodeId directory_id, const FormerState& state);
+  // A call that was restarted. It then trusts no dentry, so its lookups show its whole walk.
+  struct Restart {
+    std::string registers;
+    std::vector<std::string> paths;
+    InodeId closed_id = 0;                      // The ancestor that caused the restart.
+    absl::flat_hash_set<InodeId> searched_ids;  // The parents of the caller's lookups since.
+    absl::flat_hash_set<InodeId> found_ids;     // The directories that those have found.
+  };
+
+  // What the earlier requests of a caller say about its walk.
+  struct Walk {
+    std::optional<Restart> restart;
+    std::optional<Key> replaced_key;  // Its last lookup there has invalidated the dentry.
+    bool precedes_idle_time = false;
+  };
+
+  // Reports the access ACL that the kernel uses for a directory, until forget_directory.
+  void record_acl(InodeId directory_id, const proto::Access& access);
+  void forget_directory(InodeId directory_id) { acl_values_.erase(directory_id); }
+
+  // Reports a recall of the access key of a directory, after the request with `sequence`.
+  void add_directory(InodeId directory_id, InodeId parent_id, const KernelAttributes& attributes,
+                     uint64_t sequence);
   [[nodiscard]] std::vector<FormerState> list_former_states(InodeId directory_id) const;
   // Reports that no request waits. A walk that starts before such a time ends soon after it, or
   // sends a request.
   void record_idle_time(TimePoint time);
   [[nodiscard]] bool is_empty() const { return directories_.empty(); }
 
-  [[nodiscard]] bool needs_check(InodeId directory_id, CallerId caller_id,
-                                 uint64_t arrival_sequence) const;
+  // Reports a request beneath the directory, and returns whether it needs a check.
+  [[nodiscard]] bool record_request(InodeId directory_id, CallerId caller_id,
+                                    uint64_t arrival_sequence);
+  // Whether a request of the caller, since its last check, was waiting during a recall.
+  [[nodiscard]] bool has_waited(InodeId directory_id, CallerId caller_id) const;
   // The requests of the caller that arrive after `sequence` need no check.
   void record_check(InodeId directory_id, CallerId caller_id, uint64_t sequence);
+
+  // Each result is valid until the next call of a non-const method.
+  [[nodiscard]] Walk* find_walk(CallerId caller_id);
+  [[nodiscard]] Walk& add_walk(CallerId caller_id);
 
  private:
   struct Directory {
     std::vector<FormerState> former_states;
     absl::flat_hash_map<CallerId, uint64_t> check_sequences;
+    absl::flat_hash_set<CallerId> waiting_caller_ids;
+    uint64_t recall_sequence = 0;
     bool precedes_idle_time = false;
   };
 
   absl::flat_hash_map<InodeId, Directory> directories_;
+  absl::flat_hash_map<CallerId, Walk> walks_;
+  absl::flat_hash_map<InodeId, std::string> acl_values_;
   TimePoint idle_time_;
 };
 

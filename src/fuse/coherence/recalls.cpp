@@ -263,8 +263,7 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
       if (has_access && inode.is_directory) {
         const std::vector<InodeId> parent_ids = inodes_.list_parent_ids(inode_id);
         inodes_.get_recalled_ancestors().add_directory(
-            inode_id,
-            {parent_ids.empty() ? 0 : parent_ids.front(), inode.reported, inode.acl_hash});
+            inode_id, parent_ids.empty() ? 0 : parent_ids.front(), inode.reported, last_sequence_);
       }
       // For chmod, chown, utimensat and the sticky bit, the kernel uses its cached owner even after
       // the attributes were invalidated. An expired name makes the path walk refresh it.

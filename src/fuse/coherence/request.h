@@ -75,7 +75,10 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool is_classified = false;
   bool has_passed_fence = false;
   bool has_claimed_restart = false;
-  std::optional<bool> is_last_name;  // Of this LOOKUP, in the paths of its call.
+  std::optional<std::vector<std::string>> paths;  // The arguments of its call.
+  // Set while it waits at a fence. Since then, on the poll clock, no other wait was long.
+  std::optional<Duration> stall_start_time;
+  bool has_unknown_call = false;  // At that fence.
   bool needs_current_status = false;
   uint8_t ignored_refresh_count = 0;
   bool has_raised_size = false;  // After its refresh was impossible.

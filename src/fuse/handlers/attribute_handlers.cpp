@@ -50,7 +50,7 @@ void handle_getattr(fuse_req_t handle, fuse_ino_t inode_id, fuse_file_info* info
                 return request.caller.check_access(*reply.inode.access, mask).has_value();
               }));
         }
-        record_walk_step(request, reply.inode, /*is_lookup=*/false);
+        record_permission_step(request, reply.inode);
         reply_with_attributes(request, reply);
         return {};
       });

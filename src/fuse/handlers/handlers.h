@@ -40,7 +40,7 @@ void disable_open_requests(fuse_lowlevel_ops& operations);
 
 // Creates an object for the caller. Of `options`, it sets the owner and the ACLs, and applies the
 // umask or the parent's default ACL to the mode.
-[[nodiscard]] Result<client::InodeView> create_object(const FuseRequest& request,
+[[nodiscard]] Result<client::InodeView> create_object(FuseRequest& request,
                                                       client::Operation& operation,
                                                       InodeId parent_id, std::string_view name,
                                                       client::CreateOptions options);

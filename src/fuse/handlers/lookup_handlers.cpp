@@ -159,12 +159,14 @@ void handle_opendir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_info* 
       [&adapter, directory_id](FuseRequest& request, client::Operation& operation) -> Result<void> {
         RETURN_IF_ERROR(recheck_open(request, operation, directory_id, R_OK));
         const fuse_file_info info{.fh = adapter.get_listing_offsets().open_handle()};
+        adapter.get_coherence().get_inodes().open_directory(directory_id);
         fuse_reply_open(request.handle, &info);
         return {};
       });
 }
 
-void handle_releasedir(fuse_req_t handle, fuse_ino_t /*directory_id*/, fuse_file_info* info) {
+void handle_releasedir(fuse_req_t handle, fuse_ino_t directory_id, fuse_file_info* info) {
+  get_adapter(handle).get_coherence().get_inodes().close_directory(directory_id);
   get_adapter(handle).get_listing_offsets().close_handle(info->fh);
   fuse_reply_err(handle, 0);
 }
@@ -178,14 +180,15 @@ void handle_lookup(fuse_req_t handle, fuse_ino_t parent_id, const char* name) {
         RETURN_IF_ERROR(
             recheck_access(request, operation, coherence.resolve_placeholder(parent_id), X_OK));
         RETURN_IF_ERROR(recheck_lookup_path(request, operation, parent_id, name));
+        const bool is_unchecked = has_unchecked_path(request, parent_id);
+        const InodeId old_child_id =
+            is_unchecked ? coherence.get_inodes().get_dentry_child(parent_id, name) : 0;
         ASSIGN_OR_RETURN(EntryReply reply,
                          coherence.look_up_entry(request, operation, parent_id, name));
-        if (reply.child) {
-          if (has_unchecked_path(request, parent_id)) {
-            reply.attribute_timeout = Duration::zero();  // The next GETATTR checks the path.
-          }
-          record_walk_step(request, *reply.child, /*is_lookup=*/true);
+        if (is_unchecked) {
+          reply.attribute_timeout = Duration::zero();  // The next GETATTR checks the path.
         }
+        record_lookup_step(request, parent_id, name, old_child_id, reply.child);
         const fuse_entry_param entry = prepare_entry_reply(request, reply);
         fuse_reply_entry(request.handle, &entry);
         return {};

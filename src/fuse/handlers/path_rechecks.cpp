@@ -1,235 +1,322 @@
 #include "fuse/handlers/path_rechecks.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <functional>
 #include <vector>
 
 #include "base/probe.h"
+#include "fuse/handlers/closed_ancestors.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/process/attribute_calls.h"
 #include "fuse/process/call_registers.h"
-#include "model/executable.h"
 
 namespace epochfs::fuse {
 namespace {
 
-RecalledAncestors::CallerId get_caller_id(const FuseRequest& request) {
-  return {request.thread_id, request.caller.get_user_id()};
+using Names = std::vector<std::string>;
+
+Coherence& get_coherence(const FuseRequest& request) {
+  return get_adapter(request.handle).get_coherence();
 }
 
-// Returns the recalled directories that the walk to `directory_id` may have passed.
-std::vector<InodeId> find_unchecked_ancestors(const FuseRequest& request, InodeId directory_id) {
-  FuseAdapter& adapter = get_adapter(request.handle);
-  RecalledAncestors& recalled = adapter.get_coherence().get_inodes().get_recalled_ancestors();
-  if (recalled.is_empty() || request.is_replayed) {
-    return {};
-  }
-  if (adapter.get_runner().get_last_held_sequence() == 0) {
-    recalled.record_idle_time(adapter.get_runtime().get_time());
-  }
-  std::vector<InodeId> ids = adapter.get_coherence().get_inodes().list_path_ids(directory_id);
-  std::erase_if(ids, [&](InodeId id) {
-    return !recalled.needs_check(id, get_caller_id(request), request.arrival_sequence);
-  });
-  return ids;
+Names split_path(const std::string& path) {
+  Names names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  std::erase(names, ".");
+  return names;
 }
 
-// Whether the caller may have passed `former`, which differs from `access`.
-bool may_have_searched(const Caller& caller, const RecalledAncestors::FormerState& former,
-                       const proto::Access& access) {
-  proto::Access old_access;
-  old_access.set_type(proto::FILE_TYPE_DIRECTORY);
-  old_access.set_mode(former.attributes.mode);
-  old_access.set_user_id(former.attributes.user_id);
-  old_access.set_group_id(former.attributes.group_id);
-  const bool may_be_tighter = (old_access.mode() & ~access.mode() & kExecuteBits) != 0 ||
-                              old_access.user_id() != access.user_id() ||
-                              old_access.group_id() != access.group_id() ||
-                              former.acl_hash != hash_acl(access);
-  if (!may_be_tighter || former.acl_hash != 0) {
-    return may_be_tighter;
-  }
-  const Result<void> result = caller.check_access(old_access, X_OK);
-  return result || result.error().code != std::errc::permission_denied;
+// Returns the names that lead from the ancestor, or from its parent, to the directory.
+Names list_passed_names(const FuseRequest& request, const PassedAncestor& ancestor,
+                        bool includes_ancestor) {
+  InodeTable& inodes = get_coherence(request).get_inodes();
+  const std::vector<InodeId> ids = inodes.list_path_ids(ancestor.directory_id);
+  const ptrdiff_t name_count =
+      std::ranges::find(ids, ancestor.ancestor_id) - ids.begin() + (includes_ancestor ? 1 : 0);
+  const Names names = split_path(inodes.find_path(ancestor.directory_id).value_or(""));
+  return {names.end() - std::min(name_count, std::ssize(names)), names.end()};
 }
 
-// Returns null for a directory that the credential cannot reach, or that was removed.
-Result<const proto::Access*> find_access(client::Operation& operation, InodeId directory_id) {
-  Result<const proto::Access*> access = operation.get_access(directory_id);
-  if (!access && access.error().code != client::kWouldBlock) {
-    return nullptr;
-  }
-  return access;
+bool contains_names(const std::vector<std::string>& paths, const Names& names) {
+  return names.empty() || std::ranges::any_of(paths, [&](const std::string& path) {
+           const Names path_names = split_path(path);
+           return !std::ranges::search(path_names, names).empty();
+         });
 }
 
-// Whether the caller may not search `parent_id` or an ancestor that `former_parent_id` lacks.
-Result<bool> is_moved_out_of_reach(const FuseRequest& request, client::Operation& operation,
-                                   InodeId former_parent_id, InodeId parent_id) {
-  const std::vector<InodeId> former_ids =
-      get_adapter(request.handle).get_coherence().get_inodes().list_path_ids(former_parent_id);
-  while (parent_id != kRootInodeId && std::ranges::count(former_ids, parent_id) == 0) {
-    ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, parent_id));
-    if (access == nullptr || access->parent_ids().empty() ||
-        !request.caller.check_access(*access, X_OK)) {
-      return true;
-    }
-    parent_id = access->parent_ids(0);
-  }
-  return false;
+bool ends_with_names(const Names& names, const Names& suffix) {
+  return suffix.size() <= names.size() &&
+         std::equal(suffix.rbegin(), suffix.rend(), names.rbegin());
 }
 
-// Whether a change of the recalled directory may have ended the caller's right to pass it.
-Result<bool> is_closed_to_caller(const FuseRequest& request, client::Operation& operation,
-                                 InodeId directory_id) {
-  if (request.caller.may_search_all_directories()) {
-    return false;
+tl::unexpected<Error> make_closed_error(std::errc code, const ClosedAncestor& closed) {
+  return make_error(code, "ancestor_id={} of directory_id={} was closed or moved",
+                    closed.ancestor_id, closed.directory_id);
+}
+
+// Succeeds if the restarted call has started beneath the ancestor. Its lookups do not show whether
+// it has ended since, and its paths do not show symlinks and mount points, so both must agree.
+Result<void> check_restarted_walk(const FuseRequest& request,
+                                  const RecalledAncestors::Restart& restart,
+                                  const ClosedAncestor& closed) {
+  const bool is_found = restart.found_ids.contains(closed.ancestor_id);
+  if (is_found && closed.is_denied &&
+      contains_names(restart.paths,
+                     list_passed_names(request, closed, /*includes_ancestor=*/true))) {
+    return make_closed_error(std::errc::permission_denied, closed);
   }
-  ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, directory_id));
-  if (access == nullptr) {
-    return true;
+  if (is_found || (!closed.is_moved && restart.searched_ids.contains(closed.ancestor_id)) ||
+      contains_names(restart.paths, list_passed_names(request, closed, closed.is_moved))) {
+    return make_closed_error(std::errc{ESTALE}, closed);
   }
-  Coherence& coherence = get_adapter(request.handle).get_coherence();
-  const bool is_denied = !request.caller.check_access(*access, X_OK);
-  const bool has_parent = directory_id != coherence.get_root_id() && directory_id != kRootInodeId &&
-                          !access->parent_ids().empty();
-  for (const RecalledAncestors::FormerState& former :
-       coherence.get_inodes().get_recalled_ancestors().list_former_states(directory_id)) {
-    bool is_closed = is_denied && may_have_searched(request.caller, former, *access);
-    if (!is_closed && has_parent) {
-      ASSIGN_OR_RETURN(is_closed, is_moved_out_of_reach(request, operation, former.parent_id,
-                                                        access->parent_ids(0)));
-    }
-    if (is_closed) {
-      return true;
+  return {};
+}
+
+// The kernel restarts a call only once, so a later closing is judged by the walk of that restart.
+Result<void> restart_walk(FuseRequest& request, const std::vector<ClosedAncestor>& ancestors) {
+  Coherence& coherence = get_coherence(request);
+  ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
+  std::optional<RecalledAncestors::Restart>& restart =
+      get_recalled_ancestors(request).add_walk(get_caller_id(request)).restart;
+  const InodeId cause_id = restart ? restart->closed_id : 0;
+  const auto is_beneath_cause = [&](const ClosedAncestor& closed) {
+    return std::ranges::count(coherence.get_inodes().list_path_ids(closed.directory_id),
+                              cause_id) != 0;
+  };
+  Result<void> result = make_closed_error(std::errc{ESTALE}, ancestors.front());
+  if (restart && !paths.empty() && restart->registers == call.registers &&
+      restart->paths == paths && std::ranges::any_of(ancestors, is_beneath_cause)) {
+    result = {};
+    for (const ClosedAncestor& closed : ancestors) {
+      if (result) {
+        result = check_restarted_walk(request, *restart, closed);
+      }
     }
   }
-  return false;
-}
-
-Result<bool> has_closed_ancestor(const FuseRequest& request, client::Operation& operation,
-                                 const std::vector<InodeId>& ancestor_ids) {
-  bool is_any_closed = false;
-  for (const InodeId ancestor_id : ancestor_ids) {
-    ASSIGN_OR_RETURN(const bool is_closed, is_closed_to_caller(request, operation, ancestor_id));
-    is_any_closed |= is_closed;
+  if (!result && result.error().code == std::errc{ESTALE}) {
+    PROBE("fuse.closed_ancestor_restarted_call");
+    restart = RecalledAncestors::Restart{call.registers, paths, ancestors.front().ancestor_id};
   }
-  return is_any_closed;
+  return result;
 }
 
-// An fstat can have the number of a stat.
-bool is_restartable(const SystemCall& call) {
+bool has_waited_during_recall(const FuseRequest& request, const PassedAncestor& ancestor) {
+  return get_recalled_ancestors(request).has_waited(ancestor.ancestor_id, get_caller_id(request));
+}
+
+// Whether the kernel restarts the call of a request for `inode_id`.
+Result<bool> is_restartable(FuseRequest& request, InodeId inode_id,
+                            const std::vector<PassedAncestor>& ancestors) {
+  if (request.is_truncation) {
+    return true;  // ftruncate names its file handle.
+  }
+  Coherence& coherence = get_coherence(request);
+  ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
+  if (call.kind == SystemCallKind::kUnknown) {
+    // It may still be the fstat of an O_PATH descriptor, so the restart needs a race.
+    return !coherence.may_have_descriptor(inode_id) &&
+           std::ranges::any_of(ancestors, [&](const PassedAncestor& ancestor) {
+             return has_waited_during_recall(request, ancestor);
+           });
+  }
+  if (call.is_stat) {  // An fstat can have the number of a stat.
+    ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
+    return !paths.empty() && !paths.front().empty();
+  }
   constexpr auto kAttributeReadNumbers =
       std::to_array<int64_t>({SYS_getxattr, SYS_lgetxattr, SYS_listxattr, SYS_llistxattr});
   const std::optional<CallRegisters> registers = parse_call_registers(call.registers);
-  return (call.is_lock_free && !call.is_stat) ||
-         parse_call_target(call.registers) == CallTarget::kPath ||
+  return call.is_lock_free || parse_call_target(call.registers) == CallTarget::kPath ||
          (registers && std::ranges::count(kAttributeReadNumbers, registers->number) != 0);
+}
+
+// Whether the LOOKUP may only revalidate a dentry. One that finds another object is followed by a
+// second LOOKUP, possibly before the FORGET of that object.
+bool may_revalidate_dentry(const FuseRequest& request, InodeId parent_id, std::string_view name) {
+  const RecalledAncestors::Walk* walk =
+      get_recalled_ancestors(request).find_walk(get_caller_id(request));
+  return get_coherence(request).get_inodes().get_dentry_child(parent_id, name) != 0 &&
+         (walk == nullptr || walk->replaced_key != Key{parent_id, get_entry_position(name)});
+}
+
+void record_check(const FuseRequest& request, InodeId ancestor_id) {
+  // A held request with the same caller id may come from another thread.
+  get_recalled_ancestors(request).record_check(
+      ancestor_id, get_caller_id(request),
+      get_adapter(request.handle).get_runner().get_last_held_sequence());
+}
+
+// The step of one hidden thread proves nothing for another. But user 0 would restart beneath each
+// directory that only its capabilities let it search.
+void record_walk_step(const FuseRequest& request, InodeId directory_id) {
+  if (request.thread_id != 0 || request.caller.is_root()) {
+    record_check(request, directory_id);
+  }
+}
+
+std::vector<PassedAncestor> find_object_ancestors(const FuseRequest& request, InodeId inode_id) {
+  if (get_recalled_ancestors(request).is_empty()) {
+    return {};
+  }
+  InodeTable& inodes = get_coherence(request).get_inodes();
+  const KernelInode* inode = inodes.find_inode(inode_id);
+  std::vector<PassedAncestor> ancestors = find_unchecked_ancestors(
+      request, inode != nullptr && inode->is_directory ? std::vector{inode_id}
+                                                       : inodes.list_parent_ids(inode_id));
+  std::erase_if(ancestors,
+                [=](const PassedAncestor& passed) { return passed.ancestor_id == inode_id; });
+  return ancestors;
+}
+
+Result<void> recheck_ancestors(FuseRequest& request, client::Operation& operation,
+                               const std::vector<PassedAncestor>& ancestors) {
+  ASSIGN_OR_RETURN(const std::vector<ClosedAncestor> closed_ancestors,
+                   find_closed_ancestors(request, operation, ancestors));
+  Result<void> result =
+      closed_ancestors.empty() ? Result<void>() : restart_walk(request, closed_ancestors);
+  if (result || result.error().code != kPostponed) {
+    for (const PassedAncestor& ancestor : ancestors) {
+      record_check(request, ancestor.ancestor_id);
+    }
+  }
+  return result;
 }
 
 }  // namespace
 
-Result<void> recheck_paths(const FuseRequest& request, client::Operation& operation,
+Result<void> recheck_paths(FuseRequest& request, client::Operation& operation,
                            absl::Span<const InodeId> directory_ids) {
-  std::vector<InodeId> checked_ids;
-  for (const InodeId directory_id : directory_ids) {
-    const std::vector<InodeId> ancestor_ids = find_unchecked_ancestors(request, directory_id);
-    checked_ids.insert(checked_ids.end(), ancestor_ids.begin(), ancestor_ids.end());
-  }
-  ASSIGN_OR_RETURN(const bool is_closed, has_closed_ancestor(request, operation, checked_ids));
-  FuseAdapter& adapter = get_adapter(request.handle);
-  for (const InodeId ancestor_id : checked_ids) {
-    // A held request with the same caller id may come from another thread.
-    adapter.get_coherence().get_inodes().get_recalled_ancestors().record_check(
-        ancestor_id, get_caller_id(request), adapter.get_runner().get_last_held_sequence());
-  }
-  if (!is_closed) {
+  return recheck_ancestors(request, operation, find_unchecked_ancestors(request, directory_ids));
+}
+
+Result<void> recheck_creation_path(FuseRequest& request, client::Operation& operation,
+                                   InodeId parent_id) {
+  std::vector<PassedAncestor> ancestors = find_unchecked_ancestors(request, {parent_id});
+  std::erase_if(ancestors, [&](const PassedAncestor& ancestor) {
+    return !has_waited_during_recall(request, ancestor);
+  });
+  ASSIGN_OR_RETURN(const std::vector<ClosedAncestor> closed_ancestors,
+                   find_closed_ancestors(request, operation, ancestors));
+  if (closed_ancestors.empty()) {
     return {};
   }
-  PROBE("fuse.closed_ancestor_restarted_call");
-  return make_error(std::errc{ESTALE}, "an ancestor of directory_id={} may have been closed",
-                    directory_ids.front());
+  Coherence& coherence = get_coherence(request);
+  ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, coherence.read_paths(request, call));
+  Names names = paths.empty() ? Names() : split_path(paths.back());
+  if (names.empty()) {
+    return make_closed_error(std::errc{ESTALE}, closed_ancestors.front());
+  }
+  names.pop_back();
+  names.erase(names.begin(), std::find(names.rbegin(), names.rend(), "..").base());
+  for (const ClosedAncestor& closed : closed_ancestors) {
+    const Names passed_names = list_passed_names(request, closed, closed.is_moved);
+    const bool has_passed = ends_with_names(names, passed_names);
+    if (has_passed || paths.back().starts_with('/') || !ends_with_names(passed_names, names)) {
+      return make_closed_error(
+          has_passed && closed.is_denied ? std::errc::permission_denied : std::errc{ESTALE},
+          closed);
+    }
+  }
+  return {};
 }
 
 // The lease can have ended since the kernel's check, even if the request has not waited here.
-Result<void> recheck_open(const FuseRequest& request, client::Operation& operation,
-                          InodeId inode_id, uint32_t mask) {
+Result<void> recheck_open(FuseRequest& request, client::Operation& operation, InodeId inode_id,
+                          uint32_t mask) {
   ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
   if (has_access_changed(request, inode_id, *access)) {
     RETURN_IF_ERROR(request.caller.check_access(*access, mask));
   }
-  InodeTable& inodes = get_adapter(request.handle).get_coherence().get_inodes();
-  return recheck_paths(request, operation, inodes.list_parent_ids(inode_id));
+  return recheck_ancestors(request, operation, find_object_ancestors(request, inode_id));
 }
 
 bool has_unchecked_path(const FuseRequest& request, InodeId directory_id) {
-  return !find_unchecked_ancestors(request, directory_id).empty() &&
+  return !find_unchecked_ancestors(request, {directory_id}).empty() &&
          !request.caller.may_search_all_directories();
 }
 
 Result<void> recheck_object_path(FuseRequest& request, client::Operation& operation,
                                  InodeId inode_id) {
-  Coherence& coherence = get_adapter(request.handle).get_coherence();
-  if (coherence.get_inodes().get_recalled_ancestors().is_empty() ||
-      coherence.is_own_request(request)) {
+  const std::vector<PassedAncestor> ancestors = find_object_ancestors(request, inode_id);
+  if (ancestors.empty() || get_coherence(request).is_own_request(request)) {
     return {};
   }
-  const std::vector<InodeId> parent_ids = coherence.get_inodes().list_parent_ids(inode_id);
-  if (std::ranges::any_of(parent_ids, std::bind_front(has_unchecked_path, std::cref(request)))) {
-    ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
-    if (!is_restartable(call)) {
+  if (!request.caller.may_search_all_directories()) {
+    ASSIGN_OR_RETURN(const bool may_restart, is_restartable(request, inode_id, ancestors));
+    if (!may_restart) {
       return {};
     }
   }
-  return recheck_paths(request, operation, parent_ids);
-}
-
-void record_walk_step(const FuseRequest& request, const client::InodeView& inode, bool is_lookup) {
-  FuseAdapter& adapter = get_adapter(request.handle);
-  RecalledAncestors& recalled = adapter.get_coherence().get_inodes().get_recalled_ancestors();
-  // The step of one hidden thread proves nothing for another. But user 0 would restart beneath each
-  // directory that only its capabilities let it search.
-  if (recalled.is_empty() || (request.thread_id == 0 && !request.caller.is_root())) {
-    return;
-  }
-  const auto has_same_parent = [&](const RecalledAncestors::FormerState& former) {
-    return std::ranges::count(inode.access->parent_ids(), former.parent_id) != 0;
-  };
-  if (is_lookup ||
-      std::ranges::all_of(recalled.list_former_states(inode.inode_id), has_same_parent)) {
-    recalled.record_check(inode.inode_id, get_caller_id(request),
-                          adapter.get_runner().get_last_held_sequence());
-  }
+  return recheck_ancestors(request, operation, ancestors);
 }
 
 // The kernel restarts no call after an error from the revalidation of a dentry, or from the last
 // name of a creation. The next request of such a call is checked instead.
 Result<void> recheck_lookup_path(FuseRequest& request, client::Operation& operation,
                                  InodeId parent_id, std::string_view name) {
-  Coherence& coherence = get_adapter(request.handle).get_coherence();
-  if (find_unchecked_ancestors(request, parent_id).empty() ||
-      coherence.get_inodes().get_dentry_child(parent_id, name) != 0) {
+  const std::vector<PassedAncestor> ancestors = find_unchecked_ancestors(request, {parent_id});
+  if (ancestors.empty() || may_revalidate_dentry(request, parent_id, name)) {
     return {};
   }
   operation.set_status_lease_optional(true);
-  if (const Result<client::InodeView> child = operation.look_up_entry(parent_id, name); !child) {
-    return child.error().code == client::kWouldBlock ? tl::unexpected(child.error())
-                                                     : Result<void>();
+  const Result<client::InodeView> child = operation.look_up_entry(parent_id, name);
+  if (!child && child.error().code != std::errc::no_such_file_or_directory) {
+    return tl::unexpected(child.error());
   }
-  ASSIGN_OR_RETURN(
-      const bool is_closed,
-      has_closed_ancestor(request, operation, find_unchecked_ancestors(request, parent_id)));
-  if (is_closed) {
-    ASSIGN_OR_RETURN(const SystemCall call, coherence.read_system_call(request));
-    if (call.accepts_placeholder && !call.is_stat) {  // Its mutation is checked instead.
+  ASSIGN_OR_RETURN(const std::vector<ClosedAncestor> closed_ancestors,
+                   find_closed_ancestors(request, operation, ancestors));
+  if (!closed_ancestors.empty()) {
+    ASSIGN_OR_RETURN(const SystemCall call, get_coherence(request).read_system_call(request));
+    if (call.may_create_entry) {
+      Result<void> result = recheck_creation_path(request, operation, parent_id);
+      return !result && result.error().code == std::errc{ESTALE} ? Result<void>() : result;
+    }
+    const bool is_entry_call = call.accepts_placeholder && !call.is_stat;
+    // Its mutation is checked instead.
+    if (child ? is_entry_call : !is_entry_call && !call.is_lock_free) {
       return {};
     }
   }
   return recheck_paths(request, operation, {parent_id});
+}
+
+void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::string_view name,
+                        InodeId old_child_id, const std::optional<client::InodeView>& child) {
+  RecalledAncestors& recalled = get_recalled_ancestors(request);
+  if (RecalledAncestors::Walk* walk = recalled.find_walk(get_caller_id(request))) {
+    walk->replaced_key.reset();
+    if (walk->restart && !walk->restart->paths.empty()) {
+      walk->restart->searched_ids.insert(parent_id);
+      if (child && child->access->type() == proto::FILE_TYPE_DIRECTORY) {
+        walk->restart->found_ids.insert(child->inode_id);
+      }
+    }
+  }
+  if (recalled.is_empty() || !child) {
+    return;
+  }
+  // The revalidation by one hidden thread could be taken for the second LOOKUP of another.
+  if (old_child_id != 0 && old_child_id != child->inode_id && request.thread_id != 0) {
+    recalled.add_walk(get_caller_id(request)).replaced_key =
+        Key{parent_id, get_entry_position(name)};
+  }
+  record_walk_step(request, child->inode_id);
+}
+
+void record_permission_step(const FuseRequest& request, const client::InodeView& inode) {
+  const RecalledAncestors& recalled = get_recalled_ancestors(request);
+  const auto has_same_parent = [&](const RecalledAncestors::FormerState& former) {
+    return std::ranges::count(inode.access->parent_ids(), former.parent_id) != 0;
+  };
+  if (!recalled.is_empty() &&
+      std::ranges::all_of(recalled.list_former_states(inode.inode_id), has_same_parent)) {
+    record_walk_step(request, inode.inode_id);
+  }
 }
 
 }  // namespace epochfs::fuse

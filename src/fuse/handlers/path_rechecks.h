@@ -2,6 +2,7 @@
 
 #include <absl/types/span.h>
 
+#include <optional>
 #include <string_view>
 
 #include "fuse/handlers/request_runner.h"
@@ -14,14 +15,20 @@
 namespace epochfs::fuse {
 
 // For a request whose call the kernel restarts. Its walk has searched `directory_ids` last.
-[[nodiscard]] Result<void> recheck_paths(const FuseRequest& request, client::Operation& operation,
+[[nodiscard]] Result<void> recheck_paths(FuseRequest& request, client::Operation& operation,
                                          absl::Span<const InodeId> directory_ids);
+// For a creation that the kernel does not restart. Its path argument decides: it fails with EACCES
+// if that has passed the ancestor, and with ESTALE if that is unknown.
+[[nodiscard]] Result<void> recheck_creation_path(FuseRequest& request, client::Operation& operation,
+                                                 InodeId parent_id);
 // For an OPEN or OPENDIR. It also repeats the check of `mask` if the permissions have changed.
-[[nodiscard]] Result<void> recheck_open(const FuseRequest& request, client::Operation& operation,
+[[nodiscard]] Result<void> recheck_open(FuseRequest& request, client::Operation& operation,
                                         InodeId inode_id, uint32_t mask);
-// Must precede the reply to a LOOKUP that has found `inode`, or to a GETATTR for it. The walk then
-// uses its present permissions.
-void record_walk_step(const FuseRequest& request, const client::InodeView& inode, bool is_lookup);
+// They must precede the reply to a LOOKUP and to a GETATTR. The walk then uses the present
+// permissions of that inode. `old_child_id` is that of the dentry before the LOOKUP.
+void record_lookup_step(const FuseRequest& request, InodeId parent_id, std::string_view name,
+                        InodeId old_child_id, const std::optional<client::InodeView>& child);
+void record_permission_step(const FuseRequest& request, const client::InodeView& inode);
 // Whether the walk to `directory_id` may have passed a directory that was recalled since.
 [[nodiscard]] bool has_unchecked_path(const FuseRequest& request, InodeId directory_id);
 // For a request on an inode that may instead come from a descriptor.

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <cstddef>
 
 #include "fuse/process/call_registers.h"
 #include "fuse/process/entry_calls.h"
@@ -24,6 +26,9 @@ struct PathArgument {
 
 std::vector<PathArgument> find_path_arguments(const CallRegisters& call) {
   const auto& values = call.arguments;
+  if (call.number == SYS_bind) {
+    return {PathArgument{values[1] + offsetof(sockaddr_un, sun_path)}};
+  }
   const bool has_descriptor = values[0] < kMinAddress || static_cast<int>(values[0]) == AT_FDCWD;
   const EntryCall* entry_call = find_entry_call(call.number);
   if (entry_call == nullptr) {

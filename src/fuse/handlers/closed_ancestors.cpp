@@ -1,0 +1,128 @@
+#include "fuse/handlers/closed_ancestors.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "fuse/handlers/handlers.h"
+#include "model/access_comparison.h"
+
+namespace epochfs::fuse {
+namespace {
+
+bool is_search_denied(const Caller& caller, const proto::Access& access) {
+  const Result<void> result = caller.check_access(access, X_OK);
+  return !result && result.error().code == std::errc::permission_denied;
+}
+
+bool may_have_lost_search(const Caller& caller, const proto::Access& former,
+                          const proto::Access& access) {
+  return !caller.check_access(access, X_OK) && !is_search_denied(caller, former) &&
+         grants_to_more_users(former, access, X_OK);
+}
+
+// Returns null for a directory that the credential cannot reach, or that was removed.
+Result<const proto::Access*> find_access(client::Operation& operation, InodeId directory_id) {
+  Result<const proto::Access*> access = operation.get_access(directory_id);
+  if (!access && access.error().code != client::kWouldBlock) {
+    return nullptr;
+  }
+  return access;
+}
+
+// Whether the caller may not search `parent_id` or an ancestor that `former_parent_id` lacks.
+Result<bool> is_moved_out_of_reach(const FuseRequest& request, client::Operation& operation,
+                                   InodeId former_parent_id, InodeId parent_id) {
+  const std::vector<InodeId> former_ids =
+      get_adapter(request.handle).get_coherence().get_inodes().list_path_ids(former_parent_id);
+  while (parent_id != kRootInodeId && std::ranges::count(former_ids, parent_id) == 0) {
+    ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, parent_id));
+    if (access == nullptr || access->parent_ids().empty() ||
+        !request.caller.check_access(*access, X_OK)) {
+      return true;
+    }
+    parent_id = access->parent_ids(0);
+  }
+  return false;
+}
+
+Result<std::optional<ClosedAncestor>> find_closing_change(const FuseRequest& request,
+                                                          client::Operation& operation,
+                                                          const PassedAncestor& ancestor) {
+  const InodeId ancestor_id = ancestor.ancestor_id;
+  ASSIGN_OR_RETURN(const proto::Access* access, find_access(operation, ancestor_id));
+  if (access == nullptr) {
+    return ClosedAncestor{ancestor};
+  }
+  const bool has_parent =
+      ancestor_id != get_adapter(request.handle).get_coherence().get_root_id() &&
+      ancestor_id != kRootInodeId && !access->parent_ids().empty();
+  std::optional<ClosedAncestor> closed;
+  for (const RecalledAncestors::FormerState& former :
+       get_recalled_ancestors(request).list_former_states(ancestor_id)) {
+    const bool has_moved = has_parent && former.parent_id != access->parent_ids(0);
+    if (may_have_lost_search(request.caller, former.make_access(), *access)) {
+      return ClosedAncestor{ancestor, /*is_moved=*/false,
+                            !has_moved && is_search_denied(request.caller, *access)};
+    }
+    if (has_moved && !closed) {
+      ASSIGN_OR_RETURN(
+          const bool is_unreachable,
+          is_moved_out_of_reach(request, operation, former.parent_id, access->parent_ids(0)));
+      if (is_unreachable) {
+        closed = ClosedAncestor{ancestor, /*is_moved=*/true};
+      }
+    }
+  }
+  return closed;
+}
+
+}  // namespace
+
+RecalledAncestors& get_recalled_ancestors(const FuseRequest& request) {
+  return get_adapter(request.handle).get_coherence().get_inodes().get_recalled_ancestors();
+}
+
+RecalledAncestors::CallerId get_caller_id(const FuseRequest& request) {
+  return {request.thread_id, request.caller.get_user_id()};
+}
+
+std::vector<PassedAncestor> find_unchecked_ancestors(const FuseRequest& request,
+                                                     absl::Span<const InodeId> directory_ids) {
+  RecalledAncestors& recalled = get_recalled_ancestors(request);
+  if (recalled.is_empty() || request.is_replayed) {
+    return {};
+  }
+  FuseAdapter& adapter = get_adapter(request.handle);
+  if (adapter.get_runner().get_last_held_sequence() == 0) {
+    recalled.record_idle_time(adapter.get_runtime().get_time());
+  }
+  std::vector<PassedAncestor> ancestors;
+  for (const InodeId directory_id : directory_ids) {
+    for (const InodeId id : adapter.get_coherence().get_inodes().list_path_ids(directory_id)) {
+      if (recalled.record_request(id, get_caller_id(request), request.arrival_sequence)) {
+        ancestors.push_back({id, directory_id});
+      }
+    }
+  }
+  return ancestors;
+}
+
+Result<std::vector<ClosedAncestor>> find_closed_ancestors(
+    const FuseRequest& request, client::Operation& operation,
+    const std::vector<PassedAncestor>& ancestors) {
+  std::vector<ClosedAncestor> closed_ancestors;
+  if (ancestors.empty() || request.caller.may_search_all_directories()) {
+    return closed_ancestors;
+  }
+  for (const PassedAncestor& ancestor : ancestors) {
+    ASSIGN_OR_RETURN(const std::optional<ClosedAncestor> closed,
+                     find_closing_change(request, operation, ancestor));
+    if (closed) {
+      closed_ancestors.push_back(*closed);
+    }
+  }
+  return closed_ancestors;
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/types/span.h>
+
+#include <vector>
+
+#include "fuse/handlers/request_runner.h"
+
+namespace epochfs::fuse {
+
+// A recalled directory that the walk to `directory_id` may have passed.
+struct PassedAncestor {
+  InodeId ancestor_id = 0;
+  InodeId directory_id = 0;
+};
+
+// One whose change may have ended the caller's right to pass it.
+struct ClosedAncestor : PassedAncestor {
+  bool is_moved = false;   // The caller may search it, but may not reach its new location.
+  bool is_denied = false;  // It has kept its parent, and the caller certainly may not search it.
+};
+
+[[nodiscard]] RecalledAncestors& get_recalled_ancestors(const FuseRequest& request);
+[[nodiscard]] RecalledAncestors::CallerId get_caller_id(const FuseRequest& request);
+
+// Includes `directory_ids` themselves.
+[[nodiscard]] std::vector<PassedAncestor> find_unchecked_ancestors(
+    const FuseRequest& request, absl::Span<const InodeId> directory_ids);
+// Needs the lease on each of `ancestors`.
+[[nodiscard]] Result<std::vector<ClosedAncestor>> find_closed_ancestors(
+    const FuseRequest& request, client::Operation& operation,
+    const std::vector<PassedAncestor>& ancestors);
+
+}  // namespace epochfs::fuse
