@@ -14,7 +14,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import wait_until
 from posix_support import make_user_command, needs_root
 
 
@@ -64,7 +63,7 @@ def test_copy_continues_past_the_old_size(directories, mode):
 
 @pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range, copy_with_splice])
 def test_copy_from_the_old_end_finds_a_committed_extension(start_cluster, copy):
-    # On a shared cluster, recall_count would include prefetches of other tests' directories.
+    # On a shared cluster, request_count would include prefetches of other tests' directories.
     cluster = start_cluster(rtt="10ms")
     directories = cluster.mounts
     (directories[0] / "file").write_bytes(b"old")
@@ -78,28 +77,22 @@ def test_copy_from_the_old_end_finds_a_committed_extension(start_cluster, copy):
 
         assert source.read() == b"old"
         writer.write(b"new")
-        cluster.flush(0)
-        recall_count = cluster.get_status(0)["leases"]["recall_count"]
-        wait_until(lambda: count_unread_bytes() == 3)
-        assert cluster.get_status(0)["leases"]["recall_count"] == recall_count
+        assert count_unread_bytes() == 3
+        request_count = cluster.get_status(0)["leases"]["request_count"]
         writer.write(b"er")
+        assert count_unread_bytes() == 5
+        assert cluster.get_status(0)["leases"]["request_count"] == request_count
         assert copy_to_end(copy, source, directories[1] / "copy", 3) == b"newer"
 
 
-def test_an_idle_recalled_file_is_polled_less_often(start_cluster):
+def test_an_idle_recalled_file_causes_no_request(start_cluster):
     cluster = start_cluster(servers=1, edges=0, rtt="1ms")
     (cluster.mounts[0] / "file").write_bytes(b"old")
-
-    def get_poll_count():
-        return cluster.get_status(1)["probes"].get("fuse.size_polled", 0)
-
     with open(cluster.mounts[1] / "file", "rb"):
         (cluster.mounts[0] / "file").write_bytes(b"newer")
-        wait_until(lambda: get_poll_count() >= 16)
-        start_time = time.monotonic()
-        start_count = get_poll_count()
-        wait_until(lambda: get_poll_count() >= start_count + 3)
-        assert time.monotonic() - start_time > 3.5  # Two periods of 2 s.
+        request_count = cluster.get_status(1)["leases"]["request_count"]
+        time.sleep(2.5)
+        assert cluster.get_status(1)["leases"]["request_count"] == request_count
 
 
 def test_open_file_has_the_size_that_another_mount_set(directories):

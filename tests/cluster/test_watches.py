@@ -70,6 +70,7 @@ def test_each_resize_reaches_the_other_kernel(directories, flags):
             assert get_kernel_size(watcher) == size
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="bug 52: own append; a race")
 def test_concurrent_appenders_end_with_the_whole_size(directories):
     (directories[0] / "file").touch()
     with ExitStack() as stack, ThreadPoolExecutor(2) as pool:

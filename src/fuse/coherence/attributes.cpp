@@ -116,6 +116,9 @@ Result<AttributeReply> Coherence::get_attributes(Request& request, client::Opera
     return get_placeholder_attributes(operation, inode_id);
   }
   const bool is_own = is_own_request(request);
+  if (const auto reply = is_own ? make_shrink_reply(request, operation, inode_id) : std::nullopt) {
+    return *reply;
+  }
   if (Activity* activity = find_activity(inode_id); activity != nullptr && !is_own) {
     // A GETATTR with a file handle precedes each read from the page cache.
     if (has_file_handle && activity->blocks_reads()) {
@@ -184,6 +187,10 @@ Result<client::InodeView> Coherence::set_attributes(Request& request, client::Op
                                                     const client::AttributeChanges& changes) {
   compare_attributes(operation, inode_id);
   Result<client::InodeView> result = operation.set_attributes(inode_id, changes);
+  if ((changes.user_id || changes.group_id) &&
+      (result || operation.get_pending_mutation() != nullptr)) {
+    record_watchers(request, inode_id);
+  }
   if (request.is_truncation && changes.size_bytes &&
       (result || operation.get_pending_mutation() != nullptr)) {
     track_locked_resize(request, *changes.size_bytes);

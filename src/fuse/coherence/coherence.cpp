@@ -33,7 +33,14 @@ Coherence::Coherence(Runtime& runtime, Kernel& kernel, const CoherenceOptions& o
 
 void Coherence::attach_client(client::Client& client, ResumeCallback resume_request) {
   client_ = &client;
-  resume_request_ = std::move(resume_request);
+  resume_request_ = [this, resume_request = std::move(resume_request)](
+                        const RequestPointer& request, std::errc code) {
+    if (request->is_access_update) {
+      run_access_update(std::static_pointer_cast<AccessUpdate>(request));
+    } else {
+      resume_request(request, code);
+    }
+  };
   client.add_reference(kRootInodeId);
 }
 
@@ -128,6 +135,7 @@ void Coherence::finish_request(Request& request, std::errc code) {
   }
   hold_start_times_.erase(request.arrival_sequence);
   held_request_count_ -= request.is_held ? 1 : 0;
+  watcher_wait_count_ -= request.waits_for_watchers ? 1 : 0;
   const bool was_tracked = std::exchange(request.is_tracked, false);
   if (was_tracked) {
     std::erase(activities_.at(request.file_id).held_requests, request.shared_from_this());
@@ -179,6 +187,7 @@ void Coherence::forget_inode(InodeId inode_id, uint64_t lookup_count) {
     recent_fills_.erase(inode_id);
     revalidated_files_.erase(inode_id);
     substituted_ids_.erase(inode_id);
+    client_->stop_watch(inode_id);
     client_->drop_references(inode_id, 1);
   } else if (KernelInode* inode = inodes_.find_inode(inode_id); inode && inode_id != kRootInodeId) {
     // A reply that is not applied yet can instantiate the inode again, with attributes from before

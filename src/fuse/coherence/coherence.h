@@ -19,6 +19,7 @@
 
 #include "base/lifetime.h"
 #include "client/client.h"
+#include "fuse/coherence/access_update.h"
 #include "fuse/coherence/inode_table.h"
 #include "fuse/coherence/kernel.h"
 #include "fuse/coherence/request.h"
@@ -111,6 +112,15 @@ class Coherence final : public client::UpperCache {
   // Invalidates everything that the kernel caches, while the session may continue.
   void drop_all_caches();
 
+  // Watches; see watches.cpp.
+  [[nodiscard]] std::vector<InodeId> list_watched_inodes(const KeyRange& range) override;
+  bool apply_update(const proto::WatchUpdate& update, const Task& on_done) override;
+  // Adds the inode to `request.watched_ids` if another client watches it. Call it in the attempt
+  // that changes its owner or path.
+  void record_watchers(Request& request, InodeId inode_id);
+  // Reports that the reply to an applied mutation waits for those clients.
+  void start_watcher_wait(Request& request, const NamesByDirectory& changed_names);
+
   // Attributes; see attributes.cpp.
   Result<AttributeReply> get_attributes(Request& request, client::Operation& operation,
                                         InodeId inode_id, bool has_file_handle);
@@ -173,7 +183,7 @@ class Coherence final : public client::UpperCache {
 
   // Open files; see opens.cpp, reads.cpp and writes.cpp. `flags` are those of open(2).
   // For a writable handle, it must succeed before a truncation and open_file, in the same attempt.
-  Result<void> prepare_open(Request& request, const client::Operation& operation, InodeId inode_id,
+  Result<void> prepare_open(Request& request, client::Operation& operation, InodeId inode_id,
                             int flags);
   // Fails with ESTALE, which makes the kernel repeat the call. Succeeds if that restart is used up.
   Result<void> restart_truncating_open(Request& request, InodeId inode_id);
@@ -226,6 +236,7 @@ class Coherence final : public client::UpperCache {
     bool is_refreshing = false;
     bool is_refresh_answered = false;  // The refresh then waits for no lease.
     uint32_t refresh_call_count = 0;   // The refreshes whose system call may not have returned.
+    std::shared_ptr<proto::Object> shrunk_file;  // Answers the refresh; see start_shrink.
     bool is_raising_size = false;
     bool has_raised_size = false;  // The last refresh began with raise_size.
 
@@ -438,10 +449,30 @@ class Coherence final : public client::UpperCache {
                       const KernelAttributes& expected,
                       const std::optional<KernelAttributes>& attributes);
 
-  // committed_sizes.cpp
-  void follow_committed_size(InodeId inode_id);
-  void poll_committed_sizes();
-  void apply_committed_size(uint64_t poll_sequence, InodeId inode_id, const proto::Status& status);
+  // watches.cpp
+  [[nodiscard]] bool needs_watch(InodeId inode_id);
+  [[nodiscard]] TimePoint get_update_deadline() const;
+  void update_access(InodeId inode_id, const Task& on_done);
+  void run_access_update(const std::shared_ptr<AccessUpdate>& update);
+  Result<void> advance_access_update(AccessUpdate& update, client::Operation& operation);
+  void poll_access_update(const std::shared_ptr<AccessUpdate>& update);
+  void answer_access_update(AccessUpdate& update);
+
+  // watched_sizes.cpp
+  void update_size(InodeId inode_id, const Task& on_done);
+  void apply_committed_size(InodeId inode_id, uint64_t read_sequence, const Task& on_done,
+                            const proto::Status* status);
+  void start_shrink(InodeId inode_id, const proto::Status& status, const Task& on_done);
+  void poll_shrink(const std::shared_ptr<proto::Object>& file, TimePoint stall_time,
+                   TimePoint deadline, const Task& on_done);
+  std::optional<AttributeReply> make_shrink_reply(const Request& request,
+                                                  client::Operation& operation, InodeId inode_id);
+
+  // watched_paths.cpp
+  Result<void> update_path(AccessUpdate& update, client::Operation& operation);
+  Result<std::string> find_current_path(AccessUpdate& update, client::Operation& operation);
+  Result<std::string> find_current_name(AccessUpdate& update, client::Operation& operation,
+                                        InodeId parent_id, InodeId directory_id);
 
   // names.cpp
   void record_entry_change(const Request& request, InodeId directory_id);
@@ -504,6 +535,8 @@ class Coherence final : public client::UpperCache {
   // truncations.cpp
   Result<void> prepare_truncation(Request& request, client::Operation& operation,
                                   KernelInode& inode, uint64_t size_bytes);
+  Result<void> raise_outdated_size(Request& request, client::Operation& operation, InodeId inode_id,
+                                   uint64_t max_size_bytes);
   Result<void> prepare_last_fill(client::Operation& operation, InodeId inode_id,
                                  uint64_t size_bytes);
 
@@ -620,9 +653,6 @@ class Coherence final : public client::UpperCache {
   absl::flat_hash_map<InodeId, AppendState> append_states_;
   std::multimap<InodeId, ByteRange> unzeroed_ranges_;  // See fill_during_punch.
   uint64_t mapped_file_count_ = 0;                     // The inodes with `may_be_mapped`.
-  // The files that were open when their status was recalled, with `size_poll_count_` at that time.
-  absl::btree_map<InodeId, uint64_t> unleased_files_;
-  uint64_t size_poll_count_ = 0;
   absl::btree_multiset<InodeId> moving_directory_ids_;
   std::vector<Task> move_callbacks_;  // Run when the next of those has moved.
   uint64_t moving_lookup_count_ = 0;  // LOOKUP replies that named one of those.
@@ -653,6 +683,7 @@ class Coherence final : public client::UpperCache {
 
   uint64_t last_sequence_ = 0;  // Numbers requests, replies, invalidations and page jobs.
   uint64_t held_request_count_ = 0;
+  uint32_t watcher_wait_count_ = 0;  // The requests with `waits_for_watchers`.
   // On `poll_clock_` and by arrival sequence, for those of them that wait at no fence.
   absl::btree_map<uint64_t, Duration> hold_start_times_;
   uint32_t own_call_count_ = 0;  // Effects in progress that send requests.
@@ -664,7 +695,6 @@ class Coherence final : public client::UpperCache {
   Duration poll_clock_{};  // Advances only with the polls, so never faster than the kernel's clock.
   Timer poll_timer_;
   Timer lease_timer_;
-  Timer size_timer_{runtime_};
   Lifetime lifetime_;
 };
 

@@ -25,7 +25,7 @@ OpenMode Coherence::choose_open_mode(int flags) const {
 }
 
 // The first mappable handle must not reach the pages that were filled without a reservation.
-Result<void> Coherence::prepare_open(Request& request, const client::Operation& operation,
+Result<void> Coherence::prepare_open(Request& request, client::Operation& operation,
                                      InodeId inode_id, int flags) {
   const KernelInode* inode = inodes_.find_inode(inode_id);
   if (inode == nullptr || operation.get_pending_mutation() != nullptr) {
@@ -37,6 +37,10 @@ Result<void> Coherence::prepare_open(Request& request, const client::Operation& 
   // truncates with a SETATTR.
   if (truncates) {
     RETURN_IF_ERROR(restart_truncating_open(request, inode_id));
+  }
+  // A recall since the permission check has started no watch.
+  if (inode->open_count == 0) {
+    RETURN_IF_ERROR(raise_outdated_size(request, operation, inode_id, UINT64_MAX));
   }
   const bool is_first_mappable = inode->mappable_count == 0 && choose_open_mode(flags).is_mappable;
   // A refresh that has already started has not acquired the lease that the fills will need.
@@ -144,6 +148,7 @@ void Coherence::close_file(InodeId inode_id, const OpenMode& mode) {
   if (--inode->open_count != 0) {
     return;
   }
+  client_->stop_watch(inode_id);
   inode->has_extending_write = false;
   end_locked_resize(inode_id);
   if (std::exchange(inode->has_recalled_name, false)) {

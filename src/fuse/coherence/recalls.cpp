@@ -274,7 +274,6 @@ void Coherence::start_invalidation(const std::vector<KeyRange>& ranges, Task on_
         inode.is_size_confirmed = inode.has_extending_write = false;
       }
       if (has_status && may_be_open(inode)) {
-        follow_committed_size(inode_id);
         watch_locked_resize(inode_id);  // No drain precedes the end of a session.
       }
       if (has_status && may_have_pages(inode_id)) {

@@ -72,6 +72,9 @@ struct Request : RequestArguments, std::enable_shared_from_this<Request> {
   bool has_lost_reservation = false;  // Write-backs of its file fail until its pages are dropped.
   bool follows_lookups = false;       // Until this change is answered, its inode gets no timeout.
   std::optional<DataChange> data_change;  // Of the call that this GETXATTR announces.
+  std::vector<InodeId> watched_ids;  // Other clients must get its change of these before the reply.
+  bool waits_for_watchers = false;
+  bool is_access_update = false;  // It is an AccessUpdate, and does not come from the kernel.
   bool is_classified = false;
   bool has_passed_fence = false;
   bool has_claimed_restart = false;

@@ -43,12 +43,21 @@ Result<void> Coherence::prepare_truncation(Request& request, client::Operation& 
   }
   RETURN_IF_ERROR(prepare_extension(request, operation, inode_id, size_bytes));
   RETURN_IF_ERROR(prepare_last_fill(operation, inode_id, /*size_bytes=*/0));
-  if (size_bytes <= inode.min_size_bytes) {
-    return {};
+  return size_bytes <= inode.min_size_bytes
+             ? Result<void>()
+             : raise_outdated_size(request, operation, inode_id, size_bytes);
+}
+
+// Succeeds once the file is leased, and the kernel's size covers it up to `max_size_bytes`.
+Result<void> Coherence::raise_outdated_size(Request& request, client::Operation& operation,
+                                            InodeId inode_id, uint64_t max_size_bytes) {
+  if (is_raising_size(inode_id)) {
+    return postpone_request(request, activities_.at(inode_id).waiters);
   }
+  KernelInode& inode = *inodes_.find_inode(inode_id);
   ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
   record_size(inode, view.get_size_bytes());
-  const uint64_t kept_bytes = std::min(size_bytes, view.get_size_bytes());
+  const uint64_t kept_bytes = std::min(max_size_bytes, view.get_size_bytes());
   if (inode.is_size_confirmed || kept_bytes <= request.refreshed_size_bytes) {
     return {};
   }

@@ -11,6 +11,7 @@
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/handlers/path_rechecks.h"
+#include "fuse/handlers/watcher_waits.h"
 #include "model/limits.h"
 #include "model/posix_acl.h"
 
@@ -99,6 +100,19 @@ Result<bool> check_empty_change(FuseRequest& request, const proto::Access& acces
          (call.kind == SystemCallKind::kUnknown && request.caller.is_owner(access));
 }
 
+Result<void> reply_to_earlier_setattr(InodeId inode_id, bool is_saved, FuseRequest& request,
+                                      client::Operation& operation) {
+  Coherence& coherence = get_adapter(request.handle).get_coherence();
+  RETURN_IF_ERROR(coherence.prepare_setattr(request, operation, inode_id, std::nullopt));
+  ASSIGN_OR_RETURN(const client::InodeView inode, operation.get_access_attributes(inode_id));
+  if (!is_saved) {
+    RETURN_IF_ERROR(save_descriptor_change(
+        request, inode, std::bind_front(reply_to_earlier_setattr, inode_id, /*is_saved=*/true)));
+  }
+  reply_with_attributes(request, coherence.make_setattr_reply(request, inode));
+  return {};
+}
+
 Result<void> set_attributes(FuseRequest& request, client::Operation& operation, InodeId inode_id,
                             client::AttributeChanges changes, int field_mask,
                             std::optional<uint64_t> file_handle) {
@@ -148,14 +162,10 @@ Result<void> set_attributes(FuseRequest& request, client::Operation& operation, 
   ASSIGN_OR_RETURN(const client::InodeView inode,
                    coherence.set_attributes(request, operation, inode_id, changes));
   if (!changes.size_bytes) {
+    RETURN_IF_ERROR(wait_for_watchers(
+        request, {}, std::bind_front(reply_to_earlier_setattr, inode_id, /*is_saved=*/false)));
     RETURN_IF_ERROR(save_descriptor_change(
-        request, inode,
-        [&coherence, inode_id](FuseRequest& saved, client::Operation& next) -> Result<void> {
-          RETURN_IF_ERROR(coherence.prepare_setattr(saved, next, inode_id, std::nullopt));
-          return next.get_access_attributes(inode_id).map([&](const client::InodeView& view) {
-            reply_with_attributes(saved, coherence.make_setattr_reply(saved, view));
-          });
-        }));
+        request, inode, std::bind_front(reply_to_earlier_setattr, inode_id, /*is_saved=*/true)));
   }
   reply_with_attributes(request, coherence.make_setattr_reply(request, inode));
   return {};

@@ -10,6 +10,7 @@
 #include "fuse/handlers/descriptor_changes.h"
 #include "fuse/handlers/handlers.h"
 #include "fuse/handlers/path_rechecks.h"
+#include "fuse/handlers/watcher_waits.h"
 #include "model/limits.h"
 #include "model/range_map.h"
 
@@ -40,6 +41,9 @@ Result<void> recheck_entry(FuseRequest& request, client::Operation& operation,
     return {};
   }
   const proto::Access& child = *entry.child->access;
+  if (entry.new_parent_id != 0 && child.type() == proto::FILE_TYPE_DIRECTORY) {
+    coherence.record_watchers(request, entry.child->inode_id);
+  }
   const bool has_changed = is_replaced || has_access_changed(request, entry.child->inode_id, child);
   ASSIGN_OR_RETURN(const proto::Access* parent, operation.get_access(entry.parent_id));
   if (has_changed || has_access_changed(request, entry.parent_id, *parent)) {
@@ -169,9 +173,15 @@ Result<void> rename_entry(FuseRequest& request, client::Operation& operation,
   RETURN_IF_ERROR(coherence.prepare_removal(request, operation, target.parent_id, target.name));
   RETURN_IF_ERROR(
       operation.rename_entry(source.parent_id, source.name, target.parent_id, target.name, mode));
-  coherence.record_rename(request, source.parent_id, source.name, target.parent_id, target.name,
-                          mode == client::RenameMode::kExchange);
-  return reply_with_success(request);
+  const FuseRequest::Body reply = [=, &coherence](FuseRequest& current, client::Operation&) {
+    coherence.record_rename(current, source.parent_id, source.name, target.parent_id, target.name,
+                            mode == client::RenameMode::kExchange);
+    return reply_with_success(current);
+  };
+  NamesByDirectory names{{source.parent_id, {source.name}}};
+  names[target.parent_id].push_back(target.name);
+  RETURN_IF_ERROR(wait_for_watchers(request, names, reply));
+  return reply(request, operation);
 }
 
 void handle_rename(fuse_req_t handle, fuse_ino_t source_parent_id, const char* source_name,

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "fuse/coherence/request.h"
+
+namespace epochfs::fuse {
+
+// Makes the kernel's copy of a watched object current. It waits like a request of the kernel.
+struct AccessUpdate : Request {
+  struct NameSearch {
+    std::string name;            // Empty while the parent is being listed.
+    uint64_t next_position = 0;  // Of that listing.
+  };
+
+  AccessUpdate() { is_access_update = true; }
+
+  InodeId inode_id = 0;
+  Task on_done;        // Null once it has been scheduled.
+  TimePoint deadline;  // `on_done` runs then even if the update is incomplete.
+  std::map<std::pair<InodeId, InodeId>, NameSearch> name_searches;  // By parent and child.
+  std::string last_path;                                            // The daemon has looked it up.
+  bool is_walking = false;
+  bool is_path_current = false;
+};
+
+}  // namespace epochfs::fuse

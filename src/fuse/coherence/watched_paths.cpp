@@ -1,0 +1,93 @@
+// Moves the dentry of a watched directory that another client has renamed. No notification does
+// that, so the daemon looks up the current path.
+
+#include <string>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+
+// Succeeds without a move if the directory has no path on this mount, or the credential may not
+// read it.
+Result<void> Coherence::update_path(AccessUpdate& update, client::Operation& operation) {
+  if (update.is_path_current || update.inode_id == root_id_) {
+    return {};
+  }
+  Result<std::string> path = find_current_path(update, operation);
+  if (!path && path.error().code == client::kWouldBlock) {
+    return tl::unexpected(std::move(path.error()));
+  }
+  if (!path || std::exchange(update.last_path, *path) == *path) {
+    return {};
+  }
+  PROBE("fuse.watched_directory_looked_up");
+  ++own_call_count_;
+  update.is_walking = true;
+  kernel_.look_up_path(*std::move(path), [this, &update, resume = make_resume_task(update)](
+                                             InodeId found_id, const Task& close_path) {
+    --own_call_count_;
+    update.is_walking = false;
+    update.is_path_current = found_id == update.inode_id;
+    close_path();
+    resume();
+  });
+  return tl::unexpected(Error{kPostponed});
+}
+
+Result<std::string> Coherence::find_current_path(AccessUpdate& update,
+                                                 client::Operation& operation) {
+  std::string path;
+  for (InodeId directory_id = update.inode_id; directory_id != root_id_;) {
+    ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(directory_id));
+    if (access->parent_ids().empty() || directory_id == kRootInodeId) {
+      return make_error(std::errc::no_such_file_or_directory,
+                        "inode_id={} is not beneath the root of the mount", update.inode_id);
+    }
+    const InodeId parent_id = access->parent_ids(0);
+    ASSIGN_OR_RETURN(const std::string name,
+                     find_current_name(update, operation, parent_id, directory_id));
+    path.insert(0, path.empty() ? name : name + '/');
+    directory_id = parent_id;
+  }
+  return path;
+}
+
+// An object does not store its name, so the parent is listed unless the last known name is right.
+Result<std::string> Coherence::find_current_name(AccessUpdate& update, client::Operation& operation,
+                                                 InodeId parent_id, InodeId directory_id) {
+  const auto [entry, is_new] = update.name_searches.try_emplace({parent_id, directory_id});
+  AccessUpdate::NameSearch& search = entry->second;
+  if (const auto path = is_new ? inodes_.find_path(directory_id) : std::nullopt) {
+    search.name = path->substr(path->rfind('/') + 1);
+  }
+  if (!search.name.empty()) {
+    const Result<client::InodeView> child = operation.look_up_entry(parent_id, search.name);
+    if (child && child->inode_id == directory_id) {
+      return search.name;
+    }
+    if (!child && child.error().code != std::errc::no_such_file_or_directory) {
+      return tl::unexpected(child.error());
+    }
+    search = {};
+  }
+  while (search.name.empty()) {
+    const uint64_t first_position = search.next_position;
+    RETURN_IF_ERROR(
+        operation.list_entries(parent_id, first_position, [&](const client::EntryView& listed) {
+          search.next_position = listed.position + 1;
+          if (listed.child_id == directory_id) {
+            search.name = listed.name;
+          }
+          return search.name.empty();
+        }));
+    if (search.next_position == first_position) {  // A later rename has its own update.
+      return make_error(std::errc::no_such_file_or_directory,
+                        "the listing of parent_id={} lacks inode_id={}", parent_id, directory_id);
+    }
+  }
+  return search.name;
+}
+
+}  // namespace epochfs::fuse

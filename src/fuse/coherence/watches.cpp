@@ -1,0 +1,144 @@
+// Updates of the objects that the kernel uses without a lease.
+//
+// sendfile, splice, copy_file_range and page faults stop at the kernel's size, setattr_prepare
+// checks its owner, and getcwd and ".." follow its dentries, all without a request. So a call of
+// another client that changes those waits until this kernel has the change.
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <utility>
+
+#include "base/probe.h"
+#include "fuse/coherence/coherence.h"
+
+namespace epochfs::fuse {
+namespace {
+
+// At this interval, an update checks whether it may be waiting for the call that waits for it.
+constexpr Duration kDeadlockPollInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+// No request reports a working directory or a mount point, so each directory may be one.
+bool Coherence::needs_watch(InodeId inode_id) {
+  const KernelInode* inode = inodes_.find_inode(inode_id);
+  return inode != nullptr && (inode->is_directory || may_be_open(*inode)) &&
+         (inode_id != kRootInodeId || root_id_ == kRootInodeId);
+}
+
+std::vector<InodeId> Coherence::list_watched_inodes(const KeyRange& range) {
+  std::vector<InodeId> inode_ids = inodes_.list_inodes(range);
+  std::erase_if(inode_ids, [&](InodeId inode_id) {
+    return !needs_watch(inode_id) || !range.overlaps(inodes_.find_inode(inode_id)->is_directory
+                                                         ? make_key_range(inode_id, kAccessPosition)
+                                                         : make_attribute_range(inode_id));
+  });
+  return inode_ids;
+}
+
+bool Coherence::apply_update(const proto::WatchUpdate& update, const Task& on_done) {
+  post_task([this, update, on_done] {
+    if (!needs_watch(update.inode_id())) {
+      client_->stop_watch(update.inode_id());
+      on_done();
+    } else if (update.kind() == proto::WatchUpdate::KIND_SIZE) {
+      update_size(update.inode_id(), on_done);
+    } else {
+      update_access(update.inode_id(), on_done);
+    }
+  });
+  return true;
+}
+
+// An update can need leases and the locks of directories, which a cut office can block for any
+// time. The servers would expire a session that leaves it unanswered for longer than the lease
+// period.
+TimePoint Coherence::get_update_deadline() const {
+  return runtime_.get_time() +
+         std::max(client_->get_remaining_lease_duration(), write_back_margin_);
+}
+
+void Coherence::update_access(InodeId inode_id, const Task& on_done) {
+  const auto update = std::make_shared<AccessUpdate>();
+  update->inode_id = inode_id;
+  update->on_done = on_done;
+  update->deadline = get_update_deadline();
+  start_request(*update);
+  run_access_update(update);
+  poll_access_update(update);
+}
+
+void Coherence::run_access_update(const std::shared_ptr<AccessUpdate>& update) {
+  client_->run_operation([this, update](client::Operation& operation) {
+    const Result<void> result = advance_access_update(*update, operation);
+    if (result ||
+        (result.error().code != client::kWouldBlock && result.error().code != kPostponed)) {
+      finish_request(*update, {});
+      answer_access_update(*update);
+    }
+  });
+}
+
+Result<void> Coherence::advance_access_update(AccessUpdate& update, client::Operation& operation) {
+  const InodeId inode_id = update.inode_id;
+  if (!needs_watch(inode_id)) {
+    return {};
+  }
+  if (inodes_.find_inode(inode_id)->is_directory) {
+    operation.set_status_lease_optional(true);
+    RETURN_IF_ERROR(update_path(update, operation));
+    ASSIGN_OR_RETURN(const proto::Access* access, operation.get_access(inode_id));
+    if (!has_access_changed(update, inode_id, *access)) {
+      return {};
+    }
+  }
+  ASSIGN_OR_RETURN(const client::InodeView view, operation.get_access_attributes(inode_id));
+  RETURN_IF_ERROR(open_unreachable_inode(update, inode_id, /*has_file_handle=*/false));
+  return confirm_attributes(update, view);
+}
+
+// A call that waits for watchers holds locks in its kernel. Two of them on different mounts could
+// each block the path walk for which the other waits. That walk then continues after the answer.
+void Coherence::poll_access_update(const std::shared_ptr<AccessUpdate>& update) {
+  if (!update->on_done) {
+    return;
+  }
+  runtime_.start_timer(kDeadlockPollInterval, lifetime_.guard_callback([this, update] {
+    if (update->on_done && (runtime_.get_time() >= update->deadline ||
+                            (watcher_wait_count_ != 0 && update->is_walking))) {
+      PROBE("fuse.update_answered_early");
+      answer_access_update(*update);
+    }
+    poll_access_update(update);
+  }));
+}
+
+void Coherence::answer_access_update(AccessUpdate& update) {
+  if (update.on_done) {
+    post_task(std::exchange(update.on_done, nullptr));
+  }
+}
+
+// Each attempt may be the one that applies the mutation, and holds the exclusive lease.
+void Coherence::record_watchers(Request& request, InodeId inode_id) {
+  if (client_->has_watchers(inode_id) && std::ranges::count(request.watched_ids, inode_id) == 0) {
+    request.watched_ids.push_back(inode_id);
+  }
+}
+
+// Other mounts see the change before this kernel gets the reply, so it must not answer from its
+// caches meanwhile.
+void Coherence::start_watcher_wait(Request& request, const NamesByDirectory& changed_names) {
+  PROBE("fuse.call_waits_for_watchers");
+  request.waits_for_watchers = true;
+  ++watcher_wait_count_;
+  for (const InodeId inode_id : request.watched_ids) {
+    invalidate_attributes(inode_id);
+  }
+  for (const auto& [directory_id, names] : changed_names) {
+    fence_directory(directory_id, names);
+  }
+}
+
+}  // namespace epochfs::fuse

@@ -1,0 +1,28 @@
+#include "fuse/handlers/watcher_waits.h"
+
+#include "fuse/handlers/handlers.h"
+
+namespace epochfs::fuse {
+
+Result<void> wait_for_watchers(FuseRequest& request, const NamesByDirectory& changed_names,
+                               const FuseRequest::Body& reply) {
+  if (request.watched_ids.empty()) {
+    return {};
+  }
+  FuseAdapter& adapter = get_adapter(request.handle);
+  adapter.get_coherence().start_watcher_wait(request, changed_names);
+  // Runs as a task, because the body that it replaces must have returned.
+  adapter.get_runtime().post_task([&adapter, reply, held = request.get_pointer()] {
+    held->body = [reply](FuseRequest& current, client::Operation& operation) -> Result<void> {
+      if (!current.watched_ids.empty()) {
+        RETURN_IF_ERROR(operation.update_watchers(current.watched_ids));
+        current.watched_ids.clear();
+      }
+      return reply(current, operation);
+    };
+    adapter.get_runner().run_request(held);
+  });
+  return tl::unexpected(Error{kPostponed});
+}
+
+}  // namespace epochfs::fuse

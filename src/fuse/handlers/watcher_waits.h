@@ -1,0 +1,12 @@
+#pragma once
+
+#include "fuse/handlers/request_runner.h"
+
+namespace epochfs::fuse {
+
+// Must follow the mutation of `request`. If other mounts watch its `watched_ids`, this fails with
+// kPostponed, and `reply` answers the request once their kernels have the change.
+Result<void> wait_for_watchers(FuseRequest& request, const NamesByDirectory& changed_names,
+                               const FuseRequest::Body& reply);
+
+}  // namespace epochfs::fuse
