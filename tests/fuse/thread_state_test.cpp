@@ -72,6 +72,14 @@ TEST(ThreadState, OnlyATransferOutsideFuseAndThePageCacheIsUnrelated) {
   EXPECT_FALSE(is_unrelated_call_stack(""));
 }
 
+TEST(ThreadState, OnlyAnOutermostInterruptShowsUserMode) {
+  const std::string interrupt_frames =
+      "[<0>] irqentry_exit+0x159/0x610\n[<0>] asm_sysvec_apic_timer_interrupt+0x16/0x20\n";
+  EXPECT_TRUE(is_user_mode_stack(interrupt_frames));
+  EXPECT_FALSE(is_user_mode_stack(interrupt_frames + "[<0>] vfs_read+0x239/0x310\n"));
+  EXPECT_FALSE(is_user_mode_stack(""));
+}
+
 TEST(ThreadState, WaitForAllThreadsLetsARunnableProcessRun) {
   const pid_t process_id = fork();
   ASSERT_GE(process_id, 0);

@@ -38,6 +38,7 @@ constexpr Duration kPollInterval = std::chrono::microseconds(100);
 constexpr Duration kUnsampledCpuTime = std::chrono::microseconds(200);
 // A thread without a sample is inspected each time that it has used this much more.
 constexpr Duration kInspectionCpuTime = std::chrono::milliseconds(5);
+constexpr Duration kInspectionInterval = std::chrono::milliseconds(100);
 // Only if the kernel refuses the sampler, this CPU time counts as proof of a return to user mode.
 constexpr Duration kMaxKernelCpuTime = std::chrono::milliseconds(10);
 
@@ -156,7 +157,7 @@ class RunnableThread {
     }
     const Duration cpu_time = read_cpu_time() - start_cpu_time_;
     if (may_be_unrelated_) {
-      return cpu_time >= kMaxKernelCpuTime;
+      return cpu_time >= kMaxKernelCpuTime || is_preempted_in_user_mode();
     }
     if (!sampler_ && cpu_time >= kUnsampledCpuTime) {
       sampler_.emplace(thread_id_);
@@ -168,6 +169,16 @@ class RunnableThread {
   }
 
  private:
+  // A thread of low priority may get no CPU for minutes.
+  [[nodiscard]] bool is_preempted_in_user_mode() {
+    const auto time = std::chrono::steady_clock::now();
+    if (time < inspection_time_ + kInspectionInterval) {
+      return false;
+    }
+    inspection_time_ = time;
+    return is_user_mode_stack(read_preempted_stack(thread_id_));
+  }
+
   // The sampler misses a thread that is in user mode only between long system calls.
   [[nodiscard]] bool has_started_other_call(Duration cpu_time) {
     if (cpu_time < inspected_cpu_time_ + kInspectionCpuTime) {
@@ -176,7 +187,7 @@ class RunnableThread {
     inspected_cpu_time_ = cpu_time;
     const std::string counts = std::exchange(transfer_counts_, read_transfer_counts(thread_id_));
     return (!counts.empty() && !transfer_counts_.empty() && counts != transfer_counts_) ||
-           is_in_unrelated_call(thread_id_);
+           is_unrelated_call_stack(read_preempted_stack(thread_id_));
   }
 
   [[nodiscard]] Duration read_cpu_time() const {
@@ -187,6 +198,7 @@ class RunnableThread {
   bool may_be_unrelated_;
   Duration start_cpu_time_;
   Duration inspected_cpu_time_{};
+  std::chrono::steady_clock::time_point inspection_time_ = std::chrono::steady_clock::now();
   std::string transfer_counts_;
   std::optional<system::UserModeSampler> sampler_;
 };

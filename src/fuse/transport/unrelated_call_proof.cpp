@@ -40,6 +40,8 @@ constexpr auto kPathFreeFrames = std::to_array<std::string_view>({"] vfs_read+",
 // They apply a reply only below one of these, even if a function of FUSE has made a tail call.
 constexpr auto kReplyFrames = std::to_array<std::string_view>(
     {"fuse", "filemap", "generic_file", "page_cache", "page_fault", "handle_mm_fault", "] ovl_"});
+constexpr auto kInterruptFrames =
+    std::to_array<std::string_view>({"] asm_sysvec_", "] asm_common_interrupt+", "] el0t_64_irq+"});
 
 // Changes whenever the thread gets a CPU.
 std::string read_scheduler_counts(pid_t thread_id) {
@@ -69,20 +71,28 @@ bool is_unrelated_call_stack(std::string_view stack) {
          std::ranges::none_of(kReplyFrames, has_frame);
 }
 
+// After an interrupt in the kernel, the frames of the interrupted call follow.
+bool is_user_mode_stack(std::string_view stack) {
+  const std::string_view outermost_frame = stack.substr(stack.rfind("[<") + 1);
+  return std::ranges::any_of(kInterruptFrames, [&](std::string_view name) {
+    return outermost_frame.find(name) != std::string_view::npos;
+  });
+}
+
 // The stack in /proc is current only while the thread has no CPU.
-bool is_in_unrelated_call(pid_t thread_id) {
+std::string read_preempted_stack(pid_t thread_id) {
   const std::optional<int> cpu_index = read_thread_cpu_index(thread_id);
   if (!cpu_index) {
-    return false;
+    return "";
   }
   pin_thread(0, *cpu_index);
   const std::string counts = read_scheduler_counts(thread_id);
-  const bool is_unrelated = sched_getcpu() == cpu_index &&
-                            read_thread_cpu_index(thread_id) == cpu_index &&
-                            is_unrelated_call_stack(read_kernel_stack(thread_id)) &&
-                            read_scheduler_counts(thread_id) == counts;
+  const bool is_preempted =
+      sched_getcpu() == cpu_index && read_thread_cpu_index(thread_id) == cpu_index;
+  const std::string stack = read_kernel_stack(thread_id);
+  const bool is_current = is_preempted && read_scheduler_counts(thread_id) == counts;
   reset_thread_scheduling();
-  return is_unrelated;
+  return is_current ? stack : "";
 }
 
 }  // namespace epochfs::fuse

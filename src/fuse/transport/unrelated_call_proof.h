@@ -13,7 +13,9 @@ namespace epochfs::fuse {
 [[nodiscard]] std::string read_transfer_counts(pid_t thread_id);
 // Whether `stack` is in a call that resolves no path, and outside FUSE, page caches and faults.
 [[nodiscard]] bool is_unrelated_call_stack(std::string_view stack);
-// Preempts the runnable thread to read its stack, which needs root. May fail and succeed later.
-[[nodiscard]] bool is_in_unrelated_call(pid_t thread_id);
+// Whether `stack` is that of a thread which an interrupt has preempted in user mode.
+[[nodiscard]] bool is_user_mode_stack(std::string_view stack);
+// Preempts the runnable thread to read its stack, which needs root. Is empty after a failure.
+[[nodiscard]] std::string read_preempted_stack(pid_t thread_id);
 
 }  // namespace epochfs::fuse
