@@ -31,6 +31,7 @@ bool changes_data(const proto::Status& stored_status, const proto::ObjectChange&
          change.status().size_bytes() != stored_status.size_bytes() ||
          change.status().reserved_bytes() != stored_status.reserved_bytes() ||
          !std::ranges::equal(change.status().reserved_ranges(), stored_status.reserved_ranges()) ||
+         change.status().has_unpaid_ranges() != stored_status.has_unpaid_ranges() ||
          !std::ranges::equal(change.status().holes(), stored_status.holes());
 }
 

@@ -36,7 +36,9 @@ uint64_t get_fill_cost_bytes(const proto::Status& status, const ByteRange& range
 void normalize_ranges(proto::Status& status) {
   if (status.reserved_bytes() == 0) {
     status.clear_reserved_ranges();
+    status.clear_has_unpaid_ranges();
   } else if (status.reserved_ranges().empty()) {
+    status.set_has_unpaid_ranges(true);
     insert_blocks(*status.mutable_reserved_ranges(),
                   {0, std::min(status.size_bytes() + status.reserved_bytes(), kMaxFileBytes)});
   }
@@ -64,7 +66,10 @@ void update_amount(proto::Status& status, const StoredLengthGetter& get_stored_l
                                       limit_bytes - cost_bytes);
   }
   status.set_reserved_bytes(std::min(cost_bytes, limit_bytes));
-  join_closest_ranges(*status.mutable_reserved_ranges());
+  if (get_run_count(status.reserved_ranges()) > kMaxReservedRangeCount) {
+    status.set_has_unpaid_ranges(true);
+    join_closest_ranges(*status.mutable_reserved_ranges());
+  }
   normalize_ranges(status);
 }
 
@@ -79,17 +84,38 @@ uint64_t get_reserved_length(const proto::Status& status, uint64_t block_index) 
   return std::min(kBlockBytes, find_block(ranges, offset, false) - offset);
 }
 
-void add_reserved_range(proto::Status& status, const ByteRange& range,
+uint64_t get_paid_bytes(const proto::Status& status, const ByteRange& range,
+                        const StoredLengthGetter& get_stored_length) {
+  const auto get_cost_before = [&](uint64_t end_offset) {
+    uint64_t cost_bytes = 0;
+    for (int index = 0; index < get_run_count(status.reserved_ranges()); ++index) {
+      const BlockRun reserved = get_run(status.reserved_ranges(), index);
+      const ByteRange overlap{std::max(reserved.begin, range.begin - (range.begin % kBlockBytes)),
+                              std::min(reserved.end, end_offset)};
+      cost_bytes += get_fill_cost_bytes(status, overlap, get_stored_length, UINT64_MAX);
+    }
+    return cost_bytes;
+  };
+  return status.has_unpaid_ranges()
+             ? 0
+             : std::min(status.reserved_bytes(),
+                        get_cost_before(range.end) - get_cost_before(range.begin));
+}
+
+void add_reserved_range(proto::Status& status, const ByteRange& range, const BlockRun& freed,
                         const StoredLengthGetter& get_stored_length) {
   normalize_ranges(status);
   const uint64_t block_end =
       std::min(get_block_count(range.end) * kBlockBytes, status.size_bytes());
   const ByteRange aligned{range.begin - (range.begin % kBlockBytes),
                           std::max(range.end, block_end)};
+  const uint64_t other_bytes =
+      status.reserved_bytes() - get_paid_bytes(status, aligned, get_stored_length);
+  insert_blocks(*status.mutable_holes(), freed);
   insert_blocks(*status.mutable_reserved_ranges(), {aligned.begin, aligned.end});
-  update_amount(status, get_stored_length,
-                status.reserved_bytes() +
-                    get_fill_cost_bytes(status, aligned, get_stored_length, kMaxReservedBytes + 1));
+  update_amount(
+      status, get_stored_length,
+      other_bytes + get_fill_cost_bytes(status, aligned, get_stored_length, kMaxReservedBytes + 1));
 }
 
 void remove_reserved_range(proto::Status& status, const ByteRange& range,
@@ -102,7 +128,7 @@ void remove_reserved_range(proto::Status& status, const ByteRange& range,
 void consume_reserved_bytes(proto::Status& status, uint64_t size_bytes) {
   status.set_reserved_bytes(status.reserved_bytes() - size_bytes);
   if (status.reserved_bytes() == 0) {
-    status.clear_reserved_ranges();
+    normalize_ranges(status);
   }
 }
 

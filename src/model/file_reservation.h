@@ -20,8 +20,13 @@ using StoredLengthGetter = std::function<uint64_t(uint64_t block_index)>;
 // Returns the length up to which the growth of a block consumes the reservation.
 [[nodiscard]] uint64_t get_reserved_length(const proto::Status& status, uint64_t block_index);
 
-// Makes the reservation also cover `range`, and the rest of the file's blocks that it touches.
-void add_reserved_range(proto::Status& status, const ByteRange& range,
+// Returns a part of the amount that only `range` needs. The lengths of its blocks must be exact.
+[[nodiscard]] uint64_t get_paid_bytes(const proto::Status& status, const ByteRange& range,
+                                      const StoredLengthGetter& get_stored_length);
+
+// Makes the reservation also cover `range`, and the rest of the file's blocks that it touches. The
+// blocks `freed`, which lie in it, become holes.
+void add_reserved_range(proto::Status& status, const ByteRange& range, const BlockRun& freed,
                         const StoredLengthGetter& get_stored_length);
 // Releases the amount that only `range` needs. It ends at a block boundary or at kMaxFileBytes.
 void remove_reserved_range(proto::Status& status, const ByteRange& range,

@@ -146,6 +146,42 @@ TEST_P(Reservation, AllocatedAndMappedBytesStayWritableOnAFullFileSystem) {
   EXPECT_THAT(mapper.check_file_system().value().defects, testing::IsEmpty());
 }
 
+// The amount would otherwise depend on which blocks a client has in memory.
+TEST_P(Reservation, AmountIsWhatTheUnwrittenBlocksNeed) {
+  BlockSet unwritten;
+  BlockSet written;
+  for (int count = 0; count < 24; ++count) {
+    TestClient& client = *random_.draw_element(clients_);
+    const uint64_t first_index = random_.draw_below(16);
+    BlockRun run{first_index, first_index + random_.draw_between(1, 8)};
+    const ByteRange range{run.begin * kBlockBytes, run.end * kBlockBytes};
+    if (const uint64_t percentile = random_.draw_below(100); percentile < 30) {
+      ASSERT_OK(client.write_file("/d/file", range.begin, std::string(kBlockBytes, 'x')));
+      insert_blocks(written, {run.begin, run.begin + 1});
+    } else if (percentile < 70) {
+      const bool is_zeroing = percentile < 40;
+      ASSERT_OK(allocate_range(client, range, {.is_zeroing = is_zeroing}));
+      insert_blocks(unwritten, run);
+      erase_blocks(written, is_zeroing ? run : BlockRun{});
+    } else {
+      if (percentile < 85) {
+        ASSERT_OK(client.set_attributes("/d/file", {.size_bytes = 32 * kBlockBytes}));
+        ASSERT_OK(allocate_range(client, range, kPunch));
+      } else {
+        ASSERT_OK(client.set_attributes("/d/file", {.size_bytes = range.begin}));
+        run.end = UINT64_MAX;
+      }
+      erase_blocks(unwritten, run);
+      erase_blocks(written, run);
+    }
+    uint64_t block_count = 0;
+    for (uint64_t index = 0; index < 32; ++index) {
+      block_count += contains_block(unwritten, index) && !contains_block(written, index) ? 1 : 0;
+    }
+    ASSERT_EQ(get_reserved_bytes(), block_count * get_block_cost(kBlockBytes).bytes) << count;
+  }
+}
+
 TEST(ReservedAmount, IsExactlyWhatAnotherMountsShortBlocksAndUnlistedHolesLack) {
   constexpr uint64_t kBlockCount = 4 * uint64_t{kMaxHoleCount};
   SimulatedCluster cluster;

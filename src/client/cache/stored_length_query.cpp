@@ -41,6 +41,7 @@ SharedOutcome StoredLengthQuery::continue_query(const BlockCache& blocks, ShardR
           return;
         }
         // Without the lease the reply is empty, and the lower bound stays 0.
+        self->is_complete_ &= !reply->read_blocks().blocks().empty();
         for (const proto::Block& block : reply->read_blocks().blocks()) {
           const uint64_t index = block.block_index();
           self->lengths_.assign_value({{self->inode_id_, index}, {self->inode_id_, index + 1}},

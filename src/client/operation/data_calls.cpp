@@ -110,13 +110,51 @@ Result<void> OperationAttempt::reserve_pages(InodeId inode_id, uint64_t offset,
   }
   SpacePlan plan(session_->blocks, *inode);
   for (uint64_t index = run.begin; index < run.end; ++index) {
-    plan.add_pages(index, file_bytes);
+    // On a full file system, the pages up to `end_offset` may still have space.
+    plan.add_pages(index, state_.space_refusal_count == 0 ? file_bytes : end_offset);
   }
   const ShardCost need = plan.get_needed_space();
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
   session_->cache.add_page_reservation(*inode);
   plan.update_pages(session_->grants);
   return {};
+}
+
+Result<const StoredLengthQuery*> OperationAttempt::wait_for_stored_lengths(const Inode& inode,
+                                                                           const BlockRun& run) {
+  std::shared_ptr<StoredLengthQuery>& query = state_.length_query;
+  if (query == nullptr || query->get_inode_id() != inode.inode_id) {
+    query = std::make_shared<StoredLengthQuery>(inode);
+  }
+  if (const SharedOutcome request =
+          query->continue_query(session_->blocks, session_->requester, inode, run)) {
+    return request->error ? tl::unexpected(*request->error) : wait_in_queue(request->waiters);
+  }
+  return query.get();
+}
+
+// The remaining ranges can have any number of uncached blocks, so the removed ones are measured.
+Result<uint64_t> OperationAttempt::get_remaining_reservation(const Inode& inode,
+                                                             const ByteRange& range) {
+  const proto::Status& status = inode.status;
+  const BlockSet& ranges = status.reserved_ranges();
+  const uint64_t begin_offset = find_block(ranges, range.begin, true);
+  if (begin_offset >= range.end || status.has_unpaid_ranges()) {
+    return status.reserved_bytes();
+  }
+  const uint64_t end_offset = std::min(range.end, *ranges.rbegin());
+  if (begin_offset == *ranges.begin() && end_offset == *ranges.rbegin()) {
+    return 0;
+  }
+  ASSIGN_OR_RETURN(
+      const StoredLengthQuery* const query,
+      wait_for_stored_lengths(inode, {begin_offset / kBlockBytes, get_block_count(end_offset)}));
+  if (!query->is_exact(inode)) {
+    return status.reserved_bytes();
+  }
+  return status.reserved_bytes() - get_paid_bytes(status, range, [&](uint64_t block_index) {
+           return query->get_stored_length(session_->blocks, inode, block_index);
+         });
 }
 
 // An extension lengthens the last page of the file.
@@ -208,14 +246,18 @@ Result<uint64_t> OperationAttempt::write_data(InodeId inode_id, uint64_t offset,
   const bool needs_lengths = inode->status.reserved_bytes() != 0 ||
                              state_.space_refusal_count != 0 ||
                              (options.is_write_back && exceeds_grant());
-  if (needs_lengths && session_->rights.may_read(inode->access)) {
+  const StoredLengthQuery* lengths = nullptr;
+  if (needs_lengths) {
     const BlockRun run{first_block_index, last_block_index + 1};
-    RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
+    ASSIGN_OR_RETURN(lengths, wait_for_stored_lengths(*inode, run));
+    if (!lengths->is_exact(*inode) && session_->rights.may_read(inode->access)) {
+      RETURN_IF_ERROR(wait_for_blocks(*inode, {&run, 1}));
+    }
   }
   if (file_bytes / kBlockBytes < first_block_index) {
     RETURN_IF_ERROR(adjust_page_reservation(*inode, end_offset));
   }
-  SpacePlan plan(session_->blocks, *inode);
+  SpacePlan plan(session_->blocks, *inode, lengths);
   plan.add_write({offset, end_offset});
   const ShardCost need = plan.get_needed_space();
   RETURN_IF_ERROR(wait_for_space({&need, 1}));
@@ -273,21 +315,15 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
     }
   }
   if (options.is_reserving) {
-    std::shared_ptr<StoredLengthQuery>& query = state_.length_query;
-    if (query == nullptr || query->get_inode_id() != inode_id) {
-      query = std::make_shared<StoredLengthQuery>(inode_id);
-    }
-    if (const SharedOutcome request =
-            options.is_zeroing || !may_read
-                ? nullptr
-                : query->continue_query(session_->blocks, session_->requester, *inode,
-                                        {range.begin / kBlockBytes, get_block_count(range.end)})) {
-      return request->error ? tl::unexpected(*request->error) : wait_in_queue(request->waiters);
-    }
-    insert_blocks(*status.mutable_holes(), freed);
-    add_reserved_range(status, range, [&](uint64_t block_index) {
+    ASSIGN_OR_RETURN(
+        const StoredLengthQuery* const query,
+        wait_for_stored_lengths(*inode, {range.begin / kBlockBytes, get_block_count(range.end)}));
+    add_reserved_range(status, range, freed, [&](uint64_t block_index) {
       return query->get_stored_length(session_->blocks, *inode, block_index);
     });
+  } else if (freed.begin < freed.end) {
+    ASSIGN_OR_RETURN(const uint64_t reserved_bytes, get_remaining_reservation(*inode, freed_range));
+    status.set_reserved_bytes(reserved_bytes);
   }
   if (status.reserved_bytes() > kMaxReservedBytes) {
     return make_error(std::errc::no_space_on_device, "reserved_bytes={} exceeds {}",
@@ -317,6 +353,9 @@ Result<void> OperationAttempt::allocate_range(InodeId inode_id, uint64_t offset,
   if (options.is_reserving) {
     inode->status.set_reserved_bytes(status.reserved_bytes());
     inode->status.mutable_reserved_ranges()->Swap(status.mutable_reserved_ranges());
+    inode->status.set_has_unpaid_ranges(status.has_unpaid_ranges());
+  } else {
+    limit_reservation(*inode, status.reserved_bytes());
   }
   return finish_mutation(mutation);
 }

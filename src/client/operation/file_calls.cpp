@@ -6,6 +6,7 @@
 #include "client/operation/mutation.h"
 #include "client/operation/operation_attempt.h"
 #include "client/operation/privileges.h"
+#include "client/operation/space_plan.h"
 #include "model/executable.h"
 #include "model/limits.h"
 #include "model/watch_update.h"
@@ -52,6 +53,11 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
                                          .after = is_access_changed ? access : inode->access,
                                          .changes_data = changes.size_bytes.has_value(),
                                          .changes_times = changes_times}));
+  uint64_t reserved_bytes = inode->status.reserved_bytes();
+  if (changes.size_bytes && *changes.size_bytes <= inode->status.size_bytes()) {
+    ASSIGN_OR_RETURN(reserved_bytes,
+                     get_remaining_reservation(*inode, {*changes.size_bytes, kMaxFileBytes}));
+  }
   if (changes.size_bytes) {
     RETURN_IF_ERROR(adjust_page_reservation(*inode, *changes.size_bytes));
   }
@@ -72,6 +78,7 @@ Result<InodeView> OperationAttempt::set_attributes(InodeId inode_id,
   }
   if (changes.size_bytes) {
     mutation.resize_file(*inode, *changes.size_bytes);
+    limit_reservation(*inode, reserved_bytes);
   }
   mutation.set_times(*inode, changes);
   return finish_mutation(mutation, *inode);

@@ -104,6 +104,10 @@ class OperationAttempt final : public Operation {
   // Succeeds once the reserved pages of the file, if any, can still be written back after its size
   // has changed to `size_bytes`.
   Result<void> adjust_page_reservation(Inode& inode, uint64_t size_bytes);
+  // Succeeds once the result has the lengths of `run`. A call may ask for only one run.
+  Result<const StoredLengthQuery*> wait_for_stored_lengths(const Inode& inode, const BlockRun& run);
+  // Returns the most that the file's reservation needs once the data of `range` is removed.
+  Result<uint64_t> get_remaining_reservation(const Inode& inode, const ByteRange& range);
   // Succeeds once the blocks in `runs` are in memory. A call must name all its blocks at once, or
   // they could keep evicting each other.
   Result<void> wait_for_blocks(Inode& inode, std::span<const BlockRun> runs);

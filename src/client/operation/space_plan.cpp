@@ -6,14 +6,20 @@
 
 namespace epochfs::client {
 
-SpacePlan::SpacePlan(const BlockCache& blocks, Inode& inode)
+SpacePlan::SpacePlan(const BlockCache& blocks, Inode& inode, const StoredLengthQuery* lengths)
     : blocks_(blocks),
       inode_(inode),
+      lengths_(lengths != nullptr && lengths->is_exact(inode) ? lengths : nullptr),
       total_page_growth_(inode.page_reservation ? inode.page_reservation->total_growth : Growth{}) {
 }
 
-void SpacePlan::add_pages(uint64_t block_index, uint64_t file_bytes) {
-  set_page_growth(block_index, compute_growth(block_index, file_bytes));
+void SpacePlan::add_pages(uint64_t block_index, uint64_t end_offset) {
+  const Growth growth = compute_growth(block_index, end_offset);
+  const bool is_whole_block =
+      end_offset >= std::min(inode_.status.size_bytes(), (block_index + 1) * kBlockBytes);
+  if (is_whole_block || growth.size_bytes > get_page_growth(block_index).size_bytes) {
+    set_page_growth(block_index, growth);
+  }
 }
 
 void SpacePlan::add_write(const ByteRange& range) {
@@ -83,7 +89,9 @@ SpacePlan::Growth SpacePlan::compute_growth(uint64_t block_index, uint64_t end_o
   const uint64_t length_bytes = std::min(kBlockBytes, end_offset - (block_index * kBlockBytes));
   const uint64_t reserved_length =
       std::min(length_bytes, get_reserved_length(inode_.status, block_index));
-  const Space stored = get_block_cost(blocks_.get_stored_length(inode_, block_index));
+  const Space stored =
+      get_block_cost(lengths_ != nullptr ? lengths_->get_stored_length(blocks_, inode_, block_index)
+                                         : blocks_.get_stored_length(inode_, block_index));
   return {(get_block_cost(length_bytes) - stored).bytes,
           (get_block_cost(reserved_length) - stored).bytes};
 }
@@ -110,6 +118,15 @@ void SpacePlan::set_page_growth(uint64_t block_index, const Growth& growth) {
 uint64_t SpacePlan::get_held_bytes() const {
   return total_page_growth_.size_bytes - std::min(total_page_growth_.reserved_bytes,
                                                   inode_.status.reserved_bytes() - consumed_bytes_);
+}
+
+void limit_reservation(Inode& inode, uint64_t limit_bytes) {
+  if (inode.page_reservation) {
+    limit_bytes = std::max(limit_bytes, inode.page_reservation->total_growth.reserved_bytes);
+  }
+  if (inode.status.reserved_bytes() > limit_bytes) {
+    consume_reserved_bytes(inode.status, inode.status.reserved_bytes() - limit_bytes);
+  }
 }
 
 }  // namespace epochfs::client

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/cache/block_cache.h"
+#include "client/cache/stored_length_query.h"
 #include "client/lease/space_grants.h"
 #include "client/overlay/inode.h"
 #include "model/file_allocation.h"
@@ -18,10 +19,11 @@ namespace epochfs::client {
 // Nothing changes before the two update methods. A plan may concern each block once.
 class SpacePlan {
  public:
-  SpacePlan(const BlockCache& blocks, Inode& inode);
+  // `lengths` may be null. It supplies the stored lengths of blocks that are not in memory.
+  SpacePlan(const BlockCache& blocks, Inode& inode, const StoredLengthQuery* lengths = nullptr);
 
-  // Reserves for writing back the pages of a block, once the file has `file_bytes`.
-  void add_pages(uint64_t block_index, uint64_t file_bytes);
+  // Reserves for writing back the pages of a block up to `end_offset`. Later ones stay reserved.
+  void add_pages(uint64_t block_index, uint64_t end_offset);
   // `range` is not empty.
   void add_write(const ByteRange& range);
   // The data of `range` is removed, and with it the reservations. It is a run of whole blocks, or
@@ -51,11 +53,16 @@ class SpacePlan {
 
   const BlockCache& blocks_;
   Inode& inode_;
+  const StoredLengthQuery* lengths_;
   uint64_t charge_bytes_ = 0;
   uint64_t consumed_bytes_ = 0;  // Of the file's reservation.
   std::optional<ByteRange> removed_range_;
   Growth total_page_growth_;
   std::vector<std::pair<uint64_t, Growth>> page_changes_;
 };
+
+// Releases the file's reservation above `limit_bytes`, except what its reserved pages need. Must be
+// part of a mutation of the file's data.
+void limit_reservation(Inode& inode, uint64_t limit_bytes);
 
 }  // namespace epochfs::client

@@ -198,7 +198,9 @@ class ShardParticipant final : public Participant {
       } else if (!tables_.objects.read_inode(range.inode_id(), record)) {
         continue;
       } else if (paths != nullptr &&
-                 (!paths->is_reachable(range.inode_id()) || !rights.may_read(record.access()))) {
+                 (!paths->is_reachable(range.inode_id()) ||
+                  !(rights.may_read(record.access()) ||
+                    (request.omits_data() && rights.may_write(record.access()))))) {
         // One unreadable file must not fail the read-ahead of the others.
         blocks.add_unleased_inode_ids(range.inode_id());
         ++denied_count;
