@@ -182,8 +182,8 @@ class EdgeService final : public EdgeNode {
     return {};
   }
 
-  [[nodiscard]] Result<void> check_capacity(uint64_t size_bytes) const {
-    if (!store_.has_capacity(size_bytes)) {
+  [[nodiscard]] Result<void> check_capacity(uint64_t size_bytes) {
+    if (!store_.ensure_capacity(size_bytes)) {
       PROBE("edge.full");
       return make_error(std::errc::no_space_on_device,
                         "no capacity for size_bytes={} with stored_bytes={}", size_bytes,
@@ -261,10 +261,15 @@ class EdgeService final : public EdgeNode {
         sender.role() == proto::ROLE_SERVER
             ? &store_.find_or_create_log({request.session_id(), request.credential_id()})
             : store_.find_log({request.session_id(), sender.credential_id()});
-    if (log != nullptr) {
-      store_.discard_log(*log);
-      store_.sync_changes([] {});
+    if (log == nullptr) {
+      return;
     }
+    if (sender.role() == proto::ROLE_SERVER && !request.is_final()) {
+      store_.retain_log(*log);
+    } else {
+      store_.discard_log(*log);
+    }
+    store_.sync_changes([] {});
   }
 
   Runtime& runtime_;

@@ -58,9 +58,25 @@ SessionLog& EpochStore::find_or_create_log(SessionLogKey key) {
   return entry->second;
 }
 
-bool EpochStore::has_capacity(uint64_t change_set_bytes) const {
-  return live_bytes_ + change_set_bytes + kRecordOverheadBytes <= options_.capacity_bytes &&
-         !options_.is_disk_full();
+uint64_t EpochStore::get_stored_bytes() const {
+  uint64_t stored_bytes = live_bytes_;
+  for (const auto& [retention_number, key] : retained_logs_) {
+    stored_bytes -= logs_.at(key).charged_bytes;
+  }
+  return stored_bytes;
+}
+
+bool EpochStore::ensure_capacity(uint64_t change_set_bytes) {
+  if (options_.is_disk_full()) {
+    return false;
+  }
+  while (live_bytes_ + change_set_bytes + kRecordOverheadBytes > options_.capacity_bytes) {
+    if (retained_logs_.empty()) {
+      return false;
+    }
+    discard_log(logs_.at(retained_logs_.begin()->second));
+  }
+  return true;
 }
 
 void EpochStore::append_epoch(SessionLog& log, proto::EdgeEpoch epoch) {
@@ -96,6 +112,18 @@ void EpochStore::fence_log(SessionLog& log) {
 void EpochStore::discard_log(SessionLog& log) {
   if (!std::exchange(log.is_discarded, true)) {
     log.is_fenced = true;
+    retained_logs_.erase({log.retention_number, log.key});
+    write_state(log);
+  }
+}
+
+void EpochStore::retain_log(SessionLog& log) {
+  if (log.epochs.empty()) {
+    discard_log(log);
+  } else if (log.retention_number == 0) {
+    log.is_fenced = true;
+    log.retention_number = retained_logs_.empty() ? 1 : retained_logs_.rbegin()->first + 1;
+    retained_logs_.emplace(log.retention_number, log.key);
     write_state(log);
   }
 }
@@ -121,7 +149,7 @@ void EpochStore::list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) con
        entry != logs_.end() && get_shard_id(entry->first.session_id) == shard_id &&
        std::cmp_less(reply.logs_size(), options_.retained_log_count);
        ++entry) {
-    if (const SessionLog& log = entry->second; !log.is_discarded) {
+    if (const SessionLog& log = entry->second; !log.is_discarded && log.retention_number == 0) {
       proto::EdgeLogSummary& summary = *reply.add_logs();
       summary.set_session_id(log.key.session_id);
       summary.set_credential_id(log.key.credential_id);
@@ -163,6 +191,7 @@ void EpochStore::replay_record(Position position, std::string_view bytes) {
   log.committed_sequence = std::max(log.committed_sequence, record.committed_sequence());
   log.is_fenced |= record.is_fenced();
   log.is_discarded |= record.is_discarded();
+  log.retention_number = std::max(log.retention_number, record.retention_number());
   advance_history_position(log, record.history_position());
   disk_id_ = record.disk_id() != 0 ? record.disk_id() : disk_id_;
   if (record.is_revoked()) {
@@ -189,6 +218,9 @@ void EpochStore::finish_replay(SessionLog& log) {
     entry = log.epochs.erase(entry);
   }
   log.synced_sequence = end_sequence;
+  if (log.retention_number != 0 && !log.is_discarded) {
+    retained_logs_.emplace(log.retention_number, log.key);
+  }
 }
 
 bool EpochStore::stores_revocation(const SessionLog& log) const {
@@ -203,6 +235,7 @@ void EpochStore::write_record(SessionLog& log, proto::EdgeLogRecord record) {
   record.set_committed_sequence(log.committed_sequence);
   record.set_is_fenced(log.is_fenced);
   record.set_is_discarded(log.is_discarded);
+  record.set_retention_number(log.retention_number);
   if (log.history_position) {
     *record.mutable_history_position() = *log.history_position;
   }
@@ -219,6 +252,7 @@ void EpochStore::index_record(SessionLog& log, const proto::EdgeLogRecord& recor
   const LiveRecord live_record{&log, size_bytes + kRecordOverheadBytes};
   live_records_.emplace_hint(live_records_.end(), position, live_record);
   live_bytes_ += live_record.charged_bytes;
+  log.charged_bytes += live_record.charged_bytes;
   end_position_ = position + size_bytes;
 
   if (record.first_sequence() == 0) {
@@ -245,7 +279,9 @@ proto::EdgeLogRecord EpochStore::read_record(Position position) const {
 }
 
 void EpochStore::release_record(Position position) {
-  live_bytes_ -= live_records_.extract(position).mapped().charged_bytes;
+  const LiveRecord record = live_records_.extract(position).mapped();
+  live_bytes_ -= record.charged_bytes;
+  record.log->charged_bytes -= record.charged_bytes;
 }
 
 void EpochStore::release_obsolete_epochs(SessionLog& log) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -40,6 +41,8 @@ struct SessionLog {
   Sequence committed_sequence = 0;
   bool is_fenced = false;
   bool is_discarded = false;
+  uint64_t retention_number = 0;  // See EdgeLogRecord.
+  uint64_t charged_bytes = 0;
   std::optional<proto::HistoryPosition> history_position;
   std::map<Sequence, StoredEpoch> epochs;  // By first sequence.
   // The latest record without an epoch.
@@ -69,8 +72,10 @@ class EpochStore {
   [[nodiscard]] SessionLog* find_log(SessionLogKey key);
   [[nodiscard]] SessionLog& find_or_create_log(SessionLogKey key);
 
-  [[nodiscard]] uint64_t get_stored_bytes() const { return live_bytes_; }
-  [[nodiscard]] bool has_capacity(uint64_t change_set_bytes) const;
+  // Excludes the retained logs.
+  [[nodiscard]] uint64_t get_stored_bytes() const;
+  // Returns whether an epoch of this size fits. Discards retained logs if that is necessary.
+  [[nodiscard]] bool ensure_capacity(uint64_t change_set_bytes);
 
   // `epoch` starts right after the end of `log`.
   void append_epoch(SessionLog& log, proto::EdgeEpoch epoch);
@@ -81,11 +86,14 @@ class EpochStore {
   void fence_log(SessionLog& log);
   // Fences `log` and drops its epochs.
   void discard_log(SessionLog& log);
+  // Fences `log`, and lets ensure_capacity discard it.
+  void retain_log(SessionLog& log);
   void revoke_credential(uint64_t credential_id);
   [[nodiscard]] const std::set<uint64_t>& get_revoked_ids() const { return revoked_ids_; }
   void sync_changes(Task on_synced);
 
-  // Adds the logs of the shard's sessions that are not discarded, up to `retained_log_count`.
+  // Adds the logs of the shard's sessions that are neither discarded nor retained, up to
+  // `retained_log_count`.
   void list_logs(ShardId shard_id, proto::EdgeRecoverReply& reply) const;
   // Returns a run from `after_sequence` + 1, bounded by `recover_reply_bytes`.
   [[nodiscard]] std::vector<proto::EdgeEpoch> read_epochs(const SessionLog& log,
@@ -121,6 +129,7 @@ class EpochStore {
   uint64_t disk_id_;
   std::map<SessionLogKey, SessionLog> logs_;
   std::map<Position, LiveRecord> live_records_;
+  std::set<std::pair<uint64_t, SessionLogKey>> retained_logs_;  // With their retention numbers.
   std::set<uint64_t> revoked_ids_;
   uint64_t live_bytes_ = 0;
   Position trim_position_ = 0;

@@ -278,5 +278,19 @@ TEST_F(Restore, ACopyDoesNotDiscardTheEdgeLogOfASessionThatUsedALaterState) {
   EXPECT_EQ(cluster_.add_client().read_file("/d/saved"), "content");
 }
 
+TEST_F(Restore, TheOriginalRecoversASessionThatACopyHasRecovered) {
+  TestClient& writer = add_writer(cluster_, "/d");
+  write_file(writer, "/d/committed");
+  ASSERT_OK(writer.create_file("/d/saved", "content"));
+  ASSERT_OK(writer.save_mutations());
+  writer.crash_client();
+  copy_servers();
+
+  restore_servers();
+  cluster_.run_for(200s);
+  restore_servers();
+  EXPECT_EQ(cluster_.add_client().read_file("/d/saved"), "content");
+}
+
 }  // namespace
 }  // namespace epochfs::client

@@ -66,10 +66,11 @@ void EdgePeer::send_recover(uint64_t credential_id, uint64_t after_index) {
   send_request(std::move(request));
 }
 
-void EdgePeer::send_discard(uint64_t credential_id) {
+void EdgePeer::send_discard(uint64_t credential_id, bool is_final) {
   proto::Message request;
   request.mutable_edge_discard()->set_session_id(session_id_);
   request.mutable_edge_discard()->set_credential_id(credential_id);
+  request.mutable_edge_discard()->set_is_final(is_final);
   send_request(std::move(request));
 }
 

@@ -30,7 +30,7 @@ class EdgePeer {
   void send_epochs(uint64_t first_index, uint64_t last_index, uint64_t committed_index = 0);
   void send_watermark(uint64_t committed_index) { send_epochs(1, 0, committed_index); }
   void send_recover(uint64_t credential_id, uint64_t after_index);
-  void send_discard(uint64_t credential_id);
+  void send_discard(uint64_t credential_id, bool is_final = true);
   void send_request(proto::Message request);
 
   // Returns the reply to the last request, or an empty message if the connection closes first.

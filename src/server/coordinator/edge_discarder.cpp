@@ -34,7 +34,8 @@ void EdgeDiscarder::resume_discards() {
 void EdgeDiscarder::discard_logs(const proto::SessionRecord& session) {
   for (const std::string& address :
        list_edge_addresses(context_.get_cluster_map(), session.site_name())) {
-    store_discard(address, session.state().session_id(), session.credential().credential_id());
+    store_discard(address, session.state().session_id(), session.credential().credential_id(),
+                  /*is_final=*/false);
     if (!links_.contains(address)) {
       list_logs(address);
     }
@@ -54,10 +55,11 @@ std::vector<proto::EdgeDiscardRequest> EdgeDiscarder::load_discards(
 }
 
 void EdgeDiscarder::store_discard(const std::string& address, SessionId session_id,
-                                  uint64_t credential_id) {
+                                  uint64_t credential_id, bool is_final) {
   proto::EdgeDiscardRequest request;
   request.set_session_id(session_id);
   request.set_credential_id(credential_id);
+  request.set_is_final(is_final);
   context_.get_records().put_record(make_discard_key(address, session_id),
                                     serialize_message(request));
 }
@@ -96,7 +98,8 @@ void EdgeDiscarder::send_discards(const std::string& address,
       continue;
     }
     if (!log.has_history_position() || contains_history_position(records, log.history_position())) {
-      store_discard(address, log.session_id(), log.credential_id());
+      store_discard(address, log.session_id(), log.credential_id(),
+                    /*is_final=*/log.history_position().term() == context_.get_term());
     } else if (const std::string key = make_discard_key(address, log.session_id());
                load_message_record<proto::EdgeDiscardRequest>(records, key)) {
       spdlog::warn(

@@ -34,7 +34,8 @@ class EdgeDiscarder {
 
   [[nodiscard]] std::vector<proto::EdgeDiscardRequest> load_discards(
       const std::string& address) const;
-  void store_discard(const std::string& address, SessionId session_id, uint64_t credential_id);
+  void store_discard(const std::string& address, SessionId session_id, uint64_t credential_id,
+                     bool is_final);
   // Starts a round if the edge has stored discards, and otherwise closes its link.
   void continue_discards(const std::string& address);
   void list_logs_of_all_edges();
