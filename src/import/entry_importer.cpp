@@ -1,5 +1,6 @@
 #include "import/entry_importer.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
 
@@ -15,24 +16,41 @@ namespace {
 
 constexpr uint64_t kChunkBytes = kMiB;
 
-ImportState::LinkKey get_link_key(const SourceObject& source) {
-  return {source.attributes.st_dev, source.attributes.st_ino};
+// Fails unless its path still leads to it, and it has the same permissions.
+Result<SourceObject> reopen_ancestor(const SourceAncestor& ancestor) {
+  Result<SourceObject> current = open_source_path(ancestor.path + "/.", S_IFDIR);
+  if (!current || get_link_key(*current) != ancestor.key ||
+      !have_same_permissions(current->access, ancestor.access)) {
+    return make_error(std::errc::resource_unavailable_try_again,
+                      "directory {:?} was moved or changed its permissions during the import",
+                      ancestor.path);
+  }
+  return current;
+}
+
+Result<void> check_source_ancestors(const SourceAncestor* ancestor) {
+  for (; ancestor != nullptr; ancestor = ancestor->parent.get()) {
+    RETURN_IF_ERROR(reopen_ancestor(*ancestor));
+  }
+  return {};
 }
 
 }  // namespace
 
-Result<void> check_source_ancestors(const SourceAncestor& directory) {
-  for (const SourceAncestor* ancestor = &directory; ancestor != nullptr;
-       ancestor = ancestor->parent.get()) {
-    const Result<SourceObject> current = open_source_path(ancestor->path + "/.", S_IFDIR);
-    if (!current || get_link_key(*current) != ancestor->key ||
-        !have_same_permissions(current->access, ancestor->access)) {
-      return make_error(std::errc::resource_unavailable_try_again,
-                        "directory {:?} was moved or changed its permissions during the import",
-                        ancestor->path);
-    }
+ImportState::LinkKey get_link_key(const SourceObject& source) {
+  return {source.attributes.st_dev, source.attributes.st_ino};
+}
+
+Result<void> check_source_path(const SourceAncestor& directory, const std::string& name,
+                               ImportState::LinkKey key) {
+  ASSIGN_OR_RETURN(const SourceObject parent, reopen_ancestor(directory));
+  struct stat attributes{};
+  if (fstatat(parent.descriptor.get(), name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW) != 0 ||
+      ImportState::LinkKey(attributes.st_dev, attributes.st_ino) != key) {
+    return make_error(std::errc::resource_unavailable_try_again,
+                      "it was moved or removed during the import");
   }
-  return {};
+  return check_source_ancestors(directory.parent.get());
 }
 
 std::string get_source_path(const TargetDirectory& parent, const std::string& name) {
@@ -108,7 +126,7 @@ Result<void> EntryImporter::create_links() {
 
 Result<void> EntryImporter::apply_deferred_accesses() {
   for (const auto& [inode_id, source] : state_.take_deferred_accesses()) {
-    Result<void> result = check_source_ancestors(*source);
+    Result<void> result = check_source_ancestors(source.get());
     if (const std::optional<std::string> path = state_.find_difference(source->path)) {
       result =
           make_error(std::errc::permission_denied,
@@ -229,7 +247,7 @@ Result<InodeId> EntryImporter::copy_file(const TargetDirectory& parent, const st
       const InodeId inode_id,
       writer_.create_object(parent.inode_id, copy_name, source.access, parent.is_set_group_id));
   ASSIGN_OR_RETURN(const std::optional<Error> source_error,
-                   copy_data(inode_id, source, *parent.source));
+                   copy_data(inode_id, source, *parent.source, name));
   if (source_error) {
     state_.report_failure(get_source_path(parent, name), *source_error);
     RETURN_IF_ERROR(writer_.remove_entry(parent.inode_id, copy_name, {.access = source.access}));
@@ -241,7 +259,8 @@ Result<InodeId> EntryImporter::copy_file(const TargetDirectory& parent, const st
 }
 
 Result<std::optional<Error>> EntryImporter::copy_data(InodeId inode_id, const SourceObject& source,
-                                                      const SourceAncestor& directory) {
+                                                      const SourceAncestor& directory,
+                                                      const std::string& name) {
   if (!S_ISREG(source.attributes.st_mode)) {
     return std::nullopt;
   }
@@ -251,9 +270,12 @@ Result<std::optional<Error>> EntryImporter::copy_data(InodeId inode_id, const So
     if (!chunk || chunk->data.empty()) {
       return chunk ? std::nullopt : std::optional(chunk.error());
     }
-    // The chunk may have been written under other permissions than those of the copy.
+    // The chunk may have been written under other permissions than those of the copy. A store to a
+    // mapping, or a change within one clock tick, may keep the change time.
     const Result<void> result = check_source_access(source).and_then([&](bool has_changed) {
-      return has_changed ? check_source_ancestors(directory) : Result<void>();
+      return has_changed || chunk->offset != 0 || state_.is_recently_changed(source)
+                 ? check_source_path(directory, name, get_link_key(source))
+                 : Result<void>();
     });
     if (!result) {
       return std::optional(result.error());
@@ -303,6 +325,12 @@ Result<void> EntryImporter::create_link(const ImportState::PendingLink& link) {
     if (!link.is_counted) {
       state_.count_entry(/*is_copied=*/false);
     }
+    return {};
+  }
+  // The data was read by another name, and possibly after this one was removed or closed.
+  if (const Result<void> result = check_source_path(*link.parent->source, link.name, link.key);
+      !result) {
+    state_.report_failure(get_source_path(*link.parent, link.name), result.error());
     return {};
   }
   ASSIGN_OR_RETURN(const bool is_name_free, prepare_name(*link.parent, link.name, existing));

@@ -50,7 +50,7 @@ class EntryImporter {
                             const std::string& copy_name, const SourceObject& source);
   // Returns the error of the source, if any.
   Result<std::optional<Error>> copy_data(InodeId inode_id, const SourceObject& source,
-                                         const SourceAncestor& directory);
+                                         const SourceAncestor& directory, const std::string& name);
   Result<void> replace_unconfirmed_copy(ImportState::PendingLink& link);
   Result<void> create_link(const ImportState::PendingLink& link);
 
@@ -60,8 +60,11 @@ class EntryImporter {
   std::string buffer_;
 };
 
-// Fails if the permissions of `directory` or of an ancestor have changed since it was opened.
-[[nodiscard]] Result<void> check_source_ancestors(const SourceAncestor& directory);
+[[nodiscard]] ImportState::LinkKey get_link_key(const SourceObject& source);
+// Fails if `name` no longer leads to the object `key`, or if `directory` or an ancestor has moved
+// or changed its permissions since it was opened.
+[[nodiscard]] Result<void> check_source_path(const SourceAncestor& directory,
+                                             const std::string& name, ImportState::LinkKey key);
 [[nodiscard]] std::string get_source_path(const TargetDirectory& parent, const std::string& name);
 
 }  // namespace epochfs::tree_import

@@ -67,6 +67,11 @@ std::optional<std::string> ImportState::find_difference(const std::string& sourc
   return std::filesystem::path(*path).parent_path();
 }
 
+bool ImportState::is_recently_changed(const SourceObject& source) const {
+  constexpr time_t kMaxClockSkewSeconds = 3600;  // Of a file server that holds the source.
+  return source.attributes.st_ctime >= start_time_ - kMaxClockSkewSeconds;
+}
+
 void ImportState::report_failure(const std::string& source_path, const Error& error) {
   record_difference(source_path);
   const std::scoped_lock lock(mutex_);

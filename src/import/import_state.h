@@ -70,7 +70,8 @@ class ImportState {
   void record_difference(const std::string& source_path);
   // Returns such a path at or beneath `source_path`, if any.
   [[nodiscard]] std::optional<std::string> find_difference(const std::string& source_path);
-  [[nodiscard]] time_t get_start_time() const { return start_time_; }
+  // Whether the change time of `source` may lie after the start of the import.
+  [[nodiscard]] bool is_recently_changed(const SourceObject& source) const;
 
   void count_entry(bool is_copied) { ++(is_copied ? copied_count_ : unchanged_count_); }
   void count_bytes(uint64_t size_bytes) { copied_bytes_ += size_bytes; }

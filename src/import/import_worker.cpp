@@ -17,7 +17,6 @@ constexpr size_t kMaxCachedEntryCount = 20'000;
 constexpr size_t kMaxUnsampledEntryCount = 256;
 constexpr size_t kSampleEntryCount = 16;
 constexpr size_t kMinSharedSubtreeSize = 16;
-constexpr time_t kMaxClockSkewSeconds = 3600;  // Of a file server that holds the source.
 
 // Names the entry in an error of the target.
 template <typename Value>
@@ -131,8 +130,10 @@ std::optional<SourceObject> ImportWorker::open_entry(const EntryGroup& group,
     source = make_error(std::errc::invalid_argument, "it is a mount of the destination");
   }
   // A new object may rely on permissions that an ancestor got after the import had read them.
-  if (source && source->attributes.st_ctime >= state_.get_start_time() - kMaxClockSkewSeconds) {
-    if (const Result<void> result = check_source_ancestors(*group.target->source); !result) {
+  if (source && state_.is_recently_changed(*source)) {
+    if (const Result<void> result =
+            check_source_path(*group.target->source, entry.name, get_link_key(*source));
+        !result) {
       source = tl::unexpected(result.error());
     }
   }
