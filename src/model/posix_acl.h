@@ -31,6 +31,9 @@ struct AclEntry {
 // A well-formed POSIX.1e access control list.
 class PosixAcl {
  public:
+  // `entries` must be well-formed.
+  explicit PosixAcl(std::vector<AclEntry> entries) : entries_(std::move(entries)) {}
+
   // Fails with EINVAL if `value` is malformed.
   [[nodiscard]] static Result<PosixAcl> decode_value(std::string_view value);
   // Returns nothing if attribute `name` is absent or malformed.
@@ -46,8 +49,6 @@ class PosixAcl {
   void set_mode_bits(uint32_t mode);
 
  private:
-  explicit PosixAcl(std::vector<AclEntry> entries) : entries_(std::move(entries)) {}
-
   std::vector<AclEntry> entries_;
 };
 

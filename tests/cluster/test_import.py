@@ -265,21 +265,44 @@ def test_repeated_import_follows_regrouped_hard_links(
     assert import_tree(shared_cluster, source, destination.name).stdout.startswith("0 copied")
 
 
+def list_permissions(path):
+    """Returns each (user id, group ids, permission) that the kernel grants on a directory."""
+    permissions = set()
+    command = "for bit in r w x; do /usr/bin/test -$bit /proc/self/cwd && echo $bit; done"
+    for user_id in (1, 2, 3):
+        for group_ids in ("9", "10", "11", "10,11"):
+            options = [f"--reuid={user_id}", "--regid=9", f"--groups={group_ids}"]
+            result = subprocess.run(
+                ["setpriv", *options, "sh", "-c", command], cwd=path, capture_output=True, text=True
+            )
+            permissions |= {(user_id, group_ids, bit) for bit in result.stdout.split()}
+    return permissions
+
+
+@needs_root
 @pytest.mark.parametrize(
-    "old_acl, new_acl, expected_mode",
+    "old_access, new_access",
     [
-        ("u:1234:rx,o::-", "o::-", 0o750),
-        ("o::-", "u:1234:rx,o::-", 0o700),
-        ("u:1234:-,o::rx", "o::rx", 0o700),
+        ((1, 10, "g::rx,u:2:rx,o::-"), (1, 10, "g::rx,o::-")),
+        ((1, 10, "g::rx,o::-"), (1, 10, "g::rx,u:2:rx,o::-")),
+        ((1, 10, "g::rx,u:2:-,o::rx"), (1, 10, "g::rx,o::rx")),
+        ((1, 10, "g::-,u:2:-,m::rx,o::rx"), (1, 10, "g::rx,o::rx")),
+        ((1, 10, "g::rwx,o::-"), (1, 10, "g::rwx,g:11:rx,o::-")),
+        ((1, 10, "g::rx,o::-"), (1, 11, "g::rx,g:10:rx,o::-")),
+        ((1, 10, "g::rx,o::-"), (2, 10, "g::rx,o::-")),
     ],
 )
-def test_only_an_acl_that_admits_a_new_reader_is_withheld(
-    shared_cluster, source, destination, old_acl, new_acl, expected_mode
+def test_restricted_directory_withholds_only_new_permissions(
+    shared_cluster, source, destination, old_access, new_access
 ):
     (source / "key").touch()
-    for acl in (old_acl, new_acl):
-        subprocess.run(["setfacl", "--set", f"u::rwx,g::rx,{acl}", source], check=True)
+    source_permissions = []
+    for user_id, group_id, acl in (old_access, new_access):
+        os.chown(source, user_id, group_id)
+        subprocess.run(["setfacl", "--set", f"u::rwx,{acl}", source], check=True)
+        source_permissions.append(list_permissions(source))
         import_tree(shared_cluster, source, destination.name, check=False)
         (source / "key").unlink(missing_ok=True)
 
-    assert stat.S_IMODE(destination.stat().st_mode) == expected_mode
+    expected = source_permissions[0] & source_permissions[1]
+    assert expected and list_permissions(destination) == expected
