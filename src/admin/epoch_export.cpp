@@ -10,6 +10,7 @@
 
 #include "admin/change_path_resolver.h"
 #include "model/block_set.h"
+#include "model/data_version.h"
 #include "model/file_allocation.h"
 #include "storage/file.h"
 
@@ -21,11 +22,17 @@ using nlohmann::json;
 
 constexpr uint64_t kChunkBlockCount = kMiB / kBlockBytes;
 
-bool has_new_content(const proto::ObjectChange& change) {
+bool has_new_content(const proto::ObjectChange& change, Sequence first_sequence) {
+  // Nothing else in a change shows that it has extended the file.
+  const DataVersion data_version = get_data_version(change.status());
+  const bool has_new_data_version =
+      change.status().size_bytes() != 0 &&
+      data_version.session_id == change.status().version().session_id() &&
+      data_version.sequence >= first_sequence;
   const bool is_new_file =
       !change.has_expected_version() && change.access().type() == proto::FILE_TYPE_REGULAR;
   const bool is_deleted = change.has_access() && change.access().parent_ids().empty();
-  return !is_deleted && (is_new_file || change.has_truncation_offset() ||
+  return !is_deleted && (is_new_file || has_new_data_version || change.has_truncation_offset() ||
                          !change.writes().empty() || !change.punched_blocks().empty());
 }
 
@@ -100,7 +107,10 @@ json describe_access(const proto::Access& access) {
 class ChangeExporter {
  public:
   ChangeExporter(AdminConnection& connection, const proto::ChangeSet& changes, fs::path directory)
-      : connection_(connection), paths_(connection, changes), directory_(std::move(directory)) {}
+      : connection_(connection),
+        paths_(connection, changes),
+        first_sequence_(changes.first_sequence()),
+        directory_(std::move(directory)) {}
 
   Result<void> export_change(const proto::ObjectChange& change) {
     const fs::path path = paths_.resolve_path(change.inode_id());
@@ -117,7 +127,7 @@ class ChangeExporter {
       description["entries"][absl::CEscape(entry.name())] =
           entry.child_id() == 0 ? json() : json(entry.child_id());
     }
-    if (has_new_content(change)) {
+    if (has_new_content(change, first_sequence_)) {
       RETURN_IF_ERROR(export_content(change, path, description));
     }
     manifest_ += description.dump() + '\n';
@@ -191,6 +201,7 @@ class ChangeExporter {
 
   AdminConnection& connection_;
   ChangePathResolver paths_;
+  Sequence first_sequence_;
   fs::path directory_;
   std::string manifest_;
   ExportSummary summary_;
