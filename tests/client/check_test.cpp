@@ -89,6 +89,19 @@ TEST_F(CheckTest, APartThatHasNotReachedItsShardIsOnlyAWarning) {
   EXPECT_THAT(report.warnings, ElementsAre(HasSubstr("being applied")));
 }
 
+TEST_F(CheckTest, FindsADanglingNameInADirectoryWithAPendingPart) {
+  cluster_.get_network().set_message_filter(
+      [](const auto&, const auto&, const proto::Message& message) {
+        return !message.peer_request().has_apply();
+      });
+  ASSERT_OK(client_.link_file("/d/small", "/remote/small"));
+  ASSERT_OK(client_.flush_mutations());
+  damage_records([&](storage::RecordStore& records) {
+    records.erase_record(server::encode_inode_key(file_id_));
+  });
+  EXPECT_THAT(run_check().defects, Contains(HasSubstr("match no parent pointer")).Times(2));
+}
+
 TEST_F(CheckTest, FindsAMissingEntry) {
   damage_records([&](storage::RecordStore& records) {
     records.erase_record(server::encode_entry_key(directory_id_, "small"));

@@ -74,6 +74,20 @@ void FileSystemCheck::start_round() {
   }
 }
 
+void FileSystemCheck::update_suspicions(const std::set<std::string>& defects,
+                                        const std::set<std::string>& unexplained_defects) {
+  std::map<std::string, Suspicion> previous = std::exchange(suspicions_, {});
+  for (const std::string& defect : defects) {
+    const std::string key = remove_version(defect);
+    if (round_count_ == 0 || previous.contains(key)) {
+      Suspicion& suspicion = suspicions_[key] = previous[key];
+      suspicion.has_changed_version |= round_count_ != 0 && suspicion.versioned_defect != defect;
+      suspicion.versioned_defect = defect;
+      suspicion.unexplained_count += unexplained_defects.contains(defect) ? 1 : 0;
+    }
+  }
+}
+
 void FileSystemCheck::finish_round() {
   for (const auto& shard : shards_) {
     if (shard->get_cluster_map().version() > cluster_map_.version()) {
@@ -94,10 +108,9 @@ void FileSystemCheck::finish_round() {
     }
     shard->collect_pending_ids(pending_ids);
   }
-  // A suspicion also outlasts a round in which its objects are pending.
   const std::set<std::string> unfiltered_defects = find_remote_link_defects(links);
   const auto is_pending = [&](const proto::RemoteLink& link) {
-    return pending_ids.contains(link.parent_id()) || pending_ids.contains(link.child_id());
+    return pending_ids.contains(link.child_id());
   };
   if (std::erase_if(links, is_pending) != 0) {
     report.warnings.push_back(
@@ -105,28 +118,22 @@ void FileSystemCheck::finish_round() {
                     "being applied",
                     pending_ids.size()));
   }
-  std::set<std::string> defects = find_remote_link_defects(links);
-  std::set<std::string> suspected_defects;
-  for (const std::string& defect : round_count_ == 0 ? defects : unfiltered_defects) {
-    if (round_count_ == 0 || suspected_defects_.contains(remove_version(defect))) {
-      suspected_defects.insert(remove_version(defect));
-    }
-  }
-  suspected_defects_ = std::move(suspected_defects);
-  std::erase_if(defects, [&](const std::string& defect) {
-    return !suspected_defects_.contains(remove_version(defect));
+  update_suspicions(unfiltered_defects, find_remote_link_defects(links));
+  ++round_count_;
+  const bool is_decided = std::ranges::all_of(suspicions_, [this](const auto& entry) {
+    const Suspicion& suspicion = entry.second;
+    return round_count_ >= kMinRoundCount && !suspicion.has_changed_version &&
+           (suspicion.unexplained_count == 0 || suspicion.unexplained_count >= kMinRoundCount);
   });
-  if (round_count_++ == 0) {
-    initial_defects_ = defects;
-  }
-  const bool is_confirmed = round_count_ >= kMinRoundCount &&
-                            defects.size() >= suspected_defects_.size() &&
-                            std::ranges::includes(initial_defects_, defects);
-  if (!suspected_defects_.empty() && !is_confirmed && round_count_ < kMaxRoundCount) {
+  if (!is_decided && round_count_ < kMaxRoundCount) {
     timer_.start_once(kRoundDelay, [this] { start_round(); });
     return;
   }
-  report.defects.insert(report.defects.end(), defects.begin(), defects.end());
+  for (const auto& [defect, suspicion] : suspicions_) {
+    if (suspicion.unexplained_count != 0) {
+      report.defects.push_back(suspicion.versioned_defect);
+    }
+  }
   std::exchange(on_done_, nullptr)(std::move(report));
 }
 

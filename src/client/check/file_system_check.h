@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -19,7 +20,16 @@ class FileSystemCheck {
                   std::function<void(Result<CheckReport>)> on_done);
 
  private:
+  // A defect that each round so far has shown.
+  struct Suspicion {
+    std::string versioned_defect;
+    bool has_changed_version = false;
+    int unexplained_count = 0;  // Of the rounds in which no pending part concerned its object.
+  };
+
   void start_round();
+  void update_suspicions(const std::set<std::string>& defects,
+                         const std::set<std::string>& unexplained_defects);
   void finish_round();
 
   Runtime& runtime_;
@@ -28,8 +38,7 @@ class FileSystemCheck {
   std::vector<std::unique_ptr<ShardCheck>> shards_;
   size_t running_shard_count_ = 0;
   int round_count_ = 0;
-  std::set<std::string> initial_defects_;  // Of the first round, with their versions.
-  std::set<std::string> suspected_defects_;
+  std::map<std::string, Suspicion> suspicions_;  // By the defect without its version.
   Timer timer_;
 };
 

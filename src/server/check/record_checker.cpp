@@ -199,7 +199,16 @@ class RecordChecker {
     ASSIGN_OR_RETURN(const PartId id, decode_part_id(key));
     ASSIGN_OR_RETURN(const proto::BatchPart part, read_outbox_part(*records_, id, value));
     for (const proto::ObjectChange& change : part.change_set().objects()) {
-      report_.add_pending_inode_ids(change.inode_id());
+      if (change.has_access()) {
+        report_.add_pending_inode_ids(change.inode_id());
+      }
+      for (const proto::EntryChange& entry : change.entries()) {
+        for (const InodeId child_id : {entry.expected_child_id(), entry.child_id()}) {
+          if (child_id != 0) {
+            report_.add_pending_inode_ids(child_id);
+          }
+        }
+      }
     }
     return {};
   }
