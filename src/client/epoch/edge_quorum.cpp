@@ -16,6 +16,7 @@ namespace {
 // While the session is attached, its recovery waits for the edges, so it leaves dead ones soon.
 constexpr Duration kDetachDelay = std::chrono::milliseconds(500);
 constexpr Duration kAttachRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kAdmissionDelay = std::chrono::milliseconds(500);
 // Also the most that a stalled edge delays a save.
 constexpr Duration kMinorityDelay = std::chrono::milliseconds(5);
 
@@ -44,7 +45,7 @@ void EdgeQuorum::connect_to_edges() {
   streams_.clear();
   for (const std::string& address : addresses_) {
     streams_.push_back(std::make_unique<EdgeStream>(context_, lease_, backlog_, address, [this] {
-      admit_majority();
+      admit_majority(/*min_sequence=*/0);
       update_attachment();
       handlers_.on_change();
     }));
@@ -101,12 +102,21 @@ absl::InlinedVector<EdgeStream*, 5> EdgeQuorum::list_connected_streams() const {
   return streams;
 }
 
-void EdgeQuorum::admit_majority() {
+void EdgeQuorum::admit_majority(Sequence min_sequence) {
   const auto streams = list_connected_streams();
+  auto admitted_count = std::ranges::count_if(streams, [&](const EdgeStream* stream) {
+    return stream->is_admitted() && stream->get_durable_sequence() >= min_sequence;
+  });
   for (EdgeStream* stream : streams) {
-    if (!stream->is_admitted() &&
-        2 * std::ranges::count_if(streams, &EdgeStream::is_admitted) <= std::ssize(streams_)) {
+    if (stream->is_admitted()) {
+      continue;
+    }
+    if (2 * admitted_count <= std::ssize(streams_)) {
       stream->admit_edge();
+      ++admitted_count;
+    } else if (!admission_timer_.is_pending()) {
+      admission_timer_.start_once(
+          kAdmissionDelay, [this, sequence = released_sequence_] { admit_majority(sequence); });
     }
   }
 }
