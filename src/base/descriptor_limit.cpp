@@ -1,6 +1,7 @@
 #include "base/descriptor_limit.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "base/check.h"
 
@@ -11,6 +12,11 @@ uint64_t raise_descriptor_limit() {
   CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
   const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
   return setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur;
+}
+
+bool is_reserved_descriptor(int descriptor) {
+  const int limit = getdtablesize();
+  return descriptor >= limit - (limit / 4);
 }
 
 }  // namespace epochfs

@@ -9,6 +9,7 @@
 #include <boost/asio/strand.hpp>
 #include <limits>
 
+#include "base/descriptor_limit.h"
 #include "net/host_resolver.h"
 #include "net/socket_stream.h"
 
@@ -181,6 +182,10 @@ Result<void> TcpListener::start_listening() {
 void TcpListener::accept_next_socket() {
   const asio::any_io_executor strand = asio::make_strand(context_);
   acceptor_.async_accept(strand, peer_endpoint_, [this, strand](error_code error, auto socket) {
+    // A node ends if it cannot open a file of its log or store.
+    if (!error && is_reserved_descriptor(socket.native_handle())) {
+      error = asio::error::no_descriptors;
+    }
     if (error) {
       spdlog::warn("cannot accept a connection on address={}: {}", bound_address_, error.message());
       retry_timer_.expires_after(kAcceptRetryInterval);
