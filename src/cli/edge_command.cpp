@@ -84,7 +84,8 @@ Result<void> run_edge(const EdgeOptions& options) {
       .has_store = false,
       .is_sync_inline = true,
       .segment_bytes = storage::make_disk_budget(daemon.disk_bytes, 1).segment_bytes,
-      .on_disk_full = [&disk] { disk.wait_for_space(); }};
+      .on_disk_full = [&disk] { disk.wait_for_space(); },
+      .on_damage = restart_process};
   ASSIGN_OR_RETURN(const std::unique_ptr<storage::StorageDirectory> storage,
                    storage::open_storage_directory(runtime, storage_options));
   edge::EdgeNodeOptions node_options = fit_edge_to_disk(daemon.disk_bytes);
