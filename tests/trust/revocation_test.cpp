@@ -76,6 +76,24 @@ TEST_F(Revocation, IsEnforcedByEveryShardAfterARestartOfTheCluster) {
   }
 }
 
+TEST_F(Revocation, IsEnforcedByARetiringEdge) {
+  TestClient& dead_client = cluster.add_client();
+  ASSERT_OK(dead_client.create_file("/open/other", "content"));
+  cluster.run_for(1s);
+  dead_client.crash_client();
+  // Its recovery waits for these, so edge 0 keeps retiring.
+  cluster.get_edge(0, 1).crash_host();
+  cluster.get_edge(0, 2).crash_host();
+  proto::MembershipRequest request;
+  request.set_site_name("site-0");
+  request.add_removed_edge_addresses(cluster.get_edge(0, 0).get_address());
+  ASSERT_OK(cluster.change_membership(request));
+
+  revoke_user();
+  cluster.run_for(2s);
+  EXPECT_EQ(attach_to_edge(user), EACCES);
+}
+
 TEST_F(Revocation, IsEnforcedByAnEdgeAfterItsRestart) {
   EXPECT_EQ(attach_to_edge(user), 0);
   revoke_user();

@@ -36,6 +36,7 @@ void RevocationList::handle_map_change() {
   }
   const proto::ClusterMap& map = context_.get_cluster_map();
   std::set<std::string> new_addresses = list_all_edge_addresses(map);
+  new_addresses.insert(map.retiring_edge_addresses().begin(), map.retiring_edge_addresses().end());
   std::set<std::string> server_addresses;
   for (int server_id = 0; server_id < map.server_addresses_size(); ++server_id) {
     if (!contains_server(map.removed_server_ids(), server_id)) {
